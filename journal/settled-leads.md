@@ -59,3 +59,13 @@ Testers and reviewers (models) suspected these, but showed none with a script. E
 | A cache extends a result from before a pause | Fixed | [repairs-stale-after-pause](repairs-stale-after-pause.md) |
 | `ListOutages` plans every area in one turn | Fixed | [list-plans-deposes-leader](list-plans-deposes-leader.md) |
 | `followModel` resolves names on the event loop, and never retries | Fixed | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) |
+
+## Later leads on fuses and marks
+
+| lead | outcome | test or entry |
+| --- | --- | --- |
+| A dead time or a line test's result is lost with a cabinet | No bug in virtual time. Not run on real processes. | `TestNewCabinetsKeepTheAgeOfAnOutageFromAnEarlierTerm`, `TestCloseWithLostResultCountsAsFailedTest` |
+| A blown fuse that is marked open early, or marked closed after its replacement, leaves its fault unlisted | Fixed | [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) |
+| A fuse that blows soon after a tie's mark leaves segments `locating` | Fixed | [fuse-trip-under-backfeed-stays-locating](fuse-trip-under-backfeed-stays-locating.md) |
+| A late open mark upstream of a `possible_trip` fuse makes a healthy lateral `faulted` | Not reproduced in 584 combinations of network and fault, and the original run was not kept. By design, an open mark reinstates an unrepaired suspect of the last 24 hours, which would look the same. | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) |
+| `alarms` passes on an admitted close by hand for 5 s after its dead side has grown | Fixed: the digest that ends an admission covers that side too | `TestAdmissionDigestCoversTheDeadSide` |

@@ -8,6 +8,6 @@ Found by `TestRandomCrewSequences`. A crew closed a manual switch with no mark, 
 
 **Cost.** After such a trip, a healthy segment behind the switch waits for a line test or a patrol too.
 
-**Limit.** With no sensor behind the switch, the observations equal those of a fault on its supply side with the switch open throughout. Only a mark tells them apart.
+**Limit.** With no sensor behind the switch, the observations equal those of a fault on its supply side with the switch open throughout. Only a mark [tells them apart](unmarked-close-hides-unsensed-fault.md).
 
 **Test.** `TestFaultDuringAnUnmarkedCloseIsNotClear` in `internal/supervisor/execute`.

@@ -76,7 +76,15 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 			return Advise("Keep the crew clear until tag %d is confirmed.", a.current.ListSegmentTags(segment)[0].Id)
 		}
 	}
-	return a.adviseReport(fault)
+	action := a.adviseReport(fault)
+	for _, segment := range fault {
+		for _, sw := range a.model.Segments[segment].Switches {
+			if len(a.current.ListUnsensedLateral(a.walker, sw, segment)) > 0 {
+				action.Text += fmt.Sprintf(" If they find no fault, first check that %s is still open: no sensor would show its close.", a.model.Switches[sw].ID)
+			}
+		}
+	}
+	return action
 }
 
 func (a *Advisor) adviseReport(fault []grid.SegmentIndex) *fenmarkv1.NextAction {

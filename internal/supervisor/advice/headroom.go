@@ -104,14 +104,14 @@ func (a *Advisor) listSupplied(source grid.SourceIndex) []grid.SegmentIndex {
 	return segments
 }
 
-// DigestAdmissionInputs returns a digest of the logged facts about the supplies of reason. The leader's admission of a close by hand ends when it changes.
+// DigestAdmissionInputs returns a digest of the logged facts about both sides of the supplies of reason. The leader's admission of a close by hand ends when it changes.
 func (a *Advisor) DigestAdmissionInputs(reason Reason) (digest uint64) {
 	if !reason.NeedsAdmission {
 		return 0
 	}
 	for _, sw := range reason.blockedSupplies {
 		if source := a.findSource(a.model.Switches[sw].Across(a.findDeadSide(sw))); source != grid.None {
-			digest += a.digestSource(source)
+			digest += a.digestSource(source) + a.digestSegments(a.walker.WalkClosed(a.current.MayBeClosed, a.findDeadSide(sw)).Segments)
 		}
 	}
 	return digest
@@ -119,16 +119,21 @@ func (a *Advisor) DigestAdmissionInputs(reason Reason) (digest uint64) {
 
 func (a *Advisor) digestSource(source grid.SourceIndex) uint64 {
 	if _, isCached := a.sourceDigests[source]; !isCached {
-		hash := fnv.New64a()
-		data, _ := (&statepb.Policy{Forecast: a.current.Policy().Forecast}).MarshalVT() // Neither type can fail to marshal.
-		hash.Write(data)
-		for _, segment := range a.listSupplied(source) {
-			data, _ = a.current.Segment(segment).MarshalVT()
-			hash.Write(binary.AppendVarint(data, int64(segment)))
-		}
-		a.sourceDigests[source] = hash.Sum64()
+		a.sourceDigests[source] = a.digestSegments(a.listSupplied(source))
 	}
 	return a.sourceDigests[source]
+}
+
+// digestSegments returns a digest of the forecast, and of the records and the numbers of failed tests of segments.
+func (a *Advisor) digestSegments(segments []grid.SegmentIndex) uint64 {
+	hash := fnv.New64a()
+	data, _ := (&statepb.Policy{Forecast: a.current.Policy().Forecast}).MarshalVT() // Neither type can fail to marshal.
+	hash.Write(data)
+	for _, segment := range segments {
+		data, _ = a.current.Segment(segment).MarshalVT()
+		hash.Write(binary.AppendVarint(binary.AppendVarint(data, int64(segment)), int64(len(a.current.FailedTestsOf(segment)))))
+	}
+	return hash.Sum64()
 }
 
 // findCloseConflicts allots the headroom of source to the closes by hand, the longest outage first. It returns the error of each that gets none.

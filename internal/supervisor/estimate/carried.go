@@ -156,7 +156,7 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 		if l.phase != 0 {
 			f.FirstOutage = min(f.FirstOutage, getOutageNumber(l.phase))
 		}
-		f.CanRise = f.CanRise || e.lacksReports(l)
+		f.CanRise = f.CanRise || e.lacksReports(l, f.Verdict)
 	}
 	if f.CanClear = f.CanRise; standing == nil {
 		if len(open) == 1 {
@@ -212,8 +212,10 @@ func (e *Estimate) isStoppedByTrippers(f *CarriedFinding, isOnPath func(*switchS
 }
 
 // lacksReports reports that a switch around the zone of l may yet report on it, or that the verdict depends on the way of the next supply.
-func (e *Estimate) lacksReports(l *loss) bool {
-	return l.phase == 0 || len(e.judgeLoss(l).trippers) > 0 || len(e.listUnreportedBorders(l)) > 0
+// An unmeasured segment never reports, so once the others have cleared it, only a loss of their events could raise its verdict.
+func (e *Estimate) lacksReports(l *loss, verdict Verdict) bool {
+	isClearedByOthers := verdict == Clear && l.segment.phase == unmeasured && l.origin != nil
+	return l.phase == 0 && !isClearedByOthers || len(e.judgeLoss(l).trippers) > 0 || len(e.listUnreportedBorders(l)) > 0
 }
 
 // listUnreportedBorders returns the borders of the zone of l whose switches may yet report on it.

@@ -288,8 +288,11 @@ func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 		if e.mayExtendBeyond(l, path[len(path)-1]) {
 			return nil
 		}
+		// A manual switch cannot trip, so it is no alternative to a fuse behind it.
+		isEndPlausible := !isJoint(path[len(path)-1]) || !path[len(path)-1].isKnownClosed() || !e.isTrip(l) ||
+			!slices.ContainsFunc(path, func(b *border) bool { return !b.device.Remote && b.device.IsProtective() })
 		for index, b := range path {
-			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1 || b.isUnmatched && b.IsSilent && !e.isTrip(l)
+			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1 && isEndPlausible || b.isUnmatched && b.IsSilent && !e.isTrip(l)
 			if isPlausible && only != nil && only != b.switchState {
 				return nil
 			}

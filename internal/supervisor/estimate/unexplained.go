@@ -22,7 +22,7 @@ type livePassage struct {
 type PossibleTrip struct {
 	Switch grid.SwitchIndex
 	Zone   []grid.SegmentIndex
-	// IsMarkedOpen means that its open mark may have followed the current.
+	// IsMarkedOpen means that its open mark may have followed the current, so that no inspection is due. Zone then omits the repaired segments.
 	IsMarkedOpen bool
 }
 
@@ -62,7 +62,6 @@ func (e *Estimate) isBehindPossibleTrip(s *segmentState, isOnPath func(*switchSt
 
 // listTripCandidates searches up to the next indicators that flagged nothing or, if that yields neither a candidate nor a fuse since marked open, beyond them.
 func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (candidates []PossibleTrip) {
-	hasOpenMark := false
 	for _, trustsIndicators := range []bool{true, false} {
 		region, _ := e.findIsland(p.entry.device.Segments[p.entry.side], func(t terminal) bool {
 			return t.index != p.entry.index && t.mayBeClosed() && (!trustsIndicators || t.HasBadIndicator || !e.isCompleteBeyond(t.switchState, p.latest))
@@ -73,14 +72,14 @@ func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (
 				case t.index == p.entry.index || containsSegment(region[:position], t.getFarSegment()):
 				case e.explainsPassage(t, p):
 					return e.selectCuttingFuses(candidates, member, p)
-				case e.mayHaveCleared(t, p, reportTime):
-					candidates = append(candidates, PossibleTrip{t.index, e.listTripZone(t, p), e.isFuseMarkedOpen(t, p)})
 				case e.isFuseMarkedOpen(t, p):
-					hasOpenMark = true
+					candidates = append(candidates, PossibleTrip{t.index, e.listMarkedZone(t, p), true})
+				case e.mayHaveCleared(t, p, reportTime):
+					candidates = append(candidates, PossibleTrip{Switch: t.index, Zone: e.listTripZone(t, p)})
 				}
 			}
 		}
-		if len(candidates) > 0 || hasOpenMark {
+		if len(candidates) > 0 {
 			break
 		}
 	}
@@ -105,6 +104,25 @@ func (e *Estimate) selectCuttingFuses(candidates []PossibleTrip, traversed *segm
 // isFuseMarkedOpen reports a fuse whose open mark may have followed p.
 func (e *Estimate) isFuseMarkedOpen(t terminal, p livePassage) bool {
 	return !t.device.Remote && t.device.IsProtective() && t.IsHeld && t.Sighting != nil && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest)
+}
+
+// listMarkedZone returns the dead segments behind the open fuse of t that may hold the fault of p, and that have not been repaired since.
+func (e *Estimate) listMarkedZone(t terminal, p livePassage) []grid.SegmentIndex {
+	zone := e.listTripZone(t, p)
+	if slices.ContainsFunc(zone, func(segment grid.SegmentIndex) bool {
+		s := e.getSegment(segment)
+		return isDeadPhase(s.phase) && s.phase > s.firstPhase && e.isBefore(e.getPhaseStart(s, s.phase-1), p.earliest) && e.isBeforeBy(p.latest, e.getPhaseStart(s, s.phase), e.getOverlapTime())
+	}) {
+		return nil // Its supply outlasted the current.
+	}
+	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool {
+		return !e.IsDead(segment) || e.wasDeadBefore(e.getSegment(segment), p.earliest) || e.isRepairedAfter(segment, p)
+	})
+}
+
+func (e *Estimate) isRepairedAfter(segment grid.SegmentIndex, p livePassage) bool {
+	repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
+	return repairedAt != 0 && e.isBefore(p.latest, getLogStamp(repairedAt))
 }
 
 // listTripZone returns the segments behind t whose nearest protection it may have been at p.

@@ -86,10 +86,7 @@ func (e *Estimate) listUnsensedZone(t terminal, p livePassage) []grid.SegmentInd
 	}) {
 		return nil
 	}
-	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool {
-		repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
-		return e.IsMeasured(segment) || repairedAt != 0 && e.isBefore(p.latest, getLogStamp(repairedAt))
-	})
+	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool { return e.IsMeasured(segment) || e.isRepairedAfter(segment, p) })
 }
 
 // wasDeadBefore reports that the records of s end in an outage that began before any trip that could be sensed together with moment.

@@ -212,6 +212,12 @@ func TestEarlyFuseMarkOutlastsALossThatTheFuseDidNotCause(t *testing.T) {
 	}
 }
 
+func TestTieMarkAfterAnEndedOutageOfTheBackupInventsNoFault(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote b1-b2:fuse b2-b3:manual a2-b3:manual-tie | true | fault b1, open a1-a2, restart -, close a1-a2, tag b3, wait - 15s, open b2-b3, follow b3, close a2-b3")
+	p.expectOutages("b1:faulted b2:held")
+	p.checkError(p.playSteps(slices.Concat([]string{"repair b2", "release b2", "follow b2"}, finalCrewSteps)...))
+}
+
 func TestLateOpenMarkReinstatesAFault(t *testing.T) {
 	c := parseCrewCase("a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a2, open a1-a2, move a2-a3, close a3-b1, repair a1, wait - 120s")
 	p := startCrewPlayer(t, c)

@@ -13,6 +13,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 )
 
 // getNextAction asks about the one dead segment of bus, as the console does.
@@ -126,4 +127,19 @@ func TestFuseInDoubtIsAdvisedAnInspection(t *testing.T) {
 	})
 	f.playFault("a3")
 	f.expectMatch(f.getNextAction("a3").Text, "^Have a crew inspect")
+}
+
+func TestAdmissionDigestCoversTheDeadSide(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a2-b1:manual-tie | true | open a2-a3, release a3, fault a1")
+	getDigest := func() uint64 {
+		advisor := advice.New(p.getTerm().Draft.State, p.getTerm().Walker, p.getTerm().Contacts.IsSilent)
+		reason := advisor.ExplainSegment(p.model.GetSegmentOfBus("a2"))
+		expectEqual(t, "whether the close of a2-b1 needs admission", reason.NeedsAdmission, true)
+		return advisor.DigestAdmissionInputs(reason)
+	}
+	earlier := getDigest()
+	p.advanceTime(time.Second)
+	expectEqual(t, "the digest with no change", getDigest(), earlier)
+	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	expectEqual(t, "whether the digest is unchanged", getDigest() == earlier, false)
 }

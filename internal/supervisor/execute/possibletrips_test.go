@@ -68,3 +68,36 @@ func TestNewLeaderSuspectsNoFurtherFuseAfterAnOpenMark(t *testing.T) {
 	f.advanceTime(compactionTime)
 	f.expectOutages("x:faulted")
 }
+
+func TestFuseThatIsMarkedOpenBeforeItsPassageIsExaminedIsFaulted(t *testing.T) {
+	for _, radioDownTime := range []time.Duration{0, time.Second, compactionTime} {
+		f := startFixture(t, addFusedLateral("a2", "x"), addFusedLateral("a2", "y"))
+		restoreRadio := f.cutRadio("a-cb", "a12")
+		removeFault := f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "x"})
+		f.advanceTime(100*time.Millisecond + radioDownTime)
+		f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		restoreRadio()
+		f.advanceTime(settleTime)
+		f.expectOutages("x:faulted y:possible_trip")
+		removeFault()
+		f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "x"}, "")
+		f.restartReplica()
+		f.advanceTime(compactionTime)
+		f.expectOutages("x:held y:possible_trip")
+	}
+}
+
+func TestClosedMarkOfAPossibleTripKeepsADisconnectedSuspect(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a3-a4:manual a2-a5:fuse | true | fault a4, open a3-a4, close a2-a3, wait - 60s")
+	p.expectOutages("a4:faulted a5:possible_trip")
+}
+
+func TestFuseTripSoonAfterATieMarkIsLocated(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:manual a2-a3:remote a3-a4:fuse a3-a5:fuse a4-b1:manual-tie | true | open a1-a2, close a4-b1, fault a3")
+	p.checkError(p.checkListedCause("a3", "faulted"))
+}
+
+func TestNoSegmentAwaitsTheReportOfAFuse(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:fuse a2-a3:fuse a3-a4:remote a3-a5:manual | true | fault a3, wait - 60s")
+	p.expectOutages("a3:position_unknown a4:no_path a5:position_unknown a2:possible_trip")
+}

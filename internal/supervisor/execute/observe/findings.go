@@ -210,6 +210,22 @@ func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 	o.putFindings(extended)
 }
 
+// markLateralsUnproved follows the location of a fault in segment. A crew may have closed an open switch beside it with no mark,
+// so the fault may lie behind that switch if no sensor there would have shown the supply.
+func (o *Observer) markLateralsUnproved(segment grid.SegmentIndex) {
+	var raised state.Findings
+	for _, sw := range o.Model.Segments[segment].Switches {
+		for _, member := range o.Draft.ListUnsensedLateral(o.Walker, sw, segment) {
+			if e := o.NewEstimate(); e.GetCarriedVerdict(member) == estimate.Clear && e.MayShareFault(member, segment) {
+				finding := &statepb.Finding{}
+				o.raiseFinding(finding, statepb.Finding_VERDICT_UNPROVED)
+				raised.Segments = append(raised.Segments, state.SegmentFinding{Segment: member, Finding: finding})
+			}
+		}
+	}
+	o.putFindings(raised)
+}
+
 // maxMarkDelay is how long after an open its mark still reinstates a fault.
 const maxMarkDelay = 24 * time.Hour
 
@@ -247,7 +263,7 @@ func (o *Observer) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
 			continue
 		case e.GetVerdict(f.Segment) < estimate.Verdict(f.Finding.Verdict):
 			f.Finding.CanRise, f.Finding.CanClear = true, false
-		case isBad && slices.Contains(sides[:], f.Segment) && o.Draft.Segment(f.Segment).Finding != nil:
+		case isBad && (slices.Contains(sides[:], f.Segment) || !e.IsMeasured(f.Segment)) && o.Draft.Segment(f.Segment).Finding != nil:
 			f.Finding.CanRise = true
 		default:
 			continue

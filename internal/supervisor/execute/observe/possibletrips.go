@@ -22,18 +22,18 @@ func (o *Observer) recordPossibleTrips(sw grid.SwitchIndex) {
 		o.passages.Schedule(sw, o.Now+inferenceInterval)
 	}
 	for _, candidate := range candidates {
+		if candidate.IsMarkedOpen {
+			for _, segment := range slices.DeleteFunc(candidate.Zone, o.Draft.HoldsKnownFault) {
+				o.markInZone(segment)
+			}
+			continue
+		}
 		zone := slices.Concat(o.Draft.Switch(candidate.Switch).TripZone, state.ConvertIndexes[int32](candidate.Zone))
 		slices.Sort(zone)
 		nowMS := term.RoundUpMS(o.StampLogTime())
 		o.Draft.UpdateSwitch(candidate.Switch, func(record *statepb.Switch) {
 			record.MayHaveTripped, record.TripZone, record.TripBeforeMs = true, slices.Compact(zone), nowMS
 		})
-		for _, segment := range candidate.Zone {
-			// The mark may have relied on a repair report that this current, which was reported late, has overtaken.
-			if candidate.IsMarkedOpen && o.Draft.Segment(segment).RepairedMs != 0 {
-				o.markInZone(segment)
-			}
-		}
 	}
 }
 
@@ -56,6 +56,7 @@ func (o *Observer) clearPossibleTrip(sw grid.SwitchIndex) {
 }
 
 // resolvePossibleTrip precedes a person's report of the position of sw. If it was found open, the fault lies behind it, unless it has been repaired.
+// A closed mark clears only the segments still joined to it, since a crew may have disconnected the fault and replaced the fuse.
 // A report that it has been closed again resolves nothing, since it may have tripped between the close and the report.
 func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 	previous := *o.Draft.Switch(sw)
@@ -66,14 +67,14 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 		o.carrySettledFindings(sw)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 	}
-	if isClosed {
-		return
-	}
-	joined := o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments
+	joined := slices.Clone(o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments)
 	mayHaveTrippedAgain := slices.ContainsFunc(o.ListPendingPassages(), func(other grid.SwitchIndex) bool {
 		return slices.ContainsFunc(o.Model.Switches[other].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) })
 	})
 	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](previous.TripZone) {
+		if isClosed && (slices.Contains(joined, segment) || !o.Draft.IsDead(segment)) {
+			continue
+		}
 		if mayHaveTrippedAgain || o.Draft.Segment(segment).RepairedMs < previous.TripBeforeMs {
 			o.markInZone(segment)
 		}

@@ -142,6 +142,7 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 		o.Logger.Debug("segment condition changed", "segment", o.Model.SegmentID(change.segment), "condition", change.condition)
 		if change.condition == statepb.Condition_CONDITION_SUSPECT {
 			o.carryInferredFault(change.segment)
+			o.markLateralsUnproved(change.segment)
 		}
 	}
 	o.recordOrigins(survey.origins)

@@ -51,7 +51,7 @@ var causeDetails = map[string]string{
 	causeFailedTest:       "a line test failed, and no operable switch can test fewer of its segments",
 	causeUnreportedTest:   "a close went unanswered and energized nothing, so its line test may have failed",
 	causeInDoubt:          "a switch on its boundary may be closed, and its controller is silent",
-	causeManualInDoubt:    "a switch on its boundary may be closed, and has no controller",
+	causeManualInDoubt:    "a switch on its supply path may be closed, and has no controller",
 	causeRestoring:        "a plan is restoring it",
 	causeApproval:         "its plan waits for approval",
 }
@@ -172,6 +172,9 @@ func (v *planView) explainExclusion(segment grid.SegmentIndex, silent grid.Switc
 			return plan.CauseInseparable, silent
 		}
 		awaited = max(awaited, v.findUnexplainedSwitch(member))
+	}
+	if awaited != grid.None && !v.Model.Switches[awaited].Remote {
+		return causeManualInDoubt, awaited
 	}
 	return causeLocating, awaited
 }

@@ -1,0 +1,45 @@
+package execute_test
+
+import (
+	"fmt"
+	"testing"
+
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// openLateralSteps leave a3, which has no sensor, clear and released behind the open a2-a3.
+const openLateralSteps = "a1-a2:remote a2-a3:manual | false | open a2-a3, repair a3, release a3, "
+
+func TestFaultBesideAnOpenUnsensedLateralNeedsItsPatrol(t *testing.T) {
+	p := startAfterCrewSteps(t, openLateralSteps+"move a2-a3, fault a3, move a2-a3, mark -, tag a2")
+	p.expectMatch(p.getNextAction("a2").Text, "check that a2-a3 is still open")
+	p.checkError(p.playSteps("untag a2", "repair a2", "restart -", "wait - 60s"))
+	p.expectDead("a3")
+	p.expectMatch(p.getNextAction("a3").Text, "patrol a3")
+}
+
+// describeReadings returns what the switch id has sensed, without the order that its sensors' random delays give it.
+func (f *fixture) describeReadings(id string) (description string) {
+	var passages []switchio.Direction
+	for _, event := range f.listEvents(id) {
+		if event.Passage != switchio.NoPassage {
+			passages = append(passages, event.Passage)
+		}
+		description = fmt.Sprint(event.Closed, event.Cause, event.Live, event.LossCounts, passages)
+	}
+	return description
+}
+
+// Promise 6 requires the close after the fault in a2, and the observations of the fault in a3 are the same.
+func TestUnmarkedCloseOntoAnUnsensedLateralIsNotEnergized(t *testing.T) {
+	ordinary := startAfterCrewSteps(t, openLateralSteps+"wait -, fault a2")
+	unmarked := startAfterCrewSteps(t, openLateralSteps+"move a2-a3, fault a3")
+	for _, device := range ordinary.model.Switches {
+		expectEqual(t, "the readings of "+device.ID, unmarked.describeReadings(device.ID), ordinary.describeReadings(device.ID))
+	}
+	ordinary.checkError(ordinary.playSteps("repair a2", "wait - 5s"))
+	ordinary.expectDead("a3")
+	unmarked.unmarked = nil // The player otherwise excuses every close.
+	knownbug.ExpectFailure(t, "unmarked-close-hides-unsensed-fault", func() error { return unmarked.playSteps("repair a2", "wait - 5s") })
+}
