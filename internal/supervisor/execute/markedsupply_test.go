@@ -20,6 +20,10 @@ func TestClosedMarkEndsAnUnsensedOutageInItsOwnEntry(t *testing.T) {
 	p.expectDead("a6")
 }
 
+func TestClearedSegmentBehindASuppliedSuspectIsLoggedAsLive(t *testing.T) {
+	checkCrewCase(t, "a1-a2:fuse b1-b2:manual b2-b3:fuse a1-b1:tie | false | fault b1, repair b1, follow b1, close b1-b2")
+}
+
 func TestSegmentBehindASuppliedSuspectIsLoggedAsLive(t *testing.T) {
 	knownbug.ExpectFailure(t, "listed-segment-is-live", func() error {
 		return playCrewCase(t, parseCrewCase("a1-a2:fuse a1-a3:remote a3-a4:recloser b1-b2:manual b2-b3:fuse a4-b1:tie | false | fault b1, repair b1, follow b1, close b1-b2"))
