@@ -89,7 +89,7 @@ func (c *conversion) collectFindings(carryFindings FindingCarrier) {
 		if verdict := f.Finding.Verdict; f.AwaitsReports {
 			c.addObstacle("the reports on the outage of segment %q are still arriving; try again in a few seconds", c.base.SegmentID(f.Segment))
 		} else if f.Finding.CanRise && verdict != statepb.Finding_VERDICT_CLEAR && verdict != statepb.Finding_VERDICT_FAULTED && c.current.IsDead(f.Segment) {
-			c.addObstacle("segment %q may hold a fault, and a report on it is missing; restore the radio, or report its repair first", c.base.SegmentID(f.Segment))
+			c.addObstacle("segment %q may hold a fault, and a switch around it is silent or has no controller; report its repair first, or restore any failed radio", c.base.SegmentID(f.Segment))
 		}
 		f.Finding.CanClear, f.Finding.CanRise = false, false // The remaining events alone could revise it.
 	}
