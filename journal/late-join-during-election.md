@@ -14,10 +14,8 @@ A plan showed as applied over 5 s late in 3 of 202 runs.
 Campaigning at once after a skip, 20 ms apart by index, was tried and removed. It saved up to 0.7 s here, but split the vote or began one in a lower skipped term,
 and `skipped-term-delays-election` then failed 10 of 122 runs. The last two causes showed during that attempt.
 Without the second fix, 9 of 202 runs failed, and without the third, 3 of 302.
-`skipped-term-delays-election` also pauses the new leader, so it needs two elections on 500 ms syncs. It failed 5 of 302 further runs before these fixes, and fails 3 after them. That is open: its copy `second-election-on-slow-disks` is expected to fail under one of 200 seeds.
+`skipped-term-delays-election` also pauses the new leader, so it needs two elections on 500 ms syncs. It failed 5 of 302 further runs before these fixes, and fails 3 after them. That needed [another fix](second-election-on-slow-disks.md).
 
 **Cost.** A split vote takes 50 to 300 ms longer, and so can an election whose first candidate fails. No rule on who may vote or lead changed.
 
 **Test.** `TestRegressions/late-join-during-election` in `internal/check/fuzz`, which passed 302 of 302 runs.
-
-So is `two-restarts-on-slow-disks`, from seed 29820673, which is not traced.

@@ -15,6 +15,8 @@ const (
 	// The leader's link is suspect, for at most maxSuspectTime, once minUnansweredCount datagrams have had no reply.
 	minUnansweredCount = 2
 	maxSuspectTime     = 3 * time.Second
+	// A new leader knows nothing of its link, so its first initialProbeCount probes have the pace of a suspect one.
+	initialProbeCount = 12
 	// silentCount datagrams in a row without a reply are beyond ordinary loss.
 	silentCount = 12
 	// From maxInputDelay on, replies may be waiting in this replica's own queues, so probes prove nothing.
@@ -37,6 +39,8 @@ type fieldCheck struct {
 	inactiveAt time.Duration
 	// ownScore is the highest score of this replica's link at the last review.
 	ownScore int
+	// bestPeer is the replica that gave ownScore.
+	bestPeer int
 	// unimpairedAt is the time of the last review with no verdict against this replica's link.
 	unimpairedAt time.Duration
 	// securingAt is the time of the last review at which an answer waited for an entry to be secured, or that entry was new.
@@ -77,7 +81,7 @@ func (c *fieldCheck) getReplyTimeout() time.Duration { return 2 * c.roundTrip }
 
 func (c *fieldCheck) getPace() probePace {
 	overdue := c.now - max(c.unansweredSince+c.getReplyTimeout(), c.inactiveAt)
-	if c.ownScore >= linkscore.Suspect || c.hasRecoveringLink || c.unansweredCount >= minUnansweredCount && overdue > 0 && overdue < maxSuspectTime {
+	if len(c.history) < initialProbeCount || c.ownScore >= linkscore.Suspect || c.hasRecoveringLink || c.unansweredCount >= minUnansweredCount && overdue > 0 && overdue < maxSuspectTime {
 		return suspectPace
 	}
 	return routinePace
@@ -134,7 +138,7 @@ func (c *fieldCheck) reviewLinks() {
 	} else if closer, found := c.health.findCloserReplica(); found && c.inputDelay < maxInputDelay {
 		c.handOverLeadership(closer, "it is closer to a majority")
 	}
-	c.ownScore = score
+	c.ownScore, c.bestPeer = score, best
 }
 
 // avoidOwnLink hands the leadership to best, or else to another replica with a better link. Until one can take it,

@@ -22,6 +22,8 @@ const (
 	// commitSaveDelay is how long a new commit index waits for a write to accompany. After a restart, only the
 	// stored index tells a write that was reported as in effect from one that never committed.
 	commitSaveDelay = 500 * time.Millisecond
+	// skipSaveDelay is how long a skipped term waits for a vote to accompany. The vote would otherwise wait for that write, and then for its own.
+	skipSaveDelay = 2*electionTimeout + maxRoundTrip
 	// maxHeldPromises bounds the messages to peers that wait for one write. Raft repeats a dropped one.
 	maxHeldPromises = 1 << 14
 	// allSaved is diskState.firstUnsaved while no entry waits for a write.
@@ -44,6 +46,8 @@ type diskState struct {
 	waiting      promises
 	// commitDueAt is when the commit index needs a write of its own.
 	commitDueAt time.Duration
+	// skipDueAt postpones a write for which no message waits.
+	skipDueAt time.Duration
 
 	running *write
 	// syncTime is the duration of the last write.
@@ -192,6 +196,8 @@ func (d *diskState) getDeadline() time.Duration {
 	switch {
 	case d.running != nil:
 		return never
+	case d.isDirty && len(d.waiting.toSelf)+len(d.waiting.toPeers) == 0:
+		return max(d.retryAt, d.skipDueAt)
 	case d.isDirty:
 		return d.retryAt
 	}

@@ -54,6 +54,9 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		if state.GetTerm() != n.log.term {
 			n.observeNewTerm()
 		}
+		if state.GetTerm() >= n.log.term+minUnprovedTermGap {
+			n.disk.skipDueAt = n.now + skipSaveDelay
+		}
 		if state.GetCommit() != n.log.commit {
 			n.disk.commitDueAt = min(n.disk.commitDueAt, n.now+commitSaveDelay)
 		}

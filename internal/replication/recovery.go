@@ -290,7 +290,7 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 		}
 	}
 	if r.hasSkippedTerms = provedFrom == never; r.hasSkippedTerms {
-		term = n.drawTermAfter(term)
+		term, n.disk.skipDueAt = n.drawTermAfter(term), n.now+skipSaveDelay
 	}
 	// The replica may have voted in any term up to this one. Recording a vote for
 	// itself prevents a second vote, and the term fences earlier leaders.
@@ -309,10 +309,10 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	}
 }
 
-// announceTerm gives the recovering peers the rejection that their first pre-vote would get, since each skips to a term of its own.
+// announceTerm gives the peers the rejection that their next pre-vote would get, so that none campaigns in vain below the skipped term.
 func (n *Node) announceTerm() {
 	for replica := range n.peers {
-		if report := n.peers[replica].report; report != nil && !report.Trusted {
+		if report := n.peers[replica].report; report != nil {
 			n.deliverRaftMessage(&raftpb.Message{
 				Type: raftpb.MsgPreVoteResp.Enum(), From: new(toRaftID(n.config.Index)), To: new(toRaftID(replica)), Term: new(n.log.term), Reject: new(true),
 			})
