@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -84,7 +85,10 @@ func TestPowerLossKeepsEverySavedUpdate(t *testing.T) {
 		random, model, memory := rand.New(rand.NewPCG(seed, 0)), memstore.New(), vfs.NewCrashableMem()
 		for range 5 {
 			clones, operationCount, source := make(chan *vfs.MemFS, 1000), new(atomic.Uint64), memory
+			var cloning sync.Mutex // A background task's clone must not be queued during a later update.
 			store := openStore(t, errorfs.Wrap(source, errorfs.InjectorFunc(func(errorfs.Op) error {
+				cloning.Lock()
+				defer cloning.Unlock()
 				config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, operationCount.Add(1)))}
 				clones <- source.CrashClone(config)
 				return nil
@@ -95,7 +99,10 @@ func TestPowerLossKeepsEverySavedUpdate(t *testing.T) {
 				after := describeContents(t, model)
 				memory = source.CrashClone(vfs.CrashCloneCfg{})
 				requireContents(t, memory.CrashClone(vfs.CrashCloneCfg{}), after)
-				for count := len(clones); count > 0; count-- {
+				cloning.Lock()
+				count := len(clones)
+				cloning.Unlock()
+				for ; count > 0; count-- {
 					if clone := <-clones; random.IntN(count) < 3 {
 						requireContents(t, clone, before, after)
 					}
