@@ -29,9 +29,9 @@ type field struct {
 }
 
 // startField starts a cluster and its controllers as the documentation does.
-func startField(t *testing.T) *field {
+func startField(t *testing.T, preparations ...func(*deployment)) *field {
 	gateways := clustertest.Reserve(t).Field + "," + clustertest.Reserve(t).Field
-	f := &field{deployment: startDeployment(t, gateways), gatewayList: gateways, controllers: map[int]*exec.Cmd{}}
+	f := &field{deployment: startDeployment(t, gateways, preparations...), gatewayList: gateways, controllers: map[int]*exec.Cmd{}}
 	f.startGateways()
 	var err error
 	f.model, err = grid.Load(f.joinPath("network.json"))

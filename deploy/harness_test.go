@@ -62,12 +62,15 @@ func newDeployment(t *testing.T, clusterName string) *deployment {
 	return d
 }
 
-// startDeployment initializes and starts a cluster as the documentation does.
-func startDeployment(t *testing.T, gateway string) *deployment {
+// startDeployment initializes and starts a cluster as the documentation does. It calls each of preparations before the start.
+func startDeployment(t *testing.T, gateway string, preparations ...func(*deployment)) *deployment {
 	d := newDeployment(t, "cluster")
 	d.environment = append(d.environment, "GATEWAY="+gateway)
 	d.run(`fenmark generate network --feeders 2 --switches 8 -o network.json; fenmark init --network network.json --gateway "$GATEWAY"`)
 	d.reservePorts(gateway)
+	for _, prepare := range preparations {
+		prepare(d)
+	}
 	d.installReplicas(0, 1, 2)
 	d.runBlock("deployment.md", "Run the replicas", 0)
 	return d

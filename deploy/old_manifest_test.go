@@ -1,6 +1,14 @@
 package deploy_test
 
-import "testing"
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"testing"
+
+	"fenmark.example/fenmark/internal/cluster"
+)
 
 // startWithOldDisk revokes the token of ana while replica 2 is down, and stops every replica.
 // old-disk is the directory of replica 1, and safe the cluster directory, from before the revocation.
@@ -61,4 +69,28 @@ func TestOtherRevocationsWithNoWitnessAreNotConfirmed(t *testing.T) {
 			d.expect("fenmark admin "+command, 3, "2 of 3", "old disk could undo it")
 		})
 	}
+}
+
+// downgradeManifests gives the cluster directory and its replicas a manifest of the first format.
+func (d *deployment) downgradeManifests() {
+	directory, err := cluster.Open(d.clusterPath)
+	check(d.t, err)
+	authority, err := tls.LoadX509KeyPair(d.clusterPath+"/authority.pem", d.clusterPath+"/authority.pem")
+	check(d.t, err)
+	manifest := directory.Manifest
+	manifest.Format, manifest.Ancestors, manifest.Signature = "fenmark-manifest/1", nil, nil
+	signedPart, err := json.Marshal(manifest)
+	check(d.t, err)
+	manifest.Signature, err = crypto.SignMessage(authority.PrivateKey.(crypto.Signer), rand.Reader, signedPart, crypto.SHA256)
+	check(d.t, err)
+	check(d.t, cluster.WriteSecret(d.clusterPath+"/manifest.json", manifest.Marshal()))
+	d.run("for replica in cluster/replica-*; do cp cluster/manifest.json $replica; done")
+}
+
+func TestSyncSecuresAnEarlierReleasesManifestWhileAReplicaIsDown(t *testing.T) {
+	f := startField(t, (*deployment).downgradeManifests)
+	f.killReplicas(2)
+	f.run("fenmark admin sync", "2 of 3")
+	f.startReplica(2)
+	f.run("fenmark status --wait replicas --timeout 60s")
 }

@@ -1,14 +1,9 @@
-# Gateways with a second address forward peer datagrams in a loop
+# Neighbouring gateways forwarded peer datagrams to each other for ever
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. Four gateways named each other by addresses that were not the sources of their packets. After a restart, they used three cores with 11 idle controllers.
 
-**Steps.** Give two tied substations two gateways each, and run their controllers. Bind each gateway to `0.0.0.0`, and name the other substation's pair in `--neighbours`
-by an address that is not the source of their packets, such as `127.0.0.2`. Restart the gateways, so that they know no controller for a moment.
+**Cause.** A gateway recognized a neighbour's datagram only by its source address. Otherwise it learned that address as the controller's, and forwarded the datagram again.
 
-**Seen.** With 11 controllers, the four gateways used three cores for the rest of the run, and `status` showed no problem. Faults were still isolated in time.
-It does not happen with the neighbours named as `127.0.0.1`.
+**Fix.** A datagram for a neighbour gets a prefix of two bytes, and the receiver goes by that.
 
-**Likely cause.** `routeDatagram` recognizes a forwarded datagram only by its source address. From any other address it learns the neighbour as the controller's own,
-and forwards the datagram again. Nothing marks a forwarded datagram or counts its hops.
-
-**Open.** `TestForwardedDatagramFromASecondAddressIsNotForwardedAgain` in `internal/gateway`.
+**Test.** `TestDatagramFromANeighboursOtherAddressIsNotPassedOn` in `internal/gateway`.

@@ -1,14 +1,11 @@
-# A viewer's unread answers through `/leader` block the operators' answers
+# One viewer's unread answers blocked every forwarded answer at a follower
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. After about 350 unread lists of 3 MB through `/leader`, the follower held 1.2 GiB, and an operator's writes got no answers there.
 
-**Steps.** Place 2,500 tags with reasons of 1,000 bytes. With one viewer's token, open 30 connections a second to a follower, call `ListTags` through `/leader` on each
-with `Accept-Encoding: identity`, and read nothing. Meanwhile, call `PlaceTag` through `/leader` at that follower with another token.
+**Cause.** The forwarder had Go's default HTTP/2 windows. It buffered up to 4 MiB of each answer, outside every budget, until the shared connection's 1 GiB was full.
 
-**Seen.** The follower grew to 1.2 GiB. By 400 requests, the writes committed but got no answer within 4 s, until the first readers were cut off.
-The same calls at the leader blocked nobody.
+**Fix.** It buffers 64 KiB of each. The rest stays at the leader, which charges it to the caller's token.
 
-**Likely cause.** `buildPeerTransport` has the default HTTP/2 windows: 4 MiB for a stream, and 1 GiB for the connection that all callers share.
-The follower buffers each whole answer, which frees the leader's budget, and its own budget counts only the proxy's copy buffer.
+**Cost.** A forwarded answer travels at 64 KiB for each round trip between the replicas.
 
-**Open.** `TestForwarderBuffersLittleOfAnUnreadAnswer` in `internal/server`.
+**Test.** `TestUnreadForwardedAnswerStaysAtTheLeader` in `internal/server`.

@@ -1,11 +1,9 @@
-# After the upgrade, `admin sync` fails while a replica is down (open)
+# After an upgrade, `admin sync` failed whenever a replica was down
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. The command blamed the witnesses, although they answered. It had only warned until [it began to wait like a revocation](outdated-replica-revives-field-key.md).
 
-**Steps.** Upgrade a cluster from `6ad9d68`, and change no credential. Stop one replica, and run `fenmark admin sync`.
+**Cause.** No leader logs a manifest of the first format, so it is never secured.
 
-**Seen.** It exits with status 3 and blames the witnesses, although they acknowledge writes. After one change of credentials, it succeeds.
+**Fix.** With a replica down, `sync` replaces such a manifest by a successor.
 
-**Likely cause.** `ListDigests` is empty for a manifest of format 1, so no leader logs it, and it never counts as secured.
-
-**Open.** `TestSyncOfAFirstFormatManifestHasADigestToLog` in `internal/cluster` is expected to fail. It checks that cause, and does not run the command.
+**Test.** `TestSyncSecuresAnEarlierReleasesManifestWhileAReplicaIsDown` in `deploy`.

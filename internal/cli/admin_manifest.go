@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -111,10 +112,15 @@ type syncCommand struct {
 
 func (c *syncCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
-		if _, _, err := session.reconcileManifest(ctx, c.DiscardStaged); err != nil {
+		held, fetchErr, err := session.reconcileManifest(ctx, c.DiscardStaged)
+		if err != nil {
 			return err
 		}
 		session.isRevoking = true // Any change that a replica lacks may be a revocation.
+		// No leader logs a manifest of the first format, so only a successor can be secured.
+		if fetchErr == nil && slices.Contains(held, nil) && session.Manifest.ListDigests() == nil {
+			return session.publishManifest(ctx)
+		}
 		return session.sendManifest(ctx)
 	})
 }

@@ -6,6 +6,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net/netip"
@@ -21,6 +22,8 @@ const (
 	// emptied, and the controllers' next heartbeats fill it again.
 	maxControllerCount = 1 << 21
 	logInterval        = time.Minute
+	// neighbourPrefix marks a datagram that a gateway has passed to a neighbour, whose source address may be any of that gateway's.
+	neighbourPrefix = "\x00\x02"
 	// heartbeatGatherTime is the least time between two bundles of heartbeats. Each packet costs a replica more than the datagrams in it.
 	heartbeatGatherTime = 10 * time.Millisecond
 )
@@ -95,13 +98,13 @@ func (r *router) flushSender(sender *udpbatch.Sender) {
 }
 
 func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
+	datagram, isFromNeighbour := bytes.CutPrefix(datagram, []byte(neighbourPrefix))
 	from, to, ok := fieldlink.ParseHeader(datagram)
 	if !ok || from.IsReplica() && to.IsReplica() {
 		r.counters.Malformed++
 		return
 	}
 	isPeerDatagram := !from.IsReplica() && !to.IsReplica()
-	isFromNeighbour := isPeerDatagram && FindName(r.neighbours, source) >= 0
 	if !from.IsReplica() && !isFromNeighbour {
 		if len(r.controllers) >= maxControllerCount {
 			clear(r.controllers)
@@ -123,8 +126,9 @@ func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
 	r.sendIfValid(sources.newest.address, datagram)
 	switch mayBeElsewhere := isPeerDatagram && !isFromNeighbour && (!isKnown || sources.isSilent(r.now)); {
 	case mayBeElsewhere && len(r.neighbours) > 0:
+		marked := append([]byte(neighbourPrefix), datagram...)
 		for _, neighbour := range r.neighbours {
-			r.sendIfValid(neighbour.GetAddress(), datagram)
+			r.sendIfValid(neighbour.GetAddress(), marked)
 		}
 	case !isKnown:
 		if r.counters.NoRoute++; mayBeElsewhere {

@@ -1,11 +1,6 @@
 package replica_test
 
-import (
-	"errors"
-	"testing"
-
-	"fenmark.example/fenmark/internal/knownbug"
-)
+import "testing"
 
 func TestReplicaRejoinsAfterCompactingLostEmptyEntries(t *testing.T) {
 	r := prepareRollback(t, 40)
@@ -15,10 +10,7 @@ func TestReplicaRejoinsAfterCompactingLostEmptyEntries(t *testing.T) {
 	r.setFieldCutOff(false)
 	r.loseEntries()
 	r.restartLeader()
-	knownbug.ExpectFailure(t, "compacted-lost-entries-block-rejoin", func() error {
-		if r.replicas[r.leader].Status().Diverged {
-			return errors.New("the former leader keeps a diverged log, expected it to follow")
-		}
-		return nil
-	})
+	if r.replicas[r.leader].Status().Diverged {
+		t.Error("the former leader keeps a diverged log, expected it to follow")
+	}
 }

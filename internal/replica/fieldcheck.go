@@ -15,8 +15,9 @@ const (
 	// The leader's link is suspect, for at most maxSuspectTime, once minUnansweredCount datagrams have had no reply.
 	minUnansweredCount = 2
 	maxSuspectTime     = 3 * time.Second
-	// A new leader knows nothing of its link, so its first initialProbeCount probes have the pace of a suspect one.
+	// A new leader knows nothing of its link, so up to initialProbeCount probes in its first initialProbeTime have the pace of a suspect one.
 	initialProbeCount = 12
+	initialProbeTime  = 400 * time.Millisecond
 	// silentCount datagrams in a row without a reply are beyond ordinary loss.
 	silentCount = 12
 	// From maxInputDelay on, replies may be waiting in this replica's own queues, so probes prove nothing.
@@ -81,7 +82,8 @@ func (c *fieldCheck) getReplyTimeout() time.Duration { return 2 * c.roundTrip }
 
 func (c *fieldCheck) getPace() probePace {
 	overdue := c.now - max(c.unansweredSince+c.getReplyTimeout(), c.inactiveAt)
-	if len(c.history) < initialProbeCount || c.ownScore >= linkscore.Suspect || c.hasRecoveringLink || c.unansweredCount >= minUnansweredCount && overdue > 0 && overdue < maxSuspectTime {
+	isNew := len(c.history) < initialProbeCount && c.now-c.inactiveAt < initialProbeTime
+	if isNew || c.ownScore >= linkscore.Suspect || c.hasRecoveringLink || c.unansweredCount >= minUnansweredCount && overdue > 0 && overdue < maxSuspectTime {
 		return suspectPace
 	}
 	return routinePace

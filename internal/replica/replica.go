@@ -107,7 +107,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.health = newHealthExchange(r)
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
-		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
+		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
 	}
 	if config.AdvanceClock != nil {

@@ -156,7 +156,7 @@ func (c *cluster) startReplica(index int) {
 		Index: index, Count: len(c.replicas), Store: r.store, Machine: r.machine, Seed: c.random.Uint64(), SnapshotEntries: c.snapshotEntries,
 		StartSave:     func(update replication.Update) { r.update, r.savedAt = &update, c.now+r.saveTime },
 		ListWitnesses: func() []uint32 { return []uint32{0} },
-		IsReplaceable: func([]byte) bool { return c.isReplaceable },
+		IsReplaceable: func() bool { return c.isReplaceable },
 	}, 0)
 	if err != nil {
 		failf("start replica %d: %v", index, err)

@@ -111,7 +111,7 @@ func (n *Node) buildUpdate() Update {
 		State: State{
 			Term: n.log.term, Vote: n.log.vote, Commit: n.log.commit,
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
-			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips,
+			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips, Irreplaceable: &StoredPosition{n.log.irreplaceable.term, n.log.irreplaceable.index},
 		},
 		Snapshot:         n.disk.snapshot,
 		IsCompaction:     n.disk.snapshot != nil && n.disk.firstUnsaved > n.log.base.index,

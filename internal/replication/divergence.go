@@ -1,9 +1,6 @@
 package replication
 
 import (
-	"cmp"
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -32,8 +29,7 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipL
 		return true
 	}
 	if n.divergence == nil || n.divergence.Commit != n.log.commit {
-		// Compacted entries count as irreplaceable.
-		last := cmp.Or(n.findIrreplaceable(), n.log.base)
+		last := n.log.irreplaceable
 		n.divergence = &replicationpb.Divergence{Term: last.term, Index: last.index, Commit: n.log.commit}
 		n.counters["log_diverged"]++
 		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)
@@ -46,16 +42,6 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipL
 	}
 	n.peers[from].isDivergenceDue, n.contradictedAt = true, n.now
 	return false
-}
-
-// findIrreplaceable returns the last committed entry that must not be lost, or zeros.
-func (n *Node) findIrreplaceable() position {
-	for _, entry := range slices.Backward(n.log.entries[:n.log.commit-n.log.base.index]) {
-		if data := entry.GetData(); len(data) > 0 && (n.config.IsReplaceable == nil || !n.config.IsReplaceable(data)) {
-			return position{entry.GetTerm(), entry.GetIndex()}
-		}
-	}
-	return position{}
 }
 
 // handleDivergence is the leader's side of the exchange.

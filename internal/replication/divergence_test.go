@@ -73,6 +73,25 @@ func TestDivergedLogOfReplaceableEntriesIsReplaced(t *testing.T) {
 	})
 }
 
+func TestCompactedIrreplaceableEntryIsKept(t *testing.T) {
+	runStory(t, 3, func(c *cluster, _ []int) {
+		c.snapshotEntries = 1
+		c.crashAll()
+		c.startAll()
+		c.commitEntries(1, 5*time.Second)
+		c.waitForConvergence(3 * time.Second)
+		leader := c.findLeader()
+		lost := c.loseEntries([]int{leader, (leader + 1) % 3, (leader + 2) % 3})
+		c.commitEntries(5, time.Second)
+		c.healLinks()
+		c.runFor(3 * time.Second)
+		contents, _ := c.replicas[leader].store.Load()
+		if status := c.getStatus(leader); status.Applied != lost.Applied || !status.HistoryConflict || contents.State.Irreplaceable.Index != lost.Applied {
+			failf("former leader has status %+v and stores %+v, expected a conflict at index %d", status, contents.State.Irreplaceable, lost.Applied)
+		}
+	})
+}
+
 func TestLeadersOwnUncommittedEntriesDoNotCountAsDiscarded(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		c.waitForConvergence(time.Second)

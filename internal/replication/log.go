@@ -38,6 +38,8 @@ type memoryLog struct {
 	entries    []*raftpb.Entry
 	skips      skipList
 	applied    position
+	// irreplaceable is the last applied entry that must not be lost, or the end of a snapshot whose entries are unknown.
+	irreplaceable position
 	// termStartIndex is an upper bound on the index of the first entry of applied.term.
 	termStartIndex uint64
 	// snapshotIndex is that of the latest snapshot, and bytesSinceSnapshot the
@@ -60,6 +62,9 @@ func newLog(contents Contents, machine Machine, replicaCount int) (*memoryLog, e
 		if err := l.installSnapshot(contents.Snapshot, contents.State.Skips); err != nil {
 			return nil, err
 		}
+	}
+	if stored := contents.State.Irreplaceable; stored != nil {
+		l.irreplaceable = position{stored.Term, stored.Index}
 	}
 	for _, entry := range contents.Entries {
 		l.appendEntries([]*raftpb.Entry{{Index: new(entry.Index), Term: new(entry.Term), Data: entry.Data}})
@@ -133,7 +138,7 @@ func (l *memoryLog) installSnapshot(snapshot Snapshot, skips skipList) error {
 	}
 	l.base, l.skips = position{snapshot.Term, snapshot.Index}, skips.selectThrough(snapshot.Index)
 	l.entries, l.applied, l.termStartIndex, l.commit = nil, l.base, snapshot.Index, max(l.commit, snapshot.Index)
-	l.snapshotIndex, l.bytesSinceSnapshot, l.snapshotBytes = snapshot.Index, 0, len(snapshot.Data)
+	l.snapshotIndex, l.bytesSinceSnapshot, l.snapshotBytes, l.irreplaceable = snapshot.Index, 0, len(snapshot.Data), l.base
 	return nil
 }
 

@@ -71,9 +71,9 @@ type Config struct {
 	// PrepareSnapshot, if not nil, does a bounded part of the work of the next Machine.Snapshot, and
 	// reports whether little is left. Each Flush calls it once while a snapshot is needed.
 	PrepareSnapshot func() bool
-	// IsReplaceable reports that the Machine can do without a committed entry that the
-	// group has lost, because it can derive the content again. nil means that no entry is.
-	IsReplaceable func(data []byte) bool
+	// IsReplaceable reports that the Machine could do without the entry that it has just applied, if the
+	// group lost it, because it can derive the content again. nil means that no entry is.
+	IsReplaceable func() bool
 	// ListWitnesses returns the addresses of the controllers that secure entries, as of the Machine's state. nil means none.
 	ListWitnesses func() []uint32
 }

@@ -20,6 +20,9 @@ func (n *Node) drainReady() error {
 		for _, entry := range ready.CommittedEntries {
 			n.status.Applied, n.status.AppliedTerm = entry.GetIndex(), entry.GetTerm()
 			n.log.applyEntry(entry)
+			if len(entry.GetData()) > 0 && (n.config.IsReplaceable == nil || !n.config.IsReplaceable()) {
+				n.log.irreplaceable.advanceTo(n.log.applied)
+			}
 		}
 		for _, message := range ready.Messages {
 			if !raft.IsLocalMsgTarget(message.GetTo()) {

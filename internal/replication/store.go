@@ -37,9 +37,17 @@ type State struct {
 	DiscardedIndex uint64 `json:"discarded_index,omitempty"`
 	// Skips lists where the log, compacted entries included, skips terms.
 	Skips []Skip `json:"skips,omitempty"`
+	// Irreplaceable is at or after every compacted entry that must not be lost. If it is nil, any of them may be one.
+	Irreplaceable *StoredPosition `json:"irreplaceable,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.
 	// Its length is the size of the group, and 0 in an empty store.
 	WriteCounts []uint64 `json:"write_counts"`
+}
+
+// StoredPosition identifies a log entry in a State.
+type StoredPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
 }
 
 // Entry is one log entry.

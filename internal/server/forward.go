@@ -27,6 +27,9 @@ const (
 	leaderPrefix = "/leader"
 	// forwardTimeout applies to the dial and to the start of the response, but not to the transfer of either body.
 	forwardTimeout = 2 * time.Second
+	// forwardBufferBytes bounds the unread part of an answer here, so the rest stays charged to its token at the leader.
+	// maxCallCount of them fill only half of the connection's window of 1 GiB, which all callers share.
+	forwardBufferBytes = 64 << 10
 	// forwardPingTimeout is both the idle time before an HTTP/2 ping and the time allowed
 	// for its answer. It retires a connection to a machine that lost power.
 	forwardPingTimeout = time.Second
@@ -63,7 +66,7 @@ func (s *Server) buildForwarder() http.Handler {
 func (s *Server) buildProxy(index int) *httputil.ReverseProxy {
 	errorWriter := connect.NewErrorWriter()
 	transport := s.buildPeerTransport(index)
-	transport.ResponseHeaderTimeout = forwardTimeout
+	transport.ResponseHeaderTimeout, transport.HTTP2.MaxReceiveBufferPerStream = forwardTimeout, forwardBufferBytes
 	return &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "https", s.directory.Manifest().Replicas[index].Endpoints.API

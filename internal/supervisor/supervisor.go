@@ -62,7 +62,8 @@ type Supervisor struct {
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel migrate.Version
 	// lastChangeIndex is the index of the last entry with records, or 0 if a snapshot hides it.
-	lastChangeIndex uint64
+	lastChangeIndex        uint64
+	isLastEntryReplaceable bool
 	// confirmedAt holds, for a tagged segment, a local time at or after the last confirmation of a tag on it.
 	confirmedAt map[grid.SegmentIndex]time.Duration
 	// supersededPlans is ascending by appliedVersion, and includes every one above SecuredVersion that no snapshot hides.
@@ -114,6 +115,7 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 	if err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", index, err)
 	}
+	s.isLastEntryReplaceable = entry.Model == nil && len(entry.Receipts) == 0 && !entry.Policy.GetEntriesLost()
 	s.dateConfirmations(now, entry)
 	s.adoptSettings()
 	if s.Leader != nil {
@@ -122,12 +124,9 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 	return entry, nil
 }
 
-// IsReplaceable reports that a log entry holds no operator's write, so that a leader
+// IsReplaceable reports that the entry that Apply last returned holds no operator's write, so that a leader
 // that lacks it can derive the same from the controllers' statuses.
-func IsReplaceable(data []byte) bool {
-	entry, err := state.Decode(data)
-	return err == nil && len(entry.Receipts) == 0 && !entry.Policy.GetEntriesLost()
-}
+func (s *Supervisor) IsReplaceable() bool { return s.isLastEntryReplaceable }
 
 // ListWitnesses returns the addresses of the committed set of witnesses.
 func (s *Supervisor) ListWitnesses() []uint32 { return s.Committed.ListWitnesses(s.initialWitnesses) }
