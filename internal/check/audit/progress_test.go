@@ -59,6 +59,12 @@ func TestPromise7FreshOrRefused(t *testing.T) {
 	const silentRestart = "1 failure_start 2\n1 failure_start 3\n2 failure_start 0 0\n3 failure_end 0 0\n"
 	restarts := strings.Join([]string{killReplicas("kept"), killReplicas("kept"), makeEvent("radio_down", `"substation": "t1"`), makeEvent("radio_down", `"substation": "t2"`)}, ",")
 	answers := repeatQuery(50, 19, "sA1=closed")
+	// Four of the eight witnesses restart, and those in moreIDs. Later, one replica restarts while another is down.
+	restartWitnesses := func(disk, moreIDs string) string {
+		kill := makeEvent("controller_kill", `"disk": "`+disk+`", "switches": ["cbA", "sA1", "sA2", "tieB"`+moreIDs+`]`)
+		return strings.Join([]string{killReplicas("kept"), killReplicas("kept"), kill}, ",")
+	}
+	bareRestart := "1 failure_start 2\n2 failure_end 2\n10 failure_start 0 0\n10 failure_start 1 1\n11 failure_end 0 0\n" + repeatQuery(60, 9, "refused")
 	runPromiseCases(t, FreshOrRefused, []promiseCase{
 		{"stale within 5 s", "", story{script: restoration + "15 query cbA=open sA1=closed version=1\n15.1 query sA1=open version=2"}},
 		{"stale beyond 5 s", "not true at any time", story{script: restoration + "15.4 query sA1=closed"}},
@@ -78,6 +84,11 @@ func TestPromise7FreshOrRefused(t *testing.T) {
 		{"witnesses lost during a recovery", "", story{events: restarts, script: answers + "2 failure_start 1 1\n2 failure_start 0 0\n3 failure_end 0 0\n4 failure_start 2\n" + repeatQuery(60, 9, "refused")}},
 		{"witnesses lost after a recovery", "refused 9 of 28", story{events: restarts, script: answers + "2 failure_start 1 1\n2 failure_start 0 0\n3 failure_end 0 0\n7 failure_start 2\n" + repeatQuery(60, 9, "refused")}},
 		{"refused after a controller has returned", "refused 9 of 28", story{events: restarts, script: answers + silentRestart + "2 failure_start 1 1\n30 failure_end 2\n" + repeatQuery(60, 9, "refused")}},
+		{"refused with a write quorum of empty witnesses", "", story{events: restartWitnesses("empty", `, "cbB"`), script: bareRestart}},
+		{"refused with fewer empty witnesses", "refused 9 of 9", story{events: restartWitnesses("empty", ""), script: bareRestart}},
+		{"refused with witnesses that kept their disks", "refused 9 of 9", story{events: restartWitnesses("kept", `, "cbB"`), script: bareRestart}},
+		{"refused after a leader reached the empty witnesses", "refused 9 of 9", story{events: restartWitnesses("empty", `, "cbB"`), script: bareRestart + "8 query sA1=closed"}},
+		{"refused after a recovery with empty witnesses", "refused 9 of 9", story{events: restartWitnesses("empty", `, "cbB"`), script: bareRestart + "13 query sA1=closed"}},
 		{"too many unknown", "2 of 21 states", story{script: answers + repeatQuery(60, 2, "sA1=unknown")}},
 		{"unknown on a slow radio", "", story{settings: `"radio": {"loss": 0.3}`, script: answers + repeatQuery(60, 2, "sA1=unknown")}},
 		{"unknown while inoperable", "", story{events: failSwitch("uplink_down", "sA2"), script: answers + "5 failure_start 0\n" + repeatQuery(60, 9, "sA2=unknown")}},

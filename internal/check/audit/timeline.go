@@ -45,6 +45,8 @@ type switchConditions struct {
 	indicatorFalse   intervalSet
 	// grantLosses are the periods at whose end the controller has no grant yet.
 	grantLosses []interval
+	// diskLosses are the kills after which the controller starts empty.
+	diskLosses []interval
 }
 
 // timeline holds the conditions that do not depend on switch positions.
@@ -73,7 +75,7 @@ func buildTimeline(d *runData) *timeline {
 			t.editSwitch(index).addControllerLoss(interval{-forever, forever})
 		}
 	}
-	silenceForWrite, silenceForRecovery := t.findWitnessSilence(d.model)
+	silenceForWrite, silenceForRecovery := t.findWitnessSilence(d)
 	t.majority = computeMajority(d.scenario.Replicas, t.failures, t.findFieldSilence(), silenceForRecovery)
 	t.unsecured = t.majority.findUnsecured(silenceForWrite)
 	t.addOperations(d)
@@ -165,7 +167,7 @@ func (c *switchConditions) addFailure(f failure) {
 		c.restarts = append(c.restarts, f.end)
 		c.addControllerLoss(f.interval)
 		if f.event.Disk == scenario.DiskEmpty || f.event.Disk == scenario.DiskCorrupt {
-			c.grantLosses = append(c.grantLosses, f.interval)
+			c.grantLosses, c.diskLosses = append(c.grantLosses, f.interval), append(c.diskLosses, f.interval)
 		}
 	case scenario.CabinetReplace:
 		c.replacements = append(c.replacements, f.start)
