@@ -23,7 +23,7 @@ const (
 	// stored index tells a write that was reported as in effect from one that never committed.
 	commitSaveDelay = 500 * time.Millisecond
 	// skipSaveDelay is how long a skipped term waits for a vote to accompany. The vote would otherwise wait for that write, and then for its own.
-	skipSaveDelay = 2*electionTimeout + maxRoundTrip
+	skipSaveDelay = 2 * time.Second
 	// maxHeldPromises bounds the messages to peers that wait for one write. Raft repeats a dropped one.
 	maxHeldPromises = 1 << 14
 	// allSaved is diskState.firstUnsaved while no entry waits for a write.

@@ -333,7 +333,8 @@ func (n *Node) handleUnreachableFloor() {
 	}
 	n.openWitnessWindow()
 	n.sendProbes() // A replica that is merely cut off must not skip terms, which would depose the leader.
-	if r.witnessPhase != witnessesCollected || n.countVotingPeers()+1 < n.getQuorum() {
+	isElectionRunning := n.now-n.election.saveSeenAt < saveNoticeTimeout
+	if r.witnessPhase != witnessesCollected || n.countVotingPeers()+1 < n.getQuorum() || isElectionRunning {
 		return
 	}
 	n.counters["floor_lowered"]++
