@@ -2,13 +2,14 @@ package importer
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
+	"math/cmplx"
 	"slices"
 	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/powerflow"
 )
 
@@ -281,16 +282,27 @@ func TestVoltageControlConvergesWhereLossMovesTheVoltage(t *testing.T) {
 	requireValues(t, map[string][2]float64{"the generator's voltage": {solveVoltage(t, model, "1"), 1.05}})
 }
 
-// The solution has the generator absorb 14.6 Mvar.
+// With 10 MW at 0.98 pu behind 9 + 4j ohms, the generator absorbs 14.6 Mvar.
 func TestVoltageControlConvergesAtExtremeReactivePower(t *testing.T) {
-	n := newTestNet(20, 20)
-	line := n.addLine(0, 1)
-	line["length_km"], line["r_ohm_per_km"], line["x_ohm_per_km"] = 10, 0.9, 0.4
-	n.addRow("gen", cells{"bus": 1, "p_mw": 10, "vm_pu": 0.98})
-	knownbug.ExpectFailure(t, "import-voltage-control-diverges", func() error {
-		_, err := Import("net.json", []byte(n.encodeFile(t)), Options{})
-		return err
-	})
+	for _, ohms := range []complex128{1 + 4i, 3 + 1i, 3 + 4i, 6 + 1i, 6 + 2i, 9 + 0.5i, 9 + 1i, 9 + 2i, 9 + 4i, 12 + 1i} {
+		for _, mw := range []float64{1, 2, 4, 6, 8, 10} {
+			for _, setpointPU := range []float64{0.95, 0.98, 1, 1.02, 1.05} {
+				// The angle of the generator's voltage follows from its active power.
+				impedancePU, angle := cmplx.Polar(ohms / 400)
+				if cosine := setpointPU*math.Cos(angle) - mw*impedancePU/setpointPU; cosine >= 1 {
+					continue
+				}
+				t.Run(fmt.Sprint(ohms, mw, setpointPU), func(t *testing.T) {
+					n := newTestNet(20, 20)
+					line := n.addLine(0, 1)
+					line["length_km"], line["r_ohm_per_km"], line["x_ohm_per_km"] = 10, real(ohms)/10, imag(ohms)/10
+					n.addRow("gen", cells{"bus": 1, "p_mw": mw, "vm_pu": setpointPU})
+					model, _ := n.importModel(t)
+					requireValues(t, map[string][2]float64{"the generator's voltage": {solveVoltage(t, model, "1"), setpointPU}})
+				})
+			}
+		}
+	}
 }
 
 func TestAbsorbedReactivePowerIsLoad(t *testing.T) {

@@ -13,9 +13,8 @@ const (
 	maxIterationCount = 2000
 	// Reactive power is corrected once the voltages change by less than settledFraction of their deviation from the setpoints.
 	settledFraction = 0.05
-	// A correction that leaves more than minDeviationRatio of the deviation halves the later ones, down to minStepFraction.
-	minDeviationRatio = 0.9
-	minStepFraction   = 0.125
+	// Voltages that have not settled maxSettlingCount iterations after a correction have collapsed.
+	maxSettlingCount = 30
 	// maxRegulatingBusCount bounds the dense matrix that couples the generators with voltage control.
 	maxRegulatingBusCount = 300
 )
@@ -160,10 +159,8 @@ func (f *circuitFlow) iterateVoltages() bool {
 			reactances.addEntry(i, j, complex(imag(column[f.nodeOf[other]]), 0))
 		}
 	}
-	sensitivities := reactances.factorMatrix()
-	next, corrections := make([]complex128, len(f.nodes)), make([]complex128, len(regulating))
-	// On a resistive feeder, the loss of the reactive current moves the voltage more than the reactance predicts.
-	stepFraction, previousDeviation := 1.0, math.Inf(1)
+	next, deviations := make([]complex128, len(f.nodes)), make([]float64, len(regulating))
+	control := voltageControl{circuitFlow: f, regulating: regulating, sensitivities: reactances.factorMatrix(), gain: 1}
 	for range maxIterationCount {
 		for node, index := range f.nodes {
 			b, voltage := &f.buses[index], f.voltages[node]
@@ -178,22 +175,16 @@ func (f *circuitFlow) iterateVoltages() bool {
 			change, f.voltages[node] = max(change, cmplx.Abs(voltage-f.voltages[node])), voltage
 		}
 		for i, index := range regulating {
-			deviation := f.buses[index].setpointPU - cmplx.Abs(next[f.nodeOf[index]])
-			maxDeviation, corrections[i] = max(maxDeviation, math.Abs(deviation)), complex(0, 1000*deviation)
+			deviations[i] = f.buses[index].setpointPU - cmplx.Abs(next[f.nodeOf[index]])
+			maxDeviation = max(maxDeviation, math.Abs(deviations[i]))
 		}
 		if max(change, maxDeviation) < solverTolerancePU {
 			return true
 		}
-		if change > settledFraction*maxDeviation {
-			continue
-		}
-		if maxDeviation > minDeviationRatio*previousDeviation {
-			stepFraction = max(stepFraction/2, minStepFraction)
-		}
-		previousDeviation = maxDeviation
-		sensitivities.solveInPlace(corrections)
-		for i, index := range regulating {
-			f.buses[index].generation += complex(stepFraction, 0) * corrections[i]
+		if control.iterationCount++; change <= settledFraction*maxDeviation {
+			control.correctReactivePower(deviations)
+		} else if control.iterationCount > maxSettlingCount {
+			control.halveStep()
 		}
 	}
 	f.problems.Addf("the file's load flow did not converge in %d iterations; check the units of its loads and impedances", maxIterationCount)
