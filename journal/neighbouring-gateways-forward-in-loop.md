@@ -6,4 +6,4 @@ Found by a tester (a model) on real processes. Four gateways named each other by
 
 **Fix.** A datagram for a neighbour gets a prefix of two bytes, and the receiver goes by that.
 
-**Test.** `TestDatagramFromANeighboursOtherAddressIsNotPassedOn` in `internal/gateway`.
+**Test.** `TestForwardedDatagramFromASecondAddressIsNotForwardedAgain` in `internal/gateway`.

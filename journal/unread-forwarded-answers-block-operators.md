@@ -8,4 +8,4 @@ Found by a tester (a model) on real processes. After about 350 unread lists of 3
 
 **Cost.** A forwarded answer travels at 64 KiB for each round trip between the replicas.
 
-**Test.** `TestUnreadForwardedAnswerStaysAtTheLeader` in `internal/server`.
+**Test.** `TestForwarderBuffersLittleOfAnUnreadAnswer` in `internal/server`.

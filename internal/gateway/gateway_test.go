@@ -205,16 +205,3 @@ func TestPeerDatagramFollowsAControllerToANeighbour(t *testing.T) {
 	expectDatagram(t, neighbour, report)
 	expectDatagram(t, collector, report)
 }
-
-func TestDatagramFromANeighboursOtherAddressIsNotPassedOn(t *testing.T) {
-	replica, collector, listedAddress := listenOnLoopback(t), listenOnLoopback(t), listenOnLoopback(t)
-	sendDatagram := startGateway(t, clustertest.Reserve(t).Field, parseNames(t, replica.LocalAddr().String()), parseNames(t, listedAddress.LocalAddr().String()))
-	sendDatagram(collector, buildDatagram(fieldlink.ControllerAddress(0), fieldlink.ControllerAddress(1)))
-	forwarded := make([]byte, udpbatch.MaxBundleBytes)
-	size, err := listedAddress.Read(forwarded)
-	check(t, err)
-	sendDatagram(listenOnLoopback(t), forwarded[:size])
-	next := buildDatagram(fieldlink.ControllerAddress(0), fieldlink.ControllerAddress(2))
-	sendDatagram(collector, next)
-	expectDatagram(t, listedAddress, next)
-}

@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/udpbatch"
 )
 
@@ -26,10 +24,7 @@ func TestForwardedDatagramFromASecondAddressIsNotForwardedAgain(t *testing.T) {
 	sendToSecond(sender, receivePacket())
 	sentinel := buildDatagram(fieldlink.ControllerAddress(2), fieldlink.ControllerAddress(3))
 	sendToSecond(sender, sentinel)
-	knownbug.ExpectFailure(t, "neighbouring-gateways-forward-in-loop", func() error {
-		if !bytes.HasSuffix(receivePacket(), sentinel) {
-			return errors.New("the second gateway forwarded the first one's packet to its neighbour")
-		}
-		return nil
-	})
+	if !bytes.HasSuffix(receivePacket(), sentinel) {
+		t.Error("the second gateway forwarded the first one's packet to its neighbour")
+	}
 }

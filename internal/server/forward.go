@@ -66,7 +66,7 @@ func (s *Server) buildForwarder() http.Handler {
 func (s *Server) buildProxy(index int) *httputil.ReverseProxy {
 	errorWriter := connect.NewErrorWriter()
 	transport := s.buildPeerTransport(index)
-	transport.ResponseHeaderTimeout, transport.HTTP2.MaxReceiveBufferPerStream = forwardTimeout, forwardBufferBytes
+	transport.ResponseHeaderTimeout = forwardTimeout
 	return &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "https", s.directory.Manifest().Replicas[index].Endpoints.API
@@ -101,7 +101,7 @@ func (s *Server) buildPeerTransport(index int) *http.Transport {
 			return (&tls.Dialer{Config: s.buildForwardingTLSConfig(index)}).DialContext(ctx, network, address)
 		},
 		ForceAttemptHTTP2: true, IdleConnTimeout: idleTimeout / 2,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: forwardPingTimeout, PingTimeout: forwardPingTimeout},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: forwardPingTimeout, PingTimeout: forwardPingTimeout, MaxReceiveBufferPerStream: forwardBufferBytes},
 	}
 }
 

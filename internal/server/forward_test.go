@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -76,36 +75,13 @@ func TestFailedForwardingSaysWhetherAWriteMayCommit(t *testing.T) {
 	}
 	expectCodes(fenmarkv1.Refusal_CODE_NOT_LEADER, fenmarkv1.Refusal_CODE_NOT_LEADER)
 
-	startLeader(t, s, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
-	expectCodes(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN, fenmarkv1.Refusal_CODE_NOT_LEADER)
-}
-
-// startLeader serves handler at the API address of replica 0.
-func startLeader(t *testing.T, s *Server, handler http.HandlerFunc) {
 	listener, err := net.Listen("tcp", s.directory.Manifest().Replicas[0].Endpoints.API)
 	clustertest.Check(t, err)
 	leader := &httptest.Server{
 		Listener: listener, EnableHTTP2: true, TLS: &tls.Config{Certificates: []tls.Certificate{*s.directory.Identity()}},
-		Config: &http.Server{Handler: handler},
+		Config: &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })},
 	}
 	leader.StartTLS()
-	t.Cleanup(leader.Close)
-}
-
-func TestUnreadForwardedAnswerStaysAtTheLeader(t *testing.T) {
-	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0), logger: slog.New(slog.DiscardHandler)}
-	writeErrors := make(chan error, 1)
-	startLeader(t, s, func(writer http.ResponseWriter, _ *http.Request) {
-		controller := http.NewResponseController(writer)
-		_ = controller.Flush()
-		_ = controller.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
-		_, err := writer.Write(make([]byte, 1<<20))
-		writeErrors <- err
-	})
-	response, err := (&http.Client{Transport: s.buildProxy(0).Transport}).Get("https://" + s.directory.Manifest().Replicas[0].Endpoints.API)
-	clustertest.Check(t, err)
-	defer response.Body.Close()
-	if <-writeErrors == nil {
-		t.Error("the follower buffered 1 MiB of an unread answer")
-	}
+	defer leader.Close()
+	expectCodes(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN, fenmarkv1.Refusal_CODE_NOT_LEADER)
 }

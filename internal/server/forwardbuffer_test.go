@@ -2,14 +2,12 @@ package server
 
 import (
 	"crypto/tls"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
-	"fenmark.example/fenmark/internal/knownbug"
 )
 
 func TestForwarderBuffersLittleOfAnUnreadAnswer(t *testing.T) {
@@ -27,13 +25,10 @@ func TestForwarderBuffersLittleOfAnUnreadAnswer(t *testing.T) {
 	response, err := forwarder.Get(leader.URL)
 	clustertest.Check(t, err)
 	defer response.Body.Close()
-	knownbug.ExpectFailure(t, "unread-forwarded-answers-block-operators", func() error {
-		select {
-		case err := <-sent:
-			clustertest.Check(t, err)
-			return fmt.Errorf("the forwarder accepted all %d bytes of an answer that nobody reads", answerBytes)
-		case <-time.After(clustertest.Timeout):
-			return nil
-		}
-	})
+	select {
+	case err := <-sent:
+		clustertest.Check(t, err)
+		t.Errorf("the forwarder accepted all %d bytes of an answer that nobody reads", answerBytes)
+	case <-time.After(2 * time.Second):
+	}
 }
