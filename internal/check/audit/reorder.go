@@ -11,8 +11,10 @@ import (
 
 // GetOrderingWindow returns the time within which no sensor orders events at two switches. Each senses
 // its own event up to sense_ms late, and likewise the loss of voltage that relates their clocks.
+// The clocks count milliseconds, and drift apart.
 func GetOrderingWindow(s *scenario.Scenario) time.Duration {
-	return 4 * scenario.Milliseconds(s.Switching.SenseMS)
+	const clockError = 10 * time.Millisecond
+	return 4*scenario.Milliseconds(s.Switching.SenseMS) + clockError
 }
 
 // reorderMove makes a closed switch open during a test at time t in a, if a move

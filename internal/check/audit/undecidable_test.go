@@ -24,6 +24,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		testAcrossSA3   = isolation + "10.5 fault a3\n10.5 open sA3\n11 close cbA\n12 line_test_failed tieB\n13 open sA3\n"
 		tieReopened     = "14 open tieB\n14 open sA3\n15 close cbB\n"
 		unansweredClose = isolation + "10.5 open sA3\n12 plan 1 running tieB=closed\n13 plan 1 cancelled\n"
+		instantSensors  = `"switching": {"sense_ms": 0}`
 		stuckTieFrom    = "1 failure_start 0" + isolation + "10.5 open sA3\n11 close cbA\n"
 	)
 	silent, recloser := failSwitch("radio_down", "sA3"), []string{`{"id": "sA3",`, `{"id": "sA3", "kind": "recloser",`}
@@ -75,6 +76,8 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"repair just after a failed test", UnknownOrder, story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: strings.Replace(testOfA3, "12 line", "19.9 line", 1)}},
 		{"close by hand just before a failed test", UnknownOrder, story{script: testAcrossSA3 + "11.9 manual sA3 closed"}},
 		{"close by hand well before a failed test", "", story{script: testAcrossSA3 + "11.8 manual sA3 closed"}},
+		{"close by hand within the clocks' error", UnknownOrder, story{settings: instantSensors, script: testAcrossSA3 + "11.996 manual sA3 closed"}},
+		{"close by hand beyond the clocks' error", "", story{settings: instantSensors, script: testAcrossSA3 + "11.98 manual sA3 closed"}},
 		{"trip of a loop", "", story{settings: noTests, events: silent, script: "1 failure_start 0\n2 manual tieB closed\n10.09 trip cbB" + isolation + "11 open tieB\n12 close cbB"}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"first of three supplies outlasted a trip time", "", story{settings: noTests,
