@@ -25,5 +25,4 @@ The auditor infers that the flag is false, since the recloser would have tripped
 ## Not traced to a rule
 
 - `repair-before-tie-removal`: a repair is reported while the segment's controllers are paused, and the model then loses its tie. The late report of the trip places the fault again.
-- `limit-after-new-cabinets`: after a change of leader and new cabinets, the supervisor counts more load than the auditor. [Keeping the outage's age](new-leader-and-cabinets-lose-dead-time.md) did not fix it.
 - `hand-close-within-sensing-of-trip`: a crew closes a tie 31 ms after a trip, within `sense_ms`, and it trips again. A segment that both currents passed stays unproved.

@@ -6,6 +6,6 @@ Found by `fenmark fuzz`. An outage began under one leader, and its cabinets were
 
 **Fix.** It trusts a bound that it computed in its own term, with no jump of its clock since. The bound is still at least the logged age by the wall clock.
 
-**Open.** A leader that never saw the old cabinets has no bound, and assumes the highest cold load.
+A leader that never saw the old cabinets uses [logged readings of other clocks](undated-outage-gets-full-cold-load.md).
 
 **Test.** `TestNewCabinetsKeepTheAgeOfAnOutageFromAnEarlierTerm` in `supervisor/execute`.

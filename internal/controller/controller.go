@@ -126,6 +126,9 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 		return
 	}
 	previous := s.Reading
+	if reading.Cabinet != previous.Cabinet {
+		s.attachTime = now
+	}
 	if s.Reading = reading; !s.isAttached {
 		s.isAttached, s.bootNumber = true, reading.Number
 		c.isolation.isGrantUnchecked = c.durable.grant != nil

@@ -39,7 +39,7 @@ func (h *reportHistory) acknowledge(m *fieldlink.Downlink) bool {
 }
 
 // getBitIndex returns the index of the lowest of groups.
-func getBitIndex(groups fieldlink.Flags) int { return bits.TrailingZeros16(uint16(groups)) }
+func getBitIndex(groups fieldlink.Flags) int { return bits.TrailingZeros32(uint32(groups)) }
 
 func (h *reportHistory) recordStatus(status *fieldlink.Status) {
 	changes := status.FindChanges(&h.sent)
@@ -69,6 +69,9 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		Clock: echo.clock, Stamp: echo.stamp, ContactTime: echo.receivedAt.Truncate(time.Millisecond) + time.Millisecond,
 		WitnessTerm: c.durable.witnessTerm, WitnessIndex: c.durable.witnessIndex,
 		MayIsolate: c.durable.grant.GetReportsIsolation() && c.isIsolationGranted() && !c.isInhibited(),
+	}
+	if c.durable.grant.GetReportsAttachTime() {
+		status.AttachTime = s.attachTime.Truncate(time.Millisecond) + time.Millisecond
 	}
 	c.history.recordStatus(&status)
 	return fieldlink.Report{Status: status, Flags: c.history.findUnacknowledgedGroups(), Events: s.listEventsAfter(c.history.acknowledgedSequence)}

@@ -40,6 +40,7 @@ func drawReport(random *rand.Rand, base *Status) Report {
 	r.Stamp += r.ContactTime - base.ContactTime + FromMilliseconds(random.Uint64N(2000)) - time.Second
 	r.Epoch, r.Result, r.Moving = r.Epoch+random.Uint64N(2), Result(random.IntN(int(ResultCount))), random.IntN(4) == 0
 	r.Clock, r.GrantVersion, r.CurrentA, r.WitnessIndex = r.Clock+random.Uint32N(2), r.GrantVersion+random.Uint64N(2), random.Uint32N(2), r.WitnessIndex+random.Uint64N(2)
+	r.AttachTime = FromMilliseconds(random.Uint64N(2) * random.Uint64N(1<<40))
 	r.Flags = r.FindChanges(base)
 	return r
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Flags tells why a Report was sent, and which field groups it carries.
-type Flags uint16
+type Flags uint32
 
 // The flags. The first seven fit in one byte on the wire.
 const (
@@ -23,13 +23,14 @@ const (
 	GroupCurrent                        // CurrentA
 	GroupIdentity                       // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
 	GroupLeader                         // Clock, WitnessTerm, and all bits of Stamp
-	GroupGrant                          // GrantVersion, GrantConflict and MayIsolate
+	GroupGrant                          // GrantVersion, GrantConflict, MayIsolate and AttachTime
 	FlagWitnessSaved                    // the witness is on disk
 	FlagSag                             // the voltage has sagged since the previous report
 	FlagProbeGap                        // the report carries ProbeGap
 	FlagDetour                          // this copy goes through a peer
 	flagGrantConflict                   // on the wire only: GroupGrant carries a nonzero GrantConflict
 	flagMayIsolate                      // on the wire only: GroupGrant carries a true MayIsolate
+	flagAttachTime                      // on the wire only: GroupGrant carries a nonzero AttachTime
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -73,7 +74,8 @@ const (
 func (r *Report) Append(data []byte) []byte {
 	timeMS := ToMilliseconds(r.Time)
 	hasConflict := r.Flags.Has(GroupGrant) && r.GrantConflict != GrantConflict{}
-	flags := r.Flags | flagGrantConflict.If(hasConflict) | flagMayIsolate.If(r.Flags.Has(GroupGrant) && r.MayIsolate)
+	hasAttachTime := r.Flags.Has(GroupGrant) && r.AttachTime != 0
+	flags := r.Flags | flagGrantConflict.If(hasConflict) | flagAttachTime.If(hasAttachTime) | flagMayIsolate.If(r.Flags.Has(GroupGrant) && r.MayIsolate)
 	data = appendUint32s(appendUvarints(data, uint64(flags)), uint32(timeMS), r.computeDigest())
 	if r.Flags.Has(GroupIdentity) {
 		data = appendUint32s(data, r.Cabinet, r.Boot, r.LossCounts[0], r.LossCounts[1])
@@ -96,6 +98,9 @@ func (r *Report) Append(data []byte) []byte {
 	}
 	if hasConflict {
 		data = appendUvarints(data, r.GrantConflict.InhibitVersion, uint64(r.GrantConflict.SenseUS))
+	}
+	if hasAttachTime {
+		data = appendUvarints(data, ToMilliseconds(r.AttachTime))
 	}
 	if r.Flags.Has(GroupCurrent) {
 		data = appendUvarints(data, uint64(r.CurrentA))
@@ -143,11 +148,14 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 		r.WitnessIndex = d.readUvarint()
 	}
 	if r.Flags.Has(GroupGrant) {
-		r.GrantVersion, r.GrantConflict = d.readUvarint(), GrantConflict{}
+		r.GrantVersion, r.GrantConflict, r.AttachTime = d.readUvarint(), GrantConflict{}, 0
 		r.MayIsolate, r.Flags = r.Flags.Has(flagMayIsolate), r.Flags&^flagMayIsolate
 	}
 	if r.Flags.Has(flagGrantConflict) {
 		r.Flags, r.GrantConflict = r.Flags&^flagGrantConflict, GrantConflict{d.readUvarint(), uint32(d.readUvarint())}
+	}
+	if r.Flags.Has(flagAttachTime) {
+		r.Flags, r.AttachTime = r.Flags&^flagAttachTime, d.readDuration()
 	}
 	if r.Flags.Has(GroupCurrent) {
 		r.CurrentA = uint32(d.readUvarint())

@@ -66,6 +66,8 @@ type Status struct {
 	CurrentA      uint32
 	// MayIsolate means that the grant lets the controller open the switch. It is false under a grant that does not ask for it.
 	MayIsolate bool
+	// AttachTime is the cabinet time, rounded up, from which this boot has been the switch's only controller. It is 0 under a grant that does not ask for it.
+	AttachTime time.Duration
 
 	// Stamp is the newest reading that the controller has received of the replica clock
 	// with the id Clock, which is 0 before the first. It had arrived by cabinet time ContactTime.
@@ -101,7 +103,7 @@ func (s *Status) FindChanges(other *Status) Flags {
 		GroupCurrent.If(s.CurrentA != other.CurrentA) |
 		GroupIdentity.If(s.Cabinet != other.Cabinet || s.Boot != other.Boot || s.HasLineTest != other.HasLineTest) |
 		GroupLeader.If(s.Clock != other.Clock || s.WitnessTerm != other.WitnessTerm) |
-		GroupGrant.If(s.GrantVersion != other.GrantVersion || s.GrantConflict != other.GrantConflict || s.MayIsolate != other.MayIsolate)
+		GroupGrant.If(s.GrantVersion != other.GrantVersion || s.GrantConflict != other.GrantConflict || s.MayIsolate != other.MayIsolate || s.AttachTime != other.AttachTime)
 }
 
 const (
@@ -118,7 +120,7 @@ func (s *Status) computeDigest() uint32 {
 	join := func(high, low uint32) uint64 { return uint64(high)<<32 | uint64(low) }
 	words := [...]uint64{
 		join(s.Cabinet, s.Boot), s.BootNumber, ToMilliseconds(s.Time), s.Sequence, join(s.LossCounts[0], s.LossCounts[1]),
-		packBits(s.MayIsolate)<<17 | packBits(s.HasLineTest)<<16 | uint64(s.Result)<<8 | s.packState(), s.Epoch, s.GrantVersion, join(s.CurrentA, s.Clock),
+		ToMilliseconds(s.AttachTime)<<18 | packBits(s.MayIsolate)<<17 | packBits(s.HasLineTest)<<16 | uint64(s.Result)<<8 | s.packState(), s.Epoch, s.GrantVersion, join(s.CurrentA, s.Clock),
 		ToMilliseconds(s.Stamp), ToMilliseconds(s.ContactTime), s.WitnessTerm, s.WitnessIndex,
 		s.GrantConflict.InhibitVersion, uint64(s.GrantConflict.SenseUS),
 	}

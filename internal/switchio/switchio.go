@@ -2,6 +2,7 @@
 // that a controller can sense or actuate. Real hardware can implement it.
 //
 // A controller and its switch share one cabinet and read one monotonic clock.
+// A cabinet delivers readings only while no other can move the switch.
 // The link is ordered and lossless while the controller is attached. Attaching
 // discards the unhandled requests of any earlier attachment, increments
 // Reading.Number, and delivers one Reading for each retained event, oldest first.

@@ -111,13 +111,17 @@ type contact struct {
 	// epoch is the command being sent, and cancelledEpoch the last that was cancelled.
 	epoch, cancelledEpoch uint64
 	isAccepted            bool
+	// The command of epoch was not sent before this local time and this wall time.
+	sendableAt     time.Duration
+	sendableWallMS int64
 }
 
 // Manager runs the exchanges of one term.
 type Manager struct {
 	Config
-	now   time.Duration
-	since time.Duration // the start of the term
+	wallMS int64
+	now    time.Duration
+	since  time.Duration // the start of the term
 	// resumedAt is the end of the last interval in which the leader took in no statuses.
 	resumedAt                 time.Duration
 	commitLatency, inputDelay time.Duration
@@ -233,6 +237,9 @@ func (m *Manager) ListDeadSided() []grid.SwitchIndex { return m.deadSided }
 
 // ListChangedCurrents returns the switches of which the last Begin took in a new current. That alone is an update only for a breaker.
 func (m *Manager) ListChangedCurrents() []grid.SwitchIndex { return m.changedCurrents }
+
+// SetWallTime sets the wall time of the present step.
+func (m *Manager) SetWallTime(wall time.Time) { m.wallMS = wall.UnixMilli() }
 
 // SetTime takes the place of Begin before a Flush that follows only commits.
 func (m *Manager) SetTime(now time.Duration) {

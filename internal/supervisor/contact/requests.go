@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // neededTime is how long after a request or a release a silent controller is asked often.
@@ -74,8 +75,24 @@ func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
 	}
 	if pending.Epoch != c.epoch {
 		c.epoch, c.isAccepted, c.nextAttemptAt, c.attemptCount, c.neededUntil = pending.Epoch, false, m.now, 0, m.now+neededTime
+		c.sendableAt, c.sendableWallMS = m.now, m.wallMS
 	}
 	return pending
+}
+
+// IsUndelivered reports that the boot to which command is tied had been replaced before the command could be sent.
+// The command must have been released in this term.
+func (m *Manager) IsUndelivered(sw grid.SwitchIndex, command *statepb.Command) bool {
+	c, link := &m.contacts[sw], m.Links.Link(sw)
+	switch {
+	case link.Status.Boot == command.Boot || c.epoch > command.Epoch:
+		return false
+	case c.epoch < command.Epoch:
+		return true
+	}
+	// The local clock may have stopped since, unless the peers and the wall clock show that it ran.
+	maxAge := max(m.now-c.sendableAt, time.Duration(m.wallMS-c.sendableWallMS)*time.Millisecond)
+	return link.Status.AttachTime != 0 && m.Links.Clocks.IsChecked(c.sendableAt) && telemetry.Shorten(link.GetClockBound(m.now)-link.Status.AttachTime) > maxAge
 }
 
 // observeAcceptance postpones the next copy of a command that the controller holds, until its result is overdue.

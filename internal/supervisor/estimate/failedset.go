@@ -143,7 +143,7 @@ func (e *Estimate) getPositionInTest(set *FailedSet, t terminal) Position {
 		// The losses of voltage that relate the clock of t to that of the tester may lie several segments apart.
 		position = e.getRecordedPosition(t.switchState, set.moment, e.isBeforeByLongChain)
 	}
-	if position == Unknown && e.wasClosedUntilLaterOpen(set, t.switchState) {
+	if position == Unknown && (e.wasClosedUntilLaterOpen(set, t.switchState) || e.wasClosedAcrossCabinets(t.switchState, set.moment)) {
 		return Closed
 	}
 	if position == Unknown && !t.IsSilent && !e.isCompleteBeyond(t.switchState, getLogStamp(set.SettledAt)) {
@@ -167,6 +167,22 @@ func (e *Estimate) wasClosedUntilLaterOpen(set *FailedSet, s *switchState) bool 
 		}
 	}
 	return false
+}
+
+// wasClosedAcrossCabinets reports that an earlier cabinet showed s closed before moment, and that the present one still showed it closed, with no move, after moment.
+// An open in between would need a close by hand that no switch has reported.
+func (e *Estimate) wasClosedAcrossCabinets(s *switchState, moment eventorder.Stamp) bool {
+	moved := slices.IndexFunc(s.Events, func(event switchio.Event) bool { return !event.Closed || event.Cause != switchio.CauseNone })
+	if s.ClosedSince == 0 || len(s.Events) == 0 || moved == 0 {
+		return false
+	}
+	closedUntil := s.CompleteUntil
+	if moved > 0 {
+		if closedUntil = s.Events[moved].Time; s.startsRun(moved) {
+			closedUntil = s.Events[moved-1].Time
+		}
+	}
+	return e.isBefore(getLogStamp(s.ClosedSince), moment) && e.isBefore(moment, e.getEarliestCause(s, closedUntil))
 }
 
 // listReached returns the segments that the test reached if, of the switches whose position is unknown, only those in closed were closed.

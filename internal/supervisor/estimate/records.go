@@ -68,6 +68,8 @@ type SwitchRecord struct {
 	// SightingDroppedAt, unless 0, is when an earlier Sighting was dropped. The switch may have moved until then.
 	SightingDroppedAt time.Duration
 	Command           *Command
+	// ClosedSince, unless 0, is a time from which the record of an earlier cabinet showed the switch closed. No command has closed it between the two records.
+	ClosedSince time.Duration
 	// IsMoving means that the mechanism was in motion at CompleteUntil.
 	IsMoving bool
 	// IsSilent means that the controller does not answer now. IsUnreachable means that it has

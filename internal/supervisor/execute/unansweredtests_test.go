@@ -28,3 +28,25 @@ func TestCloseWithLostResultCountsAsFailedTest(t *testing.T) {
 		})
 	}
 }
+
+func TestCloseReleasedToAReplacedCabinetIsNoFailedTest(t *testing.T) {
+	for name, silence := range map[string]time.Duration{"answered at once": 0, "answered after a silence": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, keepLineTests("ab"))
+			f.openSwitch("a34")
+			f.advanceTime(settleTime)
+			restoreRadio := f.cutRadio("ab")
+			f.replaceCabinets("ab")
+			f.advanceTime(200 * time.Millisecond)
+			f.closeSwitch("ab", "")
+			f.waitUntil(func() bool { return f.getSwitch("ab").Pending != nil })
+			f.advanceTime(silence)
+			restoreRadio()
+			f.advanceTime(settleTime)
+			if !f.getSwitch("ab").Closed { // The request has expired.
+				f.closeAndSettle("ab", "")
+			}
+			f.expectDead("")
+		})
+	}
+}

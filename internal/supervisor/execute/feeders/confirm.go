@@ -32,7 +32,9 @@ func (r *Reviewer) confirmForecast(live liveFeeder, meters []grid.SwitchIndex, v
 	}
 	previous := r.GetConfirmedFraction(live.feeder)
 	r.SetLoadSample(live.feeder, scale)
-	if source := r.Model.Feeders[live.feeder].Source; r.GetConfirmedFraction(live.feeder) > previous && r.Limits.HasException(source, view.PeakScale) {
-		r.FreedSources = append(r.FreedSources, source)
+	if source := r.Model.Feeders[live.feeder].Source; r.Limits.HasException(source, view.PeakScale) || r.Draft.Feeder(live.feeder).LastLoad != nil {
+		if r.LogLoadSample(live.feeder); r.GetConfirmedFraction(live.feeder) > previous {
+			r.FreedSources = append(r.FreedSources, source)
+		}
 	}
 }

@@ -106,7 +106,7 @@ func (o *Observer) newOutcome(sw grid.SwitchIndex, command *statepb.Command, res
 func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) {
 	command := o.Draft.Switch(sw).Pending
 	outcome := o.newOutcome(sw, command, result)
-	if outcome.Result == fieldlink.ResultUnknown && !outcome.IsReached && !o.hasEventsSince(sw, command) {
+	if outcome.Result == fieldlink.ResultUnknown && !outcome.IsReached && o.mayLackTestEvent(sw, command) {
 		o.assumeFailedTest(sw)
 	}
 	o.Counters["command_"+result.String()]++
@@ -130,6 +130,12 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 		o.noteFreedCapacity(sw)
 	}
 	o.noteChange(sw)
+}
+
+// mayLackTestEvent reports that command, which has ended, may have failed its line test in an event that the draft never held.
+// An earlier leader may have sent an inherited command at any time.
+func (o *Observer) mayLackTestEvent(sw grid.SwitchIndex, command *statepb.Command) bool {
+	return !o.hasEventsSince(sw, command) && (command.Epoch <= o.inheritedVersion || !o.Contacts.IsUndelivered(sw, command))
 }
 
 // recordBoot logs a controller's restart. An old disk looks like an intact one, so every restart

@@ -97,7 +97,7 @@ func (o *Observer) resolveUnansweredTests(sw grid.SwitchIndex, status *fieldlink
 	for _, test := range o.listTestsBy(sw) {
 		switch _, isResolved := getResult(test.Command, status); {
 		case !isResolved || !test.Assumed:
-		case o.hasEventsSince(sw, test.Command):
+		case !o.mayLackTestEvent(sw, test.Command):
 			o.removeTest(test)
 		case o.ToLocalTime(test.SettledMs) > o.Now+time.Millisecond:
 			ended := test.CloneVT()

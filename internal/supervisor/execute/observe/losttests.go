@@ -1,6 +1,9 @@
 package observe
 
 import (
+	"maps"
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -26,13 +29,17 @@ func (o *Observer) assumeLostTestBy(sw grid.SwitchIndex) {
 			continue
 		}
 		for _, segment := range o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return o.Draft.IsDead(far) }, side).Segments {
-			o.assumeLostTest(segment, term.RoundUpMS(o.StampLogTime()))
+			isRevocable := o.Draft.Segment(segment).LostTestBeforeMs == 0 || o.revocableLostTests[segment]
+			if o.assumeLostTest(segment, term.RoundUpMS(o.StampLogTime())); isRevocable {
+				o.revocableLostTests[segment] = true
+			}
 		}
 	}
 }
 
 // assumeLostTest logs that a line test of a dead segment may have failed before the log time beforeMS.
 func (o *Observer) assumeLostTest(segment grid.SegmentIndex, beforeMS uint64) {
+	delete(o.revocableLostTests, segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.LostTestBeforeMs = max(record.LostTestBeforeMs, beforeMS)
 		if record.Condition == statepb.Condition_CONDITION_REPAIRED && record.RepairedMs < beforeMS {
@@ -40,4 +47,16 @@ func (o *Observer) assumeLostTest(segment grid.SegmentIndex, beforeMS uint64) {
 		}
 	})
 	o.WakeSegment(segment)
+}
+
+// revokeLostTests ends this term's results of assumeLostTestBy once the log is proved to have lost no entry.
+func (o *Observer) revokeLostTests() {
+	if len(o.revocableLostTests) == 0 || !o.IsLogProvedComplete() {
+		return
+	}
+	for _, segment := range slices.Sorted(maps.Keys(o.revocableLostTests)) {
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LostTestBeforeMs = 0 })
+		o.WakeSegment(segment)
+	}
+	clear(o.revocableLostTests)
 }

@@ -52,6 +52,8 @@ type Observer struct {
 	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
 	// by then. An anchor bounds the cabinet clock only at later log times, so the first one serves the reports between them.
 	unanchored map[grid.SwitchIndex][]moment
+	// revocableLostTests holds the segments whose LostTestBeforeMs rests only on this term's doubt about the log.
+	revocableLostTests map[grid.SegmentIndex]bool
 	// lastOutages gives an outage that is reported late the incident of its feeder's other segments.
 	lastOutages map[grid.FeederIndex]outageStart
 }
@@ -59,7 +61,7 @@ type Observer struct {
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
 	return &Observer{
-		Term: t, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
+		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
 }
@@ -80,6 +82,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 // Step derives the consequences of the records so far, and returns the commands that have ended.
 func (o *Observer) Step() []Outcome {
 	o.examineInherited(inheritedCountPerStep)
+	o.revokeLostTests()
 	o.unconfirmed.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -61,6 +62,10 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	if observation.Events = []switchio.Event{start}; len(events) > 1 {
 		observation.CompleteUntil = start.Time
 	}
+	if record.Cabinet != status.Cabinet {
+		closedSinceMS := o.findClosedSince(sw)
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ClosedSinceMs = closedSinceMS })
+	}
 	o.putObservation(sw, observation, true)
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Cabinet, record.Sequence, record.FromLossOffset, record.ToLossOffset = status.Cabinet, start.Sequence, offsets[grid.From], offsets[grid.To]
@@ -75,6 +80,24 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.noteChange(sw)
 	}
 	o.recordEvents(sw, link)
+}
+
+// findClosedSince returns a log time from which the record of sw shows it closed. It returns 0 if there is none, or if a command may have closed sw after the end of that record.
+func (o *Observer) findClosedSince(sw grid.SwitchIndex) uint64 {
+	record, logged := o.Draft.Switch(sw), o.Draft.Observation(sw)
+	if !record.Closed || len(logged.Events) == 0 || record.Inferred != nil || record.Pending.GetClose() || o.Draft.Policy().UnprovedTerm != 0 && !o.IsLogProvedComplete() {
+		return 0
+	}
+	last := &logged.Events[len(logged.Events)-1]
+	if record.ClosedSinceMs != 0 && last.Cause == switchio.CauseNone {
+		return record.ClosedSinceMs
+	}
+	for _, anchor := range logged.Anchors {
+		if anchor.IsArrival && anchor.CabinetTime >= last.Time {
+			return term.RoundUpMS(anchor.LogTime) + 1 // The time of an event is rounded down.
+		}
+	}
+	return 0
 }
 
 // awaitsRetainedEvents reports a new cabinet that has omitted events, since a lost entry acknowledged them. It repeats them once it has a later acknowledgement.

@@ -119,6 +119,11 @@ func (o *Observer) recordSection(s *sectionSupply) {
 			o.endSuspendedHold(segment)
 		}
 	}
+	for _, segment := range s.segments {
+		if o.Draft.IsDead(segment) && s.estimate.IsMeasured(segment) {
+			o.LogLossClocks(segment)
+		}
+	}
 	o.recordOrigins(s.origins)
 	for i := range earlier {
 		o.reconcileOutages(s.estimate, &earlier[i])
@@ -155,7 +160,7 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 		incident = o.Draft.AllocateID()
 	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, o.Draft.WallMS()
+		record.Dead, record.Incident, record.DeadSinceWallMs, record.LossClocks = true, incident, o.Draft.WallMS(), nil
 		if isHoldSuspended(record) {
 			record.Held, record.Origin = true, statepb.Origin_ORIGIN_UNSPECIFIED
 		}

@@ -1,6 +1,7 @@
 package term
 
 import (
+	"math"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -40,10 +41,32 @@ func (t *Term) SetLoadSample(feeder grid.FeederIndex, scale float64) {
 	t.loadSamples[feeder] = loadSample{scale, t.Now}
 }
 
-// GetConfirmedFraction implements limits.State. It compares the last load sample of
-// feeder with the highest forecast scale since, and returns 0 if this term has none.
+// loggedFractionTolerance is by how much the confirmed fraction may differ from that of the logged sample.
+const loggedFractionTolerance = 0.01
+
+// LogLoadSample logs the sample of feeder, unless the logged one confirms about the same fraction. No later leader can measure a feeder that has tripped.
+func (t *Term) LogLoadSample(feeder grid.FeederIndex) {
+	if sample := t.loadSamples[feeder]; math.Abs(t.computeFraction(sample)-t.computeFraction(t.getLoggedSample(feeder))) > loggedFractionTolerance {
+		logged := &statepb.LoadSample{Scale: sample.scale, LogTimeMs: uint64(t.StampLogTime().Milliseconds())}
+		t.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.LastLoad = logged })
+	}
+}
+
+func (t *Term) getLoggedSample(feeder grid.FeederIndex) loadSample {
+	logged := t.Draft.Feeder(feeder).LastLoad
+	return loadSample{logged.GetScale(), t.ToLocalTime(logged.GetLogTimeMs())}
+}
+
+// GetConfirmedFraction implements limits.State. It uses this term's last sample of feeder or, with none and an open breaker, the logged one.
 func (t *Term) GetConfirmedFraction(feeder grid.FeederIndex) float64 {
-	sample := t.loadSamples[feeder]
+	if t.loadSamples[feeder] == (loadSample{}) && !t.Draft.IsClosed(t.Model.Feeders[feeder].Breaker) {
+		return t.computeFraction(t.getLoggedSample(feeder))
+	}
+	return t.computeFraction(t.loadSamples[feeder])
+}
+
+// computeFraction compares sample with the highest forecast scale since.
+func (t *Term) computeFraction(sample loadSample) float64 {
 	if sample.scale == 0 {
 		return 0
 	}
@@ -92,7 +115,11 @@ func GetHeldColdFactor(record *statepb.Segment, logTime time.Duration) float64 {
 
 // GetDeadTime returns an upper bound on how long a dead segment has been so.
 func (t *Term) GetDeadTime(segment grid.SegmentIndex) time.Duration {
-	return telemetry.Lengthen(t.Now - t.Times[segment].LostAfter)
+	lostAfter := t.Times[segment].LostAfter
+	if lostAfter == state.Never {
+		lostAfter = t.getLoggedLossTime(segment)
+	}
+	return telemetry.Lengthen(t.Now - lostAfter)
 }
 
 // GetDeadTime is Term.GetDeadTime by the view's loss times.
@@ -125,13 +152,16 @@ func (t *Term) SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration) {
 }
 
 // GetRetainedDeadTime bounds, on the local clock, the logged outage of segment by the last value of SegmentTimes.LostAfter, for when
-// replaced cabinets no longer date it. It returns false if there is none, or if the local clock may have stopped since.
+// replaced cabinets no longer date it. If there is none, or the local clock may have stopped since, it uses the logged readings.
 func (t *Term) GetRetainedDeadTime(segment grid.SegmentIndex) (time.Duration, bool) {
-	record := t.Draft.Segment(segment)
-	if !record.Dead || t.Times[segment].LostAfter == state.Never || t.Times[segment].boundedAt <= t.steadySince {
+	record, lostAfter := t.Draft.Segment(segment), t.Times[segment].LostAfter
+	if !record.Dead || lostAfter == state.Never || t.Times[segment].boundedAt <= t.steadySince {
+		lostAfter = t.getLoggedLossTime(segment)
+	}
+	if lostAfter == state.Never {
 		return 0, false
 	}
-	return max(t.Now-t.Times[segment].LostAfter, t.Draft.GetOutageAge(record)), true
+	return max(t.Now-lostAfter, t.Draft.GetOutageAge(record)), true
 }
 
 // GetCloseDelay is the longest time from the release of any close until it is sensed.

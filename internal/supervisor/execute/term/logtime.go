@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -35,11 +34,11 @@ func (t *Term) StampLogTime() time.Duration {
 func (t *Term) catchUpLogTime() {
 	anchor := t.Draft.TimeAnchor()
 	for _, clock := range anchor.GetClocks() {
-		sw := t.Model.FindSwitchAt(int(clock.Address))
-		if sw == grid.None || !t.Links.Link(sw).IsHeard() || t.Links.Link(sw).Status.Cabinet != clock.Cabinet {
+		link := t.findClockLink(clock)
+		if link == nil {
 			continue
 		}
-		elapsed := min(t.Links.Link(sw).GetClockBound(t.Now)-FromMS(clock.TimeMs), time.Duration(t.Draft.WallMS()-anchor.WallMs)*time.Millisecond)
+		elapsed := min(link.GetClockBound(t.Now)-FromMS(clock.TimeMs), time.Duration(t.Draft.WallMS()-anchor.WallMs)*time.Millisecond)
 		if proved := FromMS(anchor.LogTimeMs) + telemetry.Shorten(max(0, elapsed)); proved > t.Draft.LogTime(t.Now)+minLogTimeJump {
 			t.Draft.AdvanceLogTime(proved)
 			t.steadySince = t.Now

@@ -32,7 +32,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), MayHaveTripped: logged.MayHaveTripped, IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
 		OperatorOpenEpoch: logged.OperatorOpenEpoch,
 		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
-		SightingDroppedAt: FromMS(logged.SightingDroppedMs),
+		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
 	record.MayHaveLostCommand = !r.Contacts.IsWitnessChecked(sw) && r.Model.Switches[sw].Remote && !r.IsLogProvedComplete()

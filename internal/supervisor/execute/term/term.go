@@ -165,6 +165,7 @@ func (t *Term) SetClocks(now time.Duration, wall time.Time, progress Progress) {
 		tools.areEstimatesVoid = true
 	}
 	t.Draft.Begin(now, wall, progress.NextIndex)
+	t.Contacts.SetWallTime(wall)
 	t.catchUpLogTime()
 	t.RefreshForecast()
 }

@@ -1470,7 +1470,7 @@ type Segment struct {
 	Incident uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The wall time at which the segment was last found dead.
 	DeadSinceWallMs int64 `protobuf:"varint,6,opt,name=dead_since_wall_ms,json=deadSinceWallMs,proto3" json:"deadSinceWallMs,omitempty"`
-	// Lower bounds on some cabinets' clocks at the start of the outage. They date it once its own events do not.
+	// Lower bounds on some cabinets' clocks at the start of the latest outage. They date it once its own events do not.
 	LossClocks []*ClockReading `protobuf:"bytes,150,rep,name=loss_clocks,json=lossClocks,proto3" json:"lossClocks,omitempty"`
 	// The number of the last outage whose cold load has been logged.
 	OutageCount uint32 `protobuf:"varint,24,opt,name=outage_count,json=outageCount,proto3" json:"outageCount,omitempty"`
@@ -1698,7 +1698,7 @@ type Feeder struct {
 	ReturnOrigins []string  `protobuf:"bytes,160,rep,name=return_origins,json=returnOrigins,proto3" json:"returnOrigins,omitempty"`
 	GrantVersion  uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
 	Overload      *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
-	// The last measurement before the breaker opened. It is absent while the breaker is closed.
+	// It is absent until the normal state of the feeder's source has broken a limit.
 	LastLoad *LoadSample `protobuf:"bytes,150,opt,name=last_load,json=lastLoad,proto3" json:"lastLoad,omitempty"`
 }
 
