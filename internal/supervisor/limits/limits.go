@@ -206,6 +206,9 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 			cached, caseScope = &ofSource, in
 		}
 		if !cached.isEnumerated && f.mayOverstate(&m) {
+			if len(f.collapsed) == 0 && f.boundLoading(&m, level.lowestScale) <= m.limit {
+				return true
+			}
 			cached.isEnumerated, cached.isWithinLimits = true, c.isEveryCaseWithinLimits(s, caseScope, level)
 		}
 		return cached.isWithinLimits

@@ -58,6 +58,7 @@ type flow struct {
 	hasSupport     bool         // some load is negative, or some line has charging
 	isWidened      bool         // some segment has a range of scales
 	terms          []dropTerm   // the buffer of boundVoltage
+	projections    []projection // the buffer of boundProjection
 	spans          []complex128 // the buffer of widenLoads
 	sourceVoltage2 float64
 	work           int // see Assessment.Work
