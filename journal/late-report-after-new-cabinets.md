@@ -17,3 +17,6 @@ The count is in the log, so it outlasts a leader. A missing switch whose own cab
 
 **Tests.** `TestLateReportDividesAZoneWithNewCabinets` and `TestNewCabinetOfTheSilentSwitchKeepsTheWholeZone` in `supervisor/execute`.
 The regression cases `late-report-after-new-cabinets`, `late-report-after-new-tie-cabinet` and `new-cabinet-beside-earlier-fault`.
+
+**A second outage.** The count was kept only for a segment with one open outage (seeds 300009360 and 200064674). It is now also kept if every earlier one is clear, with all its reports and no marked indicator,
+so that nothing but the last can have shown a fault. Their brief supplies still count. The case is `late-report-of-second-outage`.

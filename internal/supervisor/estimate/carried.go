@@ -152,6 +152,11 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	if f.Verdict, f.SupplyCount = e.judgeCarriedOutages(segment); f.Verdict == Unproved {
 		f.Trippers = e.listTrippers(segment)
 	}
+	// Late reports can complete only the count of the first outage, so the earlier ones that are finally clear are left out.
+	if len(open) > 1 && open[0].phase != 0 && !e.hasBadIndicator && e.lacksReports(open[0], f.Verdict) &&
+		!slices.ContainsFunc(open[1:], func(l *loss) bool { return e.judgeLoss(l).verdict != Clear || e.lacksReports(l, f.Verdict) }) {
+		open = open[:1]
+	}
 	for _, l := range open {
 		if l.phase != 0 {
 			f.FirstOutage = min(f.FirstOutage, getOutageNumber(l.phase))
