@@ -87,6 +87,8 @@ type cabinet struct {
 	replacementCount uint32
 	// lastSequence is that of the latest event, and firstSequence that of the first which the present cabinet retains.
 	firstSequence, lastSequence uint64
+	// clockStart is the time at which the cabinet clock read 0.
+	clockStart time.Duration
 }
 
 type emptyStore struct{ hasFailed bool }
@@ -146,7 +148,7 @@ func (f *fixture) startController(sw grid.SwitchIndex) {
 	address := fieldlink.ControllerAddress(int(sw))
 	core, err := controller.New(controller.Config{
 		Address: address, Key: f.keys.ControllerKey(address), ReplicaCount: 1, Boot: uint32(f.lastID), Store: &f.cabinets[sw].store, SenseTime: supervisor.DefaultSettings().SenseTime,
-	}, f.now)
+	}, f.now-f.cabinets[sw].clockStart)
 	f.checkError(err)
 	f.cabinets[sw].Controller = core
 	f.plant.Attach(f.now, sw)
@@ -172,21 +174,23 @@ func (f *fixture) runTick() {
 			reading.Cabinet += c.replacementCount
 			reading.Event.LossCounts[grid.From] += c.replacementCount
 			reading.Event.LossCounts[grid.To] += c.replacementCount
-			c.HandleReading(f.now, reading)
+			reading.Event.Time = max(0, reading.Event.Time-c.clockStart)
+			c.HandleReading(f.now-c.clockStart, reading)
 		}
 	}
 	for _, datagram := range f.radio.Flush(f.now) {
 		if datagram.To.IsReplica() {
 			f.replica.HandleDatagram(f.now, datagram.Data)
 		} else if c := f.cabinets[datagram.To.Index()]; c.Controller != nil {
-			c.HandleDatagram(f.now, datagram.Data)
+			c.HandleDatagram(f.now-c.clockStart, datagram.Data)
 		}
 	}
 	for sw, c := range f.cabinets {
 		if c.Controller != nil {
-			output := c.Flush(f.now)
+			output := c.Flush(f.now - c.clockStart)
 			f.sendDatagrams(output.Datagrams)
 			for _, request := range output.Requests {
+				request.Deadline += c.clockStart
 				f.plant.Request(f.now, grid.SwitchIndex(sw), request)
 			}
 		}

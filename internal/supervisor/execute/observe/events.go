@@ -73,8 +73,10 @@ func (o *Observer) putObservation(sw grid.SwitchIndex, observation estimate.Obse
 	// The local clock may have stopped since, unless the wall clock has measured the same time.
 	for _, then := range o.unanchored[sw] {
 		elapsed := max(o.Now-then.local, time.Duration(o.Draft.WallMS()-then.wallMS)*time.Millisecond)
-		cabinetTime := o.Links.Link(sw).GetClockBound(o.Now) - telemetry.Lengthen(elapsed)
-		observation.Anchors = append(observation.Anchors, estimate.Anchor{LogTime: then.logTime, CabinetTime: max(0, cabinetTime), IsArrival: true})
+		// A clock that may have started since then had no reading.
+		if cabinetTime := o.Links.Link(sw).GetClockBound(o.Now) - telemetry.Lengthen(elapsed); cabinetTime >= 0 {
+			observation.Anchors = append(observation.Anchors, estimate.Anchor{LogTime: then.logTime, CabinetTime: cabinetTime, IsArrival: true})
+		}
 	}
 	delete(o.unanchored, sw)
 	observation.Anchors = o.AppendStatusAnchors(observation.Anchors, sw, o.Now)
