@@ -11,6 +11,6 @@ and only if its peers saw no stop of its clock. Another leader may have sent an 
 
 **Not fixable.** If the replacement follows the release, or precedes it by less than one uplink delay, the only record of a possible test is destroyed. The segment needs a repair report.
 
-**Cost.** About five bytes in a full report. A controller of an earlier release sends no such time, and gets the earlier behaviour.
+**Cost.** About five bytes in the full reports of a controller that started beside a dead segment. A controller of an earlier release sends no such time, and gets the earlier behaviour.
 
 **Tests.** `TestCloseReleasedToAReplacedCabinetIsNoFailedTest` and `TestCloseWithLostResultCountsAsFailedTest` in `internal/supervisor/execute`.

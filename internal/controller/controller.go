@@ -127,7 +127,9 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 	}
 	previous := s.Reading
 	if reading.Cabinet != previous.Cabinet {
-		s.attachTime = now
+		if s.attachTime = 0; reading.Event.Live != [2]bool{true, true} {
+			s.attachTime = now.Truncate(time.Millisecond) + time.Millisecond
+		}
 	}
 	if s.Reading = reading; !s.isAttached {
 		s.isAttached, s.bootNumber = true, reading.Number

@@ -71,7 +71,7 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		MayIsolate: c.durable.grant.GetReportsIsolation() && c.isIsolationGranted() && !c.isInhibited(),
 	}
 	if c.durable.grant.GetReportsAttachTime() {
-		status.AttachTime = s.attachTime.Truncate(time.Millisecond) + time.Millisecond
+		status.AttachTime = s.attachTime
 	}
 	c.history.recordStatus(&status)
 	return fieldlink.Report{Status: status, Flags: c.history.findUnacknowledgedGroups(), Events: s.listEventsAfter(c.history.acknowledgedSequence)}

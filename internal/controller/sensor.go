@@ -18,7 +18,7 @@ type sensor struct {
 	isAttached bool
 	// bootNumber is the number of the first reading of this boot.
 	bootNumber uint64
-	// attachTime is when this boot first had a reading of the present cabinet.
+	// attachTime is that of fieldlink.Status, whatever the grant asks for.
 	attachTime time.Duration
 	// senseTime is the longer of ownSenseTime, which is configured, and the grant's.
 	senseTime, ownSenseTime time.Duration

@@ -66,7 +66,8 @@ type Status struct {
 	CurrentA      uint32
 	// MayIsolate means that the grant lets the controller open the switch. It is false under a grant that does not ask for it.
 	MayIsolate bool
-	// AttachTime is the cabinet time, rounded up, from which this boot has been the switch's only controller. It is 0 under a grant that does not ask for it.
+	// AttachTime is the cabinet time, rounded up, from which this boot has been the switch's only controller.
+	// It is 0 if both sides were live then, so that no close was due, and under a grant that does not ask for it.
 	AttachTime time.Duration
 
 	// Stamp is the newest reading that the controller has received of the replica clock

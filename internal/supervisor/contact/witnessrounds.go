@@ -77,20 +77,27 @@ func (m *Manager) sendWitnesses() bool {
 // ChooseWitnesses returns up to witnessCount controllers that are not silent. Radios fail by substation
 // or by feeder, so they come from as many substations as possible, and from other feeders in each round.
 func (m *Manager) ChooseWitnesses() (chosen []grid.SwitchIndex) {
-	w, substations := &m.witnessRounds, m.Model.Substations
+	chosen, m.witnessRounds.choiceCount = m.SampleControllers(m.witnessRounds.choiceCount)
+	return chosen
+}
+
+// SampleControllers returns up to witnessCount controllers in contact, spread over the substations. It takes them from
+// a fixed sequence, after its first choiceCount elements, and also returns how many have been used then.
+func (m *Manager) SampleControllers(choiceCount int) (chosen []grid.SwitchIndex, nextChoiceCount int) {
+	substations := m.Model.Substations
 	for range max(witnessCount, len(substations)) * witnessCount {
-		w.choiceCount++
-		switches := substations[w.choiceCount%len(substations)].Switches
+		choiceCount++
+		switches := substations[choiceCount%len(substations)].Switches
 		if len(switches) == 0 {
 			continue
 		}
 		// Multiples of the golden ratio spread evenly over any range.
-		_, fraction := math.Modf(float64(w.choiceCount/len(substations)) * math.Phi)
+		_, fraction := math.Modf(float64(choiceCount/len(substations)) * math.Phi)
 		if sw := switches[int(fraction*float64(len(switches)))]; !m.IsSilent(sw) && !slices.Contains(chosen, sw) {
 			if chosen = append(chosen, sw); len(chosen) == witnessCount {
 				break
 			}
 		}
 	}
-	return chosen
+	return chosen, choiceCount
 }

@@ -22,7 +22,8 @@ func (t *Term) LogLossClocks(segment grid.SegmentIndex) {
 		return
 	}
 	var clocks []*statepb.ClockReading
-	for _, sw := range t.Contacts.ChooseWitnesses() {
+	controllers, _ := t.Contacts.SampleControllers(int(segment))
+	for _, sw := range controllers {
 		link := t.Links.Link(sw)
 		if !link.IsHeard() {
 			continue
