@@ -134,6 +134,9 @@ func (c comparison) readSegmentInputs() {
 				return evidence.MayBeReportedRepaired(segment, at)
 			})
 		}
+		if c.leader.Draft.Segment(c.convertSegment(segment)).LostTestBeforeMs != 0 {
+			unansweredCount++
+		}
 		for _, test := range c.leader.Draft.FailedTestsOf(c.convertSegment(segment)) {
 			if test.Assumed {
 				unansweredCount++
