@@ -10,4 +10,4 @@ Found by `fenmark fuzz` (seeds 200073088, 200078060, 200045748 and 300000272). A
 
 **Cost.** About 70 bytes for each segment that has had an outage. If all four cabinets are replaced too, under another leader, the highest cold load applies.
 
-**Tests.** `TestNewCabinetsKeepTheAgeOfAnOutageFromAnEarlierTerm` in `internal/supervisor/execute`. The cases `limit-after-new-cabinets` and `model-change-loses-dead-time` in `internal/check/fuzz`.
+**Tests.** `TestNewCabinetsKeepTheAgeOfAnOutageFromAnEarlierTerm` in `internal/supervisor/execute`. The cases `limit-after-new-cabinets` and `new-leader-estimates-full-cold-load` in `internal/check/fuzz`.
