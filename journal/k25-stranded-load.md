@@ -12,7 +12,6 @@ These histories are derived from the traces. The plant has not confirmed them.
 | --- | --- | --- |
 | `seed-31000412` | A stuck tie falls silent after its close is released. Its supply side then trips, and the breaker has no line test. | The tie closed, and the segment behind it, whose switches are all silent, had a fault in the same trip. |
 | `seed-930024215` | A temporary fault goes. A crew supplies its segment for 144 ms, until another fault trips. | The located fault is still there, its recloser needs longer than that, and the indicators on its path missed. The auditor assumes the exact trip time. |
-| `close-released-to-replaced-cabinet` | A close is released just after its cabinet was replaced, before the leader knows. | The old cabinet took the close and failed its test. No report says when a cabinet started, so a fix needs a new field in the field link. The new controller's lower epoch is no proof, since an old disk looks like an intact one. |
 | `seed-7310113` | The controller between two segments is paused at the trip, and its cabinet is replaced. | Fixed by [late-report-after-new-cabinets](late-report-after-new-cabinets.md) or a change beside it; not bisected. |
 | `silent-switch-beside-loop-trip` | A loop trips, and a branch with a silent switch loses supply. No switch has a line test. | A second fault lies behind that switch, and an indicator further up missed. The auditor builds no history for a trip in a loop. |
 | `silent-recloser-in-transfer` | A recloser's controller dies just before a return to normal interrupts its segments. The switch that should pick them up has no line test. | The recloser tripped on a fault behind it just before the open, and the indicators above it missed. |

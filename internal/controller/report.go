@@ -70,7 +70,7 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		WitnessTerm: c.durable.witnessTerm, WitnessIndex: c.durable.witnessIndex,
 		MayIsolate: c.durable.grant.GetReportsIsolation() && c.isIsolationGranted() && !c.isInhibited(),
 	}
-	if c.durable.grant.GetReportsAttachTime() {
+	if c.durable.grant.GetReportsIsolation() {
 		status.AttachTime = s.attachTime
 	}
 	c.history.recordStatus(&status)

@@ -89,10 +89,8 @@ type Grant struct {
 	SenseUs *uint32 `protobuf:"varint,5,opt,name=sense_us,json=senseUs,proto3,oneof" json:"senseUs,omitempty"`
 	// Lets the grant replace a higher version. A controller does not store it.
 	Replaces *ForeignVersion `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// The leader can decode a status's MayIsolate.
+	// The leader can decode a status's MayIsolate and AttachTime.
 	ReportsIsolation bool `protobuf:"varint,10,opt,name=reports_isolation,json=reportsIsolation,proto3" json:"reportsIsolation,omitempty"`
-	// The leader can decode a status's AttachTime.
-	ReportsAttachTime bool `protobuf:"varint,11,opt,name=reports_attach_time,json=reportsAttachTime,proto3" json:"reportsAttachTime,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -139,13 +137,6 @@ func (x *Grant) GetReplaces() *ForeignVersion {
 func (x *Grant) GetReportsIsolation() bool {
 	if x != nil {
 		return x.ReportsIsolation
-	}
-	return false
-}
-
-func (x *Grant) GetReportsAttachTime() bool {
-	if x != nil {
-		return x.ReportsAttachTime
 	}
 	return false
 }
@@ -220,7 +211,6 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Version = m.Version
 	r.ReportsIsolation = m.ReportsIsolation
-	r.ReportsAttachTime = m.ReportsAttachTime
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
@@ -377,11 +367,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.ReportsAttachTime {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReportsAttachTime)
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.ReportsIsolation {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReportsIsolation)
 		i--
@@ -521,7 +506,6 @@ func (m *Grant) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReportsIsolation)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReportsAttachTime)
 	n += len(m.unknownFields)
 	return n
 }
@@ -765,16 +749,6 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ReportsIsolation = bool(v)
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportsAttachTime", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.ReportsAttachTime = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
