@@ -367,6 +367,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
 | [plan-changes-within-one-version](plan-changes-within-one-version.md) | A plan showed as running and then as applied at one version |
 | [plan-timeline-ends-at-running](plan-timeline-ends-at-running.md) | A list of events ended with a plan still running |
+| [pooled-buffers-exhaust-memory](pooled-buffers-exhaust-memory.md) | 200 viewers still end a leader that has 2 GiB and 99,000 tags |
 | [printed-command-takes-id-for-flag](printed-command-takes-id-for-flag.md) | A printed command failed for an id that starts with "-" |
 | [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
 | [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
