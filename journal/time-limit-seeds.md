@@ -41,3 +41,11 @@ These are expected to fail. In each the product stays dead, and no fix was tried
 | `silent-recloser-after-restart` | A silent recloser has tripped, nothing senses its far side, and the replicas have restarted. It counts as closed onto a segment that may have lost a tag. | Restore its radio. |
 | `silent-tie-after-unproved-election` | A lost entry may have closed a tie whose controller stays dead. | Restore the controller. |
 | `breaker-cycles-during-return` | An operator opens and closes a breaker every 1.25 s for a minute. Each close of the return arrives with no supply, and the plan never falls back to its tie. | Stop, or close the tie. |
+| `forecast-step-after-trip` | A forecast step after the trip makes the normal state break a rating. The dead feeder cannot confirm the step, so its cold load counts. Promise 3 sets that aside, but [a wrong forecast would then excuse an overload](high-forecast-excuses-cold-load.md). | Correct the forecast or the rating. |
+
+Two more open cases break other promises.
+
+| case | what happens |
+| --- | --- |
+| `repeated-open-leaves-plan-failed` | An operator twice asks to open a tripped breaker while the field is unreachable. Only the second plan later shows as applied. |
+| `distant-leader-hands-over-late` | After three hand-overs, a distant leader keeps leading for 16 s once the others reach the field again, and too many queries are refused. Few seeds show it. |
