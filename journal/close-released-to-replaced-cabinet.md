@@ -13,4 +13,4 @@ and only if its peers saw no stop of its clock. Another leader may have sent an 
 
 **Cost.** About five bytes in the full reports of a controller that started beside a dead segment. A controller of an earlier release sends no such time, and gets the earlier behaviour.
 
-**Tests.** `TestCloseReleasedToAReplacedCabinetIsNoFailedTest` and `TestCloseWithLostResultCountsAsFailedTest` in `internal/supervisor/execute`.
+**Tests.** `TestCloseReleasedToAReplacedCabinetIsNoFailedTest` and `TestCloseWithLostResultCountsAsFailedTest` in `internal/supervisor/execute`. The case `slow-report-beside-new-cabinet` in `internal/check/fuzz`.

@@ -35,7 +35,6 @@ These are expected to fail. In each the product stays dead, and no fix was tried
 | `second-trip-after-blown-fuse` | A breaker trips 1.5 s after a fuse behind it blew. A segment with no sensor before the fuse counts as faulted. | Patrol and report. |
 | `false-indicator-on-stuck-switch` | A stuck switch flags falsely. The leader believes it, and the auditor reads only operable switches. | Patrol and report. |
 | `two-faults-after-hand-closed-tie` | A crew closes a loop, and both feeders have a fault within 0.4 s. No switch has a line test. | Patrol and report. |
-| `slow-report-beside-new-cabinet` | A repair report leads to a close that a new cabinet leaves unanswered. The auditor dates the report by its late acknowledgement, and so demands a second test. | Report again. |
 | `brief-supply-keeps-switch-held` | An operator's close supplies a held feeder for 1.3 s. The breaker that the operator had opened stays held. | Release. |
 | `hand-close-joins-held-outage` | A crew joins a feeder with an unreported trip to a held one, and all of it is held. | Release. |
 | `silent-recloser-after-restart` | A silent recloser has tripped, nothing senses its far side, and the replicas have restarted. It counts as closed onto a segment that may have lost a tag. | Restore its radio. |
