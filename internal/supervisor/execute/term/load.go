@@ -1,7 +1,6 @@
 package term
 
 import (
-	"math"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -41,12 +40,13 @@ func (t *Term) SetLoadSample(feeder grid.FeederIndex, scale float64) {
 	t.loadSamples[feeder] = loadSample{scale, t.Now}
 }
 
-// loggedFractionTolerance is by how much the confirmed fraction may differ from that of the logged sample.
+// loggedFractionTolerance is by how much the confirmed fraction may exceed that of the logged sample.
 const loggedFractionTolerance = 0.01
 
-// LogLoadSample logs the sample of feeder, unless the logged one confirms about the same fraction. No later leader can measure a feeder that has tripped.
+// LogLoadSample logs the sample of feeder, unless the logged one confirms the same fraction, or slightly less. No later leader can measure a feeder that has tripped.
 func (t *Term) LogLoadSample(feeder grid.FeederIndex) {
-	if sample := t.loadSamples[feeder]; math.Abs(t.computeFraction(sample)-t.computeFraction(t.getLoggedSample(feeder))) > loggedFractionTolerance {
+	sample := t.loadSamples[feeder]
+	if gain := t.computeFraction(sample) - t.computeFraction(t.getLoggedSample(feeder)); gain < 0 || gain > loggedFractionTolerance {
 		logged := &statepb.LoadSample{Scale: sample.scale, LogTimeMs: uint64(t.StampLogTime().Milliseconds())}
 		t.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.LastLoad = logged })
 	}
