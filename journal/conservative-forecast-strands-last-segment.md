@@ -10,7 +10,16 @@ Feeder a (3,000 kVA) has three segments of 800 kW, and its backup has no room.
 
 **Control.** With a true scale of exactly 0.5, all three segments are restored.
 
-**Likely cause.** The confirmed fraction is about 0.9, so `listUnconfirmedThresholds` (limits/unconfirmed.go) has the state checked, with cold load, at the scale where the normal state is exactly at its limit.
+**Cause.** The confirmed fraction is about 0.9, so `listUnconfirmedThresholds` (limits/unconfirmed.go) has the state checked, with cold load, at the scale where the normal state is exactly at its limit.
 The normal state fails that with any cold load, however far away the excepted step is.
 
-**Open.** `TestLightlyLoadedFeederIsRestoredLongBeforeAnExceptedPeak` in `internal/supervisor/execute`.
+**Fix.** A threshold is checked only for a step that can begin before the cold load of a close released now has ended. Without cold load, the threshold is
+an ordinary scale below the exception. Every step is still checked as before, and no rule on faults, tags or holds has changed.
+Log time can lag after a period with no leader, so a step also counts if the wall clock says that it is near. The forecast logs its wall time for that (`Policy.forecast_wall_ms`). In one from an earlier release, every step counts.
+
+**Sibling.** Measured load was scaled down with each step. So with a forecast of 0.5 now and an excepted 1.3 later, a measured 1.0 with cold load was checked nowhere.
+A state that needs the exception must now also pass without the later steps.
+
+**Cost.** One more load flow for such a state. If the excepted step is near, the segment still waits: its cold load could then break a limit that the normal state keeps.
+
+**Tests.** `TestLightlyLoadedFeederIsRestoredLongBeforeAnExceptedPeak`, `TestUnconfirmedStepCountsIfColdLoadMayReachIt` and `TestLaterExceptedStepExcusesNoColdLoadOnMeasuredLoad` in `internal/supervisor/execute`.

@@ -9,6 +9,6 @@ Otherwise the state must keep the limit, with cold load, at the highest scale at
 
 **Cost.** A feeder that is really overloaded in its normal state gets its last segments back only once a part of it has been measured, with at least 10 A.
 
-**Limits.** The fraction comes from one meter for the whole feeder. A forecast that is right now and too high later cannot be detected, so its later steps keep the exception.
+**Limits.** The fraction [came from one meter](one-meter-confirms-forecast.md) for the whole feeder. A forecast that is right now and too high later cannot be detected, so its later steps keep the exception.
 
 **Tests.** `TestColdLoadIsExcusedOnlyByMeasuredLoad` in `internal/supervisor/limits`, and the cases `high-forecast-excuses-cold-load`, `tenfold-forecast-excuses-cold-load` and `seed-200083706` in `internal/check/fuzz`.

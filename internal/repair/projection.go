@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/limits"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
@@ -14,6 +15,7 @@ const workLimit = plan.DefaultWorkLimit / 10
 
 // projection is the State after the repairs ranked so far and their plans. It implements plan.View.
 type projection struct {
+	limits.ExactForecast
 	*Ranker
 	state  State
 	walker *topology.Walker
@@ -160,6 +162,3 @@ func (p *projection) WarmScale(segment grid.SegmentIndex) float64 {
 }
 
 func (p *projection) ForecastScales() []float64 { return nil }
-
-// GetConfirmedFraction implements plan.View.
-func (p *projection) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }

@@ -7,12 +7,14 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/limits"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
 // Outage is the state of a network after a set of faults. It implements
 // plan.View, in which every switch with a controller is operable.
 type Outage struct {
+	limits.ExactForecast
 	model *grid.Model
 	// moved holds the switches that are not in their normal positions.
 	moved   []bool
@@ -140,6 +142,3 @@ func (o *Outage) InterruptedScale(grid.SegmentIndex) float64 { return 1 }
 
 // ForecastScales implements plan.View.
 func (o *Outage) ForecastScales() []float64 { return nil }
-
-// GetConfirmedFraction implements plan.View.
-func (o *Outage) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }

@@ -57,6 +57,7 @@ func drawModel(t *testing.T, random *rand.Rand) *grid.Model {
 
 // testView implements View, and judges single states independently of the Checker.
 type testView struct {
+	limits.ExactForecast
 	model                        *grid.Model
 	closed, inDoubt, closingDead []grid.SwitchIndex
 	tagged, cold                 grid.SegmentIndex
@@ -65,9 +66,8 @@ type testView struct {
 func (v *testView) IsClosed(sw grid.SwitchIndex) bool {
 	return slices.Contains(v.closed, sw) || slices.Contains(v.inDoubt, sw)
 }
-func (v *testView) WarmScale(grid.SegmentIndex) float64           { return 1 }
-func (v *testView) ForecastScales() []float64                     { return nil }
-func (v *testView) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }
+func (v *testView) WarmScale(grid.SegmentIndex) float64 { return 1 }
+func (v *testView) ForecastScales() []float64           { return nil }
 
 func (v *testView) LoadScale(segment grid.SegmentIndex) float64 {
 	if segment == v.cold {

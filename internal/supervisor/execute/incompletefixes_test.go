@@ -7,7 +7,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -99,5 +98,5 @@ func TestLightlyLoadedFeederIsRestoredLongBeforeAnExceptedPeak(t *testing.T) {
 	f.repairAndReturn("a1")
 	f.advanceTime(2 * time.Minute)
 	f.checkError(f.checkLoggedLive("a3"))
-	knownbug.ExpectFailure(t, "conservative-forecast-strands-last-segment", func() error { return f.checkLoggedLive("a4") })
+	f.checkError(f.checkLoggedLive("a4"))
 }

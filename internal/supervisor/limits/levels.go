@@ -27,6 +27,17 @@ type loadLevel struct {
 	lowestScale float64
 }
 
+// nearState is a State without the forecast steps that follow the end of cold load. An exception at those must not excuse measured load.
+type nearState struct{ State }
+
+func (s nearState) WarmScale(segment grid.SegmentIndex) float64 {
+	return max(s.GetNearScale(), s.GetMeasuredScale(segment))
+}
+
+func (s nearState) LoadScale(segment grid.SegmentIndex) float64 {
+	return s.WarmScale(segment) * (s.State.LoadScale(segment) / s.State.WarmScale(segment))
+}
+
 // exception is an excess that the normal-state exception excuses at some scale.
 type exception struct {
 	element
@@ -52,14 +63,17 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 	if result.Violation.Kind != 0 {
 		return result
 	}
+	addLevel := func(levelState State, level loadLevel) {
+		lower := c.assessLevel(levelState, in, feeder, level, isCoarse)
+		result.Violation, result.Margin, result.Work = lower.Violation, min(result.Margin, lower.Margin), result.Work+lower.Work
+		result.Demand.Cover(lower.Demand)
+	}
 	isWithinLimits := func(levels ...float64) bool {
 		if len(levels) > maxLevelCount {
 			result.Violation = c.exceptions[0].violation
 		}
 		for i := 0; i < len(levels) && result.Violation.Kind == 0; i++ {
-			lower := c.assessLevel(s, in, feeder, loadLevel{levels[i], levels[i] / peakScale, levels[i]}, isCoarse)
-			result.Violation, result.Margin, result.Work = lower.Violation, min(result.Margin, lower.Margin), result.Work+lower.Work
-			result.Demand.Cover(lower.Demand)
+			addLevel(s, loadLevel{levels[i], levels[i] / peakScale, levels[i]})
 		}
 		return result.Violation.Kind == 0
 	}
@@ -75,6 +89,9 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 				break
 			}
 		}
+	}
+	if nearScale := s.GetNearScale(); result.Violation.Kind == 0 && len(c.exceptions) > 0 && nearScale < peakScale {
+		addLevel(nearState{s}, loadLevel{nearScale, 1, nearScale})
 	}
 	if result.Violation.Kind == 0 && len(c.exceptions) > 0 {
 		isWithinLimits(c.listUnconfirmedThresholds(s)...)

@@ -26,9 +26,25 @@ type State interface {
 	// ForecastScales lists the distinct forecast scales from now on in ascending
 	// order, in constant time. It may be empty if the peak is the only one.
 	ForecastScales() []float64
-	// GetConfirmedFraction returns the fraction of the forecast, from 0 to 1, that the feeder's measured load confirms.
-	GetConfirmedFraction(grid.FeederIndex) float64
+	// GetSegmentFraction returns the fraction of the forecast, from 0 to 1, that measured load confirms at a segment of a feeder.
+	GetSegmentFraction(grid.SegmentIndex) float64
+	// GetMeasuredScale returns the segment's measured scale if that was above the forecast, and otherwise 0.
+	GetMeasuredScale(grid.SegmentIndex) float64
+	// GetNearScale bounds the forecast until the cold load of a close that is released now has ended.
+	GetNearScale() float64
 }
+
+// ExactForecast is embedded by a State whose WarmScale is taken to be the true load.
+type ExactForecast struct{}
+
+// GetSegmentFraction implements State.
+func (ExactForecast) GetSegmentFraction(grid.SegmentIndex) float64 { return 1 }
+
+// GetMeasuredScale implements State.
+func (ExactForecast) GetMeasuredScale(grid.SegmentIndex) float64 { return 0 }
+
+// GetNearScale implements State.
+func (ExactForecast) GetNearScale() float64 { return math.Inf(1) }
 
 // CoarseError bounds the relative error of the figures of an Assessment.
 const CoarseError = 2 * coarsePrecision

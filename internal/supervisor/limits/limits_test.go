@@ -24,10 +24,12 @@ func (s *testState) IsClosed(index grid.SwitchIndex) bool {
 	sw := &s.model.Switches[index]
 	return sw.NormallyOpen == slices.Contains(s.moved, sw.ID)
 }
-func (s *testState) ForecastScales() []float64                     { return []float64{0.2 * s.warm, 0.7 * s.warm, s.warm} }
-func (s *testState) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }
-func (s *testState) LoadScale(grid.SegmentIndex) float64           { return s.warm * s.coldFactor }
-func (s *testState) WarmScale(grid.SegmentIndex) float64           { return s.warm }
+func (s *testState) ForecastScales() []float64                    { return []float64{0.2 * s.warm, 0.7 * s.warm, s.warm} }
+func (s *testState) GetSegmentFraction(grid.SegmentIndex) float64 { return 1 }
+func (s *testState) GetMeasuredScale(grid.SegmentIndex) float64   { return 0 }
+func (s *testState) GetNearScale() float64                        { return limits.ExactForecast{}.GetNearScale() }
+func (s *testState) LoadScale(grid.SegmentIndex) float64          { return s.warm * s.coldFactor }
+func (s *testState) WarmScale(grid.SegmentIndex) float64          { return s.warm }
 
 // newNetwork returns feeders a and b at 10 kV. Each has a line and then two
 // segments of 1,000 kW, and a tie joins their ends.

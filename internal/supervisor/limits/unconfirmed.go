@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -13,7 +14,8 @@ import (
 const thresholdStepCount = 14
 
 // listUnconfirmedThresholds returns the threshold of each of c.exceptions that does not apply at the confirmed
-// fraction of its scale. It returns none if s has no cold load, and stops once it has more than maxLevelCount.
+// fraction of its scale, unless cold load ends before that scale can apply.
+// It returns none if s has no cold load, and stops once it has more than maxLevelCount.
 func (c *Checker) listUnconfirmedThresholds(s State) (thresholds []float64) {
 	hasColdLoad := false
 	for i := range c.flow.nodes {
@@ -24,9 +26,17 @@ func (c *Checker) listUnconfirmedThresholds(s State) (thresholds []float64) {
 		return nil
 	}
 	var visited []element
+	fractions := map[loadGroup]float64{}
 	for _, e := range c.exceptions {
-		confirmedScale := e.scale * c.getConfirmedFraction(s, e)
-		if slices.Contains(visited, e.element) || !c.isExceptedAt(e, e.scale) || c.isExceptedAt(e, confirmedScale) {
+		if e.scale > s.GetNearScale() || slices.Contains(visited, e.element) || !c.isExceptedAt(e, e.scale) {
+			continue
+		}
+		group := loadGroup{e.kind, e.violation.Segment}
+		if _, isCached := fractions[group]; !isCached {
+			fractions[group] = c.computeConfirmedFraction(s, e)
+		}
+		confirmedScale := e.scale * fractions[group]
+		if c.isExceptedAt(e, confirmedScale) {
 			continue
 		}
 		// The interval starts at 0, so that the cached scales do not depend on the measurement.
@@ -49,15 +59,41 @@ func (c *Checker) listUnconfirmedThresholds(s State) (thresholds []float64) {
 	return thresholds
 }
 
-// getConfirmedFraction returns the confirmed fraction of the normal feeder of e. For a source, it is the mean over its feeders, weighted by nominal load.
-func (c *Checker) getConfirmedFraction(s State, e exception) float64 {
-	if feeder := c.model.Segments[e.violation.Segment].Feeder; feeder != grid.None {
-		return s.GetConfirmedFraction(feeder)
+// loadGroup identifies the segments whose load counts toward a limit.
+type loadGroup struct {
+	kind    Kind
+	segment grid.SegmentIndex
+}
+
+// computeConfirmedFraction combines the fractions of the segments that load e in the normal state. For a source
+// or a feeder it is their mean. No meter need carry the load of a line, a switch or a bus, so there it is the lowest.
+func (c *Checker) computeConfirmedFraction(s State, e exception) float64 {
+	feeder := c.model.Segments[e.violation.Segment].Feeder
+	if feeder == grid.None {
+		return c.computeMeanFraction(s, c.model.Sources[e.normalSource].Feeders...)
 	}
+	if e.kind == FeederRating {
+		return c.computeMeanFraction(s, feeder)
+	}
+	fraction, isDownstream := 1.0, map[grid.SegmentIndex]bool{}
+	for _, segment := range c.model.Feeders[feeder].Segments { // Parents precede their children.
+		if e.kind == LowVoltage || segment == e.violation.Segment || slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return c.isNormallyClosed(sw) && isDownstream[c.model.Switches[sw].Across(segment)]
+		}) {
+			fraction, isDownstream[segment] = min(fraction, s.GetSegmentFraction(segment)), true
+		}
+	}
+	return fraction
+}
+
+// computeMeanFraction returns the mean fraction of the segments of feeders, weighted by nominal load.
+func (c *Checker) computeMeanFraction(s State, feeders ...grid.FeederIndex) float64 {
 	confirmedKVA, totalKVA := 0.0, 0.0
-	for _, feeder := range c.model.Sources[e.normalSource].Feeders {
-		kva := c.model.SumNominalKVA(feeder)
-		confirmedKVA, totalKVA = confirmedKVA+s.GetConfirmedFraction(feeder)*kva, totalKVA+kva
+	for _, feeder := range feeders {
+		for _, segment := range c.model.Feeders[feeder].Segments {
+			kva := math.Hypot(c.model.Segments[segment].KW, c.model.Segments[segment].KVAR)
+			confirmedKVA, totalKVA = confirmedKVA+s.GetSegmentFraction(segment)*kva, totalKVA+kva
+		}
 	}
 	if totalKVA == 0 {
 		return 1

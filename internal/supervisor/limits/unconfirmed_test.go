@@ -16,8 +16,8 @@ type measuredState struct {
 	fraction float64
 }
 
-func (s measuredState) ForecastScales() []float64                     { return []float64{s.warm} }
-func (s measuredState) GetConfirmedFraction(grid.FeederIndex) float64 { return s.fraction }
+func (s measuredState) ForecastScales() []float64                    { return []float64{s.warm} }
+func (s measuredState) GetSegmentFraction(grid.SegmentIndex) float64 { return s.fraction }
 
 func TestColdLoadIsExcusedOnlyByMeasuredLoad(t *testing.T) {
 	// The normal state reaches each limit near scale 1, and the forecast is 2.

@@ -8,11 +8,13 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/supervisor/limits"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
 // testView is a plan.View made of tables.
 type testView struct {
+	limits.ExactForecast
 	model                    *grid.Model
 	closed, inoperable       []bool
 	excluded, wasInterrupted []bool
@@ -32,15 +34,14 @@ func newTestView(model *grid.Model) *testView {
 	return v
 }
 
-func (v *testView) IsClosed(i grid.SwitchIndex) bool              { return v.closed[i] }
-func (v *testView) CanOpen(i grid.SwitchIndex) bool               { return !v.inoperable[i] }
-func (v *testView) CanOpenUnderLoad(i grid.SwitchIndex) bool      { return !v.inoperable[i] }
-func (v *testView) CanClose(i grid.SwitchIndex) bool              { return !v.inoperable[i] }
-func (v *testView) CanEnergize(i grid.SegmentIndex) bool          { return !v.excluded[i] }
-func (v *testView) WarmScale(grid.SegmentIndex) float64           { return 1 }
-func (v *testView) ForecastScales() []float64                     { return nil }
-func (v *testView) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }
-func (v *testView) InterruptedScale(grid.SegmentIndex) float64    { return v.interruptedScale }
+func (v *testView) IsClosed(i grid.SwitchIndex) bool           { return v.closed[i] }
+func (v *testView) CanOpen(i grid.SwitchIndex) bool            { return !v.inoperable[i] }
+func (v *testView) CanOpenUnderLoad(i grid.SwitchIndex) bool   { return !v.inoperable[i] }
+func (v *testView) CanClose(i grid.SwitchIndex) bool           { return !v.inoperable[i] }
+func (v *testView) CanEnergize(i grid.SegmentIndex) bool       { return !v.excluded[i] }
+func (v *testView) WarmScale(grid.SegmentIndex) float64        { return 1 }
+func (v *testView) ForecastScales() []float64                  { return nil }
+func (v *testView) InterruptedScale(grid.SegmentIndex) float64 { return v.interruptedScale }
 
 func (v *testView) LoadScale(i grid.SegmentIndex) float64 {
 	if v.wasInterrupted[i] {

@@ -284,7 +284,15 @@ func (n *network) WarmScale(index grid.SegmentIndex) float64 { return n.view.War
 // ForecastScales implements limits.State.
 func (n *network) ForecastScales() []float64 { return n.view.ForecastScales() }
 
-// GetConfirmedFraction implements limits.State.
-func (n *network) GetConfirmedFraction(feeder grid.FeederIndex) float64 {
-	return n.view.GetConfirmedFraction(feeder)
+// GetSegmentFraction implements limits.State.
+func (n *network) GetSegmentFraction(index grid.SegmentIndex) float64 {
+	return n.view.GetSegmentFraction(index)
 }
+
+// GetMeasuredScale implements limits.State.
+func (n *network) GetMeasuredScale(index grid.SegmentIndex) float64 {
+	return n.view.GetMeasuredScale(index)
+}
+
+// GetNearScale implements limits.State.
+func (n *network) GetNearScale() float64 { return n.view.GetNearScale() }

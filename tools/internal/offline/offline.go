@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/generate"
+	"fenmark.example/fenmark/internal/supervisor/limits"
 )
 
 // Fault is one fault of a storm.
@@ -51,6 +52,7 @@ func DrawFaults(model *grid.Model, faultCount int, duration time.Duration, seed 
 
 // Network is a switching state. It implements plan.View, in which every switch with a controller is operable.
 type Network struct {
+	limits.ExactForecast
 	Model  *grid.Model
 	Closed []bool
 	// Located marks the segments that are known to hold a fault.
@@ -160,6 +162,3 @@ func (n *Network) WarmScale(grid.SegmentIndex) float64 { return 1 }
 
 // ForecastScales implements plan.View.
 func (n *Network) ForecastScales() []float64 { return nil }
-
-// GetConfirmedFraction implements plan.View.
-func (n *Network) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }

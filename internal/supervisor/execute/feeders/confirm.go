@@ -1,34 +1,113 @@
 package feeders
 
 import (
+	"math"
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
-// minConfirmingAmps is the lowest current that measures a feeder's scale. Currents are reported in whole amperes.
-const minConfirmingAmps = 10
+const (
+	// roundingAmps is the largest error of a reported current, which is in whole amperes.
+	roundingAmps = 0.5
+	// minConfirmingAmps is the lowest current that confirms the forecast.
+	minConfirmingAmps = 10
+	// A currentCurve has the forecast at forecastIndex, and ends at maxCurveIndex.
+	forecastIndex, maxCurveIndex = 8, 40
+)
 
-// confirmForecast stores the common scale of the segments of live that explains the current in the first of meters.
-// Logged cold load is an upper bound, so the scale is a lower bound.
+// currentCurve holds the load flows of one feeder at common scales of its segments, each solved on first use.
+type currentCurve struct {
+	view    presentView
+	live    liveFeeder
+	results map[int]*powerflow.Result
+}
+
+// getScale rises linearly from 0 to the forecast, and geometrically above it.
+func (c currentCurve) getScale(index int) float64 {
+	factor := float64(index) / forecastIndex
+	if index > forecastIndex {
+		factor = math.Pow(1+1.0/forecastIndex, float64(index-forecastIndex))
+	}
+	return factor * max(c.view.forecastScale, minFittedScale)
+}
+
+func (c currentCurve) computeAmps(meter grid.SwitchIndex, index int) float64 {
+	if _, isSolved := c.results[index]; !isSolved {
+		c.view.fitted = make(map[grid.SegmentIndex]float64, len(c.live.Segments))
+		for _, segment := range c.live.Segments {
+			c.view.fitted[segment] = c.getScale(index) * c.view.GetColdFactor(segment)
+		}
+		c.results[index] = c.view.solveFeeder(c.live.feeder)
+	}
+	return getAmps(c.results[index], meter)
+}
+
+// boundScale returns the forecast if it explains the report of meter, and otherwise a lower bound on the common scale that does.
+// Logged cold load is an upper bound, so it can only lower the result. isKnown is false if the current is too low to tell.
+func (c currentCurve) boundScale(meter grid.SwitchIndex) (scale float64, isKnown bool) {
+	reportedAmps := float64(c.view.Links.Link(meter).Status.CurrentA)
+	if math.Abs(c.computeAmps(meter, forecastIndex)-reportedAmps) <= roundingAmps {
+		return c.view.forecastScale, reportedAmps >= minConfirmingAmps
+	}
+	for index := range maxCurveIndex {
+		lowAmps, highAmps := c.computeAmps(meter, index), c.computeAmps(meter, index+1)
+		if reportedAmps+roundingAmps < min(lowAmps, highAmps) || reportedAmps-roundingAmps > max(lowAmps, highAmps) {
+			continue
+		}
+		// The current is convex in the scale, so interpolation gives a lower bound only where it rises.
+		scale = c.getScale(index)
+		if lowAmps < reportedAmps-roundingAmps {
+			scale += (c.getScale(index+1) - scale) * (reportedAmps - roundingAmps - lowAmps) / (highAmps - lowAmps)
+		}
+		return scale, true
+	}
+	return 0, true
+}
+
+// confirmBranches stores, for each live segment, the scale at its nearest meter upstream if that is below the forecast.
+func (r *Reviewer) confirmBranches(curve currentCurve, meters []grid.SwitchIndex) {
+	scales, hasRisen := map[grid.SegmentIndex]float64{}, false
+	for i, segment := range curve.live.Segments {
+		sw := curve.live.Parents[i]
+		scale, isKnown := scales[r.Model.Switches[sw].Across(segment)]
+		if r.Model.Switches[sw].Remote {
+			if !slices.Contains(meters, sw) {
+				continue
+			}
+			if r.MayPrecedeRise(r.Links.Link(sw).SampledAfter) {
+				// A current that does not rise with the forecast would start no measurement.
+				r.measurements[curve.live.feeder].isCurrent = false
+				r.DueFeeders.Schedule(curve.live.feeder, r.Now+term.TransferInterval)
+				continue
+			}
+			if ownScale, isOwnKnown := curve.boundScale(sw); isOwnKnown {
+				scale, isKnown = ownScale, true
+			}
+		}
+		if isKnown && !r.Draft.IsDead(segment) {
+			previous := r.GetSegmentFraction(segment)
+			r.SetBranchSample(segment, scale, scale < curve.view.forecastScale)
+			scales[segment], hasRisen = scale, hasRisen || r.GetSegmentFraction(segment) > previous
+		}
+	}
+	if source := r.Model.Feeders[curve.live.feeder].Source; hasRisen && r.Limits.HasException(source, curve.view.PeakScale) {
+		r.FreedSources = append(r.FreedSources, source)
+	}
+}
+
+// confirmForecast stores the scale of live at the first of meters, and the lower ones of its branches.
 func (r *Reviewer) confirmForecast(live liveFeeder, meters []grid.SwitchIndex, view presentView) {
 	if len(meters) == 0 {
 		return
 	}
-	view.fitted = make(map[grid.SegmentIndex]float64, len(live.Segments))
-	for _, segment := range live.Segments {
-		view.fitted[segment] = max(view.forecastScale, minFittedScale) * view.GetColdFactor(segment)
-	}
-	meter, head, scale := meters[0], live.Segments[0], view.forecastScale
-	reportedAmps, modelAmps := float64(r.Links.Link(meter).Status.CurrentA), getAmps(view.solveFeeder(live.feeder), meter)
-	switch agrees := view.getTargetAmps(meter, modelAmps) == modelAmps; {
-	case reportedAmps < minConfirmingAmps && agrees:
+	curve := currentCurve{view, live, map[int]*powerflow.Result{}}
+	r.confirmBranches(curve, meters)
+	scale, isKnown := curve.boundScale(meters[0])
+	if !isKnown {
 		return
-	case !agrees:
-		view.fitSegments(live.feeder, meter, live.Segments)
-		// The fit ends up to 1 A above the report, and the true current may be 1 A below it.
-		scale = view.fitted[head] / view.GetColdFactor(head) * max(0, reportedAmps-1) / view.getTargetAmps(meter, modelAmps)
-		if amps := getAmps(view.solveFeeder(live.feeder), meter); view.getTargetAmps(meter, amps) != amps {
-			scale = 0
-		}
 	}
 	previous := r.GetConfirmedFraction(live.feeder)
 	r.SetLoadSample(live.feeder, scale)

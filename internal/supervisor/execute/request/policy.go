@@ -28,7 +28,7 @@ func (h *Handler) SetForecast(steps []ForecastStep) {
 		steps = slices.Concat([]ForecastStep{{Scale: h.GetScaleInForce(h.Now)}}, steps)
 	}
 	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
-		policy.Forecast = nil
+		policy.Forecast, policy.ForecastWallMs = nil, h.Draft.WallMS()
 		for _, step := range steps {
 			from := logTime + telemetry.Lengthen(max(0, step.After))
 			if step.After > 0 {

@@ -2,6 +2,7 @@ package term
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -14,11 +15,15 @@ type forecastCache struct {
 	first *statepb.ForecastStep
 	// scales holds the distinct scales from first on, in ascending order.
 	scales []float64
+	// nearScale is the highest scale of the first nearCount steps.
+	nearCount int
+	nearScale float64
 }
 
 // RefreshForecast follows a new forecast, or the start of a step, and then has every feeder reviewed.
 // Log time never runs ahead, so no step is dropped early.
 func (t *Term) RefreshForecast() {
+	defer t.refreshNearScale()
 	logTime := t.Draft.LogTime(t.Now)
 	steps, next := t.Draft.ListForecastSteps(logTime), forecastCache{}
 	if len(steps) > 0 && FromMS(steps[0].FromMs) <= logTime {
@@ -49,10 +54,45 @@ func (t *Term) GetScaleInForce(since time.Duration) float64 {
 	if len(steps) == 0 || FromMS(steps[0].FromMs) > end {
 		return t.Settings.PeakScale
 	}
-	end += minLogTimeJump + 2*fieldlink.GetMaxDrift(end-FromMS(t.Draft.Policy().Forecast[0].FromMs))
+	end += t.getStepDelay(end)
 	scale := 0.0
 	for ; len(steps) > 0 && FromMS(steps[0].FromMs) <= end; steps = steps[1:] {
 		scale = max(scale, steps[0].Scale)
 	}
 	return scale
+}
+
+// getStepDelay bounds, besides ExpiryMargin, how much later than its true start a step near logTime comes into force.
+func (t *Term) getStepDelay(logTime time.Duration) time.Duration {
+	return minLogTimeJump + 2*fieldlink.GetMaxDrift(logTime-FromMS(t.Draft.Policy().Forecast[0].FromMs))
+}
+
+// MayPrecedeRise reports that the forecast may have risen since the local time sampledAt.
+func (t *Term) MayPrecedeRise(sampledAt time.Duration) bool {
+	steps := t.Draft.ListForecastSteps(t.Draft.LogTime(sampledAt))
+	return len(steps) > 0 && steps[0].Scale < t.GetScaleInForce(sampledAt)
+}
+
+// GetNearScale implements limits.State.
+func (t *Term) GetNearScale() float64 { return t.forecast.nearScale }
+
+// refreshNearScale updates the result of GetNearScale. Log time can lag after a period with no leader,
+// so a step is near if it is so by either that or the wall clock.
+func (t *Term) refreshNearScale() {
+	policy, cache := t.Draft.Policy(), &t.forecast
+	if cache.first == nil || policy.ForecastWallMs == 0 {
+		cache.nearScale = cache.scales[len(cache.scales)-1]
+		return
+	}
+	logTime := t.Draft.LogTime(t.Now)
+	end := max(logTime, FromMS(policy.Forecast[0].FromMs)+time.Duration(t.Draft.WallMS()-policy.ForecastWallMs)*time.Millisecond)
+	end += t.GetCloseDelay() + BlockedTimeout + t.Settings.ColdLoad.Hold + ExpiryMargin
+	end += t.getStepDelay(end)
+	steps := t.Draft.ListForecastSteps(logTime)
+	if count := sort.Search(len(steps), func(i int) bool { return FromMS(steps[i].FromMs) > end }); count != cache.nearCount {
+		cache.nearCount, cache.nearScale = count, 0
+		for _, step := range steps[:count] {
+			cache.nearScale = max(cache.nearScale, step.Scale)
+		}
+	}
 }

@@ -57,7 +57,7 @@ func (t *Term) getLoggedSample(feeder grid.FeederIndex) loadSample {
 	return loadSample{logged.GetScale(), t.ToLocalTime(logged.GetLogTimeMs())}
 }
 
-// GetConfirmedFraction implements limits.State. It uses this term's last sample of feeder or, with none and an open breaker, the logged one.
+// GetConfirmedFraction returns a fraction of the forecast, from 0 to 1. It uses this term's last sample of feeder or, with none and an open breaker, the logged one.
 func (t *Term) GetConfirmedFraction(feeder grid.FeederIndex) float64 {
 	if t.loadSamples[feeder] == (loadSample{}) && !t.Draft.IsClosed(t.Model.Feeders[feeder].Breaker) {
 		return t.computeFraction(t.getLoggedSample(feeder))

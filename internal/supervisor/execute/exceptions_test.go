@@ -1,0 +1,92 @@
+package execute_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+func rateFeederA(ratingKVA float64) func(*grid.Network) {
+	return func(network *grid.Network) { network.Feeders[0].RatingKVA = ratingKVA }
+}
+
+// rateLastSwitch rates a34, which carries 46.3 A at scale 1, at 42 A.
+var rateLastSwitch = changeSwitch("a34", func(record *grid.SwitchRecord) { record.RatingA = 42 })
+
+// repairWithColdLoad repairs a fault in bus once the cold load exceeds 7%, which is above the tolerance of measured load.
+func (f *fixture) repairWithColdLoad(bus string) {
+	f.advanceTime(settleTime)
+	removeFault := f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: bus})
+	f.advanceTime(3 * time.Minute)
+	removeFault()
+	f.repairAndReturn(bus)
+}
+
+func TestColdLoadIsExcusedOnlyWhereTrueLoadBreaksTheLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		setRating            func(*grid.Network)
+		headScale, lastScale float64
+		expectedDead         string
+	}{
+		"exact forecast":                {rateFeederA(3970), 1, 1, ""},
+		"forecast 1.5% too high":        {rateFeederA(3970), 0.985, 0.985, "a4"},
+		"exact forecast for the branch": {rateLastSwitch, 1, 1, ""},
+		"one branch below the forecast": {rateLastSwitch, 1, 0.9, "a4"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, rateBackup(1050), test.setRating)
+			f.scaleLoads(test.headScale, "a1", "a2", "a3")
+			f.scaleLoads(test.lastScale, "a4")
+			f.repairWithColdLoad("a2")
+			f.expectDead(test.expectedDead)
+		})
+	}
+}
+
+func TestLaterExceptedStepExcusesNoColdLoadOnMeasuredLoad(t *testing.T) {
+	f := startFixture(t, rateBackup(1050), rateFeederA(4050))
+	f.setForecast(0, 0.5, (12 * time.Hour).Seconds(), 1.3)
+	f.repairWithColdLoad("a2")
+	f.expectDead("a4")
+}
+
+func TestUnconfirmedStepCountsIfColdLoadMayReachIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		stepAfter, logTimeLag time.Duration
+		expectedDead          string
+	}{
+		"during cold load":         {10 * time.Minute, 0, "a4"},
+		"after cold load":          {time.Hour, 0, ""},
+		"only log time has lagged": {time.Hour, 50 * time.Minute, "a4"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, rateBackup(1050), rateFeederA(5000))
+			f.scaleLoads(0.46, "a1", "a2", "a3", "a4")
+			f.setForecast(0, 0.5, test.stepAfter.Seconds(), 1.3)
+			f.getTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.ForecastWallMs -= test.logTimeLag.Milliseconds() })
+			f.repairWithColdLoad("a1")
+			f.expectDead(test.expectedDead)
+		})
+	}
+}
+
+func TestNewLeaderKeepsTheLowLoadOfADeadBranch(t *testing.T) {
+	f := startFixture(t, rateBackup(1050), rateLastSwitch)
+	f.scaleLoads(0.9, "a4")
+	f.advanceTime(settleTime)
+	f.playFault("a2")()
+	f.restartReplica()
+	f.advanceTime(3 * time.Minute)
+	f.repairAndReturn("a2")
+	knownbug.ExpectFailure(t, "failover-forgets-low-branch-load", func() error {
+		if !f.getSegment("a4").Dead {
+			return errors.New("a4 is live, although its cold load overloads a34")
+		}
+		return nil
+	})
+}
