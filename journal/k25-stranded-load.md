@@ -21,7 +21,42 @@ These histories are derived from the traces. The plant has not confirmed them.
 In `seed-930066923`, a recloser falsely flags current into a segment, none leaves, and the breaker upstream trips. Only a switch with no line test reaches the segment.
 The auditor infers that the flag is false, since the recloser would have tripped. A recloser that fails to trip first gives the same readings with a real fault, so the leader does not close onto it.
 
+## A repair report cannot be ordered after a trip that is reported late
+
+A report clears only a trip that provably preceded it, which needs a reading of a cabinet's clock from about that time. A second report is the remedy.
+
+| case | why the reading is missing |
+| --- | --- |
+| `repair-before-tie-removal` | A model change starts the paused controller's record anew, without its readings. |
+| `repair-before-trip-report-and-failover` | The leader that took the report had heard no controller, and failed before it did. |
+| `repair-after-suspend-of-all-replicas` | The replicas' clocks had stopped for 9 s since the last status. |
+
+The reading could be computed back from a later status with the wall clock. That was rejected: if a suspend stops both clocks, a fault that began after the report would count as repaired.
+
+## The load is bounded from above, and the auditor knows its true value
+
+| case | what the leader cannot know |
+| --- | --- |
+| `all-cabinets-replaced-in-outage` | No clock spans the outage, so the highest cold load applies. |
+| `feeder-trips-before-first-measurement` | No measurement confirms the forecast on which the normal-state exception rests. |
+| `silent-hand-close-inflates-measured-load` | A silent tie, closed by hand, adds a feeder's load, which is attributed to the segment before it. |
+| `silent-meter-keeps-earlier-load` | The load has fallen, but a silent meter's segments keep their last measurement. |
+
+`load-increase-fitted-to-one-segment` is a real error. A feeder's load rises by 1.6, and the fit gives its first segment 5.7, and the next one nothing. No fix was tried.
+
+## Other conservative rules
+
+| case | what happens |
+| --- | --- |
+| `hold-returns-after-inferred-supply` | A released segment is inferred live, its controllers fall silent, and it counts as dead again in the outage that a crew began. Keeping the release across that inference could cover a crew's next open. Release it again. |
+| `abort-of-transfer-holds-other-feeder` | The abort of a transfer holds the segments that wait for it, and the auditor allows a hold only around its switches. Release them. |
+| `hand-close-reported-after-new-cabinets` | A late report of an exit does not clear a segment beside a close by hand, since the events that would rule out a loop are gone. |
+| `unanswered-close-before-new-cabinet` | The only record of a possible test is destroyed, and the auditor's kind `replaced_cabinet` misses this case. |
+
 ## Not traced to a rule
 
-- `repair-before-tie-removal`: a repair is reported while the segment's controllers are paused, and the model then loses its tie. The late report of the trip places the fault again.
 - `hand-close-within-sensing-of-trip`: a crew closes a tie 31 ms after a trip, within `sense_ms`, and it trips again. A segment that both currents passed stays unproved.
+- `hand-close-of-dead-tie-counts-as-loop`: a crew closes a dead tie 0.2 s after two trips, and a clear segment becomes unproved.
+- `two-faults-in-loop-with-silent-tie`: two faults trip both ends of a loop at once, and the segment between them stays dead.
+- `second-fault-before-blown-fuse`: a segment that is repaired stays joined to the fault behind a fuse that blew earlier.
+- `indicator-mark-after-new-cabinet` and `indicator-mark-before-second-trip`: a mark makes a healthy segment suspect after two trips, and no switch that reaches it has a line test.
