@@ -130,6 +130,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
 | [clear-load-stays-off-after-backup-load-rises](clear-load-stays-off-after-backup-load-rises.md) | A failed line test beside a silent switch kept healthy load off |
 | [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
+| [clients-keep-trusting-retired-authority](clients-keep-trusting-retired-authority.md) | Clients keep trusting a retired authority (open) |
 | [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erases a failed line test, and a switch with no line test then closes onto that fault |
 | [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
 | [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that has compacted lost automatic entries does not rejoin |
@@ -193,6 +194,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
 | [first-start-ignores-witnesses](first-start-ignores-witnesses.md) | Two initial disks started a second history |
 | [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answered `unknown` just after a new cluster was ready |
+| [forced-retire-erases-every-witness](forced-retire-erases-every-witness.md) | Key files written after a forced retirement erase every witness (open) |
 | [forecast-future-step-applies-now](forecast-future-step-applies-now.md) | A forecast that starts in the future applied at once |
 | [full-remote-tie-hides-manual-supply](full-remote-tie-hides-manual-supply.md) | A remote tie with no headroom hid the advice for every other supply |
 | [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
@@ -346,6 +348,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [normal-exception-only-at-peak](normal-exception-only-at-peak.md) | A later peak made admission less strict |
 | [offline-backup-tail-hides-lost-tag](offline-backup-tail-hides-lost-tag.md) | After the restore of an offline backup, a switch with a lost tag opened |
 | [offline-certificate-revives-token](offline-certificate-revives-token.md) | `rotate-certificate --offline` from an older cluster directory revived a revoked token |
+| [offline-rotation-revokes-nothing](offline-rotation-revokes-nothing.md) | An offline rotation leaves the old certificate valid (open) |
 | [old-cluster-grant-defeats-tag](old-cluster-grant-defeats-tag.md) | A grant of an earlier cluster opened a switch under a confirmed tag |
 | [old-disk-revives-token](old-disk-revives-token.md) | One old disk and one stopped replica revived a revoked token |
 | [old-outage-proves-manual-switch-open](old-outage-proves-manual-switch-open.md) | A closed switch with no controller was inferred open |
@@ -420,6 +423,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
+| [retired-key-still-commands-switches](retired-key-still-commands-switches.md) | A retired field key still commands every switch (open) |
 | [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
 | [return-approves-close-behind-dead-tie](return-approves-close-behind-dead-tie.md) | A return loaded an advisory backup through a tie that was dead when the plan was made |
 | [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
