@@ -8,7 +8,10 @@ From 200 viewers, each with its own token, send the leader the largest request o
 **Seen.** In one of three runs the leader exited with `out of memory`, at 1,865 MiB resident. The others peaked at 1,667 and 1,814 MiB resident, with their data at the limit.
 That limit also counts freed address space, so a limit on resident memory was not exceeded. Two earlier runs with 5,000 tags stayed under it.
 
-**Likely cause.** Heap profiles had up to 365 MB in `bytes.growSlice`, against a budget of 64 MiB for bodies, and 187 MB in `bytes.Clone` while overviews were read.
-Connect's buffer pool probably retains bodies and encodings after their budgets are released. No memory limit is set, so the collector lets the heap double.
+**Cause.** The codecs had no `MarshalAppend`, so Connect put every encoded answer into its buffer pool, and took none out for it. The collector counts the pool as live.
 
-**Open.** It has no test yet.
+**Fix.** The codecs encode into a buffer from the pool. In one run on a busy machine, the leader then peaked at 1,464 MiB resident and 1,725 MiB of data.
+
+The small HTTP/2 window had also let the parts of 200 bodies fill the budget, so that every large request was refused. A declared length is now charged at once.
+
+**Tests.** `TestCodecsEncodeIntoAPooledBuffer` and `TestConcurrentBodiesDoNotExhaustTheBudgetWithTheirParts`.

@@ -116,7 +116,7 @@ func (s *Server) serveMetered(handler http.Handler, writer http.ResponseWriter, 
 }
 
 func (c *meteredCall) runHandler(handler http.Handler, request *http.Request) {
-	body := &meteredBody{ReadCloser: request.Body, call: c, expansion: 1}
+	body := &meteredBody{ReadCloser: request.Body, call: c, expansion: 1, declaredBytes: int(min(request.ContentLength, maxRequestBytes))}
 	if request.Header.Get("Content-Encoding")+request.Header.Get("Connect-Content-Encoding")+request.Header.Get("Grpc-Encoding") != "" {
 		body.expansion = maxGzipRatio
 	}
@@ -161,14 +161,18 @@ func (c *meteredCall) Flush() {
 func (c *meteredCall) Unwrap() http.ResponseWriter { return c.ResponseWriter }
 
 // meteredBody charges a request's body, at its largest size after decompression, as it arrives.
+// A declared length is charged at once, since the parts of many bodies could otherwise fill the budget with none complete.
 type meteredBody struct {
 	io.ReadCloser
 	call      *meteredCall
 	expansion int
+	// declaredBytes is negative if the length is unknown.
+	declaredBytes int
 
 	// mutex guards the rest, since a proxy's read can outlast the handler.
 	mutex      sync.Mutex
 	byteCount  int
+	readBytes  int
 	isReleased bool
 }
 
@@ -176,8 +180,9 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.readBytes += count
 	// Only an administrator's model may exceed maxRequestBytes.
-	if amount := min(count*b.expansion, maxRequestBytes-b.byteCount); amount > 0 && !b.isReleased {
+	if amount := min(max(b.readBytes, b.declaredBytes)*b.expansion, maxRequestBytes) - b.byteCount; amount > 0 && !b.isReleased {
 		if !b.call.server.admission.bodyBytes.TryAcquire(b.call.caller, amount) {
 			return 0, b.call.server.refuseAsOverloaded("bytes of requests")
 		}

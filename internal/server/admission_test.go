@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -174,6 +175,35 @@ func TestStreamsEncodeOnHalfOfTheCoresAndStallNoOther(t *testing.T) {
 			if synctest.Wait(); encodedCount.Load() != int64(round*slotCount) {
 				t.Errorf("%d messages are encoded after %d s, expected %d", encodedCount.Load(), round, round*slotCount)
 			}
+		}
+	})
+}
+
+func TestConcurrentBodiesDoNotExhaustTheBudgetWithTheirParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{admission: newAdmission()}
+		var partialCount, wholeCount atomic.Int64
+		handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			for chunkIndex := 0; ; chunkIndex++ {
+				switch _, err := io.CopyN(io.Discard, request.Body, 64<<10); {
+				case errors.Is(err, io.EOF):
+					wholeCount.Add(1)
+					return
+				case err != nil:
+					partialCount.Add(int64(min(chunkIndex, 1)))
+					return
+				}
+				time.Sleep(time.Millisecond)
+			}
+		})
+		body := strings.Repeat("x", maxRequestBytes/2)
+		for range 200 {
+			request := newCallerRequest(t, "viewer", body)
+			go func() { _ = s.serveMetered(handler, httptest.NewRecorder(), request) }()
+		}
+		time.Sleep(time.Second)
+		if expected := int64(maxTotalBodyBytes / maxRequestBytes); wholeCount.Load() != expected || partialCount.Load() != 0 {
+			t.Errorf("%d bodies were read whole and %d in part, expected %d and 0", wholeCount.Load(), partialCount.Load(), expected)
 		}
 	})
 }

@@ -26,8 +26,11 @@ type binaryCodec struct{}
 
 func (binaryCodec) Name() string { return "proto" }
 
-func (binaryCodec) Marshal(message any) ([]byte, error) {
-	return proto.Marshal(message.(proto.Message))
+func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend makes Connect take a buffer from its pool. Without it, every answer would add one to the pool.
+func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 }
 
 func (binaryCodec) Unmarshal(data []byte, message any) error {
@@ -40,8 +43,10 @@ type strictJSON string
 
 func (c strictJSON) Name() string { return string(c) }
 
-func (strictJSON) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+func (c strictJSON) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+func (strictJSON) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(buffer, message.(proto.Message))
 }
 
 func (strictJSON) Unmarshal(data []byte, message any) error {

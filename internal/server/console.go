@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -67,19 +66,19 @@ type overviewJSON struct {
 	data     []byte
 }
 
-func (c *overviewJSON) Marshal(message any) ([]byte, error) {
+func (c *overviewJSON) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	overview, isOverview := message.(*fenmarkv1.Overview)
 	if !isOverview {
-		return c.strictJSON.Marshal(message)
+		return c.strictJSON.MarshalAppend(buffer, message)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if overview != c.overview {
-		data, err := c.strictJSON.Marshal(overview)
+		data, err := c.Marshal(overview)
 		if err != nil {
 			return nil, err
 		}
 		c.overview, c.data = overview, data
 	}
-	return bytes.Clone(c.data), nil // Connect reuses the result as a buffer.
+	return append(buffer, c.data...), nil
 }
