@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // startWithUntestableSuspects hides a fault on bus, and lets the line test of a2 to a4 through the tie ab fail. That tie then goes
@@ -48,6 +49,15 @@ func TestRetestWithAStuckJointRestoresItsCustomersAndIsNotRepeated(t *testing.T)
 	f.advanceTime(3 * settleTime)
 	f.expectDead("a1 a2 a3 a4")
 	expectEqual(t, "the number of moves of c-cb", f.countRecords(func(r trace.Record) bool { return r.Switch == "c-cb" }), 2)
+}
+
+func TestJointThatIsKnownToBeStuckGetsOneRetest(t *testing.T) {
+	f := startWithUntestableSuspects(t, "a2")
+	f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"ac"}})
+	f.getTerm().Draft.UpdateSwitch(f.model.SwitchByID["ac"], func(record *statepb.Switch) { record.Stuck = true })
+	f.advanceTime(10 * settleTime)
+	f.expectDead("a1 a2 a3 a4")
+	expectEqual(t, "the number of moves of c-cb", f.countMovesOf("c-cb"), 2)
 }
 
 func TestRetestSurvivesARestartDuringItsDeadClose(t *testing.T) {

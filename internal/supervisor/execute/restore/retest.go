@@ -97,12 +97,13 @@ func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex, max
 	}
 }
 
-// listRetestCandidates returns the retests that reach one of suspects, by ascending number of interrupted customers.
+// listRetestCandidates returns the retests that reach one of suspects, by ascending number of interrupted customers. Those with a defective joint come last.
 func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidates []retestCandidate) {
 	for _, target := range suspects {
 		for _, joint := range v.Model.Segments[target].Switches {
 			supply := v.Model.Switches[joint].Across(target)
-			if v.Draft.IsDead(supply) || v.MayTestLine(joint) || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) || v.Draft.HasDefect(joint, true) {
+			if v.Draft.IsDead(supply) || v.MayTestLine(joint) || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) ||
+				v.Draft.HasDefect(joint, true) && !v.canRetryJoint(joint, target) {
 				continue
 			}
 			for _, tester := range v.listTesters(supply) {
@@ -117,7 +118,15 @@ func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidate
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b retestCandidate) int { return cmp.Compare(a.customerCount, b.customerCount) })
-	return candidates
+	hasDefect := func(candidate retestCandidate) bool { return v.Draft.HasDefect(candidate.Joint, true) }
+	working := slices.DeleteFunc(slices.Clone(candidates), hasDefect)
+	return append(working, slices.DeleteFunc(candidates, func(candidate retestCandidate) bool { return !hasDefect(candidate) })...)
+}
+
+// canRetryJoint reports that a retest of target may rely on a joint that has failed to move. Only the first of an outage may, since it can interrupt customers in vain.
+func (v *planView) canRetryJoint(joint grid.SwitchIndex, target grid.SegmentIndex) bool {
+	record := v.Draft.Segment(target)
+	return record.Retests.GetIncident() != record.Incident && v.Now >= v.releaser.GetRetryTime(joint)
 }
 
 // listTesters returns the switches that can interrupt a live segment and report a line test, up to the nearest whose test the model confirms.
