@@ -82,6 +82,10 @@ func (c *conversion) collectFindings(carryFindings FindingCarrier) {
 	findings := carryFindings(seeds)
 	c.findings, c.tests = map[grid.SegmentIndex]*statepb.Finding{}, map[uint64]*statepb.FailedTest{}
 	dropsEvents := slices.Contains(c.isReshaped, true)
+	var latestMS uint64
+	for _, f := range findings.Segments {
+		latestMS = max(latestMS, f.Finding.GetLogTimeMs())
+	}
 	for _, f := range findings.Segments {
 		if c.findings[f.Segment] = f.Finding; f.Finding == nil || !dropsEvents {
 			continue
@@ -92,6 +96,8 @@ func (c *conversion) collectFindings(carryFindings FindingCarrier) {
 			c.addObstacle("segment %q may hold a fault, and a switch around it is silent or has no controller; report its repair first, or restore any failed radio", c.base.SegmentID(f.Segment))
 		}
 		f.Finding.CanClear, f.Finding.CanRise = false, false // The remaining events alone could revise it.
+		// A segment may newly inherit a neighbour's loss, which its finding covers only if that is no older than the neighbour's.
+		f.Finding.LogTimeMs = latestMS
 	}
 	for _, sw := range findings.PendingPassages {
 		if dropsEvents && c.isSwitchAffected(int32(sw)) {
