@@ -11,6 +11,7 @@ Found by `fenmark fuzz`, as `wrong_estimate`. Each row names its regression case
 | `seed-210023188` | A new cabinet's open switch seemed to join a clear segment to its neighbour's later trip. | A new cabinet compares the nearby verdicts, as a compaction does. A clear finding that it restores is dated anew, so that it covers the inherited loss. |
 | `open-mark-before-trip-report` | A compaction dropped the clock bound of a switch's remaining event, which then had no order until the next heartbeat. | It keeps that event's arrival. |
 | `seed-331000127` | A model change split off a part with no sensor, which inherited a neighbour's trip. | The change gives all of its findings the same date. |
+| `seed-300030811`, `seed-300031518` | A new cabinet's first status displaced the old one's last heartbeat before the findings were carried, so the old record seemed to end early. | The replica keeps the time of that heartbeat. |
 | `seed-200068005` | A fault could have been shown only by the trip of a silent recloser, so a supply through that switch was safe. The carried finding lost this exception. | The finding lists such switches. The exception lasts while each stays silent, and has no recorded or possible move. |
 | `seed-200003753` | The check read only the first part of a divided segment, and then the merged one. | It takes the strictest part. |
 | `seed-200079495` | The check expected a report on a divided segment's first part from the controllers of its second. | It counts only those of the compared part. |

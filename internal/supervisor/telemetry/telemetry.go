@@ -54,6 +54,15 @@ type Link struct {
 	MovedAt       time.Duration
 	// BeforeMove is the last status that showed the other position.
 	BeforeMove PositionSample
+	// Replaced is from the last status of the previous cabinet, or zero.
+	Replaced CabinetEnd
+}
+
+// CabinetEnd states that a cabinet had sensed no event after Sequence by the cabinet time Time.
+type CabinetEnd struct {
+	Cabinet  uint32
+	Sequence uint64
+	Time     time.Duration
 }
 
 // PositionSample holds what dates the position in a status. The fields are those of Link and its Status.
@@ -190,8 +199,9 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		link.NeedsFull = true
 		return fieldlink.ErrNoBase
 	default:
+		replaced := CabinetEnd{link.Status.Cabinet, link.Status.Sequence, link.Status.Time}
 		t.DiscardLink(sw)
-		link.clockBound = report.Time
+		link.clockBound, link.Replaced = report.Time, replaced
 	}
 	t.storeReport(now, sw, report)
 	link.ContactAt, contactAt = link.checkDate(link.ContactAt, link.ContactTime), link.checkDate(contactAt, report.ContactTime)

@@ -43,6 +43,9 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		if record.HasAge {
 			record.ExpectedAge = max(r.Now-link.ReceivedAt, r.Now-link.SampledAfter-fieldlink.GetMaxDrift(link.SampledAfter-link.DatedFrom))
 		}
+	} else if link.Replaced.Cabinet == logged.Cabinet && link.Replaced.Sequence == logged.Sequence {
+		// The verdicts must stand until the findings that replace this record are logged.
+		record.CompleteUntil = max(record.CompleteUntil, link.Replaced.Time)
 	}
 	if sighting := logged.Inferred; sighting != nil {
 		record.Sighting = &estimate.Sighting{
