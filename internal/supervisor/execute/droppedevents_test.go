@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -170,4 +171,28 @@ func TestLateReportLocatesAFaultUnderAFrozenFinding(t *testing.T) {
 	restoreRadio()
 	f.advanceTime(settleTime)
 	expectEqual(t, "the verdict after the report", f.getVerdict("a2"), estimate.Faulted)
+}
+
+// No controller witnesses the lost entries. The fixture has one replica, so the test logs the unproved election itself.
+func TestUnprovedElectionForgetsNoFailedTestOfAReplacedCabinet(t *testing.T) {
+	f := startFixture(t, removeLineTestOfAB, removeTieAC)
+	f.openSwitch("a34")
+	f.playFault("a4")
+	oldStore, restoreOthers := f.store.Clone(), f.cutRadio("a-cb", "a12", "a23", "ab", "b-cb", "c-cb")
+	f.lastID++
+	f.replica.HandleRequest(f.now, f.lastID, administrator, &fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_CLOSED})
+	f.waitUntil(func() bool { return f.countRecords(isFailedTest) > 0 })
+	restoreTester := f.cutRadio("a34")
+	f.advanceTime(time.Second)
+	f.replaceCabinets("a34")
+	f.store = oldStore
+	f.restartReplica()
+	restoreOthers()
+	f.waitUntil(func() bool { return f.replica.GetActiveLeader() != nil })
+	f.getTerm().Draft.UpdateSwitch(f.model.SwitchByID["a34"], func(record *statepb.Switch) { record.Unverified = true })
+	f.getTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.UnprovedFrom, policy.UnprovedVersion = 1, math.MaxUint32 })
+	restoreTester()
+	f.advanceTime(settleTime)
+	f.closeAndSettle("ab", "line test")
+	f.expectTripsAndFailedTests(0, 1)
 }

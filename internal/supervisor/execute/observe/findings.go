@@ -157,7 +157,7 @@ func (o *Observer) carryPastRecord(sw grid.SwitchIndex) state.Findings {
 	}
 	dependent := o.NewEstimate().ListDependentSegments(flaggedSides)
 	findings.Segments = slices.DeleteFunc(findings.Segments, func(f state.SegmentFinding) bool { return isPending(f) && !slices.Contains(dependent, f.Segment) })
-	if o.Draft.Switch(sw).Unverified && o.Draft.Policy().UnprovedFrom == 0 {
+	if o.Draft.Switch(sw).Unverified && (o.Draft.Policy().UnprovedFrom == 0 || o.MayTestLine(sw) && !o.IsLogProvedComplete()) {
 		o.assumeLostTestBy(sw)
 	}
 	for _, test := range findings.Tests {
