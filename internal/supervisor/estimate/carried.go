@@ -65,10 +65,16 @@ func (e *Estimate) findStandingFinding(s *segmentState) *CarriedFinding {
 		return nil
 	}
 	// The report may have arrived just before the finding was logged.
-	if f.FirstOutage != 0 && f.FirstOutage <= f.LastOutage && slices.ContainsFunc(s.losses, func(l *loss) bool { return l.phase == getDeadPhase(f.LastOutage) && e.isRepaired(l) }) && !s.hasInheritedLoss() {
+	if e.isLastOutageRepaired(s, f) {
 		return nil
 	}
 	return f
+}
+
+// isLastOutageRepaired reports that f rests on numbered outages of s, and that a repair followed the last of them.
+func (e *Estimate) isLastOutageRepaired(s *segmentState, f *CarriedFinding) bool {
+	return f.FirstOutage != 0 && f.FirstOutage <= f.LastOutage && !s.hasInheritedLoss() &&
+		slices.ContainsFunc(s.losses, func(l *loss) bool { return l.phase == getDeadPhase(f.LastOutage) && e.isRepaired(l) })
 }
 
 // isCovered reports that l was known when the finding of its segment was carried.
@@ -179,6 +185,9 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	}
 	if !slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !e.isCovered(l) }) {
 		f.LogTime = standing.LogTime
+	}
+	if e.isLastOutageRepaired(s, f) { // That repair has not ended the standing finding, so it may not end its successor.
+		f.FirstOutage = f.LastOutage + 1
 	}
 	if f.FirstOutage == standing.FirstOutage && f.LastOutage == standing.LastOutage && (s.phase != unmeasured || f.LogTime == standing.LogTime) {
 		f.PartialCount = standing.PartialCount
