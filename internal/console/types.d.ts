@@ -75,7 +75,7 @@ type Child = VirtualNode | string | number | false | null | undefined | Child[];
 interface ExportedFile { document: string; gaps: HistoryGap[] }
 
 /** The parameters in the URL's fragment. */
-type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before" | "filter", string>>;
+type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before" | "filter" | "page" | "tilePage", string>>;
 
 /** What a view may read besides its own data. */
 interface Context { route: Route; session: Session; overview: Overview; isStale: boolean; canOperate: boolean }

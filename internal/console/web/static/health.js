@@ -1,7 +1,7 @@
 import { callConsole } from "./api.js";
 import { createNode as node } from "./dom.js";
 import { formatCount, formatDuration, formatRoute } from "./format.js";
-import { renderChip, renderFeederLink, renderFigures, renderGaps, renderPanel, renderTable } from "./widgets.js";
+import { renderChip, renderFeederLink, renderFigures, renderGaps, renderPagedList, renderPanel, renderTable } from "./widgets.js";
 
 /** @param {ClusterView} cluster */
 function renderReplicas(cluster) {
@@ -29,7 +29,7 @@ export const healthView = {
   isLive: true,
   reloadMs: 700,
   loadData: () => callConsole("GetHealth"),
-  renderContent: (health) => [
+  renderContent: (health, { route }) => [
     node("div.title", null, node("h1", null, "Health"), node("span", null, `As replica ${health.cluster.replica} sees it, at version ${health.version}`)),
     node("div.columns", null,
       renderPanel("Replicas", null, renderReplicas(health.cluster), renderGaps(health.historyGaps)),
@@ -38,7 +38,7 @@ export const healthView = {
         ["Radio collectors", formatCount(health.collectors.length)], ["Collectors down", formatCount(health.collectors.filter(({ down }) => down).length)],
       ]), health.cluster.leader < 0 && node("p.empty", null, "With no leader, a new radio failure cannot be detected."))),
     renderPanel("Radio collectors", node("small", null, "Controllers in contact, and the typical round trip"),
-      node("div.tiles", { class: health.collectors.length > 40 && "dense" }, health.collectors.map(renderCollector))),
+      renderPagedList(route, "tilePage", health.collectors, (collectors) => node("div.tiles", { class: collectors.length > 40 && "dense" }, collectors.map(renderCollector)))),
     renderPanel("Switches with a problem", node("span", null, `${health.problems.length} of ${formatCount(health.problemCount)}`),
       renderTable(["Switch", "Feeder", "Problem"], health.problems.map((problem) => [problem.switch, renderFeederLink(problem.feeder, { switch: problem.switch }), [
         problem.silentS > 0 && renderChip("low", `silent for ${formatDuration(problem.silentS * 1000)}`), problem.stuck && renderChip("medium", "stuck"),

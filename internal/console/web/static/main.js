@@ -48,7 +48,7 @@ function createPage(key) {
 
 function handleNavigation() {
   route = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  const key = formatRoute({ ...route, view: route.view ?? "overview", segment: "", switch: "" });
+  const key = formatRoute({ ...route, view: route.view ?? "overview", segment: "", switch: "", page: "", tilePage: "" });
   if (key !== page.key) {
     page = createPage(key);
     getElement("view").scrollTop = 0;
@@ -85,7 +85,7 @@ function renderStatus(signedIn) {
   document.body.classList.toggle("stale", isStale);
   patchChildren(getElement("header"), renderHeader(context, cluster, ageMs, isStale));
   patchChildren(getElement("banner"), isStale && (cluster || provedAt > -Infinity) && [node("b", null, "Stale data. "),
-    !cluster ? "No replica answers. " : cluster.serving ? `${page.error}. ` : `Replica ${cluster.replica} cannot reach a majority. `,
+    !cluster ? "No replica answers. " : cluster.serving ? `${page.error || "No update has arrived in time"}. ` : `Replica ${cluster.replica} cannot reach a majority. `,
     provedAt > -Infinity && `This shows the state at ${formatClock(Date.now() - ageMs)}. `, "Controls are disabled."]);
   patchChildren(getElement("simulator"), renderSimulator(context));
   updateConfirmation(context);

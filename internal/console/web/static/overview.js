@@ -2,7 +2,7 @@ import { nameArea } from "./actions.js";
 import { callConsole, callLeader } from "./api.js";
 import { createNode as node } from "./dom.js";
 import { formatClock, formatCount, formatDuration, formatEnum, formatQuantity, formatRoute } from "./format.js";
-import { describeArea, renderChip, renderControl, renderFigures, renderModeSelector, renderPanel, renderTile } from "./widgets.js";
+import { describeArea, renderChip, renderControl, renderFigures, renderModeSelector, renderPagedList, renderPanel, renderTile } from "./widgets.js";
 
 const trendWidth = 470, trendHeight = 96;
 /** The trend widens from this many intervals as data arrives. */
@@ -38,9 +38,9 @@ function renderSettings(context, { forecast, peakScale, systemMode, areaModes })
     }), "Every close is checked at ", node("b", null, `${peakScale} × nominal load`), ", plus cold load. ",
     steps.length > 1 ? `Forecast: ${steps.join(", ")}.` : steps.length === 0 && "No forecast is set."),
     renderPanel("Modes in force", null, node("div.modes", null, "The system is ", node("b", null, formatEnum(systemMode)), ". ",
-      areaModes.length === 0 ? "No substation or feeder is restricted further." : areaModes.map((area) => node("a.chip.notice", {
+      areaModes.length === 0 ? "No substation or feeder is restricted further." : renderPagedList(context.route, "page", areaModes, (areas) => areas.map((area) => node("a.chip.notice", {
         "data-key": nameArea(area), href: formatRoute({ view: area.feeder ? "feeder" : "substation", feeder: area.feeder, substation: area.substation }),
-      }, `${nameArea(area)}: ${formatEnum(area.mode)}`)))));
+      }, `${nameArea(area)}: ${formatEnum(area.mode)}`))))));
 }
 
 /** @type {View<Settings | null>} */
@@ -62,8 +62,8 @@ export const overviewView = {
         ]), overview.customersUnknown > 0 && renderChip("low", `Supply unknown for ${formatQuantity(overview.customersUnknown, "customer")}`)),
         renderPanel("Customers out", null, renderTrend(overview.trend))),
       settings && renderSettings(context, settings),
-      renderPanel("Substations", null, node("div.tiles", { class: session.substations.length > 40 && "dense" },
-        session.substations.map((id) => renderTile(summaries.get(id) ?? { id }, { view: "substation", substation: id })))),
+      renderPanel("Substations", null, renderPagedList(context.route, "tilePage", session.substations, (ids) => node("div.tiles", { class: ids.length > 40 && "dense" },
+        ids.map((id) => renderTile(summaries.get(id) ?? { id }, { view: "substation", substation: id }))))),
     ];
   },
 };
@@ -77,6 +77,7 @@ export const substationView = {
     node("div.title", null, node("h1", null, `Substation ${summary.id}`),
       node("span", null, describeArea(summary)),
       renderModeSelector(context, summary.mode, { substation: summary.id })),
-    renderPanel("Feeders", null, node("div.tiles", null, feeders.map((feeder) => renderTile(feeder, { view: "feeder", feeder: feeder.id })))),
+    renderPanel("Feeders", null, renderPagedList(context.route, "tilePage", feeders, (pageFeeders) =>
+      node("div.tiles", null, pageFeeders.map((feeder) => renderTile(feeder, { view: "feeder", feeder: feeder.id }))))),
   ],
 };

@@ -4,7 +4,7 @@ import { buildTagRelease } from "./actions.js";
 import { callLeader } from "./api.js";
 import { createNode as node } from "./dom.js";
 import { formatInstant, formatQuantity, formatRoute } from "./format.js";
-import { renderChip, renderControl, renderPanel, renderTable } from "./widgets.js";
+import { renderChip, renderControl, renderPagedList, renderPanel, renderTable } from "./widgets.js";
 
 /** Returns the least safe state among tags: a chip's tone, its label, and the text in the diagram. @param {Tag[]} tags */
 export function getTagState(tags) {
@@ -21,6 +21,11 @@ export function expireTagProof(tag) {
 
 /** @param {Context} context @param {Tag[]} tags */
 export function renderTags(context, tags) {
+  return renderPagedList(context.route, "page", tags, (pageTags) => renderTagTable(context, pageTags));
+}
+
+/** @param {Context} context @param {Tag[]} tags */
+function renderTagTable(context, tags) {
   return renderTable(["Tag", "On", "Holder", "Crew and work", "Placed", "State", ""], tags.map((tag) => [
     tag.id,
     node("a", { href: tag.feeder !== "" && formatRoute({ view: "feeder", feeder: tag.feeder, segment: tag.segment, switch: tag.switch }) },

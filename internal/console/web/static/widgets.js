@@ -18,6 +18,26 @@ export function renderTable(headings, rows, emptyText, keys) {
     node("tbody", null, rows.map((cells, index) => node("tr", { "data-key": keys?.[index] }, cells.map((cell) => node("td", null, cell))))));
 }
 
+/** The page size of each kind of list, by the route parameter that holds its page number. Every refresh patches all rendered items. */
+const pageSizes = { page: 200, tilePage: 1000 };
+
+/**
+ * Renders the page of items that route selects, after links to the other pages.
+ * @template T @param {Route} route @param {keyof typeof pageSizes} parameter @param {T[]} items @param {(pageItems: T[]) => Child} renderItems
+ */
+export function renderPagedList(route, parameter, items, renderItems) {
+  const pageSize = pageSizes[parameter], pageCount = Math.ceil(items.length / pageSize);
+  const current = Math.max(1, Math.min(pageCount, Math.trunc(Number(route[parameter])) || 1));
+  const start = (current - 1) * pageSize, pageItems = items.slice(start, start + pageSize);
+  const links = Object.entries({ First: 1, Previous: current - 1, Next: current + 1, Last: pageCount }).map(([label, target]) =>
+    target !== current && target >= 1 && target <= pageCount && node("a", { "data-key": label, href: formatRoute({ ...route, [parameter]: String(target) }) }, label));
+  return [
+    pageCount > 1 && node("div.pagination", { "data-key": parameter },
+      `${formatCount(start + 1)} to ${formatCount(start + pageItems.length)} of ${formatCount(items.length)}`, node("div.selector", null, links)),
+    renderItems(pageItems),
+  ];
+}
+
 /** @param {[string, Child][]} figures */
 export function renderFigures(figures) {
   return node("dl.figures", null, figures.map(([label, value]) => node("div", null, node("dt", null, label), node("dd", null, value))));
