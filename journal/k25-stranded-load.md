@@ -39,6 +39,8 @@ The reading could be computed back from a later status with the wall clock. That
 | --- | --- |
 | `all-cabinets-replaced-in-outage` | No clock spans the outage, so the highest cold load applies. |
 | `feeder-trips-before-first-measurement` | No measurement confirms the forecast on which the normal-state exception rests. |
+| `load-rise-leaves-exception-unconfirmed` | A source's load rises just before one of its feeders trips, and the measurements do not confirm its exception. |
+| `forecast-committed-after-its-step` | A forecast with only a future step keeps the highest scale that may be in force. After a failover, log time has not yet reached the earlier forecast's lower step. Give a step at 0 s. |
 | `silent-hand-close-inflates-measured-load` | A silent tie, closed by hand, adds a feeder's load, which is attributed to the segment before it. |
 | `silent-meter-keeps-earlier-load` | The load has fallen, but a silent meter's segments keep their last measurement. |
 
@@ -60,3 +62,6 @@ The reading could be computed back from a later status with the wall clock. That
 - `two-faults-in-loop-with-silent-tie`: two faults trip both ends of a loop at once, and the segment between them stays dead.
 - `second-fault-before-blown-fuse`: a segment that is repaired stays joined to the fault behind a fuse that blew earlier.
 - `indicator-mark-after-new-cabinet` and `indicator-mark-before-second-trip`: a mark makes a healthy segment suspect after two trips, and no switch that reaches it has a line test.
+- `low-forecast-sheds-picked-up-load`: 2 s after a forecast of 1% is set, a tie of an overloaded source opens, and its segment stays dead.
+- `hand-close-trips-beside-silent-breaker`: a close by hand trips a recloser while the breaker's radio is down, and the first segment stays unproved after it returns.
+- `new-cabinets-as-paused-controllers-resume`: cabinets are replaced 0.3 s after their late reports begin, and a healthy segment beside a silent tie counts as faulted.
