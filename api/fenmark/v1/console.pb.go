@@ -520,8 +520,10 @@ type Overview struct {
 	// As in AreaSummary.
 	FaultCount       int32 `protobuf:"varint,15,opt,name=fault_count,json=faultCount,proto3" json:"fault_count,omitempty"`
 	CustomersUnknown int32 `protobuf:"varint,16,opt,name=customers_unknown,json=customersUnknown,proto3" json:"customers_unknown,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The part of customers_out around whom every controller is silent. They may have supply.
+	CustomersInferred int32 `protobuf:"varint,40,opt,name=customers_inferred,json=customersInferred,proto3" json:"customers_inferred,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -662,6 +664,13 @@ func (x *Overview) GetFaultCount() int32 {
 func (x *Overview) GetCustomersUnknown() int32 {
 	if x != nil {
 		return x.CustomersUnknown
+	}
+	return 0
+}
+
+func (x *Overview) GetCustomersInferred() int32 {
+	if x != nil {
+		return x.CustomersInferred
 	}
 	return 0
 }
@@ -3125,7 +3134,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"recovering\x12\x1b\n" +
 	"\tdisk_full\x18\t \x01(\bR\bdiskFull\x125\n" +
 	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\"\x14\n" +
-	"\x12GetOverviewRequest\"\xe0\x04\n" +
+	"\x12GetOverviewRequest\"\x8f\x05\n" +
 	"\bOverview\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.fenmark.v1.ClusterViewR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -3145,7 +3154,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x05trend\x18\x0e \x01(\v2\x11.fenmark.v1.TrendR\x05trend\x12\x1f\n" +
 	"\vfault_count\x18\x0f \x01(\x05R\n" +
 	"faultCount\x12+\n" +
-	"\x11customers_unknown\x18\x10 \x01(\x05R\x10customersUnknown\"\xe3\x03\n" +
+	"\x11customers_unknown\x18\x10 \x01(\x05R\x10customersUnknown\x12-\n" +
+	"\x12customers_inferred\x18( \x01(\x05R\x11customersInferred\"\xe3\x03\n" +
 	"\vAreaSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rcustomers_out\x18\x02 \x01(\x05R\fcustomersOut\x12%\n" +

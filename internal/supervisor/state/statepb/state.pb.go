@@ -1485,6 +1485,8 @@ type Segment struct {
 	ColdLoads        []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over nominal load, if that was above the forecast; otherwise 0.
 	MeasuredScale float64 `protobuf:"fixed64,50,opt,name=measured_scale,json=measuredScale,proto3" json:"measuredScale,omitempty"`
+	// The last measurement at the nearest meter upstream, if that was below the forecast.
+	LowLoad *LoadSample `protobuf:"bytes,165,opt,name=low_load,json=lowLoad,proto3" json:"lowLoad,omitempty"`
 	// Formats 1 and 2 logged measured load over the forecast's peak instead. It holds until the next measurement.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
 	// The log time at which the last repair report arrived, or 0.
@@ -1642,6 +1644,13 @@ func (x *Segment) GetMeasuredScale() float64 {
 		return x.MeasuredScale
 	}
 	return 0
+}
+
+func (x *Segment) GetLowLoad() *LoadSample {
+	if x != nil {
+		return x.LowLoad
+	}
+	return nil
 }
 
 func (x *Segment) GetMeasuredFactor() float64 {
@@ -3239,6 +3248,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
 	r.LossClocks = protobuf_go_lite.CloneVTSlice(m.LossClocks)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
+	r.LowLoad = protobuf_go_lite.CloneVTValue(m.LowLoad)
 	r.Transfers = protobuf_go_lite.CloneVTValue(m.Transfers)
 	r.Retests = protobuf_go_lite.CloneVTValue(m.Retests)
 	if len(m.unknownFields) > 0 {
@@ -4848,6 +4858,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LowLoad != nil {
+		size, err := m.LowLoad.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xaa
 	}
 	if len(m.LossClocks) > 0 {
 		for iNdEx := len(m.LossClocks) - 1; iNdEx >= 0; iNdEx-- {
@@ -6663,6 +6685,10 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.AssumedSupplyMs)
 	for _, e := range m.LossClocks {
 		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.LowLoad != nil {
+		l = m.LowLoad.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
@@ -9194,6 +9220,21 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LossClocks = append(m.LossClocks, &ClockReading{})
 			if err := m.LossClocks[len(m.LossClocks)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 165:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowLoad", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.LowLoad == nil {
+				m.LowLoad = &LoadSample{}
+			}
+			if err := m.LowLoad.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
