@@ -17,27 +17,47 @@ func (f *field) provisionSwitch(id string) string {
 	return strings.TrimSpace(f.run("tail -n 1 " + id + "/8.key"))
 }
 
+// startAddedController starts the controller of the switch that provisionSwitch added, and waits for its grant.
+func (f *field) startAddedController(id string) {
+	f.mutex.Lock()
+	f.readings = append(f.readings, switchio.Reading{Cabinet: 1, Event: switchio.Event{Closed: true, Live: [2]bool{true, true}}})
+	f.mutex.Unlock()
+	f.model.Switches = append(f.model.Switches, grid.Switch{ID: id})
+	f.installKeys(id)
+	f.run("fenmark status --wait ready")
+	if f.isAddedSwitchInhibited() {
+		f.t.Fatalf("the switch %s is inhibited, expected it to have a grant", id)
+	}
+}
+
+func (f *field) isAddedSwitchInhibited() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.readings[len(f.readings)-1].InhibitVersion != 0
+}
+
+func TestTagAfterARestoreIsConfirmedOnlyOnceAnOrphanedGrantHasEnded(t *testing.T) {
+	f := startField(t)
+	f.run("fenmark admin backup -o before.backup")
+	f.provisionSwitch("added")
+	f.startAddedController("added")
+	f.restoreBackup("before.backup")
+	f.run("jq '.switches[-1].remote = false' next.json >manual.json; fenmark admin model apply manual.json")
+	f.run("fenmark tags place --switch added --timeout 60s", "is confirmed")
+	if !f.isAddedSwitchInhibited() {
+		t.Error("the tag is confirmed, but the switch's controller may still open it")
+	}
+}
+
 func TestControllerAddedSinceTheBackupSpeaksForNoOtherSwitch(t *testing.T) {
 	f := startField(t)
 	f.run("fenmark admin backup -o before.backup; cp -r cluster copy")
 	firstKey := f.provisionSwitch("first")
-	f.mutex.Lock()
-	f.readings = append(f.readings, switchio.Reading{Cabinet: 1, Event: switchio.Event{Closed: true, Live: [2]bool{true, true}}})
-	f.mutex.Unlock()
-	f.model.Switches = append(f.model.Switches, grid.Switch{ID: "first"})
-	f.installKeys("first")
-	f.run("fenmark status --wait ready; fenmark admin backup -o first.backup; rm -r cluster; mv copy cluster")
+	f.startAddedController("first")
+	f.run("fenmark admin backup -o first.backup; rm -r cluster; mv copy cluster")
 
-	isInhibited := func() bool {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		return f.readings[len(f.readings)-1].InhibitVersion != 0
-	}
-	if isInhibited() {
-		t.Fatal("the switch first has no grant before the restore")
-	}
 	f.restoreBackup("before.backup")
-	clustertest.WaitUntil(t, "the controller of the switch first loses its grant", isInhibited)
+	clustertest.WaitUntil(t, "the controller of the switch first loses its grant", f.isAddedSwitchInhibited)
 	if f.provisionSwitch("second") == firstKey {
 		t.Error("the switch second has the key of the switch first")
 	}

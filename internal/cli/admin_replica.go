@@ -88,7 +88,7 @@ func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) er
 		if err := session.WriteCredentials(c.Replica, c.Offline); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(console.Out, "wrote the credentials of replica %d to %s; start it with them\n", c.Replica, c.Offline)
+		_, err := fmt.Fprintf(console.Out, "wrote the credentials of replica %d to %s; start it with them. The other replicas accept its old certificate until then, or until `fenmark admin sync`.\n", c.Replica, c.Offline)
 		return err
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,6 +74,7 @@ func WriteArchive(path string, source BatchSource, through uint64) ([]*fenmarkv1
 	if err := errors.Join(err, compressor.Close(), buffer.Flush()); err != nil {
 		return nil, err
 	}
+	covered = covered.addRange(Range{After: through, Through: through, AfterMS: time.Now().UnixMilli()}) // A source may end early.
 	return covered.listGaps(), file.CloseAtomicallyReplace()
 }
 

@@ -27,6 +27,9 @@ func TestArchiveKeepsGapsAndEndsAtItsVersion(t *testing.T) {
 	if len(gaps) != 1 || gaps[0].FirstVersion != 9 || gaps[0].LastVersion != 12 {
 		t.Errorf("gaps are %v, expected versions 9 to 12", gaps)
 	}
+	if gaps, err := WriteArchive(archivePath+".short", ReadStopped(sourcePath), 1<<20); err != nil || len(gaps) != 2 || gaps[1].LastVersion != 1<<20 {
+		t.Errorf("a source that ends early gives the gaps %v and the error %v, expected a second gap up to the archive's version", gaps, err)
+	}
 	check(t, RestoreArchive(copyPath, archivePath, 3990))
 	expectTexts(t, openRecorder(t, StoreConfig{Path: copyPath}, 0).listTexts(GetFeederTopic("f")), expected)
 

@@ -182,7 +182,8 @@ func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, b
 	case highest >= linkscore.Suspect:
 	case recovery == linkscore.Sound:
 		c.health.setImpairedLinks(impaired &^ (1 << replica))
-	case recovery >= linkscore.Suspect && impaired&(1<<replica) != 0:
+	}
+	if recovery >= linkscore.Suspect && c.health.impairedLinks&(1<<replica) != 0 {
 		c.hasRecoveringLink = true
 	}
 	return highest, best

@@ -35,9 +35,9 @@ func (r *Replica) revokeGrantIfRemoved(address int) {
 	}
 }
 
-// BuildGrantRevocation returns an empty grant, or nil unless this replica leads. A change of the model and a restore both raise the policy's grant version.
+// BuildGrantRevocation returns an empty grant, or nil unless this replica has applied an entry of the present leader. A change of the model and a restore both raise the policy's grant version.
 func (r *Replica) BuildGrantRevocation() *fieldlink.Downlink {
-	if !r.status.Leading {
+	if r.status.Leader < 0 || r.status.AppliedTerm != r.status.Term {
 		return nil
 	}
 	return &fieldlink.Downlink{

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -209,8 +210,8 @@ func (n *Node) evaluateReports() {
 			return
 		}
 		n.joinGroup("recovery_unproved", never)
-	case hasWitnesses && r.isLost && counts.all+1 == n.config.Count && counts.intact > 0 && counts.intact < n.getQuorum():
-		// Too many disks are lost for a proof, and every surviving copy is known.
+	case hasWitnesses && r.isLost && counts.all+1 == n.config.Count && counts.intact > 0 && (counts.intact < n.getQuorum() || n.arePeersDeadlocked()):
+		// Too many disks are lost or diverged for a proof, and every surviving copy is known.
 		r.isVoteNeeded = true
 		n.joinGroup("recovery_from_minority", never)
 		n.status.DiscardedIndex = max(n.status.DiscardedIndex, r.floor.index+1) // The lost disks may have held more.
@@ -219,6 +220,19 @@ func (n *Node) evaluateReports() {
 	}
 	n.reportClockGap()
 }
+
+// arePeersDeadlocked reports that the peers elect no leader, and that the longest log follows a skip of terms which another lacks.
+// That one may hold committed entries that were lost at the skip, and then neither votes for the other.
+func (n *Node) arePeersDeadlocked() bool {
+	_, longest, _ := n.summarizeReports()
+	return n.now-max(n.recovery.phaseStartedAt, n.recovery.leaderSeenAt) >= maxExtendedProofWait && !n.isElectionRunning() &&
+		slices.ContainsFunc(n.peers, func(p peer) bool {
+			return p.report != nil && !p.report.Lost && p.report.LastTerm+minSkippedTerms <= longest.term
+		})
+}
+
+// isElectionRunning reports that a vote may be waiting for a disk.
+func (n *Node) isElectionRunning() bool { return n.now-n.election.saveSeenAt < saveNoticeTimeout }
 
 // shouldAwaitProof reports that a majority is about to prove this replica. The terms that an unproved join skips would depose its leader.
 func (n *Node) shouldAwaitProof() bool {
@@ -328,13 +342,14 @@ func (n *Node) handleUnreachableFloor() {
 		return
 	}
 	if r.isLost {
-		n.leaveGroup()
+		if !n.isElectionRunning() {
+			n.leaveGroup()
+		}
 		return
 	}
 	n.openWitnessWindow()
 	n.sendProbes() // A replica that is merely cut off must not skip terms, which would depose the leader.
-	isElectionRunning := n.now-n.election.saveSeenAt < saveNoticeTimeout
-	if r.witnessPhase != witnessesCollected || n.countVotingPeers()+1 < n.getQuorum() || isElectionRunning {
+	if r.witnessPhase != witnessesCollected || n.countVotingPeers()+1 < n.getQuorum() || n.isElectionRunning() {
 		return
 	}
 	n.counters["floor_lowered"]++

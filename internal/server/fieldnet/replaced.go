@@ -10,7 +10,7 @@ import (
 // A controller that was added after a backup keeps its grant when that backup is restored. Its key no longer
 // speaks for any switch, so no mode or tag reaches it, and the model does not say which gateway it uses.
 
-// SetGrantRevocation sets the message that ends a grant, or nil unless this replica leads a restored cluster. The socket retains it.
+// SetGrantRevocation sets the message that ends a grant, or nil unless the cluster was restored and has a leader. The socket retains it.
 func (s *Socket) SetGrantRevocation(message *fieldlink.Downlink) { s.grantRevocation.Store(message) }
 
 // revokeReplacedGrant answers a datagram that the filter has dropped for dropReason, if its key is from before a restore.

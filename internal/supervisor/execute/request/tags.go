@@ -10,6 +10,10 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
+// orphanDetectionTime is how long a restored cluster takes, once it has a leader, to hear a controller that the backup lacks, and to end its grant.
+// It covers two heartbeats.
+const orphanDetectionTime = 8 * time.Second
+
 // PlaceTag logs a tag on a bus or on a switch; the other is grid.None. The tag
 // blocks admission from now on, and is confirmed once it is safe to rely on.
 func (h *Handler) PlaceTag(bus grid.BusIndex, sw grid.SwitchIndex, holder, reason string) uint64 {
@@ -66,6 +70,9 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 		sw := grid.SwitchIndex(tag.Switch)
 		if version := h.Links.Link(sw).Status.GrantVersion; h.Model.Switches[sw].Remote && (version < tag.Version || !contact.IsGrantOfLog(h.Draft.State, sw, version)) {
 			h.Contacts.RequestStatus(sw, 0, false)
+			return false
+		}
+		if wasRestored := len(h.Draft.Policy().AddressSalts) > 0; wasRestored && !h.Model.Switches[sw].Remote && h.Now-h.Since < orphanDetectionTime {
 			return false
 		}
 		if h.Links.Link(sw).Status.Moving || h.Draft.Switch(sw).Pending != nil || h.Draft.IsInDoubt(sw) {
