@@ -128,7 +128,7 @@ func TestExpiredCertificatesStopNoCommitAndAreRenewed(t *testing.T) {
 	f.run("fenmark closing stop; fenmark admin backup -o fenmark.backup")
 
 	f.expect("fenmark admin rotate-certificate 2 --offline machine-0", 2, "expected replica-2")
-	f.run("fenmark admin rotate-certificate 2 --offline machine-2")
+	f.run("fenmark admin rotate-certificate 2 --offline machine-2; cmp machine-0/manifest.json machine-2/manifest.json")
 	f.startReplica(2)
 	f.run("fenmark status --wait replicas")
 	if output := f.run("fenmark admin renew-certificates"); strings.Count(output, "is valid until") != replicaCount {
@@ -146,7 +146,7 @@ func TestAuthorityRotatesWithoutARestart(t *testing.T) {
 	d.expect("fenmark admin authority retire", 3, "stays trusted")
 	d.startReplica(2)
 	d.run("fenmark status --wait replicas --profile one.json")
-	d.runBlock(page, "Certificate authority", 1, "is retired")
+	d.runBlock(page, "Certificate authority", 1, "is retired", "every client again")
 	d.run("fenmark closing stop --profile both.json")
 	for index := range replicaCount {
 		d.run(fmt.Sprintf(`cmp cluster/ca.crt machine-%d/ca.crt

@@ -1,11 +1,9 @@
-# Clients keep trusting a retired authority
+# Clients kept trusting a retired authority
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. After a documented rotation, a client sent its token to replicas with certificates from the retired authority.
 
-**Steps.** Take a backup, and copy the cluster directory. Run `authority add`, hand out a profile, and run `authority retire`. Stop the replicas, restore the backup from the copy, and start the result at the same addresses.
+**Cause.** The procedure lacked a step. Clients got the profile that trusts both authorities, and never the final one.
 
-**Seen.** A client with that profile sends its token to those replicas, and prints their tags. A profile handed out after `retire` refuses them.
+**Fix.** `authority retire` and the manual now give that step. No replica can change a client's profile.
 
-**Likely cause.** The first profile trusts both authorities. Neither `retire` nor the docs ask to hand out `ca.crt` and the profiles again.
-
-**Open.** `TestAuthorityRetirementAsksToUpdateTheClients` in `deploy`, which checks only the command's output.
+**Test.** `TestAuthorityRotatesWithoutARestart` in `deploy`.

@@ -1,11 +1,12 @@
-# Key files written after a forced retirement erase every witness
+# Key files from after `key retire --force` erased every controller's state
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. With one replica gone and another restarted, the [empty witnesses](empty-witnesses-block-recovery.md) then allowed no election.
 
-**Steps.** Stop one of three replicas for good. Run `key add` and `key retire --force`, and restart a second replica. Then run `provision`, and restart every controller on its own disk.
+**Cause.** The new file shares no generation with the stored record, so the controller took that for [another cluster's](old-cluster-grant-defeats-tag.md).
 
-**Seen.** Both replicas hear every controller but elect no leader, and the status asks for a repair of the radio. With files written between `add` and `retire`, they recover at once.
+**Fix.** Only a file that still has generation 1 proves that. Otherwise the controller keeps the record, and any leader replaces its grant, as for a record of an earlier release.
+A cluster id in the key file lost, since installed files lack it.
 
-**Likely cause.** The new file shares no generation with the old one, so `loadState` discards the record as another cluster's.
+**Cost.** If a cluster is initialized anew, and retires or revokes a controller's first generation before that controller has run with it, its state file must be deleted.
 
-**Open.** `TestWitnessSurvivesForcedRetirement` in `internal/controller`.
+**Test.** `TestStateOutlivesAForcedRetirement` in `internal/controller`.

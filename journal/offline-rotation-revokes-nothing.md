@@ -1,11 +1,9 @@
-# An offline rotation leaves the old certificate valid
+# `rotate-certificate --offline` told the running majority nothing
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. The old certificate stayed valid. After a change from a copy of the cluster directory, it did so for good, and the repaired replica never joined.
 
-**Steps.** Copy the cluster directory. Stop replica 2, keep a copy of its directory, and run `rotate-certificate 2 --offline` on the original. Add a token from the copy of the cluster directory, and start replica 2.
+**Cause.** The command only staged its manifest, even if a majority had just answered.
 
-**Seen.** Both commands exit with status 0. The repaired replica never joins, and `admin sync` refuses its certificate. Its old directory does join. Neither happens if `admin sync` follows the rotation at once.
+**Fix.** It then delivers the manifest like any revocation. With no majority, or while that replica still runs, it says that the old certificate stays valid.
 
-**Likely cause.** With `--offline`, the command reads the running majority's manifests but sends it nothing, so the revocation is only staged.
-
-**Open.** `TestOfflineRotationReachesTheRunningMajority` in `deploy`.
+**Test.** `TestExpiredCertificatesStopNoCommitAndAreRenewed` in `deploy`.

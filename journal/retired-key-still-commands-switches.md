@@ -1,12 +1,12 @@
-# A retired field key still commands every switch
+# A retired field key still commanded every switch
 
-Found by a tester (a model) on real processes, with a mock replica that held the old master secret.
+Found by a tester (a model) on real processes. After a whole rotation, a mock replica with the old master secret closed a switch onto a confirmed tag.
 
-**Steps.** Keep the field secret from a replica's manifest, as after a theft. Replace that replica, run `key add` and `provision`, restart the controllers, and run `key retire`.
-Open a switch, and tag the segment behind it. Through the gateway, send its controller a poll and then a close, both sealed in the retired generation. The poll's cleartext reply gives the boot, time and term.
+**Cause.** A key file from the middle of a rotation has both generations, and the controller obeyed each for good. `key retire` changes only the replicas.
 
-**Seen.** The switch closes onto the confirmed tag. It does not if the key files are written and installed a second time, after `key retire`.
+**Fix.** A controller obeys only its newest generation. It takes a message in an older one as a poll, so a replica that has not heard it yet still learns which to use.
+Storing the oldest valid generation at the controller lost: an empty disk would revive the key.
 
-**Likely cause.** A key file written during the rotation holds both generations, and `ControllerEndpoint.findKey` accepts either. `key retire` changes only the replicas, and neither it nor the docs ask for new files.
+**Cost.** During a rotation, the first message of a replica that has not heard the controller since its start, or since a change of keys, takes one more round trip.
 
-**Open.** `TestRetiredGenerationCarriesNoCommand` in `internal/controller`. A fix that announces the retirement in a grant must add that grant to the test.
+**Test.** `TestOlderKeyGenerationOnlyPolls` in `internal/controller`.

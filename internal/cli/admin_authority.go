@@ -37,7 +37,7 @@ func (c *retireAuthorityCommand) Run(ctx context.Context, console *Console) erro
 		if err := session.RetireAuthority(); err != nil {
 			return err
 		}
-		fmt.Fprintln(console.Out, "the old authority is retired")
+		fmt.Fprintln(console.Out, "the old authority is retired. Give ca.crt or the profiles to every client again, since their present ones still trust it.")
 		session.isRevoking = true
 		return session.sendManifest(ctx)
 	})

@@ -82,14 +82,20 @@ func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) er
 		return c.changeManifest(ctx, console, func(session *adminSession) error { return session.rotateCertificate(ctx, c.Replica) })
 	}
 	return c.useSession(console, func(session *adminSession) error {
-		if _, _, err := session.reconcileManifest(ctx, false); err != nil {
+		held, fetchErr, err := session.reconcileManifest(ctx, false)
+		if err != nil {
 			return err
 		}
 		if err := session.WriteCredentials(c.Replica, c.Offline); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(console.Out, "wrote the credentials of replica %d to %s; start it with them. The other replicas accept its old certificate until then, or until `fenmark admin sync`.\n", c.Replica, c.Offline)
-		return err
+		fmt.Fprintf(console.Out, "wrote the credentials of replica %d to %s; start it with them\n", c.Replica, c.Offline)
+		if fetchErr != nil || held[c.Replica] != nil { // The revocation would cut off a replica that still runs.
+			_, err := fmt.Fprintln(console.Err, "the other replicas accept its old certificate until then, or until `fenmark admin sync`")
+			return err
+		}
+		session.isRevoking = true
+		return session.sendManifest(ctx)
 	})
 }
 

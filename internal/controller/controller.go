@@ -166,6 +166,11 @@ func (c *Controller) handleSealedDatagram(now time.Duration, data []byte) {
 		}
 	case from.Index() >= c.replicaCount:
 		err = fieldlink.ErrMisaddressed
+	case c.endpoint.HasOlderGeneration(data): // It changes nothing, and the reply shows a replica the generation to use.
+		var downlink fieldlink.Downlink
+		if err = downlink.Decode(payload); err == nil {
+			c.queueLeaderlessReply(now, from.Index(), &downlink)
+		}
 	default:
 		var downlink fieldlink.Downlink
 		if err = downlink.Decode(payload); err == nil {

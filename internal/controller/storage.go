@@ -129,9 +129,12 @@ func (c *Controller) loadState(now time.Duration, key fieldlink.ControllerKey) e
 	if err != nil {
 		return err
 	}
-	if len(stored.keyFingerprints) == 0 {
-		stored.grant.Version = 0 // The record names no cluster, so its grant applies only until any leader's replaces it.
-	} else if !slices.ContainsFunc(stored.keyFingerprints, func(fingerprint uint64) bool { return slices.Contains(fingerprints, fingerprint) }) {
+	switch {
+	case slices.ContainsFunc(stored.keyFingerprints, func(fingerprint uint64) bool { return slices.Contains(fingerprints, fingerprint) }):
+	case len(stored.keyFingerprints) == 0 || key[0].Generation > 1:
+		// The record names no cluster, or its keys may be retired ones of this cluster. Its grant applies only until any leader's replaces it.
+		stored.grant.Version = 0
+	default:
 		c.counters.add(foreignRecords)
 		c.logger.Warn("starting with empty state, since the stored one was written under keys that the key file lacks, as in another cluster")
 		return nil

@@ -3,6 +3,7 @@ package controller
 import (
 	"os"
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
@@ -31,9 +32,7 @@ func TestStateOfAnotherClusterIsDiscarded(t *testing.T) {
 func TestStateSurvivesKeyRotation(t *testing.T) {
 	f := createFixture(t, 0, true)
 	f.sendCommand(f.buildCommand(10, false))
-	keys := fieldlink.NewKeyring(testKeys.Secrets[1])
-	keys.AddGeneration([]byte("second secret"))
-	rotated := keys.ControllerKey(f.address)
+	rotated := createRotatedKeys().ControllerKey(f.address)
 	for _, key := range []fieldlink.ControllerKey{rotated, rotated[:1], rotated, rotated[1:]} {
 		c := f.loadWithKey(key)
 		c.HandleReading(f.now, f.reading)
@@ -59,5 +58,41 @@ func TestStateRecordOfVersion2Opens(t *testing.T) {
 	// The stored grant had version 1 too, perhaps in another cluster.
 	if f.sendDownlink(&fieldlink.Downlink{Grant: &fieldpb.Grant{Version: 1}}); f.isolation.sides[toSide].mayIsolate {
 		t.Error("the leader's grant of version 1 did not replace the converted one")
+	}
+}
+
+// createRotatedKeys returns testKeys with a second generation.
+func createRotatedKeys() *fieldlink.Keyring {
+	keys := fieldlink.NewKeyring(testKeys.Secrets[1])
+	keys.AddGeneration([]byte("second secret"))
+	return keys
+}
+
+func TestStateOutlivesAForcedRetirement(t *testing.T) {
+	f := createFixture(t, 0, true)
+	grantSegment(f)
+	f.sendCommand(f.buildCommand(10, false))
+	d := f.loadWithKey(createRotatedKeys().ControllerKey(f.address)[1:]).durable
+	if d.epoch != 10 || d.witnessTerm == 0 || d.grant.GetVersion() != 0 {
+		t.Errorf("the state is %+v, expected epoch 10, the witness and no grant version", d)
+	}
+}
+
+func TestOlderKeyGenerationOnlyPolls(t *testing.T) {
+	f, keys := createFixture(t, 0, true), createRotatedKeys()
+	c, replica := f.loadWithKey(keys.ControllerKey(f.address)), fieldlink.NewReplicaEndpoint(0, keys)
+	c.HandleReading(f.now, f.reading)
+	command := f.buildCommand(10, false)
+	command.Boot = c.boot
+	for _, expectedEpoch := range []uint64{0, 10} { // The replica uses generation 1 until it has a reply.
+		c.HandleDatagram(f.now, replica.Seal(f.address, &fieldlink.Downlink{Clock: 1, Stamp: f.now, WitnessTerm: 1, WitnessIndex: 10, Command: *command}).Data)
+		for end := f.now + 100*time.Millisecond; f.now < end; f.now += time.Millisecond {
+			for _, datagram := range c.Flush(f.now).Datagrams {
+				_, _, _ = replica.Open(datagram.Data) // It refuses one for another replica.
+			}
+		}
+		if c.durable.epoch != expectedEpoch || c.durable.witnessIndex != expectedEpoch {
+			t.Fatalf("the state is %+v, expected %d as the epoch and the witness's index", c.durable, expectedEpoch)
+		}
 	}
 }

@@ -155,6 +155,12 @@ func (e *ControllerEndpoint) Open(data []byte) (from Address, payload []byte, er
 	return h.from, payload, nil
 }
 
+// HasOlderGeneration reports that a replica's datagram, which Open has accepted, is not of the controller's newest generation. Its key may have been retired.
+func (e *ControllerEndpoint) HasOlderGeneration(data []byte) bool {
+	h, _, _ := splitDatagram(data)
+	return h.generation != e.uplink.generation
+}
+
 func (e *ControllerEndpoint) findKey(h header) linkKey {
 	if !h.from.IsReplica() {
 		return e.peers[h.from]

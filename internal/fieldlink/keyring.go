@@ -145,7 +145,7 @@ type GenerationKey struct {
 }
 
 // ControllerKey is one controller's secrets, in ascending order of generation.
-// The controller seals with the last and accepts all of them.
+// The controller seals with the last, and takes a replica's message under any other only as a poll.
 type ControllerKey []GenerationKey
 
 // MarshalText returns comma-separated GENERATION:HEX pairs.
