@@ -47,4 +47,4 @@ Two more open cases break other promises.
 | case | what happens |
 | --- | --- |
 | `repeated-open-leaves-plan-failed` | An operator twice asks to open a tripped breaker while the field is unreachable. Only the second plan later shows as applied. |
-| `distant-leader-hands-over-late` | After three hand-overs, a distant leader keeps leading for 16 s once the others reach the field again, and too many queries are refused. Few seeds show it. |
+| `distant-leader-hands-over-late` | After three hand-overs, a distant leader keeps leading for 16 s once the others reach the field again, and too many queries are refused. Few seeds show it. It is [fixed](distant-leader-hands-over-late.md). |
