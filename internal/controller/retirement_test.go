@@ -1,12 +1,9 @@
 package controller
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/knownbug"
 )
 
 func TestRetiredGenerationCarriesNoCommand(t *testing.T) {
@@ -26,12 +23,9 @@ func TestRetiredGenerationCarriesNoCommand(t *testing.T) {
 	if sendCancellation(keys, 10); c.durable.epoch != 10 {
 		t.Fatalf("the epoch is %d after a command in generation 2, expected 10", c.durable.epoch)
 	}
-	knownbug.ExpectFailure(t, "retired-key-still-commands-switches", func() error {
-		if sendCancellation(testKeys, 11); c.durable.epoch == 11 {
-			return errors.New("the controller accepted a command in the retired generation 1")
-		}
-		return nil
-	})
+	if sendCancellation(testKeys, 11); c.durable.epoch == 11 {
+		t.Error("the controller accepted a command in the retired generation 1")
+	}
 }
 
 func TestWitnessSurvivesForcedRetirement(t *testing.T) {
@@ -45,10 +39,7 @@ func TestWitnessSurvivesForcedRetirement(t *testing.T) {
 	if err := keys.RetireGeneration(1); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.ExpectFailure(t, "forced-retire-erases-every-witness", func() error {
-		if index := f.loadWithKey(keys.ControllerKey(f.address)).durable.witnessIndex; index != 90 {
-			return fmt.Errorf("the witness index is %d under the new key, expected 90", index)
-		}
-		return nil
-	})
+	if index := f.loadWithKey(keys.ControllerKey(f.address)).durable.witnessIndex; index != 90 {
+		t.Errorf("the witness index is %d under the new key, expected 90", index)
+	}
 }
