@@ -408,6 +408,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
 | [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
 | [report-to-epoch-reports-to-now](report-to-epoch-reports-to-now.md) | `report --to 1970-01-01` reported up to now |
+| [restarted-leader-answers-unknown](restarted-leader-answers-unknown.md) | A restarted leader answers `unknown` for 15 s (open) |
 | [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
 | [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
 | [restore-forgets-failed-line-test](restore-forgets-failed-line-test.md) | After a restore, a switch with no line test closed onto a fault that a line test had met |
