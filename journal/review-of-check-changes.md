@@ -284,3 +284,8 @@ A model that wrote none of them read the four corrections of the previous review
 | `3be70eb` | Stricter. The tolerance follows the same parity as the rated element. | None. |
 | `0506411` | Stricter. Its test fails a change 3 s after the heartbeat. | In its own step, a heartbeat excuses every segment. |
 | `e762543`, `7145c3b` | Each marker came with a new case, and the two safety failures are named by kind. | None. |
+| `1e7a3f6` (later) | Looser, and right: an empty write quorum cannot be told from one that saved a lost write. Five doctored traces bound it. | The contract's exception names only unreachable witnesses. It lasts while every query is refused, but only in a restarted bare majority. |
+| `d946d77` (later) | Looser, and right: a status can refute a lost test as it can an unanswered one. | It has no doctored trace. |
+
+The comparison of suspects now confirms from the trace each input that the leader logs. Three gaps remain.
+The set of silent controllers and logged heartbeats still come from the leader, since no trace shows them. Any recent move, plan or failure confirms a logged position. One confirmed input excuses every segment.

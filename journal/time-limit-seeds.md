@@ -42,9 +42,11 @@ These are expected to fail. In each the product stays dead, and no fix was tried
 | `breaker-cycles-during-return` | An operator opens and closes a breaker every 1.25 s for a minute. Each close of the return arrives with no supply, and the plan never falls back to its tie. | Stop, or close the tie. |
 | `forecast-step-after-trip` | A forecast step after the trip makes the normal state break a rating. The dead feeder cannot confirm the step, so its cold load counts. Promise 3 sets that aside, but [a wrong forecast would then excuse an overload](high-forecast-excuses-cold-load.md). | Correct the forecast or the rating. |
 
-Two more open cases break other promises.
+One more open case breaks promise 4.
 
 | case | what happens |
 | --- | --- |
 | `repeated-open-leaves-plan-failed` | An operator twice asks to open a tripped breaker while the field is unreachable. Only the second plan later shows as applied. |
-| `distant-leader-hands-over-late` | After three hand-overs, a distant leader keeps leading for 16 s once the others reach the field again, and too many queries are refused. Few seeds show it. It is [fixed](distant-leader-hands-over-late.md). |
+
+Four later seeds look like open causes, and have no case of their own: 300040357 like `mark-during-field-outage`, 300041615 like `indicator-mark-before-second-trip`,
+300049199 like the brief supply of `seed-930024215`, and 333000321 like `two-faults-after-hand-closed-tie`.
