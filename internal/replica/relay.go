@@ -130,6 +130,7 @@ func (r *relay) sendBatch(batch *fieldlink.ReportBatch, kind byte) {
 func (r *relay) sendControl() {
 	for to, peer := range r.peers {
 		message := relaypb.Relay{Clock: r.supervisor.Links.Clocks.Local, StampMs: uint64(r.now.Milliseconds()), EchoClock: peer.clock}
+		message.CheckedSinceMs = uint64(max(r.requests.stalls.wallJumpedAt, r.supervisor.Links.Clocks.AllCheckedSince).Milliseconds()) + 1 // Stamps are rounded down.
 		if peer.clock != 0 {
 			message.EchoMs = uint64((peer.stamp + telemetry.Shorten(r.now.Truncate(time.Millisecond)-peer.receivedAt)).Milliseconds())
 		}
@@ -155,7 +156,7 @@ func (r *relay) handleMessage(from int, data []byte) {
 	if clocks := &r.supervisor.Links.Clocks; message.EchoClock == clocks.Local && echo <= r.now {
 		// A peer that has just resumed may not have corrected its clock yet.
 		reading, checkedSince := r.node.GetPeerClock(from, echo)
-		clocks.Relate(message.Clock, max(stamp, reading), echo, checkedSince)
+		clocks.Relate(message.Clock, max(stamp, reading), echo, max(checkedSince, fieldlink.FromMilliseconds(message.CheckedSinceMs)))
 	}
 	var statuses fieldlink.ReportBatch
 	for _, address := range message.Incomplete {

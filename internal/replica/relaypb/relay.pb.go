@@ -21,6 +21,8 @@ type Relay struct {
 	EchoMs    uint64 `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echoMs,omitempty"`
 	// The switches whose reports the sender cannot complete. The leader relays their full statuses.
 	Incomplete []uint32 `protobuf:"varint,20,rep,packed,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The wall clock or the field suggests that the sender's clock stood still before it showed this.
+	CheckedSinceMs uint64 `protobuf:"varint,21,opt,name=checked_since_ms,json=checkedSinceMs,proto3" json:"checkedSinceMs,omitempty"`
 }
 
 func (x *Relay) Reset() {
@@ -62,6 +64,13 @@ func (x *Relay) GetIncomplete() []uint32 {
 		return x.Incomplete
 	}
 	return nil
+}
+
+func (x *Relay) GetCheckedSinceMs() uint64 {
+	if x != nil {
+		return x.CheckedSinceMs
+	}
+	return 0
 }
 
 // ForwardedRead is a read that a replica with a diverged log passes to the leader, or the leader's answer.
@@ -209,6 +218,13 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.CheckedSinceMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CheckedSinceMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Incomplete) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Incomplete)
@@ -438,6 +454,7 @@ func (m *Relay) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoClock)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoMs)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Incomplete)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.CheckedSinceMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -586,6 +603,15 @@ func (m *Relay) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedSinceMs", wireType)
+			}
+			m.CheckedSinceMs = 0
+			m.CheckedSinceMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex
