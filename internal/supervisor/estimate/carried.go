@@ -19,6 +19,8 @@ type CarriedFinding struct {
 	SupplyCount int
 	// CanRise and CanClear mean that reports were missing, which may yet raise the verdict, or prove the segment clear.
 	CanRise, CanClear bool
+	// HasNoTrip means that the segment is unmeasured, and that no indication of a trip supports its verdict.
+	HasNoTrip bool
 	// Trippers, unless empty, lists the silent switches of which one must have tripped if an Unproved fault was shown.
 	Trippers []grid.SwitchIndex
 	// PartialCount belongs to the loss of FirstOutage, before any of its events were dropped.
@@ -169,6 +171,7 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 		}
 		f.CanRise = f.CanRise || e.lacksReports(l, f.Verdict)
 	}
+	f.HasNoTrip = s.phase == unmeasured && !e.hasIndicatedTrip(s)
 	if f.CanClear = f.CanRise; standing == nil {
 		if len(open) == 1 {
 			f.PartialCount = e.countReportedPassages(open[0])

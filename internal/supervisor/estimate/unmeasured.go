@@ -33,11 +33,33 @@ func (e *Estimate) sharesLastingSupply(s *segmentState, moment eventorder.Stamp)
 // hasFailedTestBehindMark reports that s is unmeasured, that it has had no repair since a line test that it may have failed,
 // and that its only known supply passes a switch that is marked closed. The mark may precede the close, so it ends no test.
 func (e *Estimate) hasFailedTestBehindMark(s *segmentState) bool {
-	if s.phase != unmeasured || !slices.ContainsFunc(e.records.ListTests(s.index), func(test Test) bool {
+	return s.phase == unmeasured && slices.ContainsFunc(e.records.ListTests(s.index), func(test Test) bool {
 		return !slices.Contains(test.Passed, s.index) && !e.isRepairedSince(s.index, e.dateTest(test))
-	}) {
+	}) && e.hasOnlyMarkedSupplies(s)
+}
+
+// IsUnprovedBehindMark reports that segment is unmeasured, that an indicated trip or
+// a lost line test may have left a fault in it, and that only a closed mark supplies it.
+func (e *Estimate) IsUnprovedBehindMark(segment grid.SegmentIndex) bool {
+	s, record := e.getMatchedSegment(segment), e.records.GetSegmentRecord(segment)
+	return s.phase == unmeasured && e.hasOnlyMarkedSupplies(s) && (record.RepairedAt < record.LostTestBefore || e.hasIndicatedTrip(s))
+}
+
+// hasIndicatedTrip reports that s is not clear for another reason than an outage that nothing observed.
+func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
+	if e.GetCarriedVerdict(s.index) == Clear {
 		return false
 	}
+	if f := e.findStandingFinding(s); f != nil && f.Verdict != Clear && !f.HasNoTrip {
+		return true
+	}
+	return slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
+		return l.origin != nil && e.judgeLoss(l).verdict != Clear && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip
+	})
+}
+
+// hasOnlyMarkedSupplies reports that every known supply of s passes a switch with no controller that has a sighting.
+func (e *Estimate) hasOnlyMarkedSupplies(s *segmentState) bool {
 	joined, isSupplied := e.findIsland(s.index, func(t terminal) bool { return t.isKnownClosed() && (t.device.Remote || t.Sighting == nil) })
 	return !isSupplied && !slices.ContainsFunc(joined, (*segmentState).isMeasuredLive)
 }

@@ -5,8 +5,11 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 func TestClosedMarkEndsAnUnsensedOutageInItsOwnEntry(t *testing.T) {
@@ -28,4 +31,47 @@ func TestSegmentBehindASuppliedSuspectIsLoggedAsLive(t *testing.T) {
 	knownbug.ExpectFailure(t, "listed-segment-is-live", func() error {
 		return playCrewCase(t, parseCrewCase("a1-a2:fuse a1-a3:remote a3-a4:recloser b1-b2:manual b2-b3:fuse a4-b1:tie | false | fault b1, repair b1, follow b1, close b1-b2"))
 	})
+}
+
+func TestEarlyClosedMarkKeepsTheNeedForALineTest(t *testing.T) {
+	for name, text := range map[string]string{
+		"fault beside the open switch": "a1-a2:remote a2-a3:manual | false | open a2-a3, move a2-a3, fault a3, move a2-a3, mark -, repair a2, release a3, wait - 5s",
+		"repaired before that fault":   "a1-a2:remote a2-a3:manual | false | open a2-a3, repair a3, move a2-a3, fault a3, move a2-a3, mark -, repair a2, release a3, wait - 5s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startAfterCrewSteps(t, text)
+			p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+			p.checkError(p.playSteps("restart -"))
+			p.advanceTime(2 * compactionTime)
+			p.applyModelEdit(func(network *grid.Network) {
+				addLateral("a3", "x")(network)
+				removeController("s-x")(network)
+			})
+			p.openSwitch("a1-a2")
+			p.moveByHand("a2-a3", scenario.PositionClosed)
+			p.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a2"}, "")
+			p.advanceTime(settleTime)
+			p.expectTripsAndFailedTests(0, 0)
+			p.removeFaults[p.model.GetSegmentOfBus("a3")]()
+			p.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a3", MoreBuses: []string{"x"}}, "")
+			p.advanceTime(settleTime)
+			expectEqual(t, "whether a1-a2 is closed after the repair", p.getSwitch("a1-a2").Closed, true)
+		})
+	}
+}
+
+func TestEarlyClosedMarkKeepsALostTest(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual | false | open a2-a3")
+	lostMS := term.RoundUpMS(p.getTerm().StampLogTime())
+	p.getTerm().Draft.UpdateSegment(p.model.GetSegmentOfBus("a3"), func(record *statepb.Segment) { record.LostTestBeforeMs = lostMS })
+	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	p.advanceTime(2 * compactionTime)
+	p.checkError(p.playSteps("open a1-a2", "release a2", "wait - 5s"))
+	p.expectDead("a2 a3")
+}
+
+func TestLateralThatWasOpenedWithNoFaultNeedsNoLaterLineTest(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual | false | open a2-a3, close a2-a3, wait - 60s, open a1-a2, release a2, wait - 5s")
+	p.expectDead("")
 }

@@ -90,7 +90,7 @@ func getLatestOutage(record *statepb.Segment) uint32 {
 // mergeFindings returns the finding of a reshaped segment. No event reaches back to its outage, so none can clear it.
 func (c *conversion) mergeFindings(predecessors []grid.SegmentIndex, record *statepb.Segment) *statepb.Finding {
 	if !record.Dead {
-		return nil
+		return c.findUnnumberedFinding(predecessors)
 	}
 	merged := &statepb.Finding{FirstOutage: getLatestOutage(record), LastOutage: getLatestOutage(record)}
 	for _, predecessor := range predecessors {
@@ -102,6 +102,17 @@ func (c *conversion) mergeFindings(predecessors []grid.SegmentIndex, record *sta
 		merged.CanRise, merged.LogTimeMs = merged.CanRise || finding.CanRise, max(merged.LogTimeMs, finding.LogTimeMs)
 	}
 	return merged
+}
+
+// findUnnumberedFinding returns the latest unrepaired finding that a closed mark has left on one of the live predecessors, or nil.
+func (c *conversion) findUnnumberedFinding(predecessors []grid.SegmentIndex) (latest *statepb.Finding) {
+	for _, predecessor := range predecessors {
+		if f := c.getFinding(predecessor); f.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && f.FirstOutage == 0 &&
+			f.LogTimeMs > max(latest.GetLogTimeMs(), c.current.Segment(predecessor).RepairedMs) {
+			latest = &statepb.Finding{Verdict: f.Verdict, LogTimeMs: f.LogTimeMs}
+		}
+	}
+	return latest
 }
 
 // mergeColdLoads keeps the multipliers that no other exceeds in both factor and duration.

@@ -103,7 +103,8 @@ func (o *Observer) listSides(switches []grid.SwitchIndex) (segments []grid.Segme
 // no supply depends on sw, or that of a suspect does, and no sensor behind sw is live.
 func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bool {
 	dependent := slices.Clone(o.FindInterrupted(sw))
-	return dependent == nil || slices.ContainsFunc(dependent, o.Draft.IsDead) && !slices.ContainsFunc(dependent, e.IsMeasuredLive)
+	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) || slices.ContainsFunc(dependent, e.IsUnprovedBehindMark)
+	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsMeasuredLive)
 }
 
 // listLoopDependents returns the segments for whose trips a closed mark of sw is the sign of a possible loop: its section, and the neighbours of that.

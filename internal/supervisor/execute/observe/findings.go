@@ -216,10 +216,8 @@ func (o *Observer) markLateralsUnproved(segment grid.SegmentIndex) {
 	var raised state.Findings
 	for _, sw := range o.Model.Segments[segment].Switches {
 		for _, member := range o.Draft.ListUnsensedLateral(o.Walker, sw, segment) {
-			if e := o.NewEstimate(); e.GetCarriedVerdict(member) == estimate.Clear && e.MayShareFault(member, segment) {
-				finding := &statepb.Finding{}
-				o.raiseFinding(finding, statepb.Finding_VERDICT_UNPROVED)
-				raised.Segments = append(raised.Segments, state.SegmentFinding{Segment: member, Finding: finding})
+			if e := o.NewEstimate(); e.GetCarriedVerdict(member) <= estimate.Unproved && !e.IsUnprovedBehindMark(member) && e.MayShareFault(member, segment) {
+				raised.Segments = append(raised.Segments, state.SegmentFinding{Segment: member, Finding: o.newUnprovedFinding()})
 			}
 		}
 	}
@@ -241,7 +239,14 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 // raiseFinding gives finding a verdict that rests on no recorded outage, so that only a later repair report or supply ends it.
 func (o *Observer) raiseFinding(finding *statepb.Finding, verdict statepb.Finding_Verdict) {
 	finding.Verdict, finding.CanClear, finding.LogTimeMs = verdict, false, term.RoundUpMS(o.StampLogTime())
-	finding.FirstOutage, finding.Trippers = 0, nil
+	finding.FirstOutage, finding.Trippers, finding.HasNoTrip = 0, nil, false
+}
+
+// newUnprovedFinding returns an unproved finding that only a later repair report or supply ends.
+func (o *Observer) newUnprovedFinding() *statepb.Finding {
+	finding := &statepb.Finding{}
+	o.raiseFinding(finding, statepb.Finding_VERDICT_UNPROVED)
+	return finding
 }
 
 // CounterIndicatorMarks names the count of the changes by MarkIndicator.

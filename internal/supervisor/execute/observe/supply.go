@@ -189,6 +189,11 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if o.Draft.HoldsKnownFault(segment) && !e.IsMeasured(segment) {
 		o.recordAssumedSupply(segment)
 	}
+	// A closed mark may precede its close, so the next outage needs the line test that this one did.
+	var unproved *statepb.Finding
+	if e.IsUnprovedBehindMark(segment) {
+		unproved = o.newUnprovedFinding()
+	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident
 		record.LostTestBeforeMs = 0
@@ -198,8 +203,8 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 			record.HeldMs, record.Origin = 0, statepb.Origin_ORIGIN_UNSPECIFIED
 		}
 		// The supply may yet end in a trip, so the estimator decides when a numbered finding ends.
-		if record.Condition = statepb.Condition_CONDITION_NONE; e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
-			record.Finding = nil
+		if record.Condition = statepb.Condition_CONDITION_NONE; unproved != nil || e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
+			record.Finding = unproved
 		}
 	})
 	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}

@@ -41,7 +41,7 @@ func encodeFinding(f *estimate.CarriedFinding) *statepb.Finding {
 	return &statepb.Finding{
 		Verdict: statepb.Finding_Verdict(f.Verdict), FirstOutage: f.FirstOutage, LastOutage: f.LastOutage, SupplyCount: uint32(f.SupplyCount),
 		CanRise: f.CanRise, CanClear: f.CanClear, LogTimeMs: RoundUpMS(f.LogTime), Trippers: append([]int32(nil), state.ConvertIndexes[int32](f.Trippers)...),
-		HasSingleEntry: f.HasSingleEntry, UnreportedAddresses: f.UnreportedAddresses,
+		HasSingleEntry: f.HasSingleEntry, UnreportedAddresses: f.UnreportedAddresses, HasNoTrip: f.HasNoTrip,
 	}
 }
 
@@ -52,6 +52,6 @@ func decodeFinding(f *statepb.Finding) *estimate.CarriedFinding {
 	return &estimate.CarriedFinding{
 		Verdict: estimate.Verdict(f.Verdict), FirstOutage: f.FirstOutage, LastOutage: f.LastOutage, SupplyCount: int(f.SupplyCount),
 		CanRise: f.CanRise, CanClear: f.CanClear, LogTime: FromMS(f.LogTimeMs), Trippers: state.ConvertIndexes[grid.SwitchIndex](f.Trippers),
-		PartialCount: estimate.PartialCount{HasSingleEntry: f.HasSingleEntry, UnreportedAddresses: f.UnreportedAddresses},
+		PartialCount: estimate.PartialCount{HasSingleEntry: f.HasSingleEntry, UnreportedAddresses: f.UnreportedAddresses}, HasNoTrip: f.HasNoTrip,
 	}
 }

@@ -1228,6 +1228,8 @@ type Finding struct {
 	// With VERDICT_UNPROVED, unless empty: the silent switches of which one must have tripped if a fault was shown.
 	Trippers            []int32  `protobuf:"varint,63,rep,packed,name=trippers,proto3" json:"trippers,omitempty"`
 	UnreportedAddresses []uint32 `protobuf:"varint,9,rep,packed,name=unreported_addresses,json=unreportedAddresses,proto3" json:"unreportedAddresses,omitempty"`
+	// The segment has no sensor, and no indication of a trip supports its verdict. A closed mark ends no other finding.
+	HasNoTrip bool `protobuf:"varint,150,opt,name=has_no_trip,json=hasNoTrip,proto3" json:"hasNoTrip,omitempty"`
 }
 
 func (x *Finding) Reset() {
@@ -1304,6 +1306,13 @@ func (x *Finding) GetUnreportedAddresses() []uint32 {
 		return x.UnreportedAddresses
 	}
 	return nil
+}
+
+func (x *Finding) GetHasNoTrip() bool {
+	if x != nil {
+		return x.HasNoTrip
+	}
+	return false
 }
 
 // ColdLoad is a load multiplier that holds until a log time.
@@ -3135,6 +3144,7 @@ func (m *Finding) CloneVT() *Finding {
 	r.CanClear = m.CanClear
 	r.LogTimeMs = m.LogTimeMs
 	r.HasSingleEntry = m.HasSingleEntry
+	r.HasNoTrip = m.HasNoTrip
 	r.Trippers = protobuf_go_lite.CloneSlice(m.Trippers)
 	r.UnreportedAddresses = protobuf_go_lite.CloneSlice(m.UnreportedAddresses)
 	if len(m.unknownFields) > 0 {
@@ -4579,6 +4589,13 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasNoTrip {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasNoTrip)
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Trippers) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Trippers)
@@ -6581,6 +6598,7 @@ func (m *Finding) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasSingleEntry)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.UnreportedAddresses)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Trippers)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasNoTrip)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8615,6 +8633,16 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trippers", wireType)
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoTrip", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasNoTrip = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
