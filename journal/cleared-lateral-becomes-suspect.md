@@ -6,6 +6,8 @@ Found by `fenmark fuzz` and by `TestRandomCrewSequences`. After a compaction, th
 
 **Fix.** Such a finding is final if it is clear, a sensor observed the loss, and every controller around the zone has reported. A later loss, a closed mark toward a fault and a bad-indicator mark still raise the verdict.
 
+The same happened when the finding of a restored neighbour ended, since only that finding showed which inherited losses had been judged. Any carried segment of the same trip now shows that.
+
 **Tried.** Keeping the backup's ended outage from crossing the tie did not fix the second case.
 
-**Tests.** The case `open-mark-before-trip-report` in `internal/check/fuzz`, and `TestTieMarkAfterAnEndedOutageOfTheBackupInventsNoFault` in `internal/supervisor/execute`.
+**Tests.** The case `open-mark-before-trip-report` in `internal/check/fuzz`, and `TestTieMarkAfterAnEndedOutageOfTheBackupInventsNoFault` and `TestSuppliedLateralGainsNoFaultFromAnEarlierTrip` in `internal/supervisor/execute`.

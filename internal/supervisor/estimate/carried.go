@@ -91,8 +91,16 @@ func (e *Estimate) isCovered(l *loss) bool {
 		return getOutageNumber(l.phase) <= f.LastOutage
 	}
 	// A whole section is carried at once.
-	origin := e.records.GetSegmentRecord(l.origin.segment.index).Carried
-	return origin != nil && origin.LogTime <= f.LogTime && e.isCovered(l.origin)
+	wasCarried := func(observed *loss) bool {
+		own := e.records.GetSegmentRecord(observed.segment.index).Carried
+		return observed.phase != 0 && own != nil && own.LogTime <= f.LogTime && e.isCovered(observed)
+	}
+	if !l.origin.isProved || l.isProved || l.segment.phase != unmeasured || !e.isBefore(e.getLossStamp(l), getLogStamp(f.LogTime)) {
+		return wasCarried(l.origin)
+	}
+	// The finding of the origin has ended with its outage, so a segment of the same trip that is still dead stands in.
+	trip, _ := e.collectTrip(l)
+	return wasCarried(l.origin) || slices.ContainsFunc(trip, wasCarried)
 }
 
 // wasClearedByRemovedSensor reports that s is unmeasured, and has a finding from after moment that clears a measured outage.
@@ -246,6 +254,11 @@ func (e *Estimate) listUnreportedBorders(l *loss) (unreported []border) {
 		}
 	}
 	return unreported
+}
+
+// MayGainReports reports whether a controller may yet report on an open outage of segment.
+func (e *Estimate) MayGainReports(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(e.listOpenLosses(e.getMatchedSegment(segment)), func(l *loss) bool { return len(e.listUnreportedBorders(l)) > 0 })
 }
 
 // MayShareFault reports whether a dead segment may hold the fault of a trip of other, if an unreported close had joined the two.

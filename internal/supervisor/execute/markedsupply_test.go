@@ -75,3 +75,15 @@ func TestLateralThatWasOpenedWithNoFaultNeedsNoLaterLineTest(t *testing.T) {
 	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual | false | open a2-a3, close a2-a3, wait - 60s, open a1-a2, release a2, wait - 5s")
 	p.expectDead("")
 }
+
+func TestSuppliedLateralGainsNoFaultFromAnEarlierTrip(t *testing.T) {
+	for name, text := range map[string]string{
+		"restart":    "a1-a3:fuse a3-a4:fuse a4-a5:manual b1-b2:fuse a5-b1:tie | true | open a1-a3, follow a5, fault a4, move a3-a4, move a1-a3, fault b1, mark -, follow b2, restart -",
+		"compaction": "a1-a2:manual a2-a3:remote a3-a4:fuse a3-a5:recloser a5-a6:manual b1-b2:fuse a2-b2:manual-tie | true | fault a1, repair a2, follow a3, open a5-a6, close a2-b2, follow a1, fault b1, follow a3, follow a1, open b1-b2, follow a3, follow b2, close a1-a2, close a3-a4 45s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCrewCase(t, text)
+		})
+	}
+}

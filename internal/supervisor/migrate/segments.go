@@ -90,7 +90,7 @@ func getLatestOutage(record *statepb.Segment) uint32 {
 // mergeFindings returns the finding of a reshaped segment. No event reaches back to its outage, so none can clear it.
 func (c *conversion) mergeFindings(predecessors []grid.SegmentIndex, record *statepb.Segment) *statepb.Finding {
 	if !record.Dead {
-		return c.findUnnumberedFinding(predecessors)
+		return c.findRetainedFinding(predecessors)
 	}
 	merged := &statepb.Finding{FirstOutage: getLatestOutage(record), LastOutage: getLatestOutage(record)}
 	for _, predecessor := range predecessors {
@@ -104,10 +104,10 @@ func (c *conversion) mergeFindings(predecessors []grid.SegmentIndex, record *sta
 	return merged
 }
 
-// findUnnumberedFinding returns the latest unrepaired finding that a closed mark has left on one of the live predecessors, or nil.
-func (c *conversion) findUnnumberedFinding(predecessors []grid.SegmentIndex) (latest *statepb.Finding) {
+// findRetainedFinding returns the latest unrepaired finding that a closed mark has left on one of the live predecessors, or nil.
+func (c *conversion) findRetainedFinding(predecessors []grid.SegmentIndex) (latest *statepb.Finding) {
 	for _, predecessor := range predecessors {
-		if f := c.getFinding(predecessor); f.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && f.FirstOutage == 0 &&
+		if f := c.getFinding(predecessor); f.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && f.LastOutage == 0 && !f.HasNoTrip &&
 			f.LogTimeMs > max(latest.GetLogTimeMs(), c.current.Segment(predecessor).RepairedMs) {
 			latest = &statepb.Finding{Verdict: f.Verdict, LogTimeMs: f.LogTimeMs}
 		}

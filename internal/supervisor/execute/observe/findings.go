@@ -217,7 +217,7 @@ func (o *Observer) markLateralsUnproved(segment grid.SegmentIndex) {
 	for _, sw := range o.Model.Segments[segment].Switches {
 		for _, member := range o.Draft.ListUnsensedLateral(o.Walker, sw, segment) {
 			if e := o.NewEstimate(); e.GetCarriedVerdict(member) <= estimate.Unproved && !e.IsUnprovedBehindMark(member) && e.MayShareFault(member, segment) {
-				raised.Segments = append(raised.Segments, state.SegmentFinding{Segment: member, Finding: o.newUnprovedFinding()})
+				raised.Segments = append(raised.Segments, state.SegmentFinding{Segment: member, Finding: o.newUnprovedFinding(e, member)})
 			}
 		}
 	}
@@ -242,11 +242,10 @@ func (o *Observer) raiseFinding(finding *statepb.Finding, verdict statepb.Findin
 	finding.FirstOutage, finding.Trippers, finding.HasNoTrip = 0, nil, false
 }
 
-// newUnprovedFinding returns an unproved finding that only a later repair report or supply ends.
-func (o *Observer) newUnprovedFinding() *statepb.Finding {
-	finding := &statepb.Finding{}
-	o.raiseFinding(finding, statepb.Finding_VERDICT_UNPROVED)
-	return finding
+// newUnprovedFinding returns a finding for the unmeasured segment that only a later repair report or supply ends.
+// It has the outage numbers of a carried one, so that the remains of earlier losses are not judged again.
+func (o *Observer) newUnprovedFinding(e *estimate.Estimate, segment grid.SegmentIndex) *statepb.Finding {
+	return &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, FirstOutage: 1, CanRise: e.MayGainReports(segment), LogTimeMs: term.RoundUpMS(o.StampLogTime())}
 }
 
 // CounterIndicatorMarks names the count of the changes by MarkIndicator.

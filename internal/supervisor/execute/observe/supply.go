@@ -192,7 +192,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	// A closed mark may precede its close, so the next outage needs the line test that this one did.
 	var unproved *statepb.Finding
 	if e.IsUnprovedBehindMark(segment) {
-		unproved = o.newUnprovedFinding()
+		unproved = o.newUnprovedFinding(e, segment)
 	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident
