@@ -7,3 +7,6 @@ Found by a tester (a model). 1,000 connections with no valid token each posted 1
 **Fix.** Frames take 16 KiB, and the window is 64 KiB. The cost is that an upload, such as a model, advances by at most 64 KiB for each round trip.
 
 **Test.** `TestConnectionBuffersLittleOfAnUnreadBody`.
+
+The next tester saw a viewer's large queries fill the one window between a follower and the leader, which delayed a forwarded tag by up to 5.7 s.
+The operators' writes now have their own connection: `TestForwardedWritesShareNoConnectionWithAViewer`.

@@ -65,8 +65,8 @@ func (s *Server) buildForwarder() http.Handler {
 // buildProxy returns a proxy to the API of the replica with that index.
 func (s *Server) buildProxy(index int) *httputil.ReverseProxy {
 	errorWriter := connect.NewErrorWriter()
-	transport := s.buildPeerTransport(index)
-	transport.ResponseHeaderTimeout = forwardTimeout
+	transport := forwardingTransport{s.buildPeerTransport(index), s.buildPeerTransport(index)}
+	transport.writes.ResponseHeaderTimeout, transport.others.ResponseHeaderTimeout = forwardTimeout, forwardTimeout
 	return &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "https", s.directory.Manifest().Replicas[index].Endpoints.API
@@ -82,6 +82,16 @@ func (s *Server) buildProxy(index int) *httputil.ReverseProxy {
 			_ = errorWriter.Write(writer, request, newRetryableRefusal(code, "the leader, replica %d, does not answer: %v", index, err))
 		},
 	}
+}
+
+// forwardingTransport gives the operators' writes their own connection, since all calls on one share its upload window.
+type forwardingTransport struct{ writes, others *http.Transport }
+
+func (t forwardingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if isWriteProcedure(request.URL.Path) && getCaller(request.Context()).Role >= fenmarkv1.Role_ROLE_OPERATOR {
+		return t.writes.RoundTrip(request)
+	}
+	return t.others.RoundTrip(request)
 }
 
 // isWriteProcedure reports whether the RPC at path, such as /fenmark.v1.SupervisorService/PlaceTag, takes WriteOptions.

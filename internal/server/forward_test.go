@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/replica"
 )
 
 // rebootingListener is a machine that can lose power: its earlier connections then go silent, and stay open.
@@ -84,4 +86,35 @@ func TestFailedForwardingSaysWhetherAWriteMayCommit(t *testing.T) {
 	leader.StartTLS()
 	defer leader.Close()
 	expectCodes(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN, fenmarkv1.Refusal_CODE_NOT_LEADER)
+}
+
+func TestForwardedWritesShareNoConnectionWithAViewer(t *testing.T) {
+	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0), logger: slog.New(slog.DiscardHandler)}
+	listener, err := net.Listen("tcp", s.directory.Manifest().Replicas[0].Endpoints.API)
+	clustertest.Check(t, err)
+	leader := &httptest.Server{
+		Listener: listener, EnableHTTP2: true, TLS: &tls.Config{Certificates: []tls.Certificate{*s.directory.Identity()}},
+		Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.WriteString(writer, request.RemoteAddr)
+		})},
+	}
+	leader.StartTLS()
+	defer leader.Close()
+	proxy := s.buildProxy(0)
+	getSourceAddress := func(role fenmarkv1.Role, procedure string) (address string) {
+		ctx := context.WithValue(t.Context(), callerKey{}, replica.Caller{Role: role})
+		clustertest.WaitUntil(t, "the leader answers", func() bool {
+			response := httptest.NewRecorder()
+			proxy.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, nil))
+			address = response.Body.String()
+			return response.Code == http.StatusOK
+		})
+		return address
+	}
+	writeAddress := getSourceAddress(fenmarkv1.Role_ROLE_OPERATOR, fenmarkv1connect.SupervisorServicePlaceTagProcedure)
+	for _, procedure := range []string{fenmarkv1connect.SupervisorServiceListTagsProcedure, fenmarkv1connect.SupervisorServicePlaceTagProcedure} {
+		if getSourceAddress(fenmarkv1.Role_ROLE_VIEWER, procedure) == writeAddress {
+			t.Errorf("a viewer's call of %s used the connection of the operators' writes", procedure)
+		}
+	}
 }
