@@ -6,7 +6,9 @@ Found by a tester (a model) on real processes.
 
 **Seen.** About a fifth of the states are still `unknown` from 10 to 15 s after the restart. A restarted follower knows them all within 4 s. No answer is false.
 
-**Likely cause.** Heartbeats echo the old leader's clock until their controller gets an answer, which it requests only after `HeartbeatsPerAnswer` heartbeats.
+**Cause.** Heartbeats echo the old leader's clock until their controller gets an answer, which it requests only after `HeartbeatsPerAnswer` heartbeats.
 The other replicas can date those statuses, but the restarted one has no relation to its former clock.
 
-**Open.** `TestRestartedLeaderKnowsPositionsWithin10Seconds` in `internal/check/stories`.
+**Fix.** The leader answers each heartbeat that echoes the former clock of a restarted replica. Those answers were due within five heartbeats, and now fall within one.
+
+**Test.** `TestRestartedLeaderKnowsPositionsWithin10Seconds` in `internal/check/stories`.

@@ -151,6 +151,7 @@ func (r *relay) handleMessage(from int, data []byte) {
 	stamp, echo := fieldlink.FromMilliseconds(message.StampMs), fieldlink.FromMilliseconds(message.EchoMs)
 	if message.Clock != r.peers[from].clock {
 		r.flushAt = min(r.flushAt, r.now+firstEchoDelay) // The restarted replica can prove nothing until it has an echo.
+		r.supervisor.Links.Clocks.MarkReplaced(r.peers[from].clock)
 	}
 	r.peers[from] = peerClock{message.Clock, stamp, r.now}
 	if clocks := &r.supervisor.Links.Clocks; message.EchoClock == clocks.Local && echo <= r.now {

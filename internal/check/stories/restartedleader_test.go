@@ -1,12 +1,10 @@
 package stories
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/generate"
@@ -41,12 +39,9 @@ func TestRestartedLeaderKnowsPositionsWithin10Seconds(t *testing.T) {
 			}
 		}
 	}
-	knownbug.ExpectFailure(t, "restarted-leader-answers-unknown", func() error {
-		for replica, unknownCount := range unknownCounts {
-			if 20*unknownCount > stateCounts[replica] {
-				return fmt.Errorf("replica %d answered unknown for %d of %d states, expected at most 5%%", replica, unknownCount, stateCounts[replica])
-			}
+	for replica, unknownCount := range unknownCounts {
+		if stateCounts[replica] == 0 || 20*unknownCount > stateCounts[replica] {
+			t.Errorf("replica %d answered unknown for %d of %d states, expected at most 5%%", replica, unknownCount, stateCounts[replica])
 		}
-		return nil
-	})
+	}
 }

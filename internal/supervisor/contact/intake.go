@@ -93,7 +93,7 @@ func (m *Manager) answerStatus(sw grid.SwitchIndex, flags fieldlink.Flags) {
 		m.startPolling(sw, 0)
 		m.queueAnswer(sw, getAnswerPriority(flags))
 	case link.Status.Sequence > m.getCommittedSequence(sw):
-	case flags.Has(fieldlink.FlagNeedsAnswer) || !m.Links.Clocks.IsChecked(link.DatedFrom): // The answer brings a new stamp.
+	case flags.Has(fieldlink.FlagNeedsAnswer) || !m.Links.Clocks.IsChecked(link.DatedFrom) || m.Links.Clocks.IsReplaced(link.Status.Clock): // The answer brings a new stamp.
 		m.queueAnswer(sw, getAnswerPriority(flags))
 	}
 }

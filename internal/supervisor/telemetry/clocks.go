@@ -22,6 +22,7 @@ func Lengthen(elapsed time.Duration) time.Duration { return elapsed + fieldlink.
 type anchor struct {
 	clock                       uint32
 	remote, local, checkedSince time.Duration
+	isReplaced                  bool
 }
 
 func (a anchor) translate(remote time.Duration) time.Duration {
@@ -41,7 +42,7 @@ type Clocks struct {
 
 // Relate records that the local clock read at least local when clock read remote, and that clock had then run since it read checkedSince.
 func (c *Clocks) Relate(clock uint32, remote, local, checkedSince time.Duration) {
-	related := anchor{clock, remote, local, checkedSince}
+	related := anchor{clock: clock, remote: remote, local: local, checkedSince: checkedSince}
 	for i, known := range c.anchors {
 		if known.clock == clock {
 			if local >= known.translate(remote) || checkedSince != known.checkedSince || !c.IsChecked(known.local) {
@@ -72,6 +73,18 @@ func (c *Clocks) Translate(clock uint32, stamp time.Duration) (local, datedFrom 
 		return local, known.local
 	}
 	return state.Never, state.Never
+}
+
+// MarkReplaced records that the replica of clock has restarted. It cannot date a status that echoes its former clock.
+func (c *Clocks) MarkReplaced(clock uint32) {
+	for i, known := range c.anchors {
+		c.anchors[i].isReplaced = known.isReplaced || known.clock == clock
+	}
+}
+
+// IsReplaced reports whether MarkReplaced has been called for clock.
+func (c *Clocks) IsReplaced(clock uint32) bool {
+	return clock != c.Local && slices.ContainsFunc(c.anchors, func(known anchor) bool { return known.clock == clock && known.isReplaced })
 }
 
 // IsChecked reports that nothing suggests a stop of the local clock since the local time datedFrom, and that a peer would have noticed one.
