@@ -1,10 +1,9 @@
 package deploy_test
 
 import (
-	"errors"
 	"testing"
 
-	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
 func TestRemovedControllerLosesItsGrantDuringAKeyRotation(t *testing.T) {
@@ -19,13 +18,9 @@ func TestRemovedControllerLosesItsGrantDuringAKeyRotation(t *testing.T) {
 	f.run("jq '.switches[1] += {remote: false, line_test: false}' network.json >next.json; fenmark admin model apply next.json")
 	f.run("fenmark admin key add") // The replicas forget each controller's generation.
 	f.startGateways()
-	f.waitForOutput("fenmark status --json | jq -s '[.. | .removed_controller_revoked? // empty | tonumber] | add >= 4'", "true")
-	knownbug.ExpectFailure(t, "rotation-blocks-removed-controllers-revocation", func() error {
+	clustertest.WaitUntil(t, "the removed controller may no longer isolate", func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		if f.readings[1].InhibitVersion == 0 {
-			return errors.New("the removed controller may still isolate")
-		}
-		return nil
+		return f.readings[1].InhibitVersion != 0
 	})
 }

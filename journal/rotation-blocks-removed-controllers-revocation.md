@@ -1,12 +1,9 @@
-# With two key generations, a removed controller keeps its grant
+# With two key generations, a removed controller ignored its empty grant
 
-Found by a tester (a model) on real processes. It began when controllers came to [obey only their newest generation](retired-key-still-commands-switches.md).
+Found by a tester (a model) on real processes: the controller opened its switch under a confirmed tag. [Obeying only the newest generation](retired-key-still-commands-switches.md) had just caused that.
 
-**Steps.** Run `key add`, and install the key files. While the gateway is down, apply a model in which a spur's switch has no controller, and leave that controller running.
-Restart the replicas, and start the gateway. Tag the switch do-not-operate, and put a fault on the spur.
+**Cause.** A replica learned a controller's generation only from a status that it stored, and it stores none of a removed controller. After a restart or a change of keys, it used the oldest for good.
 
-**Seen.** The grant opens the switch under the confirmed tag, although the leader keeps sending empty grants. With one generation, it stays closed.
+**Fix.** The empty grant is sealed in the generation of the report that it answers.
 
-**Likely cause.** `revokeGrantIfRemoved` seals in the oldest generation, since `ObserveReport` never runs for a removed controller. `HandleDatagram` learns the generation in `Open`, which hides this in virtual time.
-
-**Open.** `TestRemovedControllerLosesItsGrantDuringAKeyRotation` in `deploy`.
+**Test.** `TestRemovedControllerLosesItsGrantDuringAKeyRotation` in `deploy`.

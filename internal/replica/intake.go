@@ -78,7 +78,10 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 		r.supervisor.Counters["datagram_"+fieldlink.NameError(fieldlink.ErrUnknownKey)]++
 		return
 	}
-	r.revokeGrantIfRemoved(int(report.SenderIndex))
+	if !hasController(r.Model(), int(report.SenderIndex)) {
+		r.gateway.endpoint.ObserveReport(report) // The controller obeys only that generation.
+		r.revokeGrantIfRemoved(int(report.SenderIndex))
+	}
 	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
 	if sw == grid.None {
 		r.supervisor.Counters["datagram_invalid_status"]++
