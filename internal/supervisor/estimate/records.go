@@ -80,6 +80,9 @@ type SwitchRecord struct {
 	HasBadIndicator              bool
 	// MayHaveTripped is a logged result of ListPossibleTrips.
 	MayHaveTripped bool
+	// TripZone is then the Zone of that trip, which preceded the log time TripBefore.
+	TripZone   []grid.SegmentIndex
+	TripBefore time.Duration
 	// IsHeld means that a person opened the switch, and IsHeldByOperator that this was at an operator's request.
 	IsHeld, IsHeldByOperator bool
 	// OperatorOpenEpoch is that of the latest open that an operator commanded, or 0.

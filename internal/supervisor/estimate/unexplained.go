@@ -60,6 +60,24 @@ func (e *Estimate) isBehindPossibleTrip(s *segmentState, isOnPath func(*switchSt
 	})
 }
 
+// isCutFromPossibleTrip reports that s has no sensor, that a sighted open separates it from a switch that may have tripped, and that it is in the zone of that trip with no later repair.
+func (e *Estimate) isCutFromPossibleTrip(s *segmentState) bool {
+	if s.hasSensor() {
+		return false
+	}
+	reachesTrip := func(crossesSightings bool) bool {
+		reached, _ := e.walk(s.index, func(t terminal) bool {
+			return t.IsSilent && !t.device.IsProtective() && (t.isKnownClosed() || crossesSightings && t.Sighting != nil)
+		})
+		return slices.ContainsFunc(reached, func(member *segmentState) bool {
+			return slices.ContainsFunc(member.terminals, func(t terminal) bool {
+				return slices.Contains(t.TripZone, s.index) && e.records.GetSegmentRecord(s.index).RepairedAt < t.TripBefore
+			})
+		})
+	}
+	return reachesTrip(true) && !reachesTrip(false)
+}
+
 // listTripCandidates searches up to the next indicators that flagged nothing or, if that yields neither a candidate nor a fuse since marked open, beyond them.
 func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (candidates []PossibleTrip) {
 	for _, trustsIndicators := range []bool{true, false} {
@@ -70,6 +88,7 @@ func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (
 			for _, t := range member.terminals {
 				switch {
 				case t.index == p.entry.index || containsSegment(region[:position], t.getFarSegment()):
+				case e.hasTrippedAfter(t, p):
 				case e.explainsPassage(t, p):
 					return e.selectCuttingFuses(candidates, member, p)
 				case e.isFuseMarkedOpen(t, p):
@@ -141,6 +160,18 @@ func (e *Estimate) hasStayedLiveThrough(segment grid.SegmentIndex, p livePassage
 	}
 	s := e.getSegment(segment)
 	return isLivePhase(s.phase) && e.isBefore(e.getPhaseStart(s, s.phase), p.earliest) && e.isKnownBeyond(s, p.latest)
+}
+
+// hasTrippedAfter reports an inferred trip of the switch of t that cannot have cleared p, since a supply behind it began before p and outlasted it.
+func (e *Estimate) hasTrippedAfter(t terminal, p livePassage) bool {
+	if t.Sighting == nil || !t.Sighting.HasTripped {
+		return false
+	}
+	cutOff, isSupplied := e.walk(t.getFarSegment(), func(other terminal) bool { return other.IsSilent && other.isKnownClosed() && other.Sighting == nil })
+	return !isSupplied && slices.ContainsFunc(cutOff, func(s *segmentState) bool {
+		return isDeadPhase(s.phase) && s.firstPhase < s.phase && e.isBefore(e.getPhaseStart(s, s.phase-1), p.earliest) &&
+			e.isBeforeBy(p.latest, e.getPhaseStart(s, s.phase), inferenceMargin)
+	})
 }
 
 // explainsPassage reports that the switch of t passed the current on, or is known to have tripped on it.

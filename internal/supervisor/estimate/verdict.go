@@ -57,7 +57,8 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	verdict, supplyCount := e.judgeOutages(segment, isOnPath)
 	record := e.records.GetSegmentRecord(segment)
-	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore || e.isBehindPossibleTrip(e.getSegment(segment), isOnPath) {
+	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore || e.isBehindPossibleTrip(e.getSegment(segment), isOnPath) ||
+		e.isCutFromPossibleTrip(e.getSegment(segment)) {
 		return max(verdict, Unproved)
 	}
 	return verdict

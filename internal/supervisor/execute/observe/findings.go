@@ -229,8 +229,17 @@ const maxMarkDelay = 24 * time.Hour
 
 // reinstateFaults follows a person's report that sw is open. The open came earlier, so a supply that was assumed to pass sw may never have done so.
 func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
+	isManualJoint := func(other grid.SwitchIndex) bool { return !o.Model.Switches[other].Remote && o.Draft.IsClosed(other) }
+	joined := slices.Clone(o.Walker.WalkClosed(isManualJoint, o.Model.Switches[sw].Segments[:]...).Segments)
+	// A closed mark may precede its close, so it does not replace the supply through sw.
+	hasOnlyMarkedSupply := func(segment grid.SegmentIndex) bool {
+		return slices.Contains(joined, segment) && !o.Walker.WalkClosed(func(other grid.SwitchIndex) bool {
+			return o.Draft.MayBeClosed(other) && (!isManualJoint(other) || !o.Model.Switches[other].NormallyOpen && o.Draft.Switch(other).Inferred == nil)
+		}, segment).IsSupplied()
+	}
 	for _, segment := range slices.Clone(o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments) {
-		if record := o.Draft.Segment(segment); record.Dead && record.AssumedSupplyMs > record.RepairedMs && o.StampLogTime() < term.FromMS(record.AssumedSupplyMs)+maxMarkDelay {
+		if record := o.Draft.Segment(segment); record.AssumedSupplyMs > record.RepairedMs && (record.Dead || hasOnlyMarkedSupply(segment)) &&
+			o.StampLogTime() < term.FromMS(record.AssumedSupplyMs)+maxMarkDelay {
 			o.markInZone(segment)
 		}
 	}

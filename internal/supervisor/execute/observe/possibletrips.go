@@ -72,10 +72,12 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 		return slices.ContainsFunc(o.Model.Switches[other].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) })
 	})
 	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](previous.TripZone) {
-		if isClosed && (slices.Contains(joined, segment) || !o.Draft.IsDead(segment)) {
-			continue
-		}
-		if mayHaveTrippedAgain || o.Draft.Segment(segment).RepairedMs < previous.TripBeforeMs {
+		switch isUnrepaired := o.Draft.Segment(segment).RepairedMs < previous.TripBeforeMs; {
+		case isClosed && (slices.Contains(joined, segment) || !o.Draft.IsDead(segment)):
+			if isUnrepaired && !slices.Contains(o.Model.Switches[sw].Segments[:], segment) {
+				o.recordAssumedSupply(segment) // The open of a switch between them may await its mark.
+			}
+		case mayHaveTrippedAgain || isUnrepaired:
 			o.markInZone(segment)
 		}
 	}

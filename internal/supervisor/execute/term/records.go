@@ -34,6 +34,9 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
+	if logged.MayHaveTripped {
+		record.TripZone, record.TripBefore = state.ConvertIndexes[grid.SegmentIndex](logged.TripZone), FromMS(logged.TripBeforeMs)
+	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
 	record.MayHaveLostCommand = !r.Contacts.IsWitnessChecked(sw) && r.Model.Switches[sw].Remote && !r.IsLogProvedComplete()
 	if r.IsLogged(sw) {
