@@ -55,7 +55,7 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 	var fronts []front
 	for _, s := range section {
 		s.supply = supplyDead
-		if s.isMeasuredLive() {
+		if s.isMeasuredLive() && !e.hasFaultAfterRecords(s) {
 			s.supply, fronts = supplyLive, append(fronts, front{segment: s, witness: s})
 		} else if !isDeadPhase(s.phase) && slices.ContainsFunc(s.terminals, func(t terminal) bool { return t.isKnownClosed() && e.isSource(t.getFarSegment()) }) {
 			s.supply, fronts = supplyLive, append(fronts, front{segment: s})
@@ -74,7 +74,7 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 			case far.supply != supplyDead:
 			case e.receivesSupply(far, t, witness) && (!isBehindSuspect || far.phase == unmeasured && len(e.records.ListTests(far.index)) == 0 && e.GetVerdict(far.index) == Clear):
 				far.supply, fronts = supplyLive, append(fronts, front{far, witness, isBehindSuspect})
-			case far.phase == unmeasured && !t.device.Remote && !t.device.IsProtective() && (t.Sighting != nil || isBehindSuspect) &&
+			case (far.phase == unmeasured || !far.hasSensor()) && !t.device.Remote && !t.device.IsProtective() && (t.Sighting != nil || isBehindSuspect) &&
 				(e.GetVerdict(far.index) >= Doubtful || e.hasFailedTestBehindMark(far)) && !slices.ContainsFunc(fronts, func(f front) bool { return f.segment == far }):
 				fronts = append(fronts, front{far, witness, true})
 			}
@@ -82,9 +82,18 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 	}
 }
 
+// hasFaultAfterRecords reports that no switch of s is in contact, that one has no controller, and that their records do not show the end of its fault.
+func (e *Estimate) hasFaultAfterRecords(s *segmentState) bool {
+	if s.hasSensor() || !slices.ContainsFunc(s.terminals, func(t terminal) bool { return !t.device.Remote }) {
+		return false
+	}
+	f := e.findStandingFinding(s)
+	return f != nil && f.Verdict >= Doubtful || e.hasFailedTestBehindMark(s)
+}
+
 // receivesSupply reports that the closed switch of t has probably passed to far the supply that witness measures.
 func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmentState) bool {
-	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured) {
+	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured || !t.device.Remote && !far.hasSensor()) {
 		return false // The loss that the fault caused may have been dropped, and a closed mark may precede its close.
 	}
 	if e.hasFailedTestBehindMark(far) {

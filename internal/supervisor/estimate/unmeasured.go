@@ -30,11 +30,12 @@ func (e *Estimate) sharesLastingSupply(s *segmentState, moment eventorder.Stamp)
 	})
 }
 
-// hasFailedTestBehindMark reports that s is unmeasured, that it has had no repair since a line test that it may have failed,
+// hasFailedTestBehindMark reports that no switch measures s now, that it has had no repair or recorded supply since a line test that it may have failed,
 // and that its only known supply passes a switch that is marked closed. The mark may precede the close, so it ends no test.
 func (e *Estimate) hasFailedTestBehindMark(s *segmentState) bool {
-	return s.phase == unmeasured && slices.ContainsFunc(e.records.ListTests(s.index), func(test Test) bool {
-		return !slices.Contains(test.Passed, s.index) && !e.isRepairedSince(s.index, e.dateTest(test))
+	return (s.phase == unmeasured || !s.hasSensor()) && slices.ContainsFunc(e.records.ListTests(s.index), func(test Test) bool {
+		return !slices.Contains(test.Passed, s.index) && !e.isRepairedSince(s.index, e.dateTest(test)) &&
+			!e.containsLiveBeyond([]*segmentState{s}, getLogStamp(test.ReleasedAt))
 	}) && e.hasOnlyMarkedSupplies(s)
 }
 
@@ -61,7 +62,7 @@ func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
 // hasOnlyMarkedSupplies reports that every known supply of s passes a switch with no controller that has a sighting.
 func (e *Estimate) hasOnlyMarkedSupplies(s *segmentState) bool {
 	joined, isSupplied := e.findIsland(s.index, func(t terminal) bool { return t.isKnownClosed() && (t.device.Remote || t.Sighting == nil) })
-	return !isSupplied && !slices.ContainsFunc(joined, (*segmentState).isMeasuredLive)
+	return !isSupplied && !slices.ContainsFunc(joined[1:], (*segmentState).isMeasuredLive)
 }
 
 // isRecordedBesideMark reports that l may precede the close that the mark of b reports, and that a sensor on the side of far, which is
