@@ -1,15 +1,11 @@
-# A late open mark does not reinstate the fault of a possible trip
+# A late open mark did not reinstate the fault of a possible trip
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. A crew disconnected the faulted end of a lateral and replaced its fuse. The fuse was marked first, and that end was then listed as `held`, not as `faulted`.
 
-**Steps.** Two fuses, sl and sk, leave a2. Behind sl lie l1, the manual switch sl2, and l2. No lateral has a sensor.
+**Cause.** The closed mark cleared the zone with no record that its supply was only assumed.
 
-1. A fault in l2 blows sl. Both laterals are listed as `possible_trip`.
-2. A crew opens sl2, and replaces sl.
-3. An operator marks sl closed, and then sl2 open.
+**Fix.** It logs that for each unrepaired segment beyond the fuse's own.
 
-**Seen.** l2 is listed as `held`, and as `no_path` after its release. Its close is not advised. With the marks in the other order it is `faulted`.
+**Cost.** Within 24 hours of the fuse's mark, an open mark lists such a segment as faulted even if the fuse was intact. Report it repaired.
 
-**Likely cause.** `resolvePossibleTrip` in `internal/supervisor/execute/observe/possibletrips.go` clears the joined segments of the zone without `recordAssumedSupply`, so `reinstateFaults` skips them.
-
-**Open.** `TestLateOpenMarkReinstatesAPossibleTrip` in `internal/supervisor/execute` is expected to fail.
+**Test.** `TestLateOpenMarkReinstatesAPossibleTrip` in `internal/supervisor/execute`.

@@ -1,16 +1,11 @@
-# An early closed mark erases a fault whose sensor is silent
+# An early closed mark erased a fault whose sensor was silent
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. A lateral's only controller fell silent before its fault. A closed mark then removed it from the outages, and automation could close onto it.
 
-**Steps.** No switch has a line test. The manual switch sl joins the lateral l1 to a2, which s1 supplies. The only controller on l1 is that of an open tie.
+**Cause.** Only a segment with no record at all kept its fault across a mark. This one had a live record from before the fault.
 
-1. The tie's radio fails. Then a fault occurs in l1. Both a2 and l1 are listed as `faulted`.
-2. A crew opens sl, and it is marked open. After its repair report, a2 is restored.
-3. An operator marks sl closed before the crew closes it.
-4. An operator opens s1, the crew closes sl, and the operator releases a2.
+**Fix.** The rules for a fault or a failed test behind a mark apply to every segment with no switch in contact.
 
-**Seen.** At step 3, l1 leaves the list of outages. At step 4, automation closes s1 onto the fault, or tests it if s1 has a line test. A blown fuse in place of sl, a silent sectionalizer in place of the tie, and a failed line test in place of the trip give the same result. If the radio fails only after the fault, l1 stays `faulted`.
+**Cost.** After a real close, the segment stays listed until its controller or a repair is reported.
 
-**Likely cause.** The last record of the silent tie shows l1 live, so its `phase` is a live one and not `unmeasured`. `receivesSupply` and `hasFailedTestBehindMark` in `internal/supervisor/estimate` withhold a marked supply only from an `unmeasured` segment. `markLive` likewise records no `AssumedSupplyMs`, so a later open mark leaves l1 only `unproved`.
-
-**Open.** `TestClosedMarkKeepsAFaultBesideASilentSensor` in `internal/supervisor/execute` is expected to fail.
+**Test.** `TestClosedMarkKeepsAFaultBesideASilentSensor` and `TestEarlyMarkKeepsAFaultWhileItsOnlySensorIsSilent` in `internal/supervisor/execute`.

@@ -2,7 +2,6 @@ package execute_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -20,7 +19,7 @@ func TestClosedMarkKeepsAFaultBesideASilentSensor(t *testing.T) {
 	p.expectOutages("a3:faulted")
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.advanceTime(3 * time.Second)
-	knownbug.ExpectFailure(t, "silent-sensor-lets-mark-erase-fault", func() error { return p.checkLoggedDead("a3") })
+	p.checkError(p.checkLoggedDead("a3"))
 }
 
 func TestLaterTripKeepsTheZoneOfAPossibleTrip(t *testing.T) {
@@ -31,12 +30,9 @@ func TestLaterTripKeepsTheZoneOfAPossibleTrip(t *testing.T) {
 	p.markPosition("a3-a4", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	p.releaseHold("a4")
 	p.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "later-trip-clears-possible-trip-zone", func() error {
-		if action := p.findAdvice("a4"); action.GetKind() == fenmarkv1.NextAction_KIND_MARK_CLOSED {
-			return fmt.Errorf("the next action for the faulted a4 is %q, expected no close", action.Text)
-		}
-		return nil
-	})
+	if action := p.findAdvice("a4"); action.GetKind() == fenmarkv1.NextAction_KIND_MARK_CLOSED {
+		t.Errorf("the next action for the faulted a4 is %q, expected no close", action.Text)
+	}
 }
 
 func TestSecondFuseTripKeepsTheFirstListed(t *testing.T) {
@@ -46,12 +42,9 @@ func TestSecondFuseTripKeepsTheFirstListed(t *testing.T) {
 	p.playFault("a3")
 	p.advanceTime(time.Minute)
 	p.checkError(p.checkListedCause("a3", "faulted"))
-	knownbug.ExpectFailure(t, "second-fuse-hides-first-fuse", func() error {
-		if p.getSwitch("a2-a4").MayHaveTripped {
-			return nil
-		}
-		return p.checkLoggedDead("a4")
-	})
+	if !p.getSwitch("a2-a4").MayHaveTripped {
+		p.checkError(p.checkLoggedDead("a4"))
+	}
 }
 
 func TestOpenMarkAfterATieMarkReinstatesAFault(t *testing.T) {
@@ -62,7 +55,7 @@ func TestOpenMarkAfterATieMarkReinstatesAFault(t *testing.T) {
 	p.markPosition("a3-b1", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	p.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "tie-mark-blocks-fault-reinstatement", func() error { return p.checkLoggedDead("a3") })
+	p.checkError(p.checkLoggedDead("a3"))
 }
 
 func TestLateOpenMarkReinstatesAPossibleTrip(t *testing.T) {
@@ -73,7 +66,7 @@ func TestLateOpenMarkReinstatesAPossibleTrip(t *testing.T) {
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.markPosition("a3-a4", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	p.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "late-open-mark-forgets-possible-trip", func() error { return p.checkListedCause("a4", "faulted") })
+	p.checkError(p.checkListedCause("a4", "faulted"))
 }
 
 func TestRenameOfAPossibleTripAndItsLateralIsRefused(t *testing.T) {
