@@ -7,6 +7,8 @@ Only controllers of other substations reported the loss, so the estimate extende
 
 **Fix.** In `GetFeeder` and `ListOutages`, a segment is `unknown` unless a reading of the last 5 s agrees with its logged supply.
 
-**Cost.** A real outage is `unknown` until one of its own controllers reports it. The overview's totals still count an inferred outage.
+**Cost.** A real outage is `unknown` until one of its own controllers reports it.
 
-**Test.** `TestInferredOutageIsListedAsUnknown` in `internal/supervisor/execute`.
+**Totals.** The overview counts an inferred outage, since it is the best estimate, but the console showed that total as a lower bound. It now gives the part that no controller confirms (`customers_inferred`), once they count as silent.
+
+**Tests.** `TestInferredOutageIsListedAsUnknown` in `internal/supervisor/execute`, and `TestOverviewSeparatesOutagesThatNoControllerConfirms` in `internal/console`.

@@ -25,6 +25,9 @@ func (c *alarmsCommand) Run(ctx context.Context, console *Console) error {
 		}
 		return c.printResponse(console, overview, func(table io.Writer) {
 			fmt.Fprintf(table, "%d customers out in %d incidents; %d of %d alarms\n", overview.CustomersOut, overview.IncidentCount, len(overview.Alarms), overview.AlarmCount)
+			if overview.CustomersInferred > 0 {
+				fmt.Fprintf(table, "no controller confirms the outage of %d of those customers\n", overview.CustomersInferred)
+			}
 			if overview.CustomersUnknown > 0 {
 				fmt.Fprintf(table, "the supply of %d more customers is unknown\n", overview.CustomersUnknown)
 			}

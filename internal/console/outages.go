@@ -38,6 +38,9 @@ func (s surveyor) surveyOutages() {
 		for _, segment := range row.segments {
 			alarm.Customers += int32(s.model.Segments[segment].Customers)
 			s.overview.KwOut += s.model.Segments[segment].KW
+			if s.isUnobserved(segment) {
+				s.overview.CustomersInferred += int32(s.model.Segments[segment].Customers)
+			}
 		}
 		var faultCount int32
 		startMS := max(alarm.SinceUnixMs, s.advisor.FindRestoringPlan(first).GetCreatedWallMs())
@@ -72,6 +75,11 @@ func (s surveyor) surveyOutages() {
 			})
 		}
 	}
+}
+
+// isUnobserved reports that every controller which senses the voltage of segment is silent.
+func (s surveyor) isUnobserved(segment grid.SegmentIndex) bool {
+	return !s.advisor.IsObserved(segment, func(sw grid.SwitchIndex) bool { return !s.links.isSilent(sw) })
 }
 
 // groupDeadSegments gives each fault its own row. Healthy segments that only a repair can
@@ -147,9 +155,7 @@ func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecen
 	reason := row.reason
 	alarm.Id, alarm.Cause = "outage/"+alarm.Segment, reason.Cause
 	alarm.Text = fmt.Sprintf("No supply in %s: %s", s.advisor.NameSegments(row.segments), cmp.Or(reason.Detail, "the cause is not yet known"))
-	if slices.ContainsFunc(row.segments, func(segment grid.SegmentIndex) bool {
-		return !s.advisor.IsObserved(segment, func(sw grid.SwitchIndex) bool { return !s.links.isSilent(sw) })
-	}) {
+	if slices.ContainsFunc(row.segments, s.isUnobserved) {
 		alarm.Text += ". That is the last known state: no controller reports the voltage"
 	}
 	alarm.NextAction = cmp.Or(reason.NextAction, advice.Advise("Wait a few seconds."))

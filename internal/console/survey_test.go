@@ -68,6 +68,20 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 	}
 }
 
+func TestOverviewSeparatesOutagesThatNoControllerConfirms(t *testing.T) {
+	model, entry := generateModel(t, 8), &statepb.Entry{Policy: &statepb.Policy{}}
+	addIncident(entry, model, 0, statepb.Segment{})
+	addIncident(entry, model, 1, statepb.Segment{})
+	links, unobserved := newLinkSurvey(model), &model.Segments[model.Feeders[0].Segments[0]]
+	for _, sw := range unobserved.Switches {
+		links.silent = append(links.silent, silentController{sw, time.Minute})
+	}
+	overview := buildSurvey(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
+	if count := overview.CustomersInferred; int(count) != unobserved.Customers || count == 0 || count >= overview.CustomersOut {
+		t.Errorf("customers_inferred is %d of %d, expected %d", count, overview.CustomersOut, unobserved.Customers)
+	}
+}
+
 // drawState returns a state whose records need not agree with each other, as during a burst of reports.
 func drawState(model *grid.Model, random *rand.Rand) (*state.State, *linkSurvey) {
 	entry, links := &statepb.Entry{Policy: &statepb.Policy{}}, &linkSurvey{model: model}

@@ -11,7 +11,7 @@ interface ClusterView {
 }
 interface Overview {
   cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;
-  incidentCount: number; faultCount: number; customersUnknown: number;
+  incidentCount: number; faultCount: number; customersUnknown: number; customersInferred: number;
   tagCount: number; modelDigest: string; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trend: Trend;
 }
 interface AreaSummary {

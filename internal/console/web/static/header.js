@@ -27,6 +27,7 @@ export function renderHeader(context, cluster, ageMs, isStale) {
   const { session, overview, route } = context;
   const age = ageMs === Infinity ? "No data" : ageMs < 10_000 ? `${(ageMs / 1000).toFixed(1)} s` : formatDuration(ageMs);
   const hasData = ageMs < Infinity;
+  const qualifier = overview.customersInferred > 0 ? "≈ " : overview.customersUnknown > 0 ? "≥ " : "";
   return [
     node("b.brand", null, "Fenmark"),
     node("nav", null, Object.entries(tabs).map(([view, label]) =>
@@ -35,7 +36,7 @@ export function renderHeader(context, cluster, ageMs, isStale) {
     renderMajority(cluster),
     renderStatus("data-age", "Data age", age, isStale && "high"),
     renderStatus("mode", "System mode", hasData ? formatEnum(overview.mode) : "?", overview.mode !== "MODE_AUTOMATIC" && "notice"),
-    renderStatus("customers-out", "Customers out", hasData ? `${overview.customersUnknown > 0 ? "≥ " : ""}${formatCount(overview.customersOut)}` : "?",
+    renderStatus("customers-out", "Customers out", hasData ? `${qualifier}${formatCount(overview.customersOut)}` : "?",
       overview.incidentCount + overview.customersUnknown > 0 && "medium"),
     renderControl(context, buildClosingStop(!overview.closingStopped), overview.closingStopped ? "stop high" : "stop"),
     node("div", { id: "caller", title: `${session.caller}, ${formatEnum(session.role)}` }, node("b", null, session.caller), node("button", { onclick: signOut }, "Sign out")),

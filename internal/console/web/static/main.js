@@ -30,7 +30,7 @@ let cluster = null;
 /** The newest proved overview. @type {Overview} */
 let overview = {
   cluster: /** @type {ClusterView} */ ({}), version: "0", unixMs: "0", mode: "MODE_AUTOMATIC", closingStopped: false, customersOut: 0, kwOut: 0, incidentCount: 0,
-  faultCount: 0, customersUnknown: 0, tagCount: 0, modelDigest: "0", substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
+  faultCount: 0, customersUnknown: 0, customersInferred: 0, tagCount: 0, modelDigest: "0", substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
 };
 /** When that overview was true, by performance.now(). */
 let provedAt = -Infinity;

@@ -59,7 +59,8 @@ export const overviewView = {
         renderPanel("Now", null, renderFigures([
           ["Customers out", formatCount(overview.customersOut)], ["Load out", `${(overview.kwOut / 1000).toFixed(1)} MW`],
           ["Faults to repair", formatCount(overview.faultCount)], ["Tags", formatCount(overview.tagCount)],
-        ]), overview.customersUnknown > 0 && renderChip("low", `Supply unknown for ${formatQuantity(overview.customersUnknown, "customer")}`)),
+        ]), overview.customersUnknown > 0 && renderChip("low", `Supply unknown for ${formatQuantity(overview.customersUnknown, "customer")}`),
+        overview.customersInferred > 0 && renderChip("low", `Outage unconfirmed for ${formatQuantity(overview.customersInferred, "customer")}`)),
         renderPanel("Customers out", null, renderTrend(overview.trend))),
       settings && renderSettings(context, settings),
       renderPanel("Substations", null, renderPagedList(context.route, "tilePage", session.substations, (ids) => node("div.tiles", { class: ids.length > 40 && "dense" },
