@@ -1,6 +1,7 @@
 package feeders
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -140,7 +141,7 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 // charging dominate some current. Two loads then give that meter the same current, and only the others tell them apart.
 func (v presentView) fitCommonFactor(feeder grid.FeederIndex, segments []grid.SegmentIndex, meters []grid.SwitchIndex) {
 	const (
-		// The search covers these scales of the most loaded segment, in steps of initialRatio, and then refines the best.
+		// The search covers these scales of the most loaded segment, in steps of initialRatio, and then refines the minima.
 		lowestScale, highestScale, initialRatio = 0.05, 10, 1.25
 		// minNoLoadShare is the share of a current that must remain with no load.
 		minNoLoadShare = 0.25
@@ -164,17 +165,28 @@ func (v presentView) fitCommonFactor(feeder grid.FeederIndex, segments []grid.Se
 			getAmps(unloaded, sw) > minNoLoadShare*float64(v.Links.Link(sw).Status.CurrentA)
 	}) {
 		bestError := sumErrors(best)
-		tryFactor := func(factor float64) {
-			if sum := sumErrors(factor); sum < bestError {
-				best, bestError = factor, sum
-			}
-		}
+		samples := []point{{best, bestError}}
 		for scale := lowestScale; scale < highestScale && bestError > 0; scale *= initialRatio {
-			tryFactor(scale / highest)
+			samples = append(samples, point{scale / highest, sumErrors(scale / highest)})
 		}
-		for ratio := math.Sqrt(initialRatio); ratio > 1+fitPrecision && bestError > 0; ratio = math.Sqrt(ratio) {
-			tryFactor(best / ratio)
-			tryFactor(best * ratio)
+		slices.SortFunc(samples, func(a, b point) int { return cmp.Compare(a.factor, b.factor) })
+		// The true minimum can be narrower than one step, so every local one is refined.
+		for i, local := range samples {
+			if math.IsInf(local.residual, 1) || i > 0 && local.residual >= samples[i-1].residual || i+1 < len(samples) && local.residual > samples[i+1].residual {
+				continue
+			}
+			tryFactor := func(factor float64) {
+				if sum := sumErrors(factor); sum < local.residual {
+					local = point{factor, sum}
+				}
+			}
+			for ratio := math.Sqrt(initialRatio); ratio > 1+fitPrecision && local.residual > 0; ratio = math.Sqrt(ratio) {
+				tryFactor(local.factor / ratio)
+				tryFactor(local.factor * ratio)
+			}
+			if local.residual < bestError {
+				best, bestError = local.factor, local.residual
+			}
 		}
 	}
 	applyFactor(best)
@@ -228,7 +240,7 @@ func (v presentView) fitSegments(feeder grid.FeederIndex, sw grid.SwitchIndex, s
 	applyFactor(1)
 }
 
-// point is the relative error of a current at one factor.
+// point is the error of one or more currents at one factor.
 type point struct{ factor, residual float64 }
 
 func (p point) isOpposite(other point) bool { return (p.residual > 0) != (other.residual > 0) }
