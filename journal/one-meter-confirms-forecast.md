@@ -7,9 +7,10 @@ The normal state broke each rating only at the forecast.
 
 **Fix.** A meter confirms the forecast only within its rounding, 0.5 A. Each segment keeps the scale at its nearest meter if that was lower, also while it is dead.
 A feeder or source counts the mean over its segments, a line or switch the lowest behind it, and a voltage the lowest on its feeder.
+Where an exception applies, the scale is logged (`Segment.low_load`), since a new leader cannot measure a dead branch. Every fall is logged, and a rise of over 1%.
 
 **Cost.** Up to 41 load flows for each review, shared by the meters, and one if all agree. A line that is really overloaded in the normal state can wait for its last segment if one branch behind it is light.
 
 **Limit.** No meter shows an error below 0.5 A. Refusing there would strand load under an exact forecast.
 
-**Test.** `TestColdLoadIsExcusedOnlyWhereTrueLoadBreaksTheLimit` in `internal/supervisor/execute`.
+**Tests.** `TestColdLoadIsExcusedOnlyWhereTrueLoadBreaksTheLimit` and `TestNewLeaderKeepsTheLowLoadOfADeadBranch` in `internal/supervisor/execute`.

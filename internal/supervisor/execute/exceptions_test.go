@@ -1,12 +1,10 @@
 package execute_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -83,10 +81,5 @@ func TestNewLeaderKeepsTheLowLoadOfADeadBranch(t *testing.T) {
 	f.restartReplica()
 	f.advanceTime(3 * time.Minute)
 	f.repairAndReturn("a2")
-	knownbug.ExpectFailure(t, "failover-forgets-low-branch-load", func() error {
-		if !f.getSegment("a4").Dead {
-			return errors.New("a4 is live, although its cold load overloads a34")
-		}
-		return nil
-	})
+	f.expectDead("a4")
 }

@@ -23,3 +23,10 @@ func TestLowerNominalLoadKeepsTheMeasuredPowerOfADeadSegment(t *testing.T) {
 	next, _ := convert(t, current, func(n *grid.Network) { n.Buses[busC1].KW = 50 })
 	expectEqual(t, "measured_scale", next.Segment(getSegment(next, "c1")).MeasuredScale, 6.0)
 }
+
+func TestHigherNominalLoadLowersTheScaleOfALowLoad(t *testing.T) {
+	current, _ := convert(t, buildState(t, &statepb.Entry{}), func(n *grid.Network) { n.Buses[busC1].KW = 100 })
+	current.Apply(0, &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentC, Dead: true, LowLoad: &statepb.LoadSample{Scale: 0.5}}}})
+	next, _ := convert(t, current, func(n *grid.Network) { n.Buses[busC1].KW = 200 })
+	expectEqual(t, "the scale of low_load", next.Segment(getSegment(next, "c1")).LowLoad.GetScale(), 0.25)
+}

@@ -42,6 +42,9 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
 		merged.AssumedSupplyMs = max(merged.AssumedSupplyMs, other.AssumedSupplyMs)
 		merged.MeasuredScale = max(merged.MeasuredScale, other.MeasuredScale)
+		if other.LowLoad != nil && (merged.LowLoad == nil || other.LowLoad.Scale < merged.LowLoad.Scale) {
+			merged.LowLoad = other.LowLoad.CloneVT()
+		}
 		merged.LossClocks = nil // Those of one predecessor may follow the loss of another.
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 		merged.LostTestBeforeMs = max(merged.LostTestBeforeMs, other.LostTestBeforeMs)
@@ -51,6 +54,9 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		earlier, later := &c.base.Segments[predecessors[0]], &c.next.Segments[segment]
 		if earlierKVA, laterKVA := math.Hypot(earlier.KW, earlier.KVAR), math.Hypot(later.KW, later.KVAR); laterKVA > earlierKVA || merged.Dead && laterKVA > 0 {
 			merged.MeasuredScale *= earlierKVA / laterKVA
+			if merged.LowLoad != nil {
+				merged.LowLoad.Scale *= earlierKVA / laterKVA
+			}
 		}
 		return merged
 	}

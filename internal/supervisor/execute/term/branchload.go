@@ -1,13 +1,27 @@
 package term
 
-import "fenmark.example/fenmark/internal/grid"
+import (
+	"cmp"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
 
 // SetBranchSample stores a lower bound on the load scale at the meter nearest to segment if isBelowForecast, and otherwise deletes the stored one.
+// Only the normal-state exception reads it, so it is first logged when that applies to the segment's normal source.
 func (t *Term) SetBranchSample(segment grid.SegmentIndex, scale float64, isBelowForecast bool) {
+	logged, source := t.Draft.Segment(segment).LowLoad, t.Model.Feeders[t.Model.Segments[segment].Feeder].Source
+	var next *statepb.LoadSample
 	if isBelowForecast {
 		t.branchSamples[segment] = loadSample{scale, t.Now}
+		if logged != nil || t.Limits.HasException(source, t.NewLoadView(t.Now).PeakScale) {
+			next = cmp.Or(t.buildSampleUpdate(t.branchSamples[segment], logged), logged)
+		}
 	} else {
 		delete(t.branchSamples, segment)
+	}
+	if next != logged {
+		t.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LowLoad = next })
 	}
 }
 
@@ -17,6 +31,8 @@ func (t *Term) GetSegmentFraction(segment grid.SegmentIndex) float64 {
 	fraction := t.GetConfirmedFraction(t.Model.Segments[segment].Feeder)
 	if sample, exists := t.branchSamples[segment]; exists {
 		fraction = min(fraction, t.computeFraction(sample))
+	} else if logged := t.Draft.Segment(segment).LowLoad; logged != nil {
+		fraction = min(fraction, t.computeFraction(t.convertSample(logged)))
 	}
 	return fraction
 }

@@ -43,24 +43,29 @@ func (t *Term) SetLoadSample(feeder grid.FeederIndex, scale float64) {
 // loggedFractionTolerance is by how much the confirmed fraction may exceed that of the logged sample.
 const loggedFractionTolerance = 0.01
 
-// LogLoadSample logs the sample of feeder, unless the logged one confirms the same fraction, or slightly less. No later leader can measure a feeder that has tripped.
+// LogLoadSample logs the sample of feeder, unless the logged one confirms about the same fraction. No later leader can measure a feeder that has tripped.
 func (t *Term) LogLoadSample(feeder grid.FeederIndex) {
-	sample := t.loadSamples[feeder]
-	if gain := t.computeFraction(sample) - t.computeFraction(t.getLoggedSample(feeder)); gain < 0 || gain > loggedFractionTolerance {
-		logged := &statepb.LoadSample{Scale: sample.scale, LogTimeMs: uint64(t.StampLogTime().Milliseconds())}
-		t.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.LastLoad = logged })
+	if replacement := t.buildSampleUpdate(t.loadSamples[feeder], t.Draft.Feeder(feeder).LastLoad); replacement != nil {
+		t.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.LastLoad = replacement })
 	}
 }
 
-func (t *Term) getLoggedSample(feeder grid.FeederIndex) loadSample {
-	logged := t.Draft.Feeder(feeder).LastLoad
+// buildSampleUpdate returns the record of sample, or nil if logged is still a lower bound within loggedFractionTolerance.
+func (t *Term) buildSampleUpdate(sample loadSample, logged *statepb.LoadSample) *statepb.LoadSample {
+	if rise := t.computeFraction(sample) - t.computeFraction(t.convertSample(logged)); logged != nil && rise >= 0 && rise <= loggedFractionTolerance {
+		return nil
+	}
+	return &statepb.LoadSample{Scale: sample.scale, LogTimeMs: uint64(t.StampLogTime().Milliseconds())}
+}
+
+func (t *Term) convertSample(logged *statepb.LoadSample) loadSample {
 	return loadSample{logged.GetScale(), t.ToLocalTime(logged.GetLogTimeMs())}
 }
 
 // GetConfirmedFraction returns a fraction of the forecast, from 0 to 1. It uses this term's last sample of feeder or, with none and an open breaker, the logged one.
 func (t *Term) GetConfirmedFraction(feeder grid.FeederIndex) float64 {
 	if t.loadSamples[feeder] == (loadSample{}) && !t.Draft.IsClosed(t.Model.Feeders[feeder].Breaker) {
-		return t.computeFraction(t.getLoggedSample(feeder))
+		return t.computeFraction(t.convertSample(t.Draft.Feeder(feeder).LastLoad))
 	}
 	return t.computeFraction(t.loadSamples[feeder])
 }
