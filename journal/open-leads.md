@@ -6,7 +6,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 - Seen once after an upgrade: the interruption of a return to normal was filed under an older incident than its fault's.
 - Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios. In 1,500 fuzzed seeds, six faults lost their cause `faulted` and stayed listed as dead. The four that were shrunk had a masked fault or a wrong indicator, in a zone that a late report divided.
-- The overview's totals count an outage that is only inferred.
 
 ## Checks
 
