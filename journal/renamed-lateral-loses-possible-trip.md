@@ -9,6 +9,8 @@ Found by a tester (a model) on real processes.
 
 **Seen.** The change is committed with no note, and the dead, faulted lateral counts as live. A rename of the fuse alone is refused.
 
-**Likely cause.** The lateral has no successor, so `mayRejoinSides` in `internal/supervisor/migrate/obstacles.go` is false. `checkDeadSegment` does not see it either, since a segment of a `TripZone` is not logged as dead.
+**Cause.** Only dead suspects were protected from removal, and a segment behind a possible trip is logged as live.
 
-**Open.** `TestRenameOfAPossibleTripAndItsLateralIsRefused` in `internal/supervisor/execute` is expected to fail.
+**Fix.** A change is refused if it removes a segment in the zone of a possible trip.
+
+**Test.** `TestRenameOfAPossibleTripAndItsLateralIsRefused` in `internal/supervisor/execute`.

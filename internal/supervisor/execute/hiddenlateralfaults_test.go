@@ -1,13 +1,11 @@
 package execute_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -76,10 +74,5 @@ func TestRenameOfAPossibleTripAndItsLateralIsRefused(t *testing.T) {
 		changeSwitch("a2-a4", func(record *grid.SwitchRecord) { record.ID, record.To = "a2-a9", "a9" })(network)
 		network.Buses[len(network.Buses)-1].ID = "a9"
 	})
-	knownbug.ExpectFailure(t, "renamed-lateral-loses-possible-trip", func() error {
-		if refusal == "" {
-			return errors.New("the rename of a2-a4 and a4 is accepted, expected a refusal")
-		}
-		return nil
-	})
+	p.expectMatch(refusal, `segment "a4" may hold a fault`)
 }

@@ -26,7 +26,7 @@ func (f *fixture) describeReadings(id string) (description string) {
 		if event.Passage != switchio.NoPassage {
 			passages = append(passages, event.Passage)
 		}
-		description = fmt.Sprint(event.Closed, event.Cause, event.Live, event.LossCounts, passages)
+		description = fmt.Sprintf("%v %v %v %v %d", event.Closed, event.Cause, event.Live, event.LossCounts, passages)
 	}
 	return description
 }

@@ -47,6 +47,11 @@ func (c *conversion) isSwitchAffected(sw int32) bool {
 func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	device, record, later := &c.base.Switches[sw], c.current.Switch(sw), c.switches[sw]
 	isKept := later != grid.None && c.next.Switches[later].Remote
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](record.TripZone) {
+		if len(c.successors[segment]) == 0 {
+			c.addObstacle("segment %q may hold a fault that tripped switch %q, and would be removed; have that switch inspected first", c.base.SegmentID(segment), device.ID)
+		}
+	}
 	switch {
 	// An open to a broken controller stays unresolved, and must not block every change to its feeder.
 	case record.Pending != nil && !isKept,
