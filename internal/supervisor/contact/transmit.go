@@ -18,6 +18,8 @@ const (
 	// A command or an urgent poll is repeated after half a round trip, or minAttemptInterval if that is longer.
 	// A repeat that needs a reply also waits for the uplink's backlog.
 	minAttemptInterval = 60 * time.Millisecond
+	// A controller repeats no report within the announced round trip, and may keep that schedule after the disks have recovered.
+	maxAnnouncedCommitLatency = 1500 * time.Millisecond
 	// A silent controller that is needed is asked every silentAttemptInterval.
 	silentAttemptInterval = 200 * time.Millisecond
 )
@@ -43,7 +45,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	} else {
 		message.Poll, message.Grant = isAttemptDue, m.buildMissingGrant(sw)
 		message.Schedule = fieldlink.Schedule{
-			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, BurstTime: m.GetBurstTime(sw), DetourCount: uint8(m.getDetourCount(sw)),
+			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + min(m.commitLatency, maxAnnouncedCommitLatency), BurstTime: m.GetBurstTime(sw), DetourCount: uint8(m.getDetourCount(sw)),
 		}
 		byteCount += message.Grant.SizeVT()
 	}
