@@ -15,7 +15,6 @@ Each correction has doctored traces on both sides of its limit in `internal/chec
 | The witnesses fall silent 0.5 s after a restart within a bare majority. | Their uplinks must last 3 s. | The exception for witnesses. |
 | An old disk loses a plan before any client has seen it. | Its moves need no sighting. | Commands wait for no witness. |
 | An open mark or an abort precedes a trip's report (`open-mark-before-trip-report`, `abort-before-close-report`). | A hold is allowed. | Promise 8 holds what cannot be ordered. |
-| A close by hand trips at once, and is reported late or never (`operator-open-outlasts-hand-close`). | The hold may stay. | **Beyond the letter** of promise 8, which ends a hold with any supply by a person. |
 | Two marks that were sent with no majority commit in reverse order. | No path begins behind a switch whose last mark is open. | **Beyond the letter** of the definition of blocked. No rating can be checked through an unknown supply. |
 | A cabinet is replaced during a close (`seed-7310065`). | The kind `replaced_cabinet`: the old cabinet's test failed. The plant confirms it. | **Beyond the letter** of promise 6, since that switch counts as operable. |
 
@@ -36,6 +35,7 @@ These are expected to fail. In each the product stays dead, and no fix was tried
 | `false-indicator-on-stuck-switch` | A stuck switch flags falsely. The leader believes it, and the auditor reads only operable switches. | Patrol and report. |
 | `two-faults-after-hand-closed-tie` | A crew closes a loop, and both feeders have a fault within 0.4 s. No switch has a line test. | Patrol and report. |
 | `brief-supply-keeps-switch-held` | An operator's close supplies a held feeder for 1.3 s. The breaker that the operator had opened stays held. | Release. |
+| `operator-open-outlasts-hand-close` | A crew closes a held breaker onto a fault while its controller is down. The late report of that supply ends no hold. | Release. |
 | `hand-close-joins-held-outage` | A crew joins a feeder with an unreported trip to a held one, and all of it is held. | Release. |
 | `silent-recloser-after-restart` | A silent recloser has tripped, nothing senses its far side, and the replicas have restarted. It counts as closed onto a segment that may have lost a tag. | Restore its radio. |
 | `silent-tie-after-unproved-election` | A lost entry may have closed a tie whose controller stays dead. | Restore the controller. |

@@ -54,9 +54,6 @@ func (r *replay) handleEnergization(e *episode) {
 		r.segments[segment].suspendedHold = nil
 		if h := r.getSegmentHold(segment); h != nil {
 			r.endOperatorHolds(segment, h, e)
-			if isManual && len(e.faults) > 0 && r.findReportTime(e.root, r.now) > r.now+contactTime {
-				r.segments[segment].suspendedHold = h
-			}
 		}
 	}
 	for _, segment := range e.segments {

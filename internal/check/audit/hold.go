@@ -152,7 +152,7 @@ func (r *replay) findLossThrough(index grid.SwitchIndex) (*episode, []grid.Segme
 }
 
 // holdUnorderedLoss follows a loss of supply that the supervisor may be unable to tell from an earlier
-// open of a loop, from the open that an earlier mark announced, or from a held outage just before it.
+// open of a loop, from the open that an earlier mark announced, or from the outage that an aborted plan was to end.
 func (r *replay) holdUnorderedLoss(loss *episode) {
 	if slices.ContainsFunc(r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0])), r.isOpenMarkRecent) {
 		r.holdSegments(loss.segments, hold{reportedAt: r.now + contactTime, isUncertain: true})

@@ -59,7 +59,7 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 		{"open mark before a downstream trip's report", nil, story{network: recloser, events: makeOperation(11, openMark), script: recloserTrip + "11.1 operator 0"}},
 		{"open mark after a downstream trip's report", []string{"a4"}, story{network: recloser, events: makeOperation(16, openMark), script: recloserTrip + "16.1 operator 0"}},
 		{"open mark of another feeder", []string{"a4"}, story{network: recloser, events: makeOperation(11, strings.Replace(openMark, "sA1", "cbC", 1)), script: recloserTrip + "11.1 operator 0"}},
-		{"unreported supply by hand that trips", nil, story{events: failSwitch("radio_down", "sA1"), script: "1 failure_start 0\n5 fault a2\n" + handSupply + "10.08 trip cbA\n11 open sA3\n12 fault a1"}},
+		{"late report of a supply by hand that trips", []string{"a3", "a4"}, story{events: failSwitch("radio_down", "sA1"), script: "1 failure_start 0\n16 failure_end 0\n5 fault a2\n" + handSupply + "10.08 trip cbA\n11 open sA3\n12 fault a1"}},
 		{"reported supply by hand that trips", []string{"a3", "a4"}, story{script: "5 fault a2\n" + handSupply + "10.08 trip cbA\n11 open sA3\n12 fault a1"}},
 		{"unreported supply by hand that lasts", []string{"a3", "a4"}, story{events: failSwitch("radio_down", "sA1"), script: "1 failure_start 0\n" + handSupply + "12 fault a2\n12.08 trip cbA"}},
 		{"trip during a refused open", []string{"a1", "a3", "a4"}, story{events: makeOperation(10, openBreaker), script: isolation + "10.5 operator 0 refused"}},

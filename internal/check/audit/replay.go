@@ -69,8 +69,7 @@ type segmentState struct {
 
 	outage     *outage // nil while live
 	lostSupply bool
-	// suspendedHold is a hold that may apply if the present supply trips at once: one that a close
-	// by hand has ended with no timely report, or that of a plan which was aborted before the report of its close.
+	// suspendedHold is the hold of a plan that was aborted before the report of its close. It may apply if that supply trips at once.
 	suspendedHold *hold
 	coldLoads     []coldLoad
 	// loadChanges indexes the load_change failures that affect the segment.
