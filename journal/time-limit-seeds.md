@@ -16,9 +16,9 @@ Each correction has doctored traces on both sides of its limit in `internal/chec
 | An old disk loses a plan before any client has seen it. | Its moves need no sighting. | Commands wait for no witness. |
 | An open mark or an abort precedes a trip's report (`open-mark-before-trip-report`, `abort-before-close-report`). | A hold is allowed. | Promise 8 holds what cannot be ordered. |
 | Two marks that were sent with no majority commit in reverse order. | No path begins behind a switch whose last mark is open. | **Beyond the letter** of the definition of blocked. No rating can be checked through an unknown supply. |
-| A cabinet is replaced during a close (`seed-7310065`). | The kind `replaced_cabinet`: the old cabinet's test failed. The plant confirms it. | **Beyond the letter** of promise 6, since that switch counts as operable. |
+| A cabinet is replaced during a close (`seed-7310065`). | The kind `replaced_cabinet`: the old cabinet's test failed. The plant confirms it. | Promise 1 wins over promise 6: the old cabinet may have failed the test, and a second close would repeat it. The definition of undecidable does not cover this, since that switch counts as operable. |
 
-The first version of `replaced_cabinet` excused a segment that was stranded for another cause: a plan drops an unanswered close, so the trace does not prove that one was released.
+The first version of `replaced_cabinet` excused a segment that was stranded for another cause: any plan on the feeder counted. It now needs a close step of that switch, or a plan that had already dropped every step, which still does not prove a release.
 `fuzz` therefore accepts this kind only if the leader knows of an unanswered close. `audit` alone cannot check that.
 
 The shrinker also misled this work. It removed a move by hand and kept its mark, so several cases seemed to need a false mark. It now keeps both.

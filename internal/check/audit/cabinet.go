@@ -8,9 +8,9 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// ReplacementWindow is the most by which another history delays the replacement of a cabinet, which no switch senses.
-// The new cabinet's first status is due within it.
-const ReplacementWindow = maxStatusAge
+// ReplacementWindow is the most by which another history delays the replacement of a cabinet. The new cabinet's status
+// dates that to within its uplink delay, which is under 0.5 s at an operable switch. The rest allows for the client's delay in seeing a close step.
+const ReplacementWindow = time.Second
 
 // listErasedTestTimes returns the times within dead at which a line test by the switch onto target could have failed, with
 // no record left after the replacement of its cabinet. That needs a plan whose close of the switch can have had no result.
@@ -20,7 +20,7 @@ func (r *replay) listErasedTestTimes(index grid.SwitchIndex, target grid.Segment
 		if noUplink := r.timeline.switches[index].noUplink; noUplink.contains(replacedAt) {
 			silentSince = noUplink.getSuffix(replacedAt)[0].start
 		}
-		for _, t := range r.listUnansweredCloses(index, target, interval{silentSince, min(replacedAt+ReplacementWindow, dead.end)}) {
+		for _, t := range r.listUnansweredCloses(index, interval{silentSince, min(replacedAt+ReplacementWindow, dead.end)}) {
 			// An event that the new cabinet has sensed would date the replacement.
 			unchanged := interval{min(replacedAt, t), t}
 			if t > dead.start && r.keptSupplyState(r.model.Switches[index].Across(target), true, unchanged) && r.keptSupplyState(target, false, unchanged) {
@@ -31,10 +31,14 @@ func (r *replay) listErasedTestTimes(index grid.SwitchIndex, target grid.Segment
 	return times
 }
 
-// listUnansweredCloses returns, for each plan that may serve target and carried out no close of the switch, the first and the last time of period at which it was under way.
-func (r *replay) listUnansweredCloses(index grid.SwitchIndex, target grid.SegmentIndex, period interval) (times []time.Duration) {
+// listUnansweredCloses returns, for each plan that may have had a close of the switch and did not carry it out, the first and the last time of period at which it was under way.
+func (r *replay) listUnansweredCloses(index grid.SwitchIndex, period interval) (times []time.Duration) {
+	step := trace.SwitchPosition{Switch: r.model.Switches[index].ID, Position: trace.Closed}
 	for id, sightings := range r.timeline.operations.sightings {
-		first := slices.IndexFunc(sightings, func(sighting *trace.Record) bool { return r.mayServe(sighting, target) })
+		first := slices.IndexFunc(sightings, func(sighting *trace.Record) bool {
+			// A plan drops an unanswered close, so one that is first seen with no step may have had this one.
+			return sighting.State != trace.PlanProposed && (len(sightings[0].Steps) == 0 || slices.Contains(sighting.Steps, step))
+		})
 		if first < 0 || slices.ContainsFunc(r.records, func(record trace.Record) bool {
 			return record.Switch == r.model.Switches[index].ID && record.Plan == id && record.Position != trace.Open
 		}) {
@@ -47,14 +51,4 @@ func (r *replay) listUnansweredCloses(index grid.SwitchIndex, target grid.Segmen
 	}
 	slices.Sort(times)
 	return times
-}
-
-// mayServe reports a sighting of a started plan with a step on the feeder of target, or with no step.
-// A plan drops an unanswered close, possibly before the client has seen it.
-func (r *replay) mayServe(sighting *trace.Record, target grid.SegmentIndex) bool {
-	return sighting.State != trace.PlanProposed && (len(sighting.Steps) == 0 || slices.ContainsFunc(sighting.Steps, func(step trace.SwitchPosition) bool {
-		return slices.ContainsFunc(r.model.Switches[r.model.SwitchByID[step.Switch]].Segments[:], func(side grid.SegmentIndex) bool {
-			return r.model.Segments[side].Feeder == r.model.Segments[target].Feeder
-		})
-	}))
 }
