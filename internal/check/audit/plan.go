@@ -56,10 +56,10 @@ func checkPlans(d *runData) {
 	}
 }
 
-// mayLoseCommittedEntry reports that a replica lost its disk within period, at a moment that left no majority. Commands wait for no witness, so a plan can be lost then.
+// mayLoseCommittedEntry reports that a replica lost its disk within period, and that the majority was lost within period while it was down. Commands wait for no witness, so a plan can be lost then.
 func (d *runData) mayLoseCommittedEntry(period interval) bool {
 	return slices.ContainsFunc(d.timeline.failures, func(f failure) bool {
-		return f.losesEntries() && f.start >= period.start && f.start <= period.end && d.timeline.majority.lost.overlaps(f.start, f.end)
+		return f.losesEntries() && f.start >= period.start && f.start <= period.end && d.timeline.majority.lost.overlaps(f.start, min(f.end, period.end))
 	})
 }
 

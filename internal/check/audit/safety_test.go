@@ -132,6 +132,7 @@ func TestPromise4AppliedMeansDone(t *testing.T) {
 		{"plan not seen in the last seconds", "", story{script: "96 open sA3 plan=1"}},
 		{"unseen plan lost with a disk", "", story{events: killReplicas("old") + "," + killReplicas("kept"), script: "10 open sA3 plan=1\n10.1 failure_start 0 0\n10.1 failure_start 1 1\n11 failure_end 0 0\n12 failure_end 1 1"}},
 		{"unseen plan that a majority still holds", "never saw", story{events: killReplicas("old"), script: "10 open sA3 plan=1\n10.1 failure_start 0 0\n11 failure_end 0 0"}},
+		{"majority lost long after the disk", "never saw", story{events: killReplicas("old") + "," + killReplicas("kept"), script: "10 open sA3 plan=1\n10.1 failure_start 0 0\n16 failure_start 1 1\n17 failure_end 0 0\n18 failure_end 1 1"}},
 		{"plan unseen long before a lost disk", "never saw", story{events: killReplicas("old"), script: "10 open sA3 plan=1\n16 failure_start 0 0 1\n17 failure_end 0 0 1"}},
 		{"move outside the plan", "no such step", story{script: moved + "11.5 close cbA plan=1\n12 plan 1 applied" + steps}},
 		{"applied late", "within 5 s", story{script: moved + "16.1 plan 1 applied" + steps}},
