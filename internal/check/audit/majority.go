@@ -167,11 +167,11 @@ func (s *majoritySweep) advance(now time.Duration) (phase replicaPhase, members 
 		if group &= phase.writers; group&s.intact != 0 {
 			s.intact |= group
 		}
-		silence := s.witnessSilence
+		isSilent := s.witnessSilence.overlaps(now, now+witnessTime)
 		if group.count() == s.replicaCount {
-			silence = s.fieldSilence
+			isSilent = s.fieldSilence.contains(now)
 		}
-		if !silence.overlaps(now, now+witnessTime) || s.isMajority(group&s.counting&^s.unwitnessed) {
+		if !isSilent || s.isMajority(group&s.counting&^s.unwitnessed) {
 			s.unwitnessed &^= group
 		}
 		if timely := s.findTimelyMembers(&phase, group&s.counting&^phase.slowDisks&^s.unwitnessed); timely != 0 {

@@ -82,6 +82,7 @@ func TestPromise7FreshOrRefused(t *testing.T) {
 		{"refused by a restarted replica that two others witness", "refused 9 of 28", story{events: restarts, script: answers + silentRestart + repeatQuery(60, 9, "refused")}},
 		{"two restarted replicas do not witness each other", "", story{events: restarts, script: answers + silentRestart + "2 failure_start 1 1\n3 failure_end 1 1\n" + repeatQuery(60, 9, "refused")}},
 		{"witnesses lost during a recovery", "", story{events: restarts, script: answers + "2 failure_start 1 1\n2 failure_start 0 0\n3 failure_end 0 0\n4 failure_start 2\n" + repeatQuery(60, 9, "refused")}},
+		{"field lost after a restart with no replica missing", "refused 9 of 28", story{events: restarts, script: answers + "2 failure_start 0 0 1\n3 failure_end 0 0 1\n5.5 failure_start 2\n5.5 failure_start 3\n" + repeatQuery(60, 9, "refused")}},
 		{"witnesses lost after a recovery", "refused 9 of 28", story{events: restarts, script: answers + "2 failure_start 1 1\n2 failure_start 0 0\n3 failure_end 0 0\n7 failure_start 2\n" + repeatQuery(60, 9, "refused")}},
 		{"refused after a controller has returned", "refused 9 of 28", story{events: restarts, script: answers + silentRestart + "2 failure_start 1 1\n30 failure_end 2\n" + repeatQuery(60, 9, "refused")}},
 		{"refused with a write quorum of empty witnesses", "", story{events: restartWitnesses("empty", `, "cbB"`), script: bareRestart}},
