@@ -44,11 +44,12 @@ func (r *replay) listBadIndicators(since time.Duration) (switches []grid.SwitchI
 }
 
 // hasFalseEntry reports that an open other than a trip cut the supply of segment at time t, so near another trip that its sag was sensed with
-// the loss, and that only the operable switch which had supplied the segment flagged a passage then. That looks like a fault in it.
+// the loss, and that only the operable switch which had supplied the segment flagged a passage then. That looks like a fault in it until its repair report.
 func (r *replay) hasFalseEntry(segment grid.SegmentIndex, t time.Duration) bool {
 	entry := r.segments[segment].parent
 	isFlagged := func(index grid.SwitchIndex) bool { return r.timeline.switches[index].indicatorFalse.contains(t) }
 	window := getSimultaneityWindow(r.scenario)
-	return isFlagged(entry) && r.isOperable(entry) && len(r.listTrips(t-window, t)) > 0 &&
+	causesSag := func(other *trip) bool { return other.source == r.segments[segment].lastSource }
+	return isFlagged(entry) && r.isOperable(entry) && r.segments[segment].clearedAt < t && slices.ContainsFunc(r.listTrips(t-window, t), causesSag) &&
 		!slices.ContainsFunc(r.model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return index != entry && isFlagged(index) })
 }

@@ -31,7 +31,13 @@ func TestBriefSupplyThatMasksAFaultClearsNoZone(t *testing.T) {
 }
 
 func TestFalseFlagAtACommandedOpenIndicatesAFaultOnlyWithASag(t *testing.T) {
-	for trip, expectedKW := range map[string]float64{"": 1000, "9.8 fault c1\n9.88 trip cbC": 1000, "9.9 fault c1\n9.98 trip cbC": 0} {
+	for trip, expectedKW := range map[string]float64{
+		"":                            1000,
+		"9.8 fault c1\n9.88 trip cbC": 1000,
+		"9.9 fault c1\n9.98 trip cbC": 0,
+		"9.9 fault b1\n9.98 trip cbB": 1000, // Another source's fault causes no sag.
+		"9.9 fault c1\n9.98 trip cbC\n20 patrol a4": 1000,
+	} {
 		s := story{events: failIndicator("sA3", "false"), script: "1 failure_start 0\n10 open sA3\n" + trip}.audit(t)
 		expectNear(t, "stranded_kw with "+trip, s.StrandedKW, expectedKW)
 	}

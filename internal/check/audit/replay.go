@@ -69,6 +69,8 @@ type segmentState struct {
 
 	outage     *outage // nil while live
 	lostSupply bool
+	// lastSource supplied the segment until its latest outage.
+	lastSource grid.SourceIndex
 	// suspendedHold is the hold of a plan that was aborted before the report of its close. It may apply if that supply trips at once.
 	suspendedHold *hold
 	coldLoads     []coldLoad

@@ -183,6 +183,7 @@ func (r *replay) handleMove(record *trace.Record) {
 
 // handleOpen applies an open, and returns the segments that lost supply. h is nil unless a person may have made it.
 func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hold) []grid.SegmentIndex {
+	source := r.getSupplyingSource(r.model.Switches[index].Segments[0])
 	lost := r.moveSwitch(index, false)
 	if h != nil {
 		r.holdSwitch(index, h, lost)
@@ -198,11 +199,13 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hol
 	loss := r.addEpisode(record, index, lost[0])
 	if record.Cause == trace.CauseProtection {
 		loss.trip = r.recordTrip(loss)
+		loss.trip.source = source
 	}
 	for _, f := range loss.faults {
 		f.loopMisses = nil
 	}
 	for _, segment := range lost {
+		r.segments[segment].lastSource = source
 		r.beginOutage(segment, loss.trip, h)
 	}
 	r.holdUnorderedLoss(loss)

@@ -23,6 +23,8 @@ type trip struct {
 	*tree
 	indications
 	t time.Duration
+	// source supplied the tripped switch. Only its feeders sense the sag.
+	source grid.SourceIndex
 	// upstream lists the switches between the tripped one and the source.
 	upstream []grid.SwitchIndex
 	// causes holds the faults whose nearest protection tripped. cause is the earliest, or nil.
