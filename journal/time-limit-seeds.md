@@ -15,7 +15,6 @@ Each correction has doctored traces on both sides of its limit in `internal/chec
 | The witnesses fall silent 0.5 s after a restart within a bare majority. | Their uplinks must last 3 s. | The exception for witnesses. |
 | An old disk loses a plan before any client has seen it. | Its moves need no sighting. | Commands wait for no witness. |
 | An open mark or an abort precedes a trip's report (`open-mark-before-trip-report`, `abort-before-close-report`). | A hold is allowed. | Promise 8 holds what cannot be ordered. |
-| Two marks that were sent with no majority commit in reverse order. | No path begins behind a switch whose last mark is open. | **Beyond the letter** of the definition of blocked. No rating can be checked through an unknown supply. |
 | A cabinet is replaced during a close (`seed-7310065`). | The kind `replaced_cabinet`: the old cabinet's test failed. The plant confirms it. | Promise 1 wins over promise 6: the old cabinet may have failed the test, and a second close would repeat it. The definition of undecidable does not cover this, since that switch counts as operable. |
 
 The first version of `replaced_cabinet` excused a segment that was stranded for another cause: any plan on the feeder counted. It now needs a close step of that switch, or a plan that had already dropped every step, which still does not prove a release.
@@ -30,6 +29,7 @@ These are expected to fail. In each the product stays dead, and no fix was tried
 | case | what happens | remedy |
 | --- | --- | --- |
 | `mark-during-field-outage` | A switch is marked while no report arrives. Healthy segments of the earlier trip then count as faulted. | Patrol and report. |
+| `marks-commit-in-reverse-order` | An open mark and a later closed mark wait for a majority, and commit in reverse order. The live segments behind that switch then back up no feeder. | Mark it closed again. |
 | `new-cabinets-during-transfer` | A return to normal opens its tie before the leader has heard the new cabinets. They cannot date the loss, and no switch has a line test. | Patrol and report. |
 | `second-trip-after-blown-fuse` | A breaker trips 1.5 s after a fuse behind it blew. A segment with no sensor before the fuse counts as faulted. | Patrol and report. |
 | `false-indicator-on-stuck-switch` | A stuck switch flags falsely. The leader believes it, and the auditor reads only operable switches. | Patrol and report. |

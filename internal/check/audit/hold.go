@@ -184,8 +184,6 @@ func (r *replay) isOpenMarkRecent(index grid.SwitchIndex) bool {
 // a closed switch behind it, which reports the sag of a trip, orders the open after a loss of supply.
 func (r *replay) handlePositionMark(index grid.SwitchIndex, isOpen bool, w *write) {
 	r.switches[index].markedAt = w.sentAt
-	r.notifyAll()
-	r.setTimer(w.getAcceptanceTime(), r.notifyAll)
 	if r.switches[index].isMarkedOpen = isOpen; !isOpen {
 		return
 	}

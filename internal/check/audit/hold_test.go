@@ -125,19 +125,3 @@ func TestPeoplesActionsStand(t *testing.T) {
 		{"trip after a failed open", "", play(operate(3, "cbA", "open"), "3.1 operator 0 id=7\n8 plan 7 failed cbA=open"+isolation+"20 close cbA")},
 	})
 }
-
-func TestBackupBehindAnOpenMarkIsBlockedUntilALaterClosedMark(t *testing.T) {
-	const mark = `"mark_switch", "switches": ["cbB"], "mode": `
-	for answers, expectedKW := range map[string]float64{
-		"2.1 operator 0 version=5\n3.1 operator 1 version=6": 2000,
-		"4 operator 0 version=5\n4 operator 1 version=6":     2000,
-		"4 operator 0 version=6\n4 operator 1 version=5":     0,
-		"2.1 operator 0 version=5\n3.1 operator 1 refused":   0,
-		"2.1 operator 0 refused\n3.1 operator 1 refused":     2000,
-		"2.1 operator 0 version=5\n50 operator 1 version=6":  2000,
-	} {
-		s := story{network: []string{`{"id": "cbB",`, `{"id": "cbB", "remote": false,`}, events: makeOperation(2, mark+`"open"`) + "," + makeOperation(3, mark+`"closed"`),
-			script: isolation + "11 close cbA\n" + answers}.audit(t)
-		expectNear(t, "stranded_kw with "+answers, s.StrandedKW, expectedKW)
-	}
-}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
@@ -95,18 +94,4 @@ func (r *replay) reportHazard(kind Kind, index grid.SwitchIndex, record *trace.R
 	if h := find(&variant{}); h != nil && !r.isExempt(r.getCommandTime(index, record), find) {
 		r.summary.addViolation(kind, r.now, h.elements, "%s", h.message)
 	}
-}
-
-// isSuppliedAgainstMark reports that a live segment has its supply through a switch with no controller whose latest mark may be open.
-// The supervisor must believe that mark, and so knows no feeder whose ratings it could check.
-func (r *replay) isSuppliedAgainstMark(segment grid.SegmentIndex) bool {
-	e := Evidence{r.runData}
-	return len(r.timeline.operations.eventsByAction[scenario.ActionMarkSwitch]) > 0 && slices.ContainsFunc(r.listSupplyPath(segment), func(index grid.SwitchIndex) bool {
-		return !r.model.Switches[index].Remote && e.hasMark(index, trace.Open, func(open *write) bool {
-			// Marks that overlap in time commit in either order, and one entry may hold both.
-			return open.mayPrecede(r.now) && !e.hasMark(index, trace.Closed, func(closed *write) bool {
-				return closed.getAcceptanceTime() <= r.now && (closed.sentAt >= open.answeredAt || closed.version > open.version)
-			})
-		})
-	})
 }

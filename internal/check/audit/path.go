@@ -60,7 +60,7 @@ func (s *pathSearch) isAbandoned() bool {
 func (s *pathSearch) findPaths() {
 	for _, g := range s.groups {
 		for _, e := range g.exits {
-			if g.obstacle != "" || !s.segments[e.beyond].live || s.isSuppliedAgainstMark(e.beyond) {
+			if g.obstacle != "" || !s.segments[e.beyond].live {
 				continue
 			}
 			if s.feeder = s.segments[e.beyond].supplier; s.feeder == grid.None {
