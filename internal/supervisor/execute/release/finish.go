@@ -77,13 +77,19 @@ func (r *Releaser) putFinishedPlan(finished *statepb.Plan) {
 	}
 }
 
-// watchPlan makes finished the plan that a move of one of its failed steps' switches can complete.
+// watchPlan adds finished to the plans that a move of one of its failed steps' switches can complete.
 func (r *Releaser) watchPlan(finished *statepb.Plan) {
 	for _, step := range finished.Steps {
-		if isFailed(step) {
-			r.failedPlans[grid.SwitchIndex(step.Switch)] = finished
+		if sw := grid.SwitchIndex(step.Switch); isFailed(step) {
+			r.unwatchPlan(sw, finished)
+			r.failedPlans[sw] = append(r.failedPlans[sw], finished)
 		}
 	}
+}
+
+// unwatchPlan removes finished, and every plan whose completionWindow has passed, from failedPlans[sw].
+func (r *Releaser) unwatchPlan(sw grid.SwitchIndex, finished *statepb.Plan) {
+	r.failedPlans[sw] = slices.DeleteFunc(r.failedPlans[sw], func(other *statepb.Plan) bool { return other.Id == finished.Id || !r.mayBeCompleted(other) })
 }
 
 // Resume watches the plans that failed in earlier terms, and completes those whose events this term has logged already.
@@ -109,11 +115,16 @@ func (r *Releaser) isAutomaticMoveAfter(sw grid.SwitchIndex, move *switchio.Even
 		link.SampledAfter-telemetry.Lengthen(link.Status.Time-move.Time)-r.Settings.SenseTime > r.ToLocalTime(logTimeMS))
 }
 
-// CompleteFailedPlan follows new events of sw. If they supply the last missing move of its latest failed plan, it logs that plan as applied.
+// CompleteFailedPlan follows new events of sw. If they supply the last missing move of a failed plan, it logs that plan as applied.
 func (r *Releaser) CompleteFailedPlan(sw grid.SwitchIndex) {
-	failed := r.failedPlans[sw]
-	if failed == nil || !r.mayBeCompleted(failed) {
-		delete(r.failedPlans, sw)
+	for _, failed := range slices.Clone(r.failedPlans[sw]) {
+		r.completePlan(sw, failed)
+	}
+}
+
+func (r *Releaser) completePlan(sw grid.SwitchIndex, failed *statepb.Plan) {
+	if !r.mayBeCompleted(failed) {
+		r.unwatchPlan(sw, failed)
 		return
 	}
 	completed := failed.CloneVT()
@@ -132,8 +143,6 @@ func (r *Releaser) CompleteFailedPlan(sw grid.SwitchIndex) {
 		r.WakeSwitch(sw)
 	}
 	for _, step := range failed.Steps {
-		if other := grid.SwitchIndex(step.Switch); r.failedPlans[other] == failed {
-			delete(r.failedPlans, other)
-		}
+		r.unwatchPlan(grid.SwitchIndex(step.Switch), failed)
 	}
 }

@@ -22,8 +22,8 @@ type Releaser struct {
 	stepFailures map[grid.SwitchIndex]stepFailure
 	// requestDeadlines holds, for each operator's plan that this leader accepted, the last time at which its command may be released.
 	requestDeadlines map[uint64]time.Duration
-	// failedPlans holds, for each switch, the latest finished plan in which its step failed.
-	failedPlans map[grid.SwitchIndex]*statepb.Plan
+	// failedPlans holds, for each switch, the finished plans in which its step failed, oldest first.
+	failedPlans map[grid.SwitchIndex][]*statepb.Plan
 }
 
 // stepFailure is the latest failure of a switch's step.
@@ -41,7 +41,7 @@ type stepFailure struct {
 func New(t *term.Term) *Releaser {
 	return &Releaser{
 		Term: t, blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
-		stepFailures: map[grid.SwitchIndex]stepFailure{}, failedPlans: map[grid.SwitchIndex]*statepb.Plan{},
+		stepFailures: map[grid.SwitchIndex]stepFailure{}, failedPlans: map[grid.SwitchIndex][]*statepb.Plan{},
 	}
 }
 
