@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 const (
@@ -118,20 +119,20 @@ func (d *Driver) makeOptions(purpose string) *fenmarkv1.WriteOptions {
 
 func (d *Driver) sendForecast() {
 	options := d.makeOptions("forecast")
-	d.callLeader(func() proto.Message { return d.buildForecast(options, 1) }, func(result) {})
+	d.callLeader(func() proto.Message { return BuildForecast(d.Scenario, d.now, options, 1) }, func(result) {})
 }
 
-// buildForecast returns the scenario's profile times factor. With factor 0, it returns
+// BuildForecast returns the profile of played times factor, with times relative to now. With factor 0, it returns
 // only the steps that are still to come, or else the present scale as a step an hour from now.
-func (d *Driver) buildForecast(options *fenmarkv1.WriteOptions, factor float64) *fenmarkv1.SetForecastRequest {
+func BuildForecast(played *scenario.Scenario, now time.Duration, options *fenmarkv1.WriteOptions, factor float64) *fenmarkv1.SetForecastRequest {
 	request := &fenmarkv1.SetForecastRequest{Options: options}
-	for _, step := range d.Scenario.Load.Profile {
-		if atS := step.AtS - d.now.Seconds(); factor != 0 || atS > 0 {
+	for _, step := range played.Load.Profile {
+		if atS := step.AtS - now.Seconds(); factor != 0 || atS > 0 {
 			request.Profile = append(request.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: atS, Scale: cmp.Or(factor, 1) * step.Scale})
 		}
 	}
 	if request.Profile == nil {
-		request.Profile = append(request.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: 3600, Scale: d.Scenario.Load.ScaleAt(d.now)})
+		request.Profile = append(request.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: 3600, Scale: played.Load.ScaleAt(now)})
 	}
 	return request
 }

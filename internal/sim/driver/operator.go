@@ -47,7 +47,7 @@ func (d *Driver) startOperation(index int, event *scenario.Event) {
 				return nil
 			}
 			if forecast, isForecast := request.(*fenmarkv1.SetForecastRequest); isForecast {
-				return d.buildForecast(forecast.Options, event.Factor) // Its times count from each attempt.
+				return BuildForecast(d.Scenario, d.now, forecast.Options, event.Factor) // Its times count from each attempt.
 			}
 			return request
 		}, handle)
@@ -84,7 +84,7 @@ func (d *Driver) buildOperation(event *scenario.Event, switchID string, options 
 		}
 		return request
 	case scenario.ActionSetForecast:
-		return d.buildForecast(options, event.Factor)
+		return BuildForecast(d.Scenario, d.now, options, event.Factor)
 	case scenario.ActionMarkSwitch:
 		mark := fenmarkv1.MarkSwitchRequest_Mark(fenmarkv1.MarkSwitchRequest_Mark_value["MARK_"+strings.ToUpper(event.Mode)])
 		return &fenmarkv1.MarkSwitchRequest{Options: options, Switch: switchID, Mark: mark}

@@ -17,6 +17,9 @@ const (
 	readinessPollInterval = 100 * time.Millisecond
 	// readinessRequestID is outside the range of the driver's request ids.
 	readinessRequestID = math.MaxUint64
+	forecastRequestID  = readinessRequestID - 1
+	// forecastLeadTime is how long before time 0 a forecast with several steps is sent.
+	forecastLeadTime = 2 * time.Second
 )
 
 var administrator = replica.Caller{Name: "admin", Role: fenmarkv1.Role_ROLE_ADMINISTRATOR}
@@ -32,6 +35,26 @@ func (s *simulation) pollReadiness() {
 	}
 	s.sendRequest(driver.Request{ID: readinessRequestID, Replica: s.leader, Message: &fenmarkv1.GetStatusRequest{}})
 	s.tasks.Push(s.now+readinessPollInterval, s.pollReadiness)
+}
+
+// prepareScenario follows each ready status. The peak_scale setting can stand in only for a profile of one step, and a failure
+// at time 0 can delay the driver's write. So a longer profile is sent in advance, again if it is not acknowledged by time 0.
+func (s *simulation) prepareScenario() {
+	if len(s.scenario.Load.Profile) < 2 {
+		s.startScenario()
+		return
+	}
+	if s.now <= s.forecastDeadline {
+		return
+	}
+	s.forecastDeadline, s.isForecastAcknowledged = s.now+forecastLeadTime, false
+	options := &fenmarkv1.WriteOptions{IdempotencyKey: fmt.Sprintf("first-forecast-%d", s.now), Reason: "scenario forecast"}
+	s.sendRequest(driver.Request{ID: forecastRequestID, Replica: s.leader, Message: driver.BuildForecast(s.scenario, -forecastLeadTime, options, 1)})
+	s.tasks.Push(s.forecastDeadline, func() {
+		if s.isForecastAcknowledged {
+			s.startScenario()
+		}
+	})
 }
 
 func (s *simulation) startScenario() {
@@ -123,11 +146,14 @@ func (s *simulation) sendResponse(response replica.Response) {
 	s.omitAddedSwitches(response.Message)
 	s.ledger.observeResponse(response)
 	s.tasks.Push(s.now+s.tuning.apiDelay, func() {
-		if response.ID != readinessRequestID {
+		if response.ID == forecastRequestID {
+			written, _ := response.Message.(*fenmarkv1.WriteResponse)
+			s.isForecastAcknowledged = written.GetVersion() != 0
+		} else if response.ID != readinessRequestID {
 			s.driver.HandleResponse(s.now-s.timeZero, response.ID, response.Message, response.Refusal)
 			s.isDriverDirty = true
 		} else if status, _ := response.Message.(*fenmarkv1.GetStatusResponse); status.GetReady() && s.driver == nil {
-			s.startScenario()
+			s.prepareScenario()
 		}
 	})
 }

@@ -118,6 +118,10 @@ type simulation struct {
 	timeZero time.Duration
 	err      error
 
+	// forecastDeadline becomes time 0 if isForecastAcknowledged holds by then.
+	forecastDeadline       time.Duration
+	isForecastAcknowledged bool
+
 	controllerTimers schedule.Queue[grid.SwitchIndex]
 	tasks            schedule.Queue[func()]
 	controllers      []controllerNode // by switch index
