@@ -1,16 +1,11 @@
-# A late open mark reinstates no fault in a lateral whose sensor is silent
+# A late open mark reinstated no fault in a lateral whose sensor was silent
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. A crew disconnected a faulted lateral and restored its supply side by hand. The late open mark listed the lateral only as `held`, and after an early closed mark automation could close onto it.
 
-**Steps.** No switch has a line test. s1 supplies a2. The manual switch sl joins l1 to a2. The only controller on l1 is that of an open tie.
+**Cause.** The survey cleared the segment's condition before `markLive` read it, so nothing logged that the supply was only assumed. It kept the condition only for a segment with no record at all.
 
-1. The tie's radio fails. Then a fault occurs in l1, which is listed as `faulted`.
-2. A crew opens sl and closes s1 by hand. l1 leaves the list.
-3. After 30 s, an operator marks sl open, and later marks it closed before the crew closes it.
-4. An operator opens s1, the crew closes sl, and the operator releases a2.
+**Fix.** Both use `Estimate.IsSensed`, which needs a switch in contact.
 
-**Seen.** The open mark lists l1 as `held`, and not as `faulted`. The closed mark removes it from the list, and automation closes s1 onto the fault.
+**Cost.** Such a lateral needs a repair report even if its fault was temporary.
 
-**Likely cause.** `reinstateFaults` in `internal/supervisor/execute/observe/findings.go` does not take effect for l1. With the tie's outdated record, it may have no `AssumedSupplyMs`. This was not traced.
-
-**Open.** `TestLateOpenMarkReinstatesAFaultBesideASilentSensor` in `internal/supervisor/execute` is expected to fail.
+**Test.** `TestLateOpenMarkReinstatesAFaultBesideASilentSensor` in `internal/supervisor/execute`.

@@ -1,16 +1,11 @@
-# An early closed mark of a tie erases the suspect of a replaced fuse
+# An early closed mark of a tie erased the suspect of a replaced fuse
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. A crew disconnected the faulted end of a lateral behind a `possible_trip` fuse. Its tie was marked closed early, and then the fuse. The end left the outages, and automation could close onto it.
 
-**Steps.** No switch has a line test. Two fuses, sl and sk, leave a2. Behind sl lie l1, the manual switch sl2, and l2, with a manual tie tl2 to feeder b. No lateral has a sensor.
+**Cause.** The fuse's mark cleared every segment of its zone that counted as live, even by a mark alone.
 
-1. A fault in l2 blows sl. Both laterals are listed as `possible_trip`.
-2. A crew opens sl2, and it is marked open. An operator marks tl2 closed before the crew closes it.
-3. The crew replaces sl, and it is marked closed.
-4. An operator opens the breaker of b, the crew closes tl2, and the operator releases b.
+**Fix.** It clears a segment only if that is joined to the fuse within the zone, or has a supply that is sensed or needs no closed mark.
 
-**Seen.** l2 is not listed after step 3, and automation closes the breaker onto its fault. If tl2 is marked after step 3, the breaker stays open.
+**Cost.** An end with no sensor that was really backfed through a manual tie is listed as faulted until its repair report.
 
-**Likely cause.** The mark of tl2 gives l2 an assumed supply, since its verdict is only `Unproved`. `resolvePossibleTrip` in `internal/supervisor/execute/observe/possibletrips.go` then makes no suspect of a segment that is not logged as dead.
-
-**Open.** `TestTieMarkKeepsTheSuspectOfAReplacedFuse` in `internal/supervisor/execute` is expected to fail.
+**Test.** `TestTieMarkKeepsTheSuspectOfAReplacedFuse` in `internal/supervisor/execute`.

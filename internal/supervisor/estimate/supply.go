@@ -82,9 +82,18 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 	}
 }
 
-// hasFaultAfterRecords reports that no switch of s is in contact, that one has no controller, and that their records do not show the end of its fault.
+// hasFaultAfterRecords reports that no switch of s is in contact, that their records do not show the end of its fault,
+// and that a switch with no controller borders s, or has a sighting beside a joined segment that has no sensor either.
 func (e *Estimate) hasFaultAfterRecords(s *segmentState) bool {
-	if s.hasSensor() || !slices.ContainsFunc(s.terminals, func(t terminal) bool { return !t.device.Remote }) {
+	if s.hasSensor() {
+		return false
+	}
+	unsensed, _ := e.walk(s.index, func(t terminal) bool {
+		return t.isKnownClosed() && !e.isSource(t.getFarSegment()) && !e.getSegment(t.getFarSegment()).hasSensor()
+	})
+	if !slices.ContainsFunc(unsensed, func(member *segmentState) bool {
+		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return !t.device.Remote && (member == s || t.Sighting != nil) })
+	}) {
 		return false
 	}
 	f := e.findStandingFinding(s)
@@ -96,7 +105,7 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured || !t.device.Remote && !far.hasSensor()) {
 		return false // The loss that the fault caused may have been dropped, and a closed mark may precede its close.
 	}
-	if e.hasFailedTestBehindMark(far) {
+	if e.hasFailedTestBehindMark(far) || witness != nil && !witness.hasSensor() && e.hasFaultAfterRecords(far) {
 		return false
 	}
 	hasReturned := witness != nil && len(witness.losses) > 0
@@ -264,6 +273,16 @@ func (e *Estimate) IsMeasured(segment grid.SegmentIndex) bool {
 // IsMeasuredLive reports that the switches of segment show it live, and that nothing suggests a later loss.
 func (e *Estimate) IsMeasuredLive(segment grid.SegmentIndex) bool {
 	return e.getMatchedSegment(segment).isMeasuredLive()
+}
+
+// IsSensed reports that some switch of segment has a record, and that one is in contact.
+func (e *Estimate) IsSensed(segment grid.SegmentIndex) bool {
+	return e.IsMeasured(segment) && e.getSegment(segment).hasSensor()
+}
+
+// IsSensedLive is IsMeasuredLive for a segment with a switch in contact. The record of a silent switch stays live during an outage.
+func (e *Estimate) IsSensedLive(segment grid.SegmentIndex) bool {
+	return e.IsSensed(segment) && e.IsMeasuredLive(segment)
 }
 
 // misalignmentMargin is how long after a change a switch must still lack it to count as misaligned.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -17,7 +16,7 @@ func TestClosedMarkKeepsAFaultBeforeASilentSectionalizer(t *testing.T) {
 	p.checkError(p.checkListedCause("a3", "faulted"))
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.advanceTime(time.Minute)
-	knownbug.ExpectFailure(t, "mark-erases-fault-at-silent-sectionalizer", func() error { return p.checkLoggedDead("a3") })
+	p.checkError(p.checkLoggedDead("a3"))
 }
 
 func TestLateOpenMarkReinstatesAFaultBesideASilentSensor(t *testing.T) {
@@ -32,7 +31,7 @@ func TestLateOpenMarkReinstatesAFaultBesideASilentSensor(t *testing.T) {
 	p.advanceTime(3 * time.Second)
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.advanceTime(3 * time.Second)
-	knownbug.ExpectFailure(t, "late-open-mark-misses-silent-lateral", func() error { return p.checkLoggedDead("a3") })
+	p.checkError(p.checkLoggedDead("a3"))
 }
 
 func TestTieMarkKeepsTheSuspectOfAReplacedFuse(t *testing.T) {
@@ -41,5 +40,5 @@ func TestTieMarkKeepsTheSuspectOfAReplacedFuse(t *testing.T) {
 	p.moveByHand("a2-a3", scenario.PositionClosed)
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "tie-mark-erases-possible-trip-suspect", func() error { return p.checkLoggedDead("a4") })
+	p.checkError(p.checkLoggedDead("a4"))
 }

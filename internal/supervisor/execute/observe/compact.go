@@ -104,7 +104,7 @@ func (o *Observer) listSides(switches []grid.SwitchIndex) (segments []grid.Segme
 func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bool {
 	dependent := slices.Clone(o.FindInterrupted(sw))
 	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) || slices.ContainsFunc(dependent, e.IsUnprovedBehindMark)
-	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsMeasuredLive)
+	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsSensedLive)
 }
 
 // listLoopDependents returns the segments for whose trips a closed mark of sw is the sign of a possible loop: its section, and the neighbours of that.

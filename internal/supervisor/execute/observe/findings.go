@@ -231,11 +231,8 @@ const maxMarkDelay = 24 * time.Hour
 func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 	isManualJoint := func(other grid.SwitchIndex) bool { return !o.Model.Switches[other].Remote && o.Draft.IsClosed(other) }
 	joined := slices.Clone(o.Walker.WalkClosed(isManualJoint, o.Model.Switches[sw].Segments[:]...).Segments)
-	// A closed mark may precede its close, so it does not replace the supply through sw.
 	hasOnlyMarkedSupply := func(segment grid.SegmentIndex) bool {
-		return slices.Contains(joined, segment) && !o.Walker.WalkClosed(func(other grid.SwitchIndex) bool {
-			return o.Draft.MayBeClosed(other) && (!isManualJoint(other) || !o.Model.Switches[other].NormallyOpen && o.Draft.Switch(other).Inferred == nil)
-		}, segment).IsSupplied()
+		return slices.Contains(joined, segment) && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied()
 	}
 	for _, segment := range slices.Clone(o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments) {
 		if record := o.Draft.Segment(segment); record.AssumedSupplyMs > record.RepairedMs && (record.Dead || hasOnlyMarkedSupply(segment)) &&
@@ -243,6 +240,12 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 			o.markInZone(segment)
 		}
 	}
+}
+
+// mayBeClosedWithoutMark reports that sw may be closed, and that this position does not rest on a closed mark, which may precede its close.
+func (o *Observer) mayBeClosedWithoutMark(sw grid.SwitchIndex) bool {
+	device := &o.Model.Switches[sw]
+	return o.Draft.MayBeClosed(sw) && (device.Remote || !o.Draft.IsClosed(sw) || !device.NormallyOpen && o.Draft.Switch(sw).Inferred == nil)
 }
 
 // raiseFinding gives finding a verdict that rests on no recorded outage, so that only a later repair report or supply ends it.

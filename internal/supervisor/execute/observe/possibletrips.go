@@ -71,9 +71,11 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 	mayHaveTrippedAgain := slices.ContainsFunc(o.ListPendingPassages(), func(other grid.SwitchIndex) bool {
 		return slices.ContainsFunc(o.Model.Switches[other].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) })
 	})
-	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](previous.TripZone) {
+	zone := state.ConvertIndexes[grid.SegmentIndex](previous.TripZone)
+	connected := o.listConnectedSegments(sw, zone)
+	for _, segment := range zone {
 		switch isUnrepaired := o.Draft.Segment(segment).RepairedMs < previous.TripBeforeMs; {
-		case isClosed && (slices.Contains(joined, segment) || !o.Draft.IsDead(segment)):
+		case isClosed && slices.Contains(connected, segment):
 			if isUnrepaired && !slices.Contains(o.Model.Switches[sw].Segments[:], segment) {
 				o.recordAssumedSupply(segment) // The open of a switch between them may await its mark.
 			}
@@ -81,6 +83,19 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 			o.markInZone(segment)
 		}
 	}
+}
+
+// listConnectedSegments returns the members of zone that are joined to sw within zone, or whose supply is sensed or needs no closed mark.
+func (o *Observer) listConnectedSegments(sw grid.SwitchIndex, zone []grid.SegmentIndex) []grid.SegmentIndex {
+	e := o.NewEstimate()
+	inner := slices.DeleteFunc(slices.Clone(o.Model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool { return !slices.Contains(zone, side) })
+	joined := slices.Clone(o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return o.Draft.MayBeClosed(other) && slices.Contains(zone, far)
+	}, inner...).Segments)
+	return slices.DeleteFunc(slices.Clone(zone), func(segment grid.SegmentIndex) bool {
+		return !slices.Contains(joined, segment) &&
+			(o.Draft.IsDead(segment) || !e.IsSensedLive(segment) && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied())
+	})
 }
 
 func (o *Observer) markInZone(segment grid.SegmentIndex) {

@@ -186,8 +186,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsMeasuredLive(segment) {
 		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
 	}
-	isInContact := func(sw grid.SwitchIndex) bool { return !o.Contacts.IsSilent(sw) }
-	if o.Draft.HoldsKnownFault(segment) && (!e.IsMeasured(segment) || !slices.ContainsFunc(o.Model.Segments[segment].Switches, isInContact)) {
+	if o.Draft.HoldsKnownFault(segment) && !e.IsSensed(segment) {
 		o.recordAssumedSupply(segment)
 	}
 	// A closed mark may precede its close, so the next outage needs the line test that this one did.

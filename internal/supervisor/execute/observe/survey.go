@@ -115,7 +115,7 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 		return statepb.Condition_CONDITION_SUSPECT
 	case verdict == estimate.Pending:
 		return record.Condition
-	case !e.IsMeasured(segment) && !e.IsDead(segment):
+	case !e.IsSensed(segment) && !e.IsDead(segment):
 		return record.Condition // markLive reads it.
 	case verdict == estimate.Doubtful || isLeftSuspect:
 		return statepb.Condition_CONDITION_DOUBTFUL
