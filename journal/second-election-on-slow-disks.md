@@ -25,4 +25,4 @@ With no limit of 400 ms on the first probes, they overloaded a narrow collector.
 
 **Cost.** One more hop for commands while the leader's link is suspect.
 
-**Tests.** Those three cases of `TestRegressions` in `internal/check/fuzz`.
+**Tests.** Those three cases of `TestRegressions` in `internal/check/fuzz`. `two-restarts-on-slow-disks` is expected to fail, which it does under seed 24.
