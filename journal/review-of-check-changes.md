@@ -289,3 +289,57 @@ A model that wrote none of them read the four corrections of the previous review
 
 The comparison of suspects now confirms from the trace each input that the leader logs. Three gaps remain.
 The set of silent controllers and logged heartbeats still come from the leader, since no trace shows them. Any recent move, plan or failure confirms a logged position. One confirmed input excuses every segment.
+
+## Changes after `667cca0`
+
+A model that wrote none of them checked the commits up to `24cda25`. It read every change to the auditor, the truth monitor, the fuzzer and the simulator, and every hunk that removes or alters a line of a test.
+It did not read other new tests, or most new cases. No commit changes the plant, a generator or a draw. Its own corrections have had no second reader.
+
+### Reverted or narrowed
+
+Each correction has a doctored trace or a case that the earlier check passed wrongly.
+
+| commit | what passed wrongly | correction |
+| --- | --- | --- |
+| `4c49917` | A hold outlasted a supply by hand, even after the report of that supply. Promise 8 ends it there. | Reverted in `52a5807`. `operator-open-outlasts-hand-close` is expected to fail again. |
+| `f7535ff` | An outdated open mark blocked every path behind it, with no time limit and no counterexample. | Reverted in `786b2b2`. The new case `marks-commit-in-reverse-order` is expected to fail. |
+| `28b2cd0` | The marker of `two-restarts-on-slow-disks` went, but seed 24 still breaks promise 4. | `26335ec` restores it. |
+| `99b5282` | Promise 1 does forbid a second close after an erased test. But any plan on the feeder counted, up to 5 s after the replacement. | `c0f370f` needs a close step of that switch, or a plan first seen with no step, within 1 s. |
+| `9dbc086` | Promise 4 needs a majority for a sighting. But a loss of the majority long after the sighting was due excused it too. | `78041bd` needs the loss before then. |
+| `d2ce9af` | The exception for witnesses covers the 3 s. But they also applied with every replica running. | `7e0f8c9` needs a missing replica. |
+| `a4ba129` | The definition of blocked covers a false flag. But another source's trip counted as a sag, and a repair report ended nothing. | `f30a879` corrects both. |
+
+### Accepted, with a remaining gap
+
+| commit | why it is right | gap |
+| --- | --- | --- |
+| `99b5282` as narrowed, `7a715d7` | Promise 1 wins over promise 6, and the plant confirms the other history. The leader's stated cause can only deny the excuse. | The definition of undecidable does not cover an operable switch. A step does not prove a release, and a plan with no step may be another feeder's. |
+| `9b02777` | When the mark commits, promise 8 requires the hold in a history with no trip. Only a release or a supply ends a hold. | The hold may stay although a later report orders the two. |
+| `81d0f36` | An abort holds what its plan was to supply, and the leader cannot yet know of the close. The trip must follow at once. | The contract names no aborts. |
+| `1e7a3f6` | [Its counterexample](empty-witnesses-block-recovery.md) energizes a confirmed tag. | The contract names only unreachable witnesses. |
+| `94027fa` | Cabinet times are whole milliseconds, and drift. A move 20 ms away still fails. | The 10 ms are not derived. |
+| `d946d77` | The trace must confirm the input, as for an unanswered test. | It has no doctored trace. |
+| `a650dc5` | Stricter: the leader's log alone used to excuse a change. | An unanswered `repair` event confirms a report of any segment, with no time limit. |
+| `e5fd79b` | The contract gives the supervisor the profile, so the marked failure was the simulator's. | `run` still sends it only at time 0. |
+| `fb60ba5`, `fcaae66` | Each revoked token is still refused, with another text. | The rotation of certificates with a replica down is now tested only with a field. |
+| `e30c1ad` | It renames and marks a case that `40dd98c` had just added, for a defect of the auditor. | The marker also covers that case's stranded load, which a new case checks. |
+
+### As strict as before, or stricter
+
+| commit | reason |
+| --- | --- |
+| `4ddc9c0`, `fe8ef20` | Each is looser only where the contract is: in the definition of blocked, and in promise 6's need for grants. Doctored traces lie on both sides. |
+| `10d9cce`, `916cc0f`, `3833ced`, `12fdf31`, `c6e88b2` | Each adds a check or narrows an exemption. |
+| `4012503`, `7c06134` | The replay treats both kinds of repair report alike, and the shrinker keeps more of a case. |
+| `3fb29bc`, `7ed55e8`, `5c1038a` | Each deleted test has a replacement. The deleted case `seed-300009360` equals `late-report-of-second-outage`. |
+| `9ac92b6`, `5133b92`, `8f38405`, `437268d` | They keep their assertions and inputs, and change only a wait, a lock or which case is marked. |
+| Other edits of tests | Expected failures became ordinary tests with the same inputs, or fixtures follow a changed signature or count of fields. |
+
+### Removed markers
+
+Each case that has lost its marker ran 200 seeds under both conditions. Of 18, 16 pass them all. The other two have no marker, and fail the same way without this review's corrections.
+
+| case | failure |
+| --- | --- |
+| `close-released-to-replaced-cabinet` | Under seeds 100 (ideal) and 195 (reference), a close goes unanswered at the replacement. The segment stays dead, and the auditor derives no other history. |
+| `seed-7310065` | Under seed 42 (reference), a return to normal opens its tie just after the new cabinets start, and one segment stays dead. That resembles `new-cabinets-during-transfer`, which is marked. |
