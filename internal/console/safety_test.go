@@ -255,3 +255,14 @@ func TestIdentityAtAFollowersOwnAddress(t *testing.T) {
 		t.Errorf("the tab stores %d values after the sign-out, expected 0", count)
 	}
 }
+
+func TestUnconfirmedOutageIsShownInTheTotals(t *testing.T) {
+	b, u := openMillbrook(t)
+	u.moveByHand("LBS2", "open")
+	b.waitForElement(`.diagram-frame [data-segment="a8"]`, "dead, held")
+	u.injectEvent(`{"at_s": 0, "type": "radio_down", "substation": "MILL"}`)
+	u.injectEvent(`{"at_s": 0, "type": "radio_down", "substation": "OAK"}`)
+	b.clickElement("nav a", "Overview")
+	b.waitForElement("#customers-out", "≈ 1")
+	b.waitForElement("#view", "Outage unconfirmed for 1 customer")
+}
