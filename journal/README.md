@@ -130,11 +130,15 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
 | [clear-load-stays-off-after-backup-load-rises](clear-load-stays-off-after-backup-load-rises.md) | A failed line test beside a silent switch kept healthy load off |
 | [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
-| [clients-keep-trusting-retired-authority](clients-keep-trusting-retired-authority.md) | Clients keep trusting a retired authority (open) |
-| [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erases a failed line test, and a switch with no line test then closes onto that fault |
+| [cleared-lateral-becomes-suspect](cleared-lateral-becomes-suspect.md) | A cleared lateral with no sensor became a suspect again |
+| [clients-keep-trusting-retired-authority](clients-keep-trusting-retired-authority.md) | Clients kept trusting a retired authority |
+| [close-released-to-replaced-cabinet](close-released-to-replaced-cabinet.md) | A close that was released to a replaced cabinet counted as a failed line test |
+| [closed-mark-clears-unproved-lateral](closed-mark-clears-unproved-lateral.md) | An early closed mark cleared an unproved lateral |
+| [closed-mark-ends-outage-late](closed-mark-ends-outage-late.md) | A closed mark ended an unsensed outage late |
+| [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erased a failed line test |
 | [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
-| [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that has compacted lost automatic entries does not rejoin |
-| [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | An early closed mark erases a located fault after 20 s, and automation then closes onto it |
+| [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that had compacted lost automatic entries did not rejoin |
+| [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | Compaction of an early closed mark erased a located fault |
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
 | [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
@@ -154,24 +158,30 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [copied-manifest-locks-out-admin](copied-manifest-locks-out-admin.md) | A restore with a replica's manifest locked the administrator out |
 | [corrected-forecast-blocks-restoration](corrected-forecast-blocks-restoration.md) | One mistyped forecast disabled restoration, even after its correction |
 | [correction-invents-incident](correction-invents-incident.md) | A corrected outage got a new incident |
-| [counterexample-steps-break-nothing](counterexample-steps-break-nothing.md) | The plant refutes a counterexample with an unreported line test (open) |
+| [counterexample-steps-break-nothing](counterexample-steps-break-nothing.md) | The steps of a counterexample broke nothing on the plant |
 | [crash-restart-forgets-fault](crash-restart-forgets-fault.md) | New cabinets erased part of a located fault |
 | [crash-restart-invents-faults](crash-restart-invents-faults.md) | New cabinets made healthy segments faulted |
-| [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | A segment behind a possible trip stays listed as held after its feeder returns (open) |
+| [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | A segment behind a possible trip stays listed as held after its feeder returns |
 | [damaged-history-fails-client](damaged-history-fails-client.md) | One damaged history failed the command |
 | [delayed-gateway-alarm-flaps](delayed-gateway-alarm-flaps.md) | A gateway that was 100 ms behind raised its alarm only now and then |
 | [delayed-gateway-still-used](delayed-gateway-still-used.md) | A gateway that was seconds behind stayed in use |
+| [delayed-reports-shift-outage](delayed-reports-shift-outage.md) | Delayed reports shifted an outage in the report |
 | [delayed-substation-link-never-rerouted](delayed-substation-link-never-rerouted.md) | A leader whose link to one substation was delayed let every command expire |
 | [delayed-write-commits-after-refusal](delayed-write-commits-after-refusal.md) | A refused close ran later |
 | [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
+| [distant-leader-hands-over-late](distant-leader-hands-over-late.md) | A distant leader kept leading for 11 s after the others' field links had returned |
+| [diverged-manifest-leader-refuses-writes](diverged-manifest-leader-refuses-writes.md) | A replica that refused every token stayed leader |
+| [diverged-pair-waits-for-lost-replica](diverged-pair-waits-for-lost-replica.md) | One old disk left three running replicas with no leader |
+| [diverged-replica-completes-no-majority](diverged-replica-completes-no-majority.md) | A replica that holds a lost write completes no majority (open) |
 | [diverged-replica-waits-for-log-index](diverged-replica-waits-for-log-index.md) | A replica with lost automatic entries could not rejoin an idle log |
 | [doubtful-fuse-blamed-on-radio](doubtful-fuse-blamed-on-radio.md) | An outage behind two fuses was blamed on the radio |
-| [dropped-events-tighten-verdicts](dropped-events-tighten-verdicts.md) | Dropping events made verdicts stricter (open) |
+| [dropped-events-tighten-verdicts](dropped-events-tighten-verdicts.md) | Dropping events made verdicts stricter |
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
 | [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
 | [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
 | [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
+| [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) | Two marks of a fuse left its fault unlisted |
 | [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
 | [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
 | [empty-disk-never-recovers-on-slow-link](empty-disk-never-recovers-on-slow-link.md) | A replica with an empty disk never recovered over a slow link |
@@ -188,22 +198,26 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
 | [failed-transfer-starts-no-pause](failed-transfer-starts-no-pause.md) | A transfer whose close failed started no pause |
 | [failover-discards-shared-load-floor](failover-discards-shared-load-floor.md) | After a failover, a returning meter discards measured load, and a pickup overloads the feeder |
+| [failover-forgets-load-of-dead-feeder](failover-forgets-load-of-dead-feeder.md) | After a failover, a tripped feeder of an overloaded source stayed dead |
 | [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
 | [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
+| [first-forecast-arrives-late](first-forecast-arrives-late.md) | A run blamed the supervisor for a forecast that it had not received |
+| [first-format-copy-syncs-to-one-replica](first-format-copy-syncs-to-one-replica.md) | After an upgrade, an older copy revived a token through a single replica |
 | [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
 | [first-start-ignores-witnesses](first-start-ignores-witnesses.md) | Two initial disks started a second history |
 | [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answered `unknown` just after a new cluster was ready |
-| [forced-retire-erases-every-witness](forced-retire-erases-every-witness.md) | Key files written after a forced retirement erase every witness (open) |
+| [forced-retire-erases-every-witness](forced-retire-erases-every-witness.md) | Key files from after `key retire --force` erased every controller's state |
 | [forecast-future-step-applies-now](forecast-future-step-applies-now.md) | A forecast that starts in the future applied at once |
 | [full-remote-tie-hides-manual-supply](full-remote-tie-hides-manual-supply.md) | A remote tie with no headroom hid the advice for every other supply |
 | [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
 | [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
 | [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |
-| [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that was pulled during another feeder's fault held nothing (open) |
+| [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that was pulled during another feeder's fault held nothing |
 | [fuse-trip-after-earlier-outage-counts-as-clear](fuse-trip-after-earlier-outage-counts-as-clear.md) | A crew was advised to replace a fuse onto its fault |
 | [fuse-trip-after-tie-mark-omits-segment](fuse-trip-after-tie-mark-omits-segment.md) | A blown fuse left a dead segment with no sensor unlisted |
-| [fuse-trip-blames-disconnected-lateral](fuse-trip-blames-disconnected-lateral.md) | A blown fuse places its fault in a lateral that was already disconnected (open) |
+| [fuse-trip-blames-disconnected-lateral](fuse-trip-blames-disconnected-lateral.md) | A blown fuse places its fault in a lateral that was already disconnected |
+| [fuse-trip-under-backfeed-stays-locating](fuse-trip-under-backfeed-stays-locating.md) | A fuse that blew under backfeed left its segments `locating` |
 | [fuse-zone-omits-faulted-lateral](fuse-zone-omits-faulted-lateral.md) | Behind a blown fuse, the segment that held the fault was called healthy |
 | [gained-controller-erases-mark](gained-controller-erases-mark.md) | A manual switch that gained a controller lost its marked position |
 | [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
@@ -212,7 +226,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
 | [group-resize-disables-local-isolation](group-resize-disables-local-isolation.md) | A backup restored into a new cluster left local isolation off |
 | [hand-close-discards-measured-load](hand-close-discards-measured-load.md) | A close by hand discarded measured load, and a pickup overloaded the backup |
-| [hand-close-in-fault-hides-grant-open](hand-close-in-fault-hides-grant-open.md) | After a close by hand during a fault, the estimate excludes an open under a grant (open) |
+| [hand-close-in-fault-hides-grant-open](hand-close-in-fault-hides-grant-open.md) | After a close by hand during a fault, the estimate excluded an open under a grant |
 | [hand-close-onto-located-fault-during-test](hand-close-onto-located-fault-during-test.md) | A close by hand just before a failed line test stranded a healthy segment |
 | [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
 | [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
@@ -227,6 +241,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [history-list-incomplete-without-warning](history-list-incomplete-without-warning.md) | The audit log was exported empty, with no warning |
 | [history-omits-outage-ended-before-report](history-omits-outage-ended-before-report.md) | The report's interruptions differed from the plant's |
 | [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) | A partial resupply ended the rest of a hold |
+| [http2-buffers-exhaust-memory](http2-buffers-exhaust-memory.md) | HTTP/2 buffers exhausted a replica's memory |
 | [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) | A hung disk stopped a controller altogether |
 | [idempotency-key-ignores-reason](idempotency-key-ignores-reason.md) | A reused key with another reason returned the first crew's tag |
 | [import-drops-series-ratings](import-drops-series-ratings.md) | Import dropped the ratings of merged switches |
@@ -238,7 +253,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [import-overrates-parallel-transformers](import-overrates-parallel-transformers.md) | Import overrated a substation with parallel supplies |
 | [import-refuses-three-winding-on-feeder](import-refuses-three-winding-on-feeder.md) | Import refused a three-winding transformer on a feeder |
 | [import-switch-rating-not-referred](import-switch-rating-not-referred.md) | Import left a switch's rating unreferred |
-| [import-voltage-control-diverges](import-voltage-control-diverges.md) | The importer refuses some solvable files with voltage control (partly fixed) |
+| [import-voltage-control-diverges](import-voltage-control-diverges.md) | The importer refused solvable files with voltage control |
 | [incident-timeline-omits-close](incident-timeline-omits-close.md) | A timeline omitted the close that ended its outage |
 | [indicator-mark-clears-located-fault](indicator-mark-clears-located-fault.md) | Marking an indicator bad closed onto a located fault |
 | [inferred-fault-expires](inferred-fault-expires.md) | A fault behind a blown fuse became testable with no new event |
@@ -286,20 +301,28 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
 | [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
 | [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
-| [late-open-mark-forgets-failed-test](late-open-mark-forgets-failed-test.md) | A late open mark does not reinstate a fault that a line test found (open) |
+| [late-open-mark-forgets-failed-test](late-open-mark-forgets-failed-test.md) | A late open mark does not reinstate a fault that a line test found |
+| [late-open-mark-forgets-possible-trip](late-open-mark-forgets-possible-trip.md) | A late open mark did not reinstate the fault of a possible trip |
+| [late-open-mark-misses-silent-lateral](late-open-mark-misses-silent-lateral.md) | A late open mark reinstated no fault in a lateral whose sensor was silent |
+| [late-replica-misses-majority-suspend](late-replica-misses-majority-suspend.md) | A replica that resumed late showed a stale position as fresh |
 | [late-report-after-new-cabinets](late-report-after-new-cabinets.md) | A late report cleared nothing once a cabinet had been replaced |
-| [late-report-strands-unsensed-lateral](late-report-strands-unsensed-lateral.md) | A late report does not clear a segment that has a lateral with no sensor (open) |
+| [late-report-strands-unsensed-lateral](late-report-strands-unsensed-lateral.md) | A late report does not clear a segment that has a lateral with no sensor |
 | [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
+| [later-high-forecast-excuses-cold-load](later-high-forecast-excuses-cold-load.md) | A later forecast step that is too high excuses cold load (open) |
+| [later-trip-clears-possible-trip-zone](later-trip-clears-possible-trip-zone.md) | A later trip cleared a segment in the zone of a possible trip |
 | [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
 | [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
 | [light-load-overload-admitted](light-load-overload-admitted.md) | A restoration overloaded a feeder at light load |
 | [limit-advice-omits-open-that-fits](limit-advice-omits-open-that-fits.md) | A manual tie that could carry part of an outage was advised against for all of it |
 | [line-test-meets-located-fault](line-test-meets-located-fault.md) | Two more line tests met a located fault |
 | [list-plans-deposes-leader](list-plans-deposes-leader.md) | Viewers that listed the plans deposed the leader |
+| [listed-segment-is-live](listed-segment-is-live.md) | An outage's row did not say that its segment may be live (open) |
 | [load-draws](load-draws.md) | What the fuzzer's new load draws found |
+| [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment (open) |
+| [logged-minority-change-undoes-revocation](logged-minority-change-undoes-revocation.md) | A change that had reached one replica outranked a majority's revocation |
 | [long-forecast-stalls-every-leader](long-forecast-stalls-every-leader.md) | One valid forecast stalled each leader in turn |
 | [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
-| [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a loss of entries, healthy segments with no line test stay dead (open) |
+| [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a possible loss of entries, healthy segments with no line test stayed dead |
 | [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
 | [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
 | [lost-next-authority-blocks-rotation](lost-next-authority-blocks-rotation.md) | A safe copy could not finish a rotation of the authority |
@@ -313,6 +336,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [many-tags-depose-leader](many-tags-depose-leader.md) | With many tags, `fenmark tags place` deposed each leader in turn |
 | [mark-closed-effects-are-false](mark-closed-effects-are-false.md) | A mark that followed its move printed false effects |
 | [mark-closed-hides-second-fuse-trip](mark-closed-hides-second-fuse-trip.md) | `mark closed` hid a fuse that had blown again |
+| [mark-erases-fault-at-silent-sectionalizer](mark-erases-fault-at-silent-sectionalizer.md) | An early closed mark erased a fault before a silent sectionalizer |
 | [mark-open-invents-faults](mark-open-invents-faults.md) | A prompt `mark open` placed faults in healthy segments |
 | [marks-left-segments-unproved](marks-left-segments-unproved.md) | 22 healthy segments were dead at the end of two record checks |
 | [measured-load-counted-twice](measured-load-counted-twice.md) | Raising the forecast to the measured load counted that load twice |
@@ -338,23 +362,28 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [model-change-upstream-drops-hold](model-change-upstream-drops-hold.md) | A model change on the live side ended a hold |
 | [model-diff-crashes-replicas](model-diff-crashes-replicas.md) | `admin model diff` crashed a majority of the replicas |
 | [moved-controller-loses-local-isolation](moved-controller-loses-local-isolation.md) | A controller that moved to another gateway lost its local isolation |
-| [neighbouring-gateways-forward-in-loop](neighbouring-gateways-forward-in-loop.md) | Gateways with a second address forward peer datagrams in a loop |
+| [neighbouring-gateways-forward-in-loop](neighbouring-gateways-forward-in-loop.md) | Neighbouring gateways forwarded peer datagrams to each other for ever |
+| [new-cabinet-after-inferred-trip](new-cabinet-after-inferred-trip.md) | A new cabinet's late report of a trip cleared the fault |
 | [new-cabinet-drops-events](new-cabinet-drops-events.md) | The retained events of a new cabinet were discarded |
+| [new-cabinet-during-failed-test](new-cabinet-during-failed-test.md) | A new cabinet kept a failed line test from being divided |
 | [new-cabinets-lose-dead-time](new-cabinets-lose-dead-time.md) | Replacing a dead segment's cabinets gave it the full cold load |
 | [new-cluster-grants-inhibited](new-cluster-grants-inhibited.md) | After a new `init`, local isolation was off while the cluster was ready |
 | [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
-| [new-leader-and-cabinets-lose-dead-time](new-leader-and-cabinets-lose-dead-time.md) | New cabinets after a change of leader caused the highest cold load (open) |
+| [new-leader-and-cabinets-lose-dead-time](new-leader-and-cabinets-lose-dead-time.md) | New cabinets after a change of leader caused the highest cold load |
 | [no-relief-after-forecast-raised](no-relief-after-forecast-raised.md) | An overloaded backup got no relief and no alarm if the forecast was right |
 | [normal-exception-only-at-peak](normal-exception-only-at-peak.md) | A later peak made admission less strict |
+| [offline-backup-history-ends-early](offline-backup-history-ends-early.md) | An offline backup did not say that its history ended early |
 | [offline-backup-tail-hides-lost-tag](offline-backup-tail-hides-lost-tag.md) | After the restore of an offline backup, a switch with a lost tag opened |
 | [offline-certificate-revives-token](offline-certificate-revives-token.md) | `rotate-certificate --offline` from an older cluster directory revived a revoked token |
-| [offline-rotation-revokes-nothing](offline-rotation-revokes-nothing.md) | An offline rotation leaves the old certificate valid (open) |
+| [offline-rotation-revokes-nothing](offline-rotation-revokes-nothing.md) | `rotate-certificate --offline` told the running majority nothing |
 | [old-cluster-grant-defeats-tag](old-cluster-grant-defeats-tag.md) | A grant of an earlier cluster opened a switch under a confirmed tag |
 | [old-disk-revives-token](old-disk-revives-token.md) | One old disk and one stopped replica revived a revoked token |
 | [old-outage-proves-manual-switch-open](old-outage-proves-manual-switch-open.md) | A closed switch with no controller was inferred open |
 | [older-key-file-no-commands](older-key-file-no-commands.md) | A controller that returned to a valid older key file could not be commanded |
 | [one-fault-probed-twice](one-fault-probed-twice.md) | One fault could be probed twice |
+| [one-meter-confirms-forecast](one-meter-confirms-forecast.md) | One meter, within 2%, confirmed the forecast for a whole feeder |
 | [only-diverged-replica-reaches-field](only-diverged-replica-reaches-field.md) | Queries were refused while only a diverged replica reached the field |
+| [open-before-trip-proves-fuse-open](open-before-trip-proves-fuse-open.md) | An unmarked open just before a trip makes an intact fuse count as open (open) |
 | [open-by-hand-with-trips-in-loop](open-by-hand-with-trips-in-loop.md) | The auditor expected held load of a loop to be restored |
 | [open-cuts-fault-before-trip](open-cuts-fault-before-trip.md) | The auditor demanded the isolation of a fault that nothing had sensed |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
@@ -362,6 +391,8 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [operator-open-backfed-before-its-report](operator-open-backfed-before-its-report.md) | An operator's open was backfed before its report |
 | [operator-open-never-times-out](operator-open-never-times-out.md) | An operator's open to a silent controller stayed `running` |
 | [operator-open-reported-with-dead-close](operator-open-reported-with-dead-close.md) | An operator's open held nothing if it was reported together with a later close |
+| [outage-query-by-buses-deposes-leader](outage-query-by-buses-deposes-leader.md) | A list of outages by bus deposed the leader |
+| [outdated-replica-revives-field-key](outdated-replica-revives-field-key.md) | A revoked field key worked through a replica with an outdated manifest |
 | [oversize-write-deposes-leader](oversize-write-deposes-leader.md) | A write over its limit deposed the leader |
 | [partial-repair-closes-onto-tested-fault](partial-repair-closes-onto-tested-fault.md) | A neighbour's repair report ended a whole failed test |
 | [partial-repair-energizes-rest-of-zone](partial-repair-energizes-rest-of-zone.md) | A report for one segment energized the rest of its zone |
@@ -374,13 +405,15 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [printed-command-takes-id-for-flag](printed-command-takes-id-for-flag.md) | A printed command failed for an id that starts with "-" |
 | [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
 | [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
-| [pulled-fuse-counts-as-blown](pulled-fuse-counts-as-blown.md) | A fuse that a crew pulls counts as blown, and its open mark is ignored (open) |
+| [provision-writes-undelivered-key](provision-writes-undelivered-key.md) | `provision` wrote a key generation that no replica had |
+| [pulled-fuse-counts-as-blown](pulled-fuse-counts-as-blown.md) | A fuse that a crew pulls counts as blown, and its open mark is ignored |
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
-| [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader (open) |
+| [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
 | [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
 | [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
+| [refused-retire-destroys-authority-key](refused-retire-destroys-authority-key.md) | A refused `authority retire` overwrote the only trusted key |
 | [refused-write-reported-in-effect](refused-write-reported-in-effect.md) | A cancelled write was reported as committed and in effect |
 | [refuted-leads-on-the-field](refuted-leads-on-the-field.md) | Suspected bugs of the replicas and the field that break no promise |
 | [regained-controller-keeps-tag-confirmed](regained-controller-keeps-tag-confirmed.md) | A tag stayed confirmed when its switch gained a controller |
@@ -392,14 +425,18 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [relief-worsens-light-load-overload](relief-worsens-light-load-overload.md) | An open after a pickup worsened a normal overload at light load |
 | [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
 | [removed-sensor-invents-suspect](removed-sensor-invents-suspect.md) | Removing a dead segment's only sensor made it unproved |
-| [renamed-open-switch-hides-fault](renamed-open-switch-hides-fault.md) | Renaming an open manual switch hides the fault behind it (open) |
+| [removed-switch-counts-as-unknown](removed-switch-counts-as-unknown.md) | The auditor counts a removed switch among the operable ones (open) |
+| [renamed-lateral-loses-possible-trip](renamed-lateral-loses-possible-trip.md) | Renaming a fuse together with its lateral erases a possible trip |
+| [renamed-open-switch-hides-fault](renamed-open-switch-hides-fault.md) | Renaming an open manual switch hid the fault behind it |
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
+| [repair-report-clears-later-fault-of-new-cabinet](repair-report-clears-later-fault-of-new-cabinet.md) | An earlier repair report cleared a later fault, which was then energized again and again |
 | [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | The audit counted a repair report from its acknowledgement |
 | [repair-report-in-flight-during-test](repair-report-in-flight-during-test.md) | The audit missed a repair report that took effect between two line tests |
 | [repair-settled-by-dead-sensor](repair-settled-by-dead-sensor.md) | A repair report behind silent switches omitted a segment that had just tripped |
 | [repairs-stale-after-pause](repairs-stale-after-pause.md) | After a pause, the list of repairs was 25 s stale |
 | [repeated-model-apply-acknowledged-unsecured](repeated-model-apply-acknowledged-unsecured.md) | A repeated `admin model apply` succeeded before its change was safe |
+| [repeated-open-leaves-plan-failed](repeated-open-leaves-plan-failed.md) | Only the latest failed plan of a switch could become applied |
 | [repeated-outages-erase-located-fault](repeated-outages-erase-located-fault.md) | Many outages beside a located fault erased it |
 | [repeated-switch-ids-exhaust-memory](repeated-switch-ids-exhaust-memory.md) | A viewer's queries with repeated switch ids ended a replica |
 | [replaced-fuse-invents-fault](replaced-fuse-invents-fault.md) | Replacing a blown fuse as advised places a fault in a live lateral |
@@ -408,23 +445,25 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
 | [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
 | [report-to-epoch-reports-to-now](report-to-epoch-reports-to-now.md) | `report --to 1970-01-01` reported up to now |
-| [restarted-leader-answers-unknown](restarted-leader-answers-unknown.md) | A restarted leader answers `unknown` for 15 s (open) |
+| [restarted-leader-answers-unknown](restarted-leader-answers-unknown.md) | A restarted leader answers `unknown` for 15 s |
 | [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
 | [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
 | [restore-forgets-failed-line-test](restore-forgets-failed-line-test.md) | After a restore, a switch with no line test closed onto a fault that a line test had met |
 | [restore-gap-misdated](restore-gap-misdated.md) | After a restore, the lost period was reported as complete |
 | [restore-invents-tag-placements](restore-invents-tag-placements.md) | After a restore, every tag was listed as placed again |
 | [restore-lowers-epochs](restore-lowers-epochs.md) | A third restore lowered the epochs |
+| [restore-orphans-controller-grant](restore-orphans-controller-grant.md) | A controller that a restore had forgotten kept its grant |
 | [restore-reuses-controller-address](restore-reuses-controller-address.md) | After a restore, a new switch got another controller's address and key |
 | [restore-revives-revoked-token](restore-revives-revoked-token.md) | A restore from the safe copy revived a token that was revoked before the backup |
 | [restore-runs-beside-live-cluster](restore-runs-beside-live-cluster.md) | After a certificate renewal, the safe copy took running replicas for stopped ones |
 | [restore-shows-unapproved-plan-applied](restore-shows-unapproved-plan-applied.md) | After a restore, a plan that nobody had approved was shown as applied |
+| [restore-signs-with-retired-authority](restore-signs-with-retired-authority.md) | A restore signed the manifest with a retired authority |
 | [restore-stops-isolation](restore-stops-isolation.md) | After a restore, no fault was isolated and no switch could be opened |
 | [restore-twice-reuses-tag-ids](restore-twice-reuses-tag-ids.md) | Two restores of one backup gave out the same ids |
 | [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
-| [retired-key-still-commands-switches](retired-key-still-commands-switches.md) | A retired field key still commands every switch (open) |
+| [retired-key-still-commands-switches](retired-key-still-commands-switches.md) | A retired field key still commanded every switch |
 | [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
 | [return-approves-close-behind-dead-tie](return-approves-close-behind-dead-tie.md) | A return loaded an advisory backup through a tie that was dead when the plan was made |
 | [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
@@ -435,15 +474,20 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
 | [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
 | [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
-| [rotation-blocks-removed-controllers-revocation](rotation-blocks-removed-controllers-revocation.md) | With two key generations, a removed controller keeps its grant (open) |
+| [rotation-blocks-removed-controllers-revocation](rotation-blocks-removed-controllers-revocation.md) | With two key generations, a removed controller ignored its empty grant |
 | [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
+| [second-election-on-slow-disks](second-election-on-slow-disks.md) | Plans showed as applied late on slow disks, or through a lossy leader |
+| [second-fuse-hides-first-fuse](second-fuse-hides-first-fuse.md) | A second blown fuse hid the first |
 | [second-silent-meter-discards-measured-load](second-silent-meter-discards-measured-load.md) | A second silent meter discarded the measured load |
 | [sensorless-outage-dated-late](sensorless-outage-dated-late.md) | An outage of a segment with no sensor was dated from the radio's return |
+| [series-fuses-strand-their-supply](series-fuses-strand-their-supply.md) | Two possible trips in series strand the segment before them as `no_path` (open) |
 | [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
 | [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
 | [silent-held-switch-closed-by-hand](silent-held-switch-closed-by-hand.md) | An unreported close of a silent, held switch let automation energize the held segment |
 | [silent-meter-keeps-spike](silent-meter-keeps-spike.md) | A spike beside a silent meter kept a backup full |
 | [silent-meter-lowers-measured-load](silent-meter-lowers-measured-load.md) | A short radio outage left a segment's measured load too low |
+| [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
+| [slow-disk-schedule-delays-result](slow-disk-schedule-delays-result.md) | A command's result came 5 s late after the disks had recovered |
 | [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
 | [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan was shown late after a slow recovery and a handover |
 | [split-segment-counted-twice](split-segment-counted-twice.md) | The report counted part of a split segment twice |
@@ -453,6 +497,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
+| [stuck-joint-never-retested](stuck-joint-never-retested.md) | A tie that had once been stuck was never used for a retest |
 | [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
 | [stuck-retry-cancels-approved-plan](stuck-retry-cancels-approved-plan.md) | The retry of a stuck switch cancels a plan as soon as it is approved |
 | [stuck-retry-replaces-proposed-plan](stuck-retry-replaces-proposed-plan.md) | The retry of a stuck close replaces the proposed plan |
@@ -464,28 +509,37 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [suspect-behind-fuse-blocks-tie](suspect-behind-fuse-blocks-tie.md) | A suspect behind a fuse kept a tie from restoring its clear neighbours |
 | [suspect-hides-supply-behind-it](suspect-hides-supply-behind-it.md) | A live segment behind a suspect with no sensor stayed listed as dead |
 | [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stayed dead although the auditor found a safe way to it |
+| [suspend-shortens-dead-time](suspend-shortens-dead-time.md) | After a suspend of every replica, a pickup had no cold load |
+| [sync-cannot-repair-bare-majority](sync-cannot-repair-bare-majority.md) | With a replica down, `admin sync` could not supersede a failed change |
 | [sync-supersedes-logged-revocation](sync-supersedes-logged-revocation.md) | `admin sync` superseded a confirmed revocation |
 | [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
 | [tag-page-freezes-console](tag-page-freezes-console.md) | Thousands of tags freeze the console's list of tags |
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
+| [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |
+| [tie-mark-erases-possible-trip-suspect](tie-mark-erases-possible-trip-suspect.md) | An early closed mark of a tie erased the suspect of a replaced fuse |
 | [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
 | [tie-mark-hides-unreported-trip](tie-mark-hides-unreported-trip.md) | A closed mark on a tie hid an unreported trip |
+| [time-limit-seeds](time-limit-seeds.md) | Late restoration and isolation in `fuzz`, by cause |
+| [transfer-strands-load-behind-fuse](transfer-strands-load-behind-fuse.md) | A transfer dropped the load behind a replaced fuse, and did not restore it |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
 | [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
 | [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop left a healthy segment unproved |
 | [unanswered-test-energizes-suspect](unanswered-test-energizes-suspect.md) | A switch with no line test closed onto the suspect of an unanswered test |
 | [uncommitted-write-stops-all-closing](uncommitted-write-stops-all-closing.md) | A write that never committed stopped all closing |
+| [undated-outage-gets-full-cold-load](undated-outage-gets-full-cold-load.md) | An outage of seconds counted with the highest cold load |
 | [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
 | [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
 | [unmarked-close-clears-fault](unmarked-close-clears-fault.md) | A fault during an unmarked close counted as clear |
+| [unmarked-close-hides-unsensed-fault](unmarked-close-hides-unsensed-fault.md) | A fault behind an unmarked close is placed on the supply side (partly open) (open) |
 | [unmarked-open-proves-another-switch-open](unmarked-open-proves-another-switch-open.md) | An open that awaited its mark made another switch count as open |
 | [unmarked-open-proves-fuse-open](unmarked-open-proves-fuse-open.md) | An unmarked open was taken for a blown fuse |
 | [unmarked-open-upstream-of-trip](unmarked-open-upstream-of-trip.md) | A recloser's trip hid an unmarked open on its supply side |
 | [unobserved-tag-shown-as-not-live](unobserved-tag-shown-as-not-live.md) | A tag with silent controllers was listed as not live |
 | [unordered-open-holds-trip-outage](unordered-open-holds-trip-outage.md) | A person's open held the outage of an earlier trip |
+| [unproved-election-forgets-failed-test](unproved-election-forgets-failed-test.md) | An unproved election and a new cabinet forgot a failed line test |
 | [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
-| [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | A viewer's unread answers through `/leader` block the operators' answers |
+| [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |
 | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
 | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
 | [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stayed off |
@@ -499,11 +553,12 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
 | [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |
 | [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
-| [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After the upgrade, `admin sync` fails while a replica is down (open) |
+| [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After an upgrade, `admin sync` failed whenever a replica was down |
 | [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |
 | [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
 | [withdrawal-ends-backup-return](withdrawal-ends-backup-return.md) | Withdrawing one feeder's return ended a separate return of its backup |
+| [withdrawal-misses-backup-return](withdrawal-misses-backup-return.md) | A withdrawal said that no return was pending, and the backup's then moved live load |
 | [withdrawn-return-keeps-approval](withdrawn-return-keeps-approval.md) | A withdrawn return still closed a switch in advisory mode |
 | [witness-set-takes-absent-controllers](witness-set-takes-absent-controllers.md) | A model change made witnesses of controllers that were not installed |
 | [witness-with-failed-disk-is-kept](witness-with-failed-disk-is-kept.md) | A witness that answered but could not save was never replaced |

@@ -7,6 +7,14 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once after an upgrade: the interruption of a return to normal was filed under an older incident than its fault's.
 - Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios. In 1,500 fuzzed seeds, six faults lost their cause `faulted` and stayed listed as dead. The four that were shrunk had a masked fault or a wrong indicator, in a zone that a late report divided.
 
-## Checks
+- Seen once: `key list` counted revoked controllers, and `outages` blamed a revoked controller on its radio.
+- `ListEvents` ignores cancellation, so a filter of many words can hold both history slots.
+- Seen once: after an early closed mark, the report ended a sensed outage 3 s early.
 
-- `fuzz --seed 210005001 --seeds 20000` fails 28 seeds at `345ddc6`, and only one has a case. Two are wrong estimates, one is a late `applied`, and the others have late or stranded load.
+## Switching
+
+- Seen once: a fuse that blew in the instant of an operator's open upstream was not listed.
+- Seen once, with failovers: a repair report for three segments left two `faulted`.
+- Seen with 100 blown fuses: healthy fuses further downstream were listed as `possible_trip` too.
+- Seen once, and not in 584 variants: a late open mark above a `possible_trip` fuse made its healthy lateral `faulted`.
+- A forecast error below a meter's rounding of 0.5 A counts as confirmed.
