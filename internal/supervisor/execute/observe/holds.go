@@ -74,8 +74,40 @@ func isHoldSuspended(record *statepb.Segment) bool {
 func (o *Observer) recordOrigins(changes []originChange) {
 	for _, change := range changes {
 		o.Logger.Debug("outage origin changed", "segment", o.Model.SegmentID(change.segment), "origin", change.origin, "held", change.isHeld)
+		if o.Draft.Segment(change.segment).Held && !change.isHeld {
+			o.releaseAfterBriefSupply(change.segment)
+		}
 		o.putOrigin(change)
 	}
+}
+
+// releaseAfterBriefSupply releases the switches that endSuspendedHold would have, if the supply of segment had been reported before its end.
+func (o *Observer) releaseAfterBriefSupply(segment grid.SegmentIndex) {
+	for _, sw := range o.Model.Segments[segment].Switches {
+		if o.isReleasedBySupply(sw, segment) && !o.Contacts.IsSilent(sw) && o.wasOpenBeforeSupply(sw, segment) {
+			o.ReleaseSwitch(sw)
+		}
+	}
+}
+
+// wasOpenBeforeSupply reports that the record of sw shows it open, with its other side live, ever since an outage of segment that has ended.
+func (o *Observer) wasOpenBeforeSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	side := o.Model.Switches[sw].SideOf(segment)
+	for _, event := range slices.Backward(o.Draft.Observation(sw).Events) {
+		if event.Closed || !event.Live[side.Opposite()] {
+			return false
+		}
+		if !event.Live[side] && event.LossCounts[side] <= o.Draft.Segment(segment).OutageCount {
+			return true
+		}
+	}
+	return false
+}
+
+// isReleasedBySupply reports that an operator opened sw under load, and that the segment across from segment is live.
+func (o *Observer) isReleasedBySupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	far := o.Draft.Segment(o.Model.Switches[sw].Across(segment))
+	return o.Draft.Switch(sw).HeldUnderLoad && !far.Dead && !isHoldSuspended(far)
 }
 
 func (o *Observer) putOrigin(change originChange) {
@@ -142,7 +174,7 @@ func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentInde
 func (o *Observer) endSuspendedHold(segment grid.SegmentIndex) {
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Origin, record.HeldMs = statepb.Origin_ORIGIN_UNSPECIFIED, 0 })
 	for _, sw := range o.Model.Segments[segment].Switches {
-		if far := o.Draft.Segment(o.Model.Switches[sw].Across(segment)); o.Draft.Switch(sw).HeldUnderLoad && !far.Dead && !isHoldSuspended(far) {
+		if o.isReleasedBySupply(sw, segment) {
 			o.ReleaseSwitch(sw)
 		}
 	}
