@@ -101,7 +101,7 @@ type Sighting struct {
 	// IsByCommand means that an open under load had been commanded.
 	IsByCommand bool
 	LogTime     time.Duration
-	// LastOpenAt is, for a closed mark, the LogTime of the sighting as open that it replaced, or 0.
+	// LastOpenAt is, for a mark, the LogTime of the sighting as open that it replaced, or 0.
 	LastOpenAt time.Duration
 }
 

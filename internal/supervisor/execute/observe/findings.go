@@ -200,7 +200,11 @@ func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 			return o.Draft.MayBeClosed(other) && (o.Contacts.IsSilent(other) || o.Draft.Switch(other).IndicatorBad)
 		}
 		for _, segment := range o.Walker.WalkClosed(isUnindicated, device.Across(side)).Segments {
-			if record := o.Draft.Segment(segment); record.Dead && record.Finding.GetVerdict() < verdict && e.MayShareFault(segment, side) {
+			record := o.Draft.Segment(segment)
+			if o.wasJudgedAsClosed(sw, side) && o.wasJudgedAsClosed(sw, segment) {
+				continue
+			}
+			if record.Dead && record.Finding.GetVerdict() < verdict && e.MayShareFault(segment, side) {
 				finding := cmp.Or(record.Finding.CloneVT(), &statepb.Finding{})
 				o.raiseFinding(finding, verdict)
 				extended.Segments = append(extended.Segments, state.SegmentFinding{Segment: segment, Finding: finding})
@@ -208,6 +212,12 @@ func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 		}
 	}
 	o.putFindings(extended)
+}
+
+// wasJudgedAsClosed reports that the finding of segment rests on outages before the open mark of sw, until which sw counted as closed.
+func (o *Observer) wasJudgedAsClosed(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	mark, finding := o.Draft.Switch(sw).Inferred, o.Draft.Segment(segment).Finding
+	return mark.GetByPerson() && mark.LastOpenMs == 0 && finding.GetFirstOutage() != 0 && finding.LogTimeMs <= mark.LogTimeMs
 }
 
 // markLateralsUnproved follows the location of a fault in segment. A crew may have closed an open switch beside it with no mark,

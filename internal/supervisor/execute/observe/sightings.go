@@ -140,8 +140,10 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
 		mark := &statepb.Sighting{ByPerson: true}
 		var dropped []grid.SegmentIndex
-		if isClosed {
+		if !record.Closed {
 			mark.LastOpenMs = record.Inferred.GetLogTimeMs()
+		}
+		if isClosed {
 			o.extendFindings(sw)
 		} else if record.Closed && !mayHaveTripped {
 			dropped = o.listPossiblySupplied(sw)

@@ -830,7 +830,7 @@ type Sighting struct {
 	StayedOpen bool `protobuf:"varint,3,opt,name=stayed_open,json=stayedOpen,proto3" json:"stayedOpen,omitempty"`
 	// An open under load had been commanded.
 	ByCommand bool `protobuf:"varint,70,opt,name=by_command,json=byCommand,proto3" json:"byCommand,omitempty"`
-	// For a closed mark: the log time of the sighting as open that it replaced, or 0.
+	// For a mark: the log time of the sighting as open that it replaced, or 0.
 	LastOpenMs uint64 `protobuf:"varint,71,opt,name=last_open_ms,json=lastOpenMs,proto3" json:"lastOpenMs,omitempty"`
 }
 
