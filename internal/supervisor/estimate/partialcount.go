@@ -18,7 +18,13 @@ func (b *border) hasNoPassage() bool {
 
 // hasSinglePassage reports a full report with one passage, which the switch of b sensed together with its loss.
 func (e *Estimate) hasSinglePassage(b *border) bool {
-	return b.isFinal && b.conducts && len(b.passages) == 1 && len(b.reversed) == 0 && b.passages[0].age <= e.settings.SenseTime
+	return len(b.passages) == 1 && e.hasSingleRecentPassage(b)
+}
+
+// hasSingleRecentPassage is hasSinglePassage, apart from passages that preceded the loss by more than getRecentTripTime.
+func (e *Estimate) hasSingleRecentPassage(b *border) bool {
+	return b.isFinal && b.conducts && len(b.passages) > 0 && len(b.reversed) == 0 && b.passages[0].age <= e.settings.SenseTime &&
+		(len(b.passages) == 1 || b.passages[1].age > e.getRecentTripTime())
 }
 
 // listCountedLosses returns the losses whose borders a count for l covers. An unmeasured segment
@@ -33,13 +39,15 @@ func (e *Estimate) listCountedLosses(l *loss) []*loss {
 // countReportedPassages returns the count at l, or the zero value if l may belong to a loop or to several trips.
 func (e *Estimate) countReportedPassages(l *loss) (count PartialCount) {
 	node := e.listCountedLosses(l)
+	// If no switch inside can trip, all of node stayed live after any earlier passage.
+	canTripInside := containsBorder(node, func(b border) bool { return b.device.IsProtective() && b.leadsInto(node) })
 	for _, member := range node {
 		for i := range member.borders {
 			switch b := &member.borders[i]; {
 			case b.hasNoPassage(), !b.device.Remote && b.leadsInto(node):
 			case b.device.Remote && !b.isReported:
 				count.UnreportedAddresses = append(count.UnreportedAddresses, uint32(e.model.GetAddress(b.index)))
-			case e.hasSinglePassage(b) && b.isLastEntry() && !count.HasSingleEntry:
+			case (e.hasSinglePassage(b) || !canTripInside && e.hasSingleRecentPassage(b)) && b.isLastEntry() && !count.HasSingleEntry:
 				count.HasSingleEntry = true
 			default:
 				return PartialCount{}
