@@ -314,10 +314,12 @@ func (e *Estimate) checkOnlyTrip(s *switchState) (unsensedZone []grid.SegmentInd
 		for _, member := range upstream {
 			for _, t := range member.terminals {
 				for index := 1; index < len(t.Events) && t.switchState != s; index++ {
-					if !e.isLivePassage(t, index) {
+					// A controller may count as silent only after a later outage has begun.
+					sensedAt := t.Events[index].Time
+					settledAt := sensedAt + e.settings.MaxTripTime + e.getRecentTripTime()
+					if !e.isLivePassage(t, index) && (!s.device.Remote || !e.isLivePassageUntil(t, index, settledAt)) {
 						continue
 					}
-					sensedAt := t.Events[index].Time
 					p := livePassage{t, e.getEarliestCause(t.switchState, sensedAt), e.getLatestCause(t.switchState, sensedAt)}
 					if only := e.findOnlyTrip(p); only.switchState == s {
 						return e.listUnsensedZone(only, p), true
