@@ -24,29 +24,25 @@ The shrinker also misled this work. It removed a move by hand and kept its mark,
 
 ## Open
 
-These are expected to fail. In each the product stays dead, and no fix was tried. The causes come from the traces, and most were not followed to a line of the estimator.
+These are expected to fail. In each the product stays dead. The causes come from the traces, and most were not followed to a line of the estimator.
 
 | case | what happens | remedy |
 | --- | --- | --- |
-| `mark-during-field-outage` | A switch is marked while no report arrives. Healthy segments of the earlier trip then count as faulted. | Patrol and report. |
 | `marks-commit-in-reverse-order` | An open mark and a later closed mark wait for a majority, and commit in reverse order. The live segments behind that switch then back up no feeder. | Mark it closed again. |
 | `new-cabinets-during-transfer` | A return to normal opens its tie before the leader has heard the new cabinets. They cannot date the loss, and no switch has a line test. | Patrol and report. |
-| `second-trip-after-blown-fuse` | A breaker trips 1.5 s after a fuse behind it blew. A segment with no sensor before the fuse counts as faulted. | Patrol and report. |
 | `false-indicator-on-stuck-switch` | A stuck switch flags falsely. The leader believes it, and the auditor reads only operable switches. | Patrol and report. |
 | `two-faults-after-hand-closed-tie` | A crew closes a loop, and both feeders have a fault within 0.4 s. No switch has a line test. | Patrol and report. |
-| `brief-supply-keeps-switch-held` | An operator's close supplies a held feeder for 1.3 s. The breaker that the operator had opened stays held. | Release. |
 | `operator-open-outlasts-hand-close` | A crew closes a held breaker onto a fault while its controller is down. The late report of that supply ends no hold. | Release. |
 | `hand-close-joins-held-outage` | A crew joins a feeder with an unreported trip to a held one, and all of it is held. | Release. |
-| `silent-recloser-after-restart` | A silent recloser has tripped, nothing senses its far side, and the replicas have restarted. It counts as closed onto a segment that may have lost a tag. | Restore its radio. |
 | `silent-tie-after-unproved-election` | A lost entry may have closed a tie whose controller stays dead. | Restore the controller. |
-| `breaker-cycles-during-return` | An operator opens and closes a breaker every 1.25 s for a minute. Each close of the return arrives with no supply, and the plan never falls back to its tie. | Stop, or close the tie. |
 | `forecast-step-after-trip` | A forecast step after the trip makes the normal state break a rating. The dead feeder cannot confirm the step, so its cold load counts. Promise 3 sets that aside, but [a wrong forecast would then excuse an overload](high-forecast-excuses-cold-load.md). | Correct the forecast or the rating. |
 
-One more open case breaks promise 4.
-
-| case | what happens |
+| case | attempt, or why no fix is safe |
 | --- | --- |
-| `repeated-open-leaves-plan-failed` | An operator twice asks to open a tripped breaker while the field is unreachable. Only the second plan later shows as applied. |
+| `false-indicator-on-stuck-switch` | The flags contradict each other, which would allow a line test, but a tie closed by hand makes two trips possible (`mayHaveTwoTrips`). Ignoring that loop passes the case. In `seed-81404783`, a line test then meets a located fault, so it was reverted. |
+| `hand-close-joins-held-outage` | The new leader cannot yet order the two outages, and the marked tie gives a path to the person's open (`judgePersonOpens`). Two attempts deferred the hold until the clocks were bounded: at the ends of that path, and all along it. The case still failed, first under seeds 3 and 4, so both were reverted. Ending a logged hold on later evidence could end a true one. |
+| `forecast-step-after-trip` | No fix is safe. The feeder is dead before the step, so every measurement is the same if the true load rises only to just under the rating. There, the close breaks promise 3 with cold load. |
+| `silent-tie-after-unproved-election` | Not tried. Once a replica has discarded entries, `IsLogProvedComplete` cannot exclude a committed close of the tie. Counting it as open could join two sources, or energize a fault through it. A proof needs the contents of those entries, which replication does not report. |
 
-Four later seeds look like open causes, and have no case of their own: 300040357 like `mark-during-field-outage`, 300041615 like `indicator-mark-before-second-trip`,
+Four later seeds look like open causes, and have no case of their own: 300040357 like the since fixed `mark-during-field-outage`, 300041615 like `indicator-mark-before-second-trip`,
 300049199 like the brief supply of `seed-930024215`, and 333000321 like `two-faults-after-hand-closed-tie`.
