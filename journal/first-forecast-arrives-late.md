@@ -9,4 +9,4 @@ just after the new leader had logged the outage. Until then, only the `peak_scal
 
 **Cost.** Such cases start 2 s later, which shifts their random draws. On real processes, `run` still sends the profile only at time 0.
 
-**Test.** `TestRegressions/first-forecast-arrives-late` in `internal/check/fuzz`.
+**Test.** `TestRegressions/first-forecast-arrives-late` and `seed-300073805` in `internal/check/fuzz`.

@@ -69,4 +69,4 @@ The reading could be computed back from a later status with the wall clock. That
 - `reclosed-lateral-unproved-after-later-trip`: a lateral with no sensor is opened and closed again, with both marks. After a trip 4 s later it is unproved, and no switch has a line test.
 - `new-cabinets-beside-silent-tripped-recloser`: a recloser trips and stays silent, and its neighbours' cabinets are replaced. After a second fault and an unproved election, it is in doubt.
 - `unmarked-close-then-trip-holds-load`: a crew closes a switch that stays marked open. A later trip holds its load again.
-- `seed-300067732`, `seed-300073805` and `seed-300074479`: the leader finds a rating exceeded by 3% to 4% where the auditor finds none. They have faults only, a loss of entries, and a suspend of all replicas.
+- `seed-300067732` and `seed-300074479`: the leader finds a rating exceeded by 3% to 4% where the auditor finds none. They have faults only, and a suspend of all replicas.
