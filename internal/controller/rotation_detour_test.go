@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/knownbug"
+)
+
+func TestReplyToAnOlderGenerationTakesADetour(t *testing.T) {
+	countDetours := func(keys *fieldlink.Keyring) (detourCount int) {
+		f := createFixture(t, 0, true)
+		grantSegment(f, createFixture(t, 1, true))
+		c, replica := f.loadWithKey(keys.ControllerKey(f.address)), fieldlink.NewReplicaEndpoint(0, keys)
+		c.HandleReading(f.now, f.reading)
+		for range 5 { // The uplink is down, so replica receives nothing.
+			c.HandleDatagram(f.now, replica.Seal(f.address, &fieldlink.Downlink{Clock: 1, Stamp: f.now, WitnessTerm: 2, Poll: true, UsesDetours: true}).Data)
+			for end := f.now + time.Second; f.now < end; f.now += time.Millisecond {
+				for _, datagram := range c.Flush(f.now).Datagrams {
+					if fieldlink.IsForward(datagram.Data) {
+						detourCount++
+					}
+				}
+			}
+		}
+		return detourCount
+	}
+	if countDetours(testKeys) == 0 {
+		t.Fatal("no reply takes a detour with one key generation")
+	}
+	knownbug.ExpectFailure(t, "rotation-silences-detoured-controller", func() error {
+		if countDetours(createRotatedKeys()) == 0 {
+			return errors.New("no reply to 5 polls takes a detour with two key generations")
+		}
+		return nil
+	})
+}
