@@ -153,7 +153,11 @@ func (e *Estimate) hasFinalExit(b *border) bool {
 
 // hasNoSag reports that a closed switch lost voltage at l with no sag, so that no fault caused l. A switch in a loop may sense none.
 func (e *Estimate) hasNoSag(l *loss) bool {
-	return slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag && !b.hasOpened }) && !e.mayHaveLoop(l)
+	return slices.ContainsFunc(l.borders, border.hasLossWithoutSag) && !e.mayHaveLoop(l)
+}
+
+func (b border) hasLossWithoutSag() bool {
+	return b.isReported && b.farPhase != 0 && !b.hasSag && !b.hasOpened
 }
 
 // hasCurrentLeft reports that the trip which caused l had an exit through boundary, whose passages own counts.

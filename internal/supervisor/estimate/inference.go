@@ -289,7 +289,7 @@ func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 			return nil
 		}
 		// A manual switch cannot trip, so it is no alternative to a fuse behind it.
-		isEndPlausible := !isJoint(path[len(path)-1]) || !path[len(path)-1].isKnownClosed() || !e.isTrip(l) ||
+		isEndPlausible := !isJoint(path[len(path)-1]) || !path[len(path)-1].isKnownClosed() || !e.isTrip(l) || e.hasSupplySideTrip(l, path[len(path)-1]) ||
 			!slices.ContainsFunc(path, func(b *border) bool { return !b.device.Remote && b.device.IsProtective() })
 		for index, b := range path {
 			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1 && isEndPlausible || b.isUnmatched && b.IsSilent && !e.isTrip(l)
@@ -302,6 +302,15 @@ func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 		}
 	}
 	return only
+}
+
+// hasSupplySideTrip reports that l had no sag, and that a protective switch on the far side of b sensed fault current at l and is open.
+// That current then shows no trip behind b.
+func (e *Estimate) hasSupplySideTrip(l *loss, b *border) bool {
+	return !e.isSource(b.getFarSegment()) && !slices.ContainsFunc(l.borders, func(own border) bool { return own.hasSag }) &&
+		slices.ContainsFunc(e.getSegment(b.getFarSegment()).terminals, func(t terminal) bool {
+			return t.device.IsProtective() && !t.isLastClosed() && e.hasFaultCurrentAt(t, l, 0)
+		})
 }
 
 // checkOnlyTrip reports fault current that left the nearest reporting switch toward the source live, and that no switch but s can have cleared.

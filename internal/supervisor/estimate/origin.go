@@ -33,16 +33,22 @@ func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
 	origins, zones := make([]Origin, len(segments)), map[*loss]*lossZone{}
 	for index, segment := range segments {
 		s := e.getMatchedSegment(segment)
-		for _, l := range e.listPresentLosses(s) {
+		losses := e.listPresentLosses(s)
+		for _, l := range losses {
 			// A later, inherited loss is only possible, so the outage may have begun with either.
 			if origin, first := e.judgeOrigin(l, e.getLossZone(l, zones)), origins[index]; first == OriginNoLoss {
 				origins[index] = origin
-			} else if origin != first && max(origin, first) >= OriginPossiblePerson {
+			} else if origin != first && (max(origin, first) >= OriginPossiblePerson || first == OriginUnreported && e.isStartRecorded(losses[0])) {
 				origins[index] = OriginPossiblePerson
 			}
 		}
 	}
 	return origins
+}
+
+// isStartRecorded reports that a switch observed l, and that no finding stands in for dropped events of it.
+func (e *Estimate) isStartRecorded(l *loss) bool {
+	return l.origin != nil && !l.precedesRecord() && !e.isCovered(l)
 }
 
 // ListUndatedSwitches returns the switches around the segments that may have lost voltage together with segment, if
@@ -139,6 +145,9 @@ func (e *Estimate) judgeOrigin(l *loss, zone *lossZone) Origin {
 		return OriginPerson
 	case hasNoSag || isTripExcluded:
 		return OriginPossiblePerson
+	case slices.ContainsFunc(l.borders, border.hasLossWithoutSag) && e.isStartRecorded(l) &&
+		slices.ContainsFunc(zone.boundary, func(b *border) bool { return !b.device.Remote }):
+		return OriginPossiblePerson // A loop could hide the sag, but no switch has shown a trip either.
 	}
 	return OriginUnreported
 }

@@ -56,8 +56,13 @@ func (e *Estimate) isBehindPossibleTrip(s *segmentState, isOnPath func(*switchSt
 	}
 	island, isSupplied := e.walk(s.index, func(t terminal) bool { return t.IsSilent && !t.MayHaveTripped && t.isKnownClosed() })
 	return !isSupplied && !slices.ContainsFunc(island, (*segmentState).hasSensor) && slices.ContainsFunc(island, func(member *segmentState) bool {
-		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return t.MayHaveTripped && !isOnPath(t.switchState) })
+		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return t.MayHaveTripped && !t.isSupplySideOfTrip() && !isOnPath(t.switchState) })
 	})
+}
+
+// isSupplySideOfTrip reports that the TripZone of the switch lies only on the side opposite to t.
+func (t terminal) isSupplySideOfTrip() bool {
+	return slices.Contains(t.TripZone, t.getFarSegment()) && !slices.Contains(t.TripZone, t.device.Segments[t.side])
 }
 
 // isCutFromPossibleTrip reports that s has no sensor, that a sighted open separates it from a switch that may have tripped, and that it is in the zone of that trip with no later repair.

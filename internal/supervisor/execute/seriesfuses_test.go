@@ -1,11 +1,8 @@
 package execute_test
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"fenmark.example/fenmark/internal/knownbug"
 )
 
 func TestSegmentBeforeTwoPossibleTripsInSeriesHasAPath(t *testing.T) {
@@ -13,10 +10,8 @@ func TestSegmentBeforeTwoPossibleTripsInSeriesHasAPath(t *testing.T) {
 	p.expectOutages("a3:possible_trip a4:possible_trip")
 	p.playFault("a1")
 	p.advanceTime(time.Minute)
-	knownbug.ExpectFailure(t, "series-fuses-strand-their-supply", func() error {
-		if p.getSegment("a2").Dead && p.checkListedCause("a2", "no_path") == nil {
-			return errors.New("a2 has the cause no_path, although the operable a2-b1 leads to the live b1")
-		}
-		return nil
-	})
+	p.checkError(p.checkLoggedLive("a2"))
+	p.checkError(p.checkListedCause("a3", "possible_trip"))
+	p.checkError(p.checkListedCause("a4", "possible_trip"))
+	p.expectTripsAndFailedTests(1, 0)
 }

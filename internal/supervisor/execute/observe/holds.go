@@ -127,6 +127,17 @@ func (o *Observer) HoldSegment(segment grid.SegmentIndex) {
 	o.putOrigin(originChange{segment: segment, isHeld: true})
 }
 
+// holdPossiblyDeadSegment is HoldSegment for a segment whose outage may be unreported. If it is logged as live, its hold is suspended.
+func (o *Observer) holdPossiblyDeadSegment(segment grid.SegmentIndex) {
+	if o.HoldSegment(segment); !o.Draft.IsDead(segment) {
+		nowMS := term.RoundUpMS(o.StampLogTime())
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			record.Origin, record.HeldMs = statepb.Origin_ORIGIN_HOLD_SUSPENDED, nowMS
+		})
+		o.changed = append(o.changed, segment)
+	}
+}
+
 // holdDroppedSegments holds the dead ones of droppedSegments, whatever began their outages.
 func (o *Observer) holdDroppedSegments() {
 	for _, index := range o.droppedSegments {

@@ -153,7 +153,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.ReissueGrants(sw)
 		o.deriveSupply()
 		for _, segment := range dropped {
-			o.HoldSegment(segment)
+			o.holdPossiblyDeadSegment(segment)
 		}
 	} else if record.Tripped && !record.Held {
 		// The trip is only inferred, so the crew may have pulled the fuse. The fault stays listed.
@@ -169,7 +169,8 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 }
 
 // listPossiblySupplied returns the segments whose supply an open of sw may end. One with no sensor may be live although it is logged as dead.
+// A close in doubt may not have happened, so it is no second supply.
 func (o *Observer) listPossiblySupplied(sw grid.SwitchIndex) []grid.SegmentIndex {
 	e := o.NewEstimate()
-	return slices.DeleteFunc(o.FindInterrupted(sw), func(segment grid.SegmentIndex) bool { return o.Draft.IsDead(segment) && e.IsMeasured(segment) })
+	return slices.DeleteFunc(o.FindInterruptedWith(sw, o.Draft.IsClosed), func(segment grid.SegmentIndex) bool { return o.Draft.IsDead(segment) && e.IsMeasured(segment) })
 }

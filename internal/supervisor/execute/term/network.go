@@ -48,8 +48,13 @@ func (t *Term) FindDeadComponent(segment grid.SegmentIndex) []grid.SegmentIndex 
 
 // FindInterrupted returns the segments that lose their path to a source if sw opens.
 func (t *Term) FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex {
+	return t.FindInterruptedWith(sw, t.Draft.MayBeClosed)
+}
+
+// FindInterruptedWith is FindInterrupted with the positions of isClosed.
+func (t *Term) FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex {
 	for _, segment := range t.Model.Switches[sw].Segments {
-		side := t.Walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && t.Draft.MayBeClosed(other) }, segment)
+		side := t.Walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }, segment)
 		if !side.IsSupplied() && len(side.Segments) > 0 {
 			return side.Segments
 		}
