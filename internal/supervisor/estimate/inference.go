@@ -130,8 +130,8 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 		deads, deadJoints := e.listEquipotential(segment, s)
 		for _, dead := range deads {
 			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
-				if !s.device.Remote && phase < dead.phase {
-					continue // An unmarked close of s may have ended this outage.
+				if phase < dead.phase && (!s.device.Remote || e.isOnlyKnownSupply(s, dead)) {
+					continue // An unmarked close of s, or one whose log entry is lost, may have ended this outage.
 				}
 				lives, liveJoints := e.listEquipotential(other, s)
 				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
@@ -146,6 +146,12 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 		}
 	}
 	return false
+}
+
+// isOnlyKnownSupply reports that s counts as closed, that the records of segment end live, and that no known position supplies it without s.
+func (e *Estimate) isOnlyKnownSupply(s *switchState, segment *segmentState) bool {
+	_, hasOtherSupply := e.findIsland(segment.index, func(t terminal) bool { return t.switchState != s && t.isKnownClosed() })
+	return s.isKnownClosed() && isLivePhase(segment.phase) && !hasOtherSupply
 }
 
 // mayAwaitMarkedClose reports that a crew may have yet to make the close that the mark of s announced, in a dead phase of one side.
