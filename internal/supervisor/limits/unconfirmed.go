@@ -66,7 +66,7 @@ type loadGroup struct {
 }
 
 // computeConfirmedFraction combines the fractions of the segments that load e in the normal state. For a source
-// or a feeder it is their mean. No meter need carry the load of a line, a switch or a bus, so there it is the lowest.
+// or a feeder it is computeMeanFraction. No meter need carry the load of a line, a switch or a bus, so there it is the lowest.
 func (c *Checker) computeConfirmedFraction(s State, e exception) float64 {
 	feeder := c.model.Segments[e.violation.Segment].Feeder
 	if feeder == grid.None {
@@ -86,14 +86,17 @@ func (c *Checker) computeConfirmedFraction(s State, e exception) float64 {
 	return fraction
 }
 
-// computeMeanFraction returns the mean fraction of the segments of feeders, weighted by nominal load.
+// computeMeanFraction returns the mean fraction of feeders, weighted by nominal load. Each feeder has the lowest fraction of
+// its segments: a segment's fraction covers all the load behind its meter, so their mean could exceed the true one.
 func (c *Checker) computeMeanFraction(s State, feeders ...grid.FeederIndex) float64 {
 	confirmedKVA, totalKVA := 0.0, 0.0
 	for _, feeder := range feeders {
+		fraction, kva := 1.0, 0.0
 		for _, segment := range c.model.Feeders[feeder].Segments {
-			kva := math.Hypot(c.model.Segments[segment].KW, c.model.Segments[segment].KVAR)
-			confirmedKVA, totalKVA = confirmedKVA+s.GetSegmentFraction(segment)*kva, totalKVA+kva
+			fraction = min(fraction, s.GetSegmentFraction(segment))
+			kva += math.Hypot(c.model.Segments[segment].KW, c.model.Segments[segment].KVAR)
 		}
+		confirmedKVA, totalKVA = confirmedKVA+fraction*kva, totalKVA+kva
 	}
 	if totalKVA == 0 {
 		return 1

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
@@ -20,9 +19,10 @@ const (
 
 // currentCurve holds the load flows of one feeder at common scales of its segments, each solved on first use.
 type currentCurve struct {
-	view    presentView
-	live    liveFeeder
-	results map[int]*powerflow.Result
+	view presentView
+	live liveFeeder
+	// ampsByIndex holds copies of the currents, since the solver reuses its result.
+	ampsByIndex map[int]map[grid.SwitchIndex]float64
 }
 
 // getScale rises linearly from 0 to the forecast, and geometrically above it.
@@ -35,14 +35,18 @@ func (c currentCurve) getScale(index int) float64 {
 }
 
 func (c currentCurve) computeAmps(meter grid.SwitchIndex, index int) float64 {
-	if _, isSolved := c.results[index]; !isSolved {
+	if _, isSolved := c.ampsByIndex[index]; !isSolved {
 		c.view.fitted = make(map[grid.SegmentIndex]float64, len(c.live.Segments))
 		for _, segment := range c.live.Segments {
 			c.view.fitted[segment] = c.getScale(index) * c.view.GetColdFactor(segment)
 		}
-		c.results[index] = c.view.solveFeeder(c.live.feeder)
+		result := c.view.solveFeeder(c.live.feeder)
+		c.ampsByIndex[index] = make(map[grid.SwitchIndex]float64, len(c.live.Parents))
+		for _, sw := range c.live.Parents {
+			c.ampsByIndex[index][sw] = getAmps(result, sw)
+		}
 	}
-	return getAmps(c.results[index], meter)
+	return c.ampsByIndex[index][meter]
 }
 
 // boundScale returns the forecast if it explains the report of meter, and otherwise a lower bound on the common scale that does.
@@ -103,7 +107,7 @@ func (r *Reviewer) confirmForecast(live liveFeeder, meters []grid.SwitchIndex, v
 	if len(meters) == 0 {
 		return
 	}
-	curve := currentCurve{view, live, map[int]*powerflow.Result{}}
+	curve := currentCurve{view, live, map[int]map[grid.SwitchIndex]float64{}}
 	r.confirmBranches(curve, meters)
 	scale, isKnown := curve.boundScale(meters[0])
 	if !isKnown {
