@@ -33,3 +33,20 @@ func TestEmptyReplicaVotesBesideADivergedPeerThatNeverRestarted(t *testing.T) {
 		t.Error("no leader is elected after the replacement of the diverged replica")
 	}
 }
+
+func TestStalledLeaderStepsDownWhileAReplicaIsDown(t *testing.T) {
+	c, order := newSettledCluster(0, 3)
+	c.loseEntries(order)
+	c.commitEntries(5, time.Second)
+	c.healLinks()
+	c.runFor(4 * time.Second)
+	leader := c.findLeader()
+	c.crashReplica(order[1] + order[2] - leader)
+	c.proposeEntry()
+	knownbug.ExpectFailure(t, "absent-replica-hides-stalled-leader", func() error {
+		if !c.runUntil(time.Minute, func() bool { return !c.getStatus(leader).Leading }) {
+			return errors.New("the leader still leads after a minute with no commit")
+		}
+		return nil
+	})
+}
