@@ -83,10 +83,13 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 }
 
 // hasFaultAfterRecords reports that no switch of s is in contact, that their records do not show the end of its fault,
-// and that a switch with no controller borders s, or has a sighting beside a joined segment that has no sensor either.
+// and, unless the fault is located, that a switch with no controller borders s, or has a sighting beside a joined segment that has no sensor either.
 func (e *Estimate) hasFaultAfterRecords(s *segmentState) bool {
 	if s.hasSensor() {
 		return false
+	}
+	if e.HasLocatedFinding(s.index) {
+		return true
 	}
 	unsensed, _ := e.walk(s.index, func(t terminal) bool {
 		return t.isKnownClosed() && !e.isSource(t.getFarSegment()) && !e.getSegment(t.getFarSegment()).hasSensor()
@@ -105,7 +108,7 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured || !t.device.Remote && !far.hasSensor()) {
 		return false // The loss that the fault caused may have been dropped, and a closed mark may precede its close.
 	}
-	if e.hasFailedTestBehindMark(far) || witness != nil && !witness.hasSensor() && e.hasFaultAfterRecords(far) {
+	if !isDeadPhase(far.phase) && e.HasLocatedFinding(far.index) || e.hasFailedTestBehindMark(far) || witness != nil && !witness.hasSensor() && e.hasFaultAfterRecords(far) {
 		return false
 	}
 	hasReturned := witness != nil && len(witness.losses) > 0
@@ -283,6 +286,23 @@ func (e *Estimate) IsSensed(segment grid.SegmentIndex) bool {
 // IsSensedLive is IsMeasuredLive for a segment with a switch in contact. The record of a silent switch stays live during an outage.
 func (e *Estimate) IsSensedLive(segment grid.SegmentIndex) bool {
 	return e.IsSensed(segment) && e.IsMeasuredLive(segment)
+}
+
+// HasLocatedFinding reports that a standing finding places a fault in segment.
+func (e *Estimate) HasLocatedFinding(segment grid.SegmentIndex) bool {
+	f := e.findStandingFinding(e.getMatchedSegment(segment))
+	return f != nil && f.Verdict >= InZone
+}
+
+// HasReportedSupply reports that controllers in contact show segment live, or, if it is unmeasured,
+// all that unmoved joints connect to it. Their reports must be newer than any finding that places a fault in segment.
+func (e *Estimate) HasReportedSupply(segment grid.SegmentIndex) bool {
+	s := e.getMatchedSegment(segment)
+	sensors := []*segmentState{s}
+	if s.phase == unmeasured {
+		sensors = e.listJoinedSensors(s, terminal.isUnmovedJoint)
+	}
+	return slices.ContainsFunc(sensors, func(sensor *segmentState) bool { return e.IsSensedLive(sensor.index) }) && !e.HasLocatedFinding(s.index)
 }
 
 // misalignmentMargin is how long after a change a switch must still lack it to count as misaligned.

@@ -111,10 +111,10 @@ func listSimplerCases(c crewCase) (simpler []crewCase) {
 }
 
 // shrinkCrewCase returns a case with a violation of the same kind, none of whose simpler cases has one.
-func shrinkCrewCase(t *testing.T, c crewCase, kind error) crewCase {
+func shrinkCrewCase(t *testing.T, c crewCase, kind error, playCase func(*testing.T, crewCase) error) crewCase {
 	simpler := listSimplerCases(c)
 	for index, passCount := 0, 0; passCount < len(simpler); {
-		if candidate := simpler[index%len(simpler)]; errors.Is(playCrewCase(t, candidate), kind) {
+		if candidate := simpler[index%len(simpler)]; errors.Is(playCase(t, candidate), kind) {
 			c, simpler, passCount = candidate, listSimplerCases(candidate), 0
 		} else {
 			index, passCount = index+1, passCount+1
@@ -138,7 +138,7 @@ func TestRandomCrewSequences(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if c, err := playRandomCrewCase(t, seed); err != nil {
-				shrunk := shrinkCrewCase(t, c, errors.Unwrap(err))
+				shrunk := shrinkCrewCase(t, c, errors.Unwrap(err), playCrewCase)
 				t.Errorf("%v; replay with -log -crew-case '%v'", playCrewCase(t, shrunk), shrunk)
 			}
 		})

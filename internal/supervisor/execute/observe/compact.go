@@ -103,7 +103,7 @@ func (o *Observer) listSides(switches []grid.SwitchIndex) (segments []grid.Segme
 // no supply depends on sw, or that of a suspect does, and no sensor behind sw is live.
 func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bool {
 	dependent := slices.Clone(o.FindInterrupted(sw))
-	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) || slices.ContainsFunc(dependent, e.IsUnprovedBehindMark)
+	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) || slices.ContainsFunc(dependent, e.IsUnprovedBehindMark) || o.containsTripSuspect(dependent)
 	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsSensedLive)
 }
 

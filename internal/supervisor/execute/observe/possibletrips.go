@@ -86,15 +86,33 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 }
 
 // listConnectedSegments returns the members of zone that are joined to sw within zone, or whose supply is sensed or needs no closed mark.
+// A switch that was marked closed after an open joins nothing, since that mark may precede its close.
+// Neither does a silent switch within zone, which may have opened at the trip.
 func (o *Observer) listConnectedSegments(sw grid.SwitchIndex, zone []grid.SegmentIndex) []grid.SegmentIndex {
 	e := o.NewEstimate()
 	inner := slices.DeleteFunc(slices.Clone(o.Model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool { return !slices.Contains(zone, side) })
+	mayHaveOpened := func(other grid.SwitchIndex) bool {
+		device := &o.Model.Switches[other]
+		return device.Remote && o.Contacts.IsSilent(other) && slices.Contains(zone, device.Segments[grid.From]) && slices.Contains(zone, device.Segments[grid.To])
+	}
+	passesSupply := func(other grid.SwitchIndex) bool { return o.mayBeClosedWithoutMark(other) && !mayHaveOpened(other) }
 	joined := slices.Clone(o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return o.Draft.MayBeClosed(other) && slices.Contains(zone, far)
+		isMarkedReclosed := !o.mayBeClosedWithoutMark(other) && o.Draft.Switch(other).Inferred.GetLastOpenMs() != 0
+		return o.Draft.MayBeClosed(other) && (other == sw || !isMarkedReclosed) && !mayHaveOpened(other) && slices.Contains(zone, far)
 	}, inner...).Segments)
 	return slices.DeleteFunc(slices.Clone(zone), func(segment grid.SegmentIndex) bool {
 		return !slices.Contains(joined, segment) &&
-			(o.Draft.IsDead(segment) || !e.IsSensedLive(segment) && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied())
+			(o.Draft.IsDead(segment) || !e.IsSensedLive(segment) && !o.Walker.WalkClosed(passesSupply, segment).IsSupplied())
+	})
+}
+
+// containsTripSuspect reports that one of segments lies in the zone of a possible trip, and has had no repair since.
+func (o *Observer) containsTripSuspect(segments []grid.SegmentIndex) bool {
+	return slices.ContainsFunc(o.Draft.ListPossibleTrips(), func(sw grid.SwitchIndex) bool {
+		record := o.Draft.Switch(sw)
+		return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+			return slices.Contains(record.TripZone, int32(segment)) && o.Draft.Segment(segment).RepairedMs < record.TripBeforeMs
+		})
 	})
 }
 

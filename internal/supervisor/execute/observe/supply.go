@@ -53,6 +53,8 @@ type sectionSupply struct {
 	lossTimes []time.Duration
 	// unconfirmed lists the live segments for which a heartbeat, which is no event, may yet show that the supply has not reached them.
 	unconfirmed []grid.SegmentIndex
+	// unrefuted lists the segments for which needsFaultFinding holds.
+	unrefuted []grid.SegmentIndex
 	// supplied lists the segments whose hold ends.
 	supplied []grid.SegmentIndex
 	origins  []originChange
@@ -64,6 +66,9 @@ func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIn
 	for _, segment := range s.segments {
 		if len(e.ListOutages(segment, t.Draft.Segment(segment).OutageCount)) > 0 {
 			s.ended = append(s.ended, segment)
+		}
+		if needsFaultFinding(t, e, segment) {
+			s.unrefuted = append(s.unrefuted, segment)
 		}
 		record := t.Draft.Segment(segment)
 		isHeldLive := (record.Held || isHoldSuspended(record)) && !isDead(t, e, segment)
@@ -131,11 +136,36 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	for i := range earlier {
 		o.shareOutageStart(s.estimate, grid.SegmentIndex(earlier[i].Index))
 	}
+	for _, segment := range s.unrefuted {
+		o.markInZone(segment)
+	}
 }
 
 // isDead reports that segment has no supply. One that holds a known fault, or was probed, counts as dead until it has outlasted a trip.
 func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	return e.IsDead(segment) || (t.Draft.HoldsKnownFault(segment) || t.Draft.IsDead(segment) && t.Draft.Segment(segment).Probed) && !e.IsSettled(segment)
+	return e.IsDead(segment) || hasUnrefutedFault(t, e, segment) || (t.Draft.HoldsKnownFault(segment) || t.Draft.IsDead(segment) && t.Draft.Segment(segment).Probed) && !e.IsSettled(segment)
+}
+
+// hasUnrefutedFault reports that segment is logged with a fault, and that no controller has reported its supply.
+// A supply that is only inferred ends no fault: a closed mark may precede its close, and a silent switch may have opened.
+func hasUnrefutedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	return t.Draft.HoldsKnownFault(segment) && !e.HasReportedSupply(segment)
+}
+
+// needsFaultFinding reports that the verdict of an unrefuted fault, against which every close is checked, needs a finding to keep it.
+func needsFaultFinding(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	if !hasUnrefutedFault(t, e, segment) {
+		return false
+	}
+	if verdict := e.GetVerdict(segment); verdict < estimate.InZone {
+		// Late reports may clear a dead segment. A mark may put its zone in doubt, which must allow no line test.
+		return !e.IsDead(segment) || !e.IsMeasured(segment) && verdict != estimate.Clear && verdict.AllowsLineTest()
+	}
+	// An inferred supply lowers the verdict once it has lasted. No event announces that, so its start counts.
+	return !e.IsSensed(segment) && !e.HasLocatedFinding(segment) &&
+		slices.ContainsFunc(t.Walker.WalkClosed(t.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
+			return t.Draft.IsDead(member) && !e.IsDead(member)
+		})
 }
 
 func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {

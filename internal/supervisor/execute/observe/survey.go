@@ -21,6 +21,8 @@ type Survey struct {
 	outdated []grid.SegmentIndex
 	// untested lists the segments whose assumed lost line test the records refute.
 	untested []grid.SegmentIndex
+	// unrefuted lists the segments for which needsFaultFinding holds.
+	unrefuted []grid.SegmentIndex
 	// extendsTest means that one of the tests of outdated has a suspect under which it is not logged.
 	extendsTest bool
 }
@@ -37,7 +39,7 @@ type sighting struct {
 
 // ChangesInputs reports that recording the survey changes what the area must be planned from.
 func (s *Survey) ChangesInputs() bool {
-	return len(s.sightings)+len(s.origins)+len(s.untested) > 0 || s.extendsTest
+	return len(s.sightings)+len(s.origins)+len(s.untested)+len(s.unrefuted) > 0 || s.extendsTest
 }
 
 // SurveyArea compares a dead area with its estimate. It changes nothing.
@@ -55,7 +57,9 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 	}
 	survey.origins = listOriginChanges(t, e, area, nil)
 	for _, segment := range area {
-		if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
+		if needsFaultFinding(t, e, segment) {
+			survey.unrefuted = append(survey.unrefuted, segment)
+		} else if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
 			survey.conditions = append(survey.conditions, conditionChange{segment, condition})
 		}
 		if extendsTest := slices.ContainsFunc(e.ListFailedSets(segment), hasUnloggedSuspect); extendsTest || !isDead(t, e, segment) || hasVoidTest(e, segment) {
@@ -144,6 +148,9 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 			o.carryInferredFault(change.segment)
 			o.markLateralsUnproved(change.segment)
 		}
+	}
+	for _, segment := range survey.unrefuted {
+		o.markInZone(segment)
 	}
 	o.recordOrigins(survey.origins)
 	for _, segment := range survey.untested { // A sighting may assume a new test, so it comes later.
