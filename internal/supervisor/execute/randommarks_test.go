@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -158,4 +159,10 @@ func TestReportEndsAFaultThatAnInferredSupplyKept(t *testing.T) {
 		p.advanceTime(settleTime)
 		p.expectOutages("")
 	}
+}
+
+func TestEarlyClosedMarkKeepsAPossibleTrip(t *testing.T) {
+	knownbug.ExpectFailure(t, "early-fuse-mark-erases-possible-trip", func() error {
+		return playMarkCase(t, parseCrewCase("a1-a2:fuse a2-a3:manual a2-a4:fuse | false | fault a3, premark a1-a2"))
+	})
 }
