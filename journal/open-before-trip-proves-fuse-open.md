@@ -9,3 +9,5 @@ Found by `fuzz`, with seed 300073897. A crew opened a manual switch 88 ms before
 **Cost.** A fuse that blew together with that switch's trip may need an inspection.
 
 **Test.** The regression case of this name in `internal/check/fuzz`.
+
+**Open.** Under seed 44, the same case still counts the fuse as open. Its copy `open-before-trip-still-proves-fuse-open` plays that seed, and is expected to fail.
