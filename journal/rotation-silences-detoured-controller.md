@@ -8,7 +8,11 @@ Then run `key revoke` for a switch on another feeder, or `key add` again, or res
 **Seen.** Its position becomes `unknown`, an operator's open is refused, and a do-not-operate tag is not confirmed. A loss of voltage at the switch brought it back.
 It does not happen if its key file has one generation, or after a rolling restart.
 
-**Likely cause.** `ReplicaEndpoint.SetKeys` and a restart forget the controller's generation, so the leader polls in the oldest. The controller [takes that only as a poll](retired-key-still-commands-switches.md),
+**Cause.** `ReplicaEndpoint.SetKeys` and a restart forget the controller's generation, so the leader polls in the oldest. The controller [takes that only as a poll](retired-key-still-commands-switches.md),
 and `queueLeaderlessReply` ignores `UsesDetours`. The reply and the heartbeats go only by the failed uplink, so no replica learns the generation.
 
-**Open.** `TestReplyToAnOlderGenerationTakesADetour` in `internal/controller`.
+**Fix.** If such a poll used detours, its reply also goes through up to two neighbours, to the replica that polled. The poll still changes nothing else, so a retired key commands nothing.
+
+**Cost.** Up to two more copies of a full report for each such poll.
+
+**Test.** `TestReplyToAnOlderGenerationTakesADetour` in `internal/controller`.

@@ -52,12 +52,24 @@ func (c *Controller) sendDetours(now time.Duration, report *fieldlink.Report, re
 	if count == 0 {
 		return
 	}
-	report.Flags |= fieldlink.FlagDetour
 	for _, via := range c.chooseDetours(count) {
 		replica = c.findNextReplica(replica, c.uplink.schedule.ReachableReplicas)
-		if forward, hasLink := c.endpoint.SealForward(via, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), report).Data); hasLink {
-			c.transmit(now, forward)
-		}
+		c.sendDetour(now, report, replica, via)
+	}
+}
+
+// sendLeaderlessDetours sends copies of the reply to a leaderlessPoll, all to the replica that polled.
+// Such a poll does not update lastHop, which may have failed since, so a second peer gets a copy too.
+func (c *Controller) sendLeaderlessDetours(now time.Duration, report *fieldlink.Report, replica int) {
+	for _, via := range c.chooseDetours(2) {
+		c.sendDetour(now, report, replica, via)
+	}
+}
+
+func (c *Controller) sendDetour(now time.Duration, report *fieldlink.Report, replica int, via fieldlink.Address) {
+	report.Flags |= fieldlink.FlagDetour
+	if forward, hasLink := c.endpoint.SealForward(via, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), report).Data); hasLink {
+		c.transmit(now, forward)
 	}
 }
 

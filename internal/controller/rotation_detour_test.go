@@ -1,12 +1,10 @@
 package controller
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/knownbug"
 )
 
 func TestReplyToAnOlderGenerationTakesADetour(t *testing.T) {
@@ -30,10 +28,7 @@ func TestReplyToAnOlderGenerationTakesADetour(t *testing.T) {
 	if countDetours(testKeys) == 0 {
 		t.Fatal("no reply takes a detour with one key generation")
 	}
-	knownbug.ExpectFailure(t, "rotation-silences-detoured-controller", func() error {
-		if countDetours(createRotatedKeys()) == 0 {
-			return errors.New("no reply to 5 polls takes a detour with two key generations")
-		}
-		return nil
-	})
+	if countDetours(createRotatedKeys()) == 0 {
+		t.Error("no reply to 5 polls takes a detour with two key generations")
+	}
 }

@@ -43,10 +43,16 @@ type uplink struct {
 	replyUsesDetours bool
 	// replyAfter limits the rate of replies. A repeat of the current command gets none before commandReplyAfter.
 	replyAfter, commandReplyAfter time.Duration
-	// leaderlessPolls holds the stamp of each replica that has polled with no term, and is owed a reply.
-	leaderlessPolls map[int]receivedStamp
+	// leaderlessPolls holds the last poll of each replica that has polled with no term, and is owed a reply.
+	leaderlessPolls map[int]leaderlessPoll
 	// sampleAfter keeps status timestamps strictly increasing.
 	sampleAfter time.Duration
+}
+
+// leaderlessPoll is a poll with no term, or any message in an older key generation.
+type leaderlessPoll struct {
+	asked       receivedStamp
+	usesDetours bool
 }
 
 func (c *Controller) startUplink(now time.Duration) {
@@ -103,9 +109,9 @@ func (u *uplink) observeProbe(now time.Duration, m *fieldlink.Downlink) {
 // replica's own stamp, which proves it fresh, and nothing else changes.
 func (c *Controller) queueLeaderlessReply(now time.Duration, replica int, m *fieldlink.Downlink) {
 	if c.uplink.leaderlessPolls == nil {
-		c.uplink.leaderlessPolls = map[int]receivedStamp{}
+		c.uplink.leaderlessPolls = map[int]leaderlessPoll{}
 	}
-	c.uplink.leaderlessPolls[replica] = newReceivedStamp(now, m)
+	c.uplink.leaderlessPolls[replica] = leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours}
 }
 
 func (c *Controller) getUplinkDeadline() time.Duration {
@@ -127,6 +133,7 @@ func (c *Controller) sendReport(now time.Duration) {
 	var (
 		report               fieldlink.Report
 		replica, detourCount int
+		poll                 leaderlessPoll
 	)
 	switch isChange, isHeartbeat := c.advanceChangeTimer(now), u.advanceHeartbeatTimer(now); {
 	case isChange || isHeartbeat:
@@ -139,7 +146,8 @@ func (c *Controller) sendReport(now time.Duration) {
 		return
 	default:
 		replica = slices.Min(slices.Collect(maps.Keys(u.leaderlessPolls)))
-		report, u.replyAfter = c.sampleReport(now, u.leaderlessPolls[replica]), now+c.pacing.ReplyGap
+		poll = u.leaderlessPolls[replica]
+		report, u.replyAfter = c.sampleReport(now, poll.asked), now+c.pacing.ReplyGap
 		report.Flags |= fieldlink.FlagReply | fieldlink.AllGroups
 		delete(u.leaderlessPolls, replica)
 	}
@@ -154,6 +162,9 @@ func (c *Controller) sendReport(now time.Duration) {
 	report.ProbeGap, u.probeGap, u.hasSagged = u.probeGap, 0, false
 	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
 	c.sendDetours(now, &report, replica, detourCount)
+	if poll.usesDetours {
+		c.sendLeaderlessDetours(now, &report, replica)
+	}
 	c.counters.add(statusesSent)
 	if report.Flags.Has(changeGroups) && report.Clock == u.echo.clock {
 		c.observeSentChanges(now)
