@@ -6,6 +6,8 @@ Found by a tester (a model) on real processes.
 
 **Seen.** The leader committed nothing, but still led and reported `serving` after 30 s. Writes got no answer within 2 s. The tripped breaker became `unknown`, so no position was false.
 
-**Likely cause.** At each heartbeat the leader resets the `stallTime` of an unreachable follower. `isMajorityStalled` then counts it as advancing, while A's answers to heartbeats keep the majority.
+**Cause.** At each heartbeat the leader resets the `stallTime` of an unreachable follower. `isMajorityStalled` then counts it as advancing, while A's answers to heartbeats keep the majority.
 
-**Open.** `TestStalledLeaderStepsDownWhileAReplicaIsDown` in `internal/replication`.
+**Fix.** Only reachable replicas count as advancing, so the leader steps down.
+
+**Test.** `TestStalledLeaderStepsDownWhileAReplicaIsDown` in `internal/replication`.

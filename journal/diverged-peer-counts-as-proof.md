@@ -11,6 +11,11 @@ Found by a tester (a model) on real processes. The fix for [the diverged pair](d
 **Seen.** All three run, and elect no leader in 25 s. B logs `recovery_proved` twice a second, and the status names no problem for it.
 A restart of A ends the wait. If A restarts before step 3, a leader follows B's start within 5 s.
 
-**Likely cause.** A still reports itself as trusted, so `evaluateReports` takes `recovery_proved` and never reaches `arePeersDeadlocked`. B then does not vote, and A and C refuse each other.
+**Cause.** A still reports itself as trusted, so `evaluateReports` takes `recovery_proved` and never reaches `arePeersDeadlocked`. B then does not vote, and A and C refuse each other.
 
-**Open.** `TestEmptyReplicaVotesBesideADivergedPeerThatNeverRestarted` in `internal/replication`.
+**Fix.** A replica whose committed entries a leader or a candidate contradicts no longer reports itself as trusted, just as after its restart.
+B then joins by `recovery_from_minority`. Its vote needs every replica's report and a recovery quorum of the witnesses, so no secured entry is lost.
+
+**Cost.** Beside a diverged replica, a follower that lost its disk needs the witnesses too, and 4 s with no leader.
+
+**Tests.** `TestEmptyReplicaVotesBesideADivergedPeerThatNeverRestarted`, `TestEmptyReplicaVotesBesideADivergedPeerThatHeardNoLeader` and `TestEmptyFollowerRecoversBesideADivergedPeer` in `internal/replication`.

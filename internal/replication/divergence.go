@@ -44,6 +44,9 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipL
 	return false
 }
 
+// isContradicted reports that a leader or a candidate contradicted the committed entries within the last WitnessWindow.
+func (n *Node) isContradicted() bool { return n.now-n.contradictedAt < WitnessWindow }
+
 // handleDivergence is the leader's side of the exchange.
 func (n *Node) handleDivergence(from int, divergence *replicationpb.Divergence) {
 	switch last, follower := (position{divergence.Term, divergence.Index}), &n.peers[from].follower; {

@@ -303,7 +303,7 @@ func (n *Node) sendHeartbeats() {
 		n.counters["step_down"]++
 		n.logger.Warn("leader lost its majority", "term", n.log.term, "reachable", reachableCount)
 		n.restartRaft()
-	case n.isMajorityStalled():
+	case n.isMajorityStalled(reachableCount):
 		n.stepDownAsStalled()
 	case n.status.Leading:
 		n.startProofRound()

@@ -30,7 +30,7 @@ func (n *Node) FindObstacle() Obstacle {
 	_, longest, _ := n.summarizeReports()
 	longest.advanceTo(n.log.getLast())
 	switch heardCount := n.countAnswers(members); {
-	case n.now-n.contradictedAt < WitnessWindow:
+	case n.isContradicted():
 		return Obstacle{Kind: HasDiverged}
 	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:
 	case r.isLost && !r.hasJoined && r.witnessPhase != witnessesCollecting:

@@ -385,7 +385,8 @@ func (n *Node) checkCaughtUp() {
 func (n *Node) isProved() bool { return n.now >= n.recovery.provedFrom }
 
 // sendReports answers probes. It runs last in a Flush, when everything that this
-// replica has acknowledged is in the log.
+// replica has acknowledged is in the log. A diverged replica does not report itself as trusted:
+// a peer that it proved would wait for an election in which the two histories refuse each other.
 func (n *Node) sendReports() {
 	for replica := range n.peers {
 		if !n.peers[replica].isReportDue {
@@ -395,7 +396,7 @@ func (n *Node) sendReports() {
 		last, commit := n.log.getLast(), n.log.getPosition(n.log.commit)
 		n.sendEnvelope(replica, &replicationpb.Envelope{Report: &replicationpb.Report{
 			Term: n.log.term, LastTerm: last.term, LastIndex: last.index, CommitTerm: commit.term, CommitIndex: commit.index,
-			Trusted: n.recovery.isTrusted, Lost: n.recovery.isLost,
+			Trusted: n.recovery.isTrusted && !n.status.Diverged && !n.isContradicted(), Lost: n.recovery.isLost,
 		}})
 	}
 }

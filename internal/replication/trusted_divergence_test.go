@@ -1,11 +1,9 @@
 package replication_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/replication/memstore"
 )
 
@@ -22,16 +20,27 @@ func TestEmptyReplicaVotesBesideADivergedPeerThatNeverRestarted(t *testing.T) {
 	c.hasWitnesses = true
 	c.restartOnStore(order[1], memstore.New())
 	hasLeader := func() bool { return c.findLeader() >= 0 }
-	knownbug.ExpectFailure(t, "diverged-peer-counts-as-proof", func() error {
-		if !c.runUntil(30*time.Second, hasLeader) {
-			return errors.New("three running replicas elect no leader within 30 s")
-		}
-		return nil
-	})
+	if !c.runUntil(30*time.Second, hasLeader) {
+		t.Error("three running replicas elect no leader within 30 s")
+	}
 	c.restartOnStore(order[0], memstore.New())
 	if !c.runUntil(30*time.Second, hasLeader) {
 		t.Error("no leader is elected after the replacement of the diverged replica")
 	}
+}
+
+func TestEmptyReplicaVotesBesideADivergedPeerThatHeardNoLeader(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.loseEntries(order)
+		c.commitEntries(5, time.Second)
+		c.runFor(4 * time.Second)
+		c.crashReplica(order[1])
+		c.runFor(2 * time.Second)
+		c.healLinks()
+		c.hasWitnesses = true
+		c.restartOnStore(order[1], memstore.New())
+		c.commitEntries(1, 30*time.Second)
+	})
 }
 
 func TestStalledLeaderStepsDownWhileAReplicaIsDown(t *testing.T) {
@@ -43,10 +52,20 @@ func TestStalledLeaderStepsDownWhileAReplicaIsDown(t *testing.T) {
 	leader := c.findLeader()
 	c.crashReplica(order[1] + order[2] - leader)
 	c.proposeEntry()
-	knownbug.ExpectFailure(t, "absent-replica-hides-stalled-leader", func() error {
-		if !c.runUntil(time.Minute, func() bool { return !c.getStatus(leader).Leading }) {
-			return errors.New("the leader still leads after a minute with no commit")
-		}
-		return nil
+	if !c.runUntil(time.Minute, func() bool { return !c.getStatus(leader).Leading }) {
+		t.Error("the leader still leads after a minute with no commit")
+	}
+}
+
+// The diverged replica proves no recovery, so the leader must step down before the empty one can join.
+func TestEmptyFollowerRecoversBesideADivergedPeer(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.loseEntries(order)
+		c.commitEntries(5, time.Second)
+		c.healLinks()
+		c.runFor(4 * time.Second)
+		c.hasWitnesses = true
+		c.restartOnStore(order[1]+order[2]-c.findLeader(), memstore.New())
+		c.commitEntries(1, 30*time.Second)
 	})
 }
