@@ -7,6 +7,13 @@ Cut every radio but the breaker's, and lower the last two loads to 0.75. Put a f
 
 **Seen.** The last close puts 2,559 kW on the feeder, although the breaker had measured 2,000 kW in the normal state. With the radios up, the last segment waits.
 
-**Likely cause.** `confirmBranches` stores nothing behind a silent meter, and `confirmForecast` overwrites the feeder's sample with that of the first segment.
+**Cause.** `confirmBranches` stored nothing behind a silent meter, and `confirmForecast` overwrote the feeder's sample with that of the first segment.
 
-**Open.** `TestLivePartKeepsTheFeederMeasurementOfSilentBranches` in `internal/supervisor/execute`.
+**Fix.** A segment behind a meter with no usable sample stores the scale of the next meter upstream, and keeps it while dead.
+That scale can only lower the segment's sample, so the change admits no new close.
+
+**Cost.** The lower sample lasts until the segment is measured again while live. Where the normal-state exception applies, its cold load counts until then, and the segment may wait.
+
+**Limit.** The scale from upstream is a mean. A line behind the silent meter may carry less, which no meter has shown.
+
+**Test.** `TestLivePartKeepsTheFeederMeasurementOfSilentBranches` in `internal/supervisor/execute`.

@@ -7,6 +7,11 @@ Cold load reaches 1.5 in 20 s, and lasts 900 s. Put a fault on the second segmen
 
 **Seen.** The last close puts 3,021 kW on the feeder, 13 minutes before the normal state would break its rating. With the step after 2 hours, the last segment waits.
 
-**Likely cause.** The lower levels of `assessScope` scale measured load down with the forecast, and `nearState` applies only if the peak is distant.
+**Cause.** The lower levels of `assessScope` scaled measured load down with the forecast, and `nearState` applied only if the peak was distant.
 
-**Open.** `TestNearExceptedStepExcusesNoColdLoadOnMeasuredLoad` in `internal/supervisor/execute`.
+**Fix.** A state that needs the exception is also checked at the step in force, with measured load in full and with cold load.
+The same goes for the checked steps between that one and the highest near step. No level was removed, so the change admits no new close.
+
+**Cost.** One more load flow for each such step that measured load exceeds. If measured load alone breaks the limit, the segment waits, as it does before a distant step.
+
+**Test.** `TestNearExceptedStepExcusesNoColdLoadOnMeasuredLoad` in `internal/supervisor/execute`.

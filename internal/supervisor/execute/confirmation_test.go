@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -14,7 +13,9 @@ func TestNearExceptedStepExcusesNoColdLoadOnMeasuredLoad(t *testing.T) {
 	f := startFixture(t, rateBackup(1050), rateFeederA(4050))
 	f.setForecast(0, 1/(1.125*1.125), (15 * time.Minute).Seconds(), 1.3)
 	f.repairWithColdLoad("a2")
-	knownbug.ExpectFailure(t, "near-step-excuses-measured-load", func() error { return f.checkLastSegmentWaits() })
+	if err := f.checkLastSegmentWaits(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestLivePartKeepsTheFeederMeasurementOfSilentBranches(t *testing.T) {
@@ -29,7 +30,9 @@ func TestLivePartKeepsTheFeederMeasurementOfSilentBranches(t *testing.T) {
 	f.advanceTime(3 * time.Minute)
 	removeFault()
 	f.repairAndReturn("a2")
-	knownbug.ExpectFailure(t, "live-part-replaces-feeder-measurement", func() error { return f.checkLastSegmentWaits() })
+	if err := f.checkLastSegmentWaits(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // checkLastSegmentWaits returns an error unless a4 is the only dead segment.

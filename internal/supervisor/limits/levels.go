@@ -27,11 +27,15 @@ type loadLevel struct {
 	lowestScale float64
 }
 
-// nearState is a State without the forecast steps that follow the end of cold load. An exception at those must not excuse measured load.
-type nearState struct{ State }
+// nearState is a State at one forecast scale that can apply before cold load ends, with measured load in full.
+// An exception at a higher step must not excuse measured load.
+type nearState struct {
+	State
+	scale float64
+}
 
 func (s nearState) WarmScale(segment grid.SegmentIndex) float64 {
-	return max(s.GetNearScale(), s.GetMeasuredScale(segment))
+	return max(s.scale, s.GetMeasuredScale(segment))
 }
 
 func (s nearState) LoadScale(segment grid.SegmentIndex) float64 {
@@ -77,6 +81,12 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 		}
 		return result.Violation.Kind == 0
 	}
+	// isWithinLimits scales measured load down with the forecast, which is wrong from the step in force upward.
+	addMeasuredLevel := func(scale float64) {
+		if result.Violation.Kind == 0 && len(c.exceptions) > 0 && scale < min(s.GetNearScale(), peakScale) && c.hasMeasuredLoadAbove(s, scale) {
+			addLevel(nearState{s, scale}, loadLevel{scale, 1, scale})
+		}
+	}
 	needsLowestScale := len(scales) > 1 && scales[0] < peakScale && (c.flow.hasSupport || len(c.exceptions) > 0)
 	if needsLowestScale && isWithinLimits(scales[0]) && len(c.exceptions) > 0 {
 		indexes := c.selectLevels(scales)
@@ -88,15 +98,29 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 			if !isWithinLimits(scales[index]) {
 				break
 			}
+			if scales[index] > s.GetPresentScale() {
+				addMeasuredLevel(scales[index])
+			}
 		}
 	}
+	addMeasuredLevel(s.GetPresentScale())
 	if nearScale := s.GetNearScale(); result.Violation.Kind == 0 && len(c.exceptions) > 0 && nearScale < peakScale {
-		addLevel(nearState{s}, loadLevel{nearScale, 1, nearScale})
+		addLevel(nearState{s, nearScale}, loadLevel{nearScale, 1, nearScale})
 	}
 	if result.Violation.Kind == 0 && len(c.exceptions) > 0 {
 		isWithinLimits(c.listUnconfirmedThresholds(s)...)
 	}
 	return result
+}
+
+// hasMeasuredLoadAbove reports that a segment of the checked tree has a measured scale above scale.
+func (c *Checker) hasMeasuredLoadAbove(s State, scale float64) bool {
+	for i := range c.flow.nodes {
+		if s.GetMeasuredScale(c.flow.nodes[i].segment) > scale {
+			return true
+		}
+	}
+	return false
 }
 
 // selectLevels returns ascending indexes of scales: the samples, and both neighbours of each point

@@ -30,6 +30,8 @@ type State interface {
 	GetSegmentFraction(grid.SegmentIndex) float64
 	// GetMeasuredScale returns the segment's measured scale if that was above the forecast, and otherwise 0.
 	GetMeasuredScale(grid.SegmentIndex) float64
+	// GetPresentScale returns the scale of the forecast step in force. It is read only together with GetMeasuredScale.
+	GetPresentScale() float64
 	// GetNearScale bounds the forecast until the cold load of a close that is released now has ended.
 	GetNearScale() float64
 }
@@ -42,6 +44,9 @@ func (ExactForecast) GetSegmentFraction(grid.SegmentIndex) float64 { return 1 }
 
 // GetMeasuredScale implements State.
 func (ExactForecast) GetMeasuredScale(grid.SegmentIndex) float64 { return 0 }
+
+// GetPresentScale implements State.
+func (ExactForecast) GetPresentScale() float64 { return math.Inf(1) }
 
 // GetNearScale implements State.
 func (ExactForecast) GetNearScale() float64 { return math.Inf(1) }

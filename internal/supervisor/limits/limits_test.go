@@ -28,6 +28,7 @@ func (s *testState) ForecastScales() []float64                    { return []flo
 func (s *testState) GetSegmentFraction(grid.SegmentIndex) float64 { return 1 }
 func (s *testState) GetMeasuredScale(grid.SegmentIndex) float64   { return 0 }
 func (s *testState) GetNearScale() float64                        { return limits.ExactForecast{}.GetNearScale() }
+func (s *testState) GetPresentScale() float64                     { return limits.ExactForecast{}.GetPresentScale() }
 func (s *testState) LoadScale(grid.SegmentIndex) float64          { return s.warm * s.coldFactor }
 func (s *testState) WarmScale(grid.SegmentIndex) float64          { return s.warm }
 

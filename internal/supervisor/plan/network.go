@@ -294,5 +294,8 @@ func (n *network) GetMeasuredScale(index grid.SegmentIndex) float64 {
 	return n.view.GetMeasuredScale(index)
 }
 
+// GetPresentScale implements limits.State.
+func (n *network) GetPresentScale() float64 { return n.view.GetPresentScale() }
+
 // GetNearScale implements limits.State.
 func (n *network) GetNearScale() float64 { return n.view.GetNearScale() }

@@ -72,28 +72,34 @@ func (c currentCurve) boundScale(meter grid.SwitchIndex) (scale float64, isKnown
 }
 
 // confirmBranches stores, for each live segment, the scale at its nearest meter upstream if that is below the forecast.
+// Behind a meter with no usable sample, the scale from further upstream may only lower the stored one.
 func (r *Reviewer) confirmBranches(curve currentCurve, meters []grid.SwitchIndex) {
 	scales, hasRisen := map[grid.SegmentIndex]float64{}, false
+	isUnmetered := map[grid.SegmentIndex]bool{}
 	for i, segment := range curve.live.Segments {
 		sw := curve.live.Parents[i]
-		scale, isKnown := scales[r.Model.Switches[sw].Across(segment)]
-		if r.Model.Switches[sw].Remote {
-			if !slices.Contains(meters, sw) {
-				continue
-			}
-			if r.MayPrecedeRise(r.Links.Link(sw).SampledAfter) {
-				// A current that does not rise with the forecast would start no measurement.
-				r.measurements[curve.live.feeder].isCurrent = false
-				r.DueFeeders.Schedule(curve.live.feeder, r.Now+term.TransferInterval)
-				continue
-			}
+		parent := r.Model.Switches[sw].Across(segment)
+		scale, isKnown := scales[parent]
+		isUnmetered[segment] = isUnmetered[parent]
+		switch {
+		case !r.Model.Switches[sw].Remote:
+		case !slices.Contains(meters, sw):
+			isUnmetered[segment] = true
+		case r.MayPrecedeRise(r.Links.Link(sw).SampledAfter):
+			// A current that does not rise with the forecast would start no measurement.
+			r.measurements[curve.live.feeder].isCurrent = false
+			r.DueFeeders.Schedule(curve.live.feeder, r.Now+term.TransferInterval)
+			isUnmetered[segment] = true
+		default:
 			if ownScale, isOwnKnown := curve.boundScale(sw); isOwnKnown {
-				scale, isKnown = ownScale, true
+				scale, isKnown, isUnmetered[segment] = ownScale, true, false
 			}
 		}
 		if isKnown && !r.Draft.IsDead(segment) {
-			previous := r.GetSegmentFraction(segment)
-			r.SetBranchSample(segment, scale, scale < curve.view.forecastScale)
+			previous, isBelowForecast := r.GetSegmentFraction(segment), scale < curve.view.forecastScale
+			if !isUnmetered[segment] || isBelowForecast && r.IsWithinBranchSample(segment, scale) {
+				r.SetBranchSample(segment, scale, isBelowForecast)
+			}
 			scales[segment], hasRisen = scale, hasRisen || r.GetSegmentFraction(segment) > previous
 		}
 	}

@@ -28,13 +28,23 @@ func (t *Term) SetBranchSample(segment grid.SegmentIndex, scale float64, isBelow
 // GetSegmentFraction implements limits.State. It is the confirmed fraction of the normal feeder
 // of segment, or that of the segment's lower sample, which lasts while the segment is dead.
 func (t *Term) GetSegmentFraction(segment grid.SegmentIndex) float64 {
-	fraction := t.GetConfirmedFraction(t.Model.Segments[segment].Feeder)
+	return min(t.GetConfirmedFraction(t.Model.Segments[segment].Feeder), t.getBranchFraction(segment))
+}
+
+// IsWithinBranchSample reports that scale, sampled now, confirms no more of the forecast than the stored sample of segment.
+func (t *Term) IsWithinBranchSample(segment grid.SegmentIndex, scale float64) bool {
+	return t.computeFraction(loadSample{scale, t.Now}) <= t.getBranchFraction(segment)
+}
+
+// getBranchFraction returns the fraction that the stored sample of segment confirms, or 1 if it has none.
+func (t *Term) getBranchFraction(segment grid.SegmentIndex) float64 {
 	if sample, exists := t.branchSamples[segment]; exists {
-		fraction = min(fraction, t.computeFraction(sample))
-	} else if logged := t.Draft.Segment(segment).LowLoad; logged != nil {
-		fraction = min(fraction, t.computeFraction(t.convertSample(logged)))
+		return t.computeFraction(sample)
 	}
-	return fraction
+	if logged := t.Draft.Segment(segment).LowLoad; logged != nil {
+		return t.computeFraction(t.convertSample(logged))
+	}
+	return 1
 }
 
 // GetMeasuredScale implements limits.State.

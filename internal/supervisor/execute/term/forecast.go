@@ -73,6 +73,14 @@ func (t *Term) MayPrecedeRise(sampledAt time.Duration) bool {
 	return len(steps) > 0 && steps[0].Scale < t.GetScaleInForce(sampledAt)
 }
 
+// GetPresentScale implements limits.State.
+func (t *Term) GetPresentScale() float64 {
+	if t.forecast.first == nil {
+		return t.Settings.PeakScale
+	}
+	return t.forecast.first.Scale
+}
+
 // GetNearScale implements limits.State.
 func (t *Term) GetNearScale() float64 { return t.forecast.nearScale }
 
