@@ -112,6 +112,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
 | [advised-tie-takes-supply-from-blown-fuse](advised-tie-takes-supply-from-blown-fuse.md) | A crew was told to close a tie to a lateral whose fuse may have blown |
 | [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
+| [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
 | [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
 | [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks (open) |
@@ -539,6 +540,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
 | [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
 | [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |
+| [tie-mark-clears-suspect-beside-fuse](tie-mark-clears-suspect-beside-fuse.md) | An early closed mark of a tie clears the segment beside a possibly tripped fuse |
 | [tie-mark-erases-possible-trip-suspect](tie-mark-erases-possible-trip-suspect.md) | An early closed mark of a tie erased the suspect of a replaced fuse |
 | [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
 | [tie-mark-hides-unreported-trip](tie-mark-hides-unreported-trip.md) | A closed mark on a tie hid an unreported trip |

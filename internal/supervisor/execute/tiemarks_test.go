@@ -1,0 +1,33 @@
+package execute_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// closeMarkedTie marks a4-b1 closed, closes it by hand after markLead with b1 dead, and releases b1.
+// It returns an error if automation then reaches the fault in a4.
+func (p *crewPlayer) closeMarkedTie(markLead time.Duration) error {
+	p.markPosition("a4-b1", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	p.advanceTime(markLead)
+	p.openSwitch("b0-b1")
+	p.moveByHand("a4-b1", scenario.PositionClosed)
+	return p.playSteps("release b1", "wait - 5s")
+}
+
+func TestTieMarkKeepsTheSuspectBesideAFuse(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a3-a4:fuse a2-a5:fuse a4-b1:manual-tie | false | fault a4, wait - 8s, open a2-a3, release a4")
+	knownbug.ExpectFailure(t, "tie-mark-clears-suspect-beside-fuse", func() error { return p.closeMarkedTie(3 * time.Second) })
+}
+
+func TestAgedTieMarkKeepsATripSuspect(t *testing.T) {
+	const text = "a1-a2:remote a2-a3:fuse a3-a4:manual a2-a5:fuse a4-b1:manual-tie | false | fault a4, wait - 8s, open a3-a4, release a4"
+	p := startAfterCrewSteps(t, text)
+	p.checkError(p.closeMarkedTie(3 * time.Second))
+	p = startAfterCrewSteps(t, text)
+	knownbug.ExpectFailure(t, "aged-tie-mark-clears-trip-suspect", func() error { return p.closeMarkedTie(time.Minute) })
+}
