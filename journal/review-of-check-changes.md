@@ -293,7 +293,7 @@ The set of silent controllers and logged heartbeats still come from the leader, 
 ## Changes after `667cca0`
 
 A model that wrote none of them checked the commits up to `24cda25`. It read every change to the auditor, the truth monitor, the fuzzer and the simulator, and every hunk that removes or alters a line of a test.
-It did not read other new tests, or most new cases. No commit changes the plant, a generator or a draw. Its own corrections have had no second reader.
+It did not read other new tests, or most new cases. No commit changes the plant, a generator or a draw. The next section checks its own corrections.
 
 ### Reverted or narrowed
 
@@ -343,3 +343,22 @@ Each case that has lost its marker ran 200 seeds under both conditions. Of 18, 1
 | --- | --- |
 | `close-released-to-replaced-cabinet` | Under seeds 100 (ideal) and 195 (reference), a close goes unanswered at the replacement. The segment stays dead, and the auditor derives no other history. |
 | `seed-7310065` | Under seed 42 (reference), a return to normal opens its tie just after the new cabinets start, and one segment stays dead. That resembles `new-cabinets-during-transfer`, which is marked. |
+
+## Changes after `24cda25`
+
+A model that wrote none of them checked the seven corrections above, and the commits up to `e38898b`. Those commits change no check, simulator, plant or existing generator or draw.
+It did not review the product's fixes for safety. Its own two commits only add marked cases, and have had no second reader.
+
+| commit | verdict | gap |
+| --- | --- | --- |
+| `52a5807`, `78041bd`, `7e0f8c9`, `f30a879` | Stricter, and right by the contract. The doctored traces of each fail with its code undone. | None found. |
+| `c0f370f` | Stricter, and its traces fail likewise. | The 1 s is only partly derived, and a plan with no step still counts. |
+| `786b2b2`, `26335ec` | Right. The deleted test covered only the reverted exemption, and both marked cases still fail. | None found. |
+| `c8143c7`, `69cdede`, `5d5db60`, `028d2ee`, `224e937`, `0003795` | Each case that lost its marker passes 200 seeds under both conditions, at `0df021b`. | `0003795` follows a fix of the simulator, not of the product. |
+| `44649cc` | **Its marker went too early:** seed 44 of `open-before-trip-proves-fuse-open` shows the same wrong estimate. `0af369f` adds a marked copy. The test of fuses in series is stricter. | The bug is open. |
+| The two unmarked failures above | Both persist. `41ad4bf` adds the marked copies `close-unanswered-at-cabinet-replacement` and `return-opens-tie-after-new-cabinets`. | Both are open. |
+| `7f0fd29`, `6caf5e6` | Three expected failures became ordinary tests, with the same inputs and limits. | None found. |
+| `427b476` | It adds a random test, and a parameter to the shrinker. | The new test ignores the crew player's violations, and checks nothing while a move is unmarked. |
+| `4c7cad3`, `7fa6bfe`, `fc544a2` | Each marker came with a new case, and names its kind. | `overload-check-omits-cold-load` marks a defect of the check, which is unchanged. |
+| `68e25ac`, `c1212e7`, `3816d3e`, `aecea17`, `0df021b`, `baaae23` | They alter no existing test. | The two expected failures of `aecea17` accept any wrong set of dead segments. |
+| `52abc60` | It removes an exception to promise 4 that the contract lacks. | The contract lacks the one for a saturated collector too. |
