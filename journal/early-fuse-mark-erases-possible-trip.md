@@ -1,9 +1,13 @@
 # An early closed mark of a fuse erases its possible trip
 
-Open. Found by a tester (a model). A `possible_trip` fuse is marked closed before its replacement. Its faulted lateral leaves the outages, and an untested close can then meet the fault.
+Partly fixed. Found by a tester (a model). A `possible_trip` fuse was marked closed before its replacement. Its faulted lateral left the outages, and an untested close then met the fault.
 
-**Cause.** `resolvePossibleTrip` reads the mark as an inspection that found the fuse intact. An early mark is the same request.
+**Cause.** `resolvePossibleTrip` read the mark as an inspection that found the fuse intact. An early mark is the same request.
 
-**No fix was tried.** One would be to require a repair report for the zone even after an inspection.
+**Fix.** The mark leaves each unsensed, unrepaired segment of the zone `unproved`.
 
-**Test.** `TestEarlyClosedMarkKeepsAPossibleTrip` in `internal/supervisor/execute`, expected to fail.
+**Cost.** The next outage of a lateral whose fuse was intact needs a line test or a repair report, and so does the supply of the segment before it.
+
+**Open.** The lateral still leaves the outages at the mark, although it is dead and faulted. Keeping it listed would need a repair report after every inspection.
+
+**Tests.** In `internal/supervisor/execute`: `TestEarlyFuseMarkAllowsNoUntestedClose` and `TestRepairReportRestoresAnInspectedLateral`. `TestEarlyClosedMarkKeepsAPossibleTrip` is expected to fail.

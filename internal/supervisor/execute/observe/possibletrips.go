@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -56,7 +57,8 @@ func (o *Observer) clearPossibleTrip(sw grid.SwitchIndex) {
 }
 
 // resolvePossibleTrip precedes a person's report of the position of sw. If it was found open, the fault lies behind it, unless it has been repaired.
-// A closed mark clears only the segments still joined to it, since a crew may have disconnected the fault and replaced the fuse.
+// A closed mark unlists only the segments still joined to it, since a crew may have disconnected the fault and replaced the fuse.
+// Those stay unproved, since the mark may precede the replacement.
 // A report that it has been closed again resolves nothing, since it may have tripped between the close and the report.
 func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 	previous := *o.Draft.Switch(sw)
@@ -79,9 +81,19 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 			if isUnrepaired && !slices.Contains(o.Model.Switches[sw].Segments[:], segment) {
 				o.recordAssumedSupply(segment) // The open of a switch between them may await its mark.
 			}
+			if mayHaveTrippedAgain || isUnrepaired {
+				o.markUnsensedUnproved(segment)
+			}
 		case mayHaveTrippedAgain || isUnrepaired:
 			o.markInZone(segment)
 		}
+	}
+}
+
+// markUnsensedUnproved makes the next close onto segment need a line test or a repair report, unless a sensor shows its supply. It lowers no verdict.
+func (o *Observer) markUnsensedUnproved(segment grid.SegmentIndex) {
+	if e := o.NewEstimate(); !e.IsSensedLive(segment) && e.GetCarriedVerdict(segment) <= estimate.Unproved {
+		o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment, Finding: o.newUnprovedFinding(e, segment)}}})
 	}
 }
 

@@ -1,0 +1,54 @@
+package execute_test
+
+import (
+	"errors"
+	"testing"
+
+	"fenmark.example/fenmark/internal/knownbug"
+)
+
+// playEarlyMarkCase plays text, which must leave a2 dead and a2-a3 marked closed but open. The crew then
+// closes a2-a3, and finalSteps let automation supply a2. It returns an unsafe command that follows, or nil.
+func playEarlyMarkCase(t *testing.T, text string, finalSteps ...string) error {
+	c := parseCrewCase(text)
+	p := startMarkPlayer(t, c)
+	for _, step := range c.steps {
+		if err := p.playMarkStep(step); err != nil {
+			p.logProgress("not checked: %v", err) // TestEarlyClosedMarkKeepsAPossibleTrip checks the list of outages.
+		}
+	}
+	p.moveInPlant(p.model.SwitchByID["a2-a3"], true)
+	for _, step := range append(finalSteps, "wait - 60s") {
+		p.violation = nil
+		if err := p.playSteps(step); errors.Is(err, errUnsafeCommand) {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestEarlyFuseMarkAllowsNoUntestedClose(t *testing.T) {
+	const prefix = "a1-a2:remote a2-a3:fuse a3-a4:manual a2-a5:fuse a2-b1:tie | false | fault a4, premark a2-a3, wait - 120s, "
+	for _, outage := range []string{"open a1-a2", "restart -, open a1-a2", "fault a2"} {
+		t.Run(outage, func(t *testing.T) {
+			t.Parallel()
+			if err := playEarlyMarkCase(t, prefix+outage+", wait - 60s", "repair a2", "repair a5", "release a2"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestRepairReportRestoresAnInspectedLateral(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a2-a4:fuse | false | fault a3, open a2-a3")
+	p.sendWrite(newClosedMark("a2-a4"), "")
+	p.checkError(p.playSteps("wait - 120s", "open a1-a2", "repair a4", "release a2", "wait - 60s"))
+	p.expectOutages("a3:faulted")
+}
+
+func TestEarlyClosedMarkKeepsAnUnprovedVerdict(t *testing.T) {
+	knownbug.ExpectFailure(t, "early-mark-erases-unproved-verdict", func() error {
+		return playEarlyMarkCase(t, "a1-a2:remote a2-a3:manual a3-b1:tie | false | "+
+			"silence a3-b1, open a2-a3, close a3-b1, fault a3, premark a2-a3, wait - 120s, move a3-b1, mark -, open a1-a2, wait - 60s", "repair b1", "release a2", "release a3")
+	})
+}
