@@ -39,11 +39,11 @@ func (e *Estimate) hasFailedTestBehindMark(s *segmentState) bool {
 	}) && e.hasOnlyMarkedSupplies(s)
 }
 
-// IsUnprovedBehindMark reports that segment is unmeasured, that an indicated trip or
+// IsUnprovedBehindMark reports that no switch measures segment now, that an indicated trip or
 // a lost line test may have left a fault in it, and that only a closed mark supplies it.
 func (e *Estimate) IsUnprovedBehindMark(segment grid.SegmentIndex) bool {
 	s, record := e.getMatchedSegment(segment), e.records.GetSegmentRecord(segment)
-	return s.phase == unmeasured && e.hasOnlyMarkedSupplies(s) && (record.RepairedAt < record.LostTestBefore || e.hasIndicatedTrip(s))
+	return (s.phase == unmeasured || !s.hasSensor()) && e.hasOnlyMarkedSupplies(s) && (record.RepairedAt < record.LostTestBefore || e.hasIndicatedTrip(s))
 }
 
 // hasIndicatedTrip reports that s is not clear for another reason than an outage that nothing observed.

@@ -3,8 +3,6 @@ package execute_test
 import (
 	"errors"
 	"testing"
-
-	"fenmark.example/fenmark/internal/knownbug"
 )
 
 // playEarlyMarkCase plays text, which must leave a2 dead and a2-a3 marked closed but open. The crew then
@@ -47,8 +45,14 @@ func TestRepairReportRestoresAnInspectedLateral(t *testing.T) {
 }
 
 func TestEarlyClosedMarkKeepsAnUnprovedVerdict(t *testing.T) {
-	knownbug.ExpectFailure(t, "early-mark-erases-unproved-verdict", func() error {
-		return playEarlyMarkCase(t, "a1-a2:remote a2-a3:manual a3-b1:tie | false | "+
-			"silence a3-b1, open a2-a3, close a3-b1, fault a3, premark a2-a3, wait - 120s, move a3-b1, mark -, open a1-a2, wait - 60s", "repair b1", "release a2", "release a3")
-	})
+	for _, history := range []string{"wait - 1s", "open a1-a2, wait - 15s, release a2, wait - 120s"} {
+		t.Run(history, func(t *testing.T) {
+			t.Parallel()
+			text := "a1-a2:remote a2-a3:manual a3-b1:tie | false | " + history +
+				", silence a3-b1, open a2-a3, close a3-b1, fault a3, premark a2-a3, wait - 120s, move a3-b1, mark -, open a1-a2, wait - 60s"
+			if err := playEarlyMarkCase(t, text, "repair b1", "release a2", "release a3"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -264,10 +264,14 @@ func (o *Observer) raiseFinding(finding *statepb.Finding, verdict statepb.Findin
 	finding.FirstOutage, finding.Trippers, finding.HasNoTrip = 0, nil, false
 }
 
-// newUnprovedFinding returns a finding for the unmeasured segment that only a later repair report or supply ends.
+// newUnprovedFinding returns a finding for the unsensed segment that only a later repair report or supply ends.
 // It has the outage numbers of a carried one, so that the remains of earlier losses are not judged again.
 func (o *Observer) newUnprovedFinding(e *estimate.Estimate, segment grid.SegmentIndex) *statepb.Finding {
-	return &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, FirstOutage: 1, CanRise: e.MayGainReports(segment), LogTimeMs: term.RoundUpMS(o.StampLogTime())}
+	firstOutage := uint32(1)
+	if e.IsMeasured(segment) { // The supply that ended an earlier outage must not end the finding.
+		firstOutage += o.Draft.Segment(segment).OutageCount
+	}
+	return &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, FirstOutage: firstOutage, CanRise: e.MayGainReports(segment), LogTimeMs: term.RoundUpMS(o.StampLogTime())}
 }
 
 // CounterIndicatorMarks names the count of the changes by MarkIndicator.
