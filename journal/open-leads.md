@@ -18,3 +18,7 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen with 100 blown fuses: healthy fuses further downstream were listed as `possible_trip` too.
 - Seen once, and not in 584 variants: a late open mark above a `possible_trip` fuse made its healthy lateral `faulted`.
 - A forecast error below a meter's rounding of 0.5 A counts as confirmed.
+- Seen three times: after an operator's open, an unmarked close of a manual tie and a fault on the backup, automation closed the operator's switch.
+- Seen: the suspect of a possible trip is listed as `no_path` once an open mark cuts it off. With two fuses in series, the advice then passes the close of the first.
+- Seen: `a4` loses its `unproved` verdict in the mark case `a1-a3:fuse a3-a4:fuse a3-b1:manual-tie | true | silence a0-a1, fault a4, open a1-a3, premark a3-b1`.
+- Seen once: the report omitted 39 s of an outage behind a killed controller.
