@@ -8,7 +8,9 @@ Mark the tie closed, and wait 35 s. Open the backup's breaker, close the tie by 
 
 **Seen.** The mark warns that a command would be refused, but automation closes the backup's breaker onto the fault. Without the wait, the segment is `unproved` and the breaker stays open.
 
-**Likely cause.** After the tie's mark, both sides of the open manual switch are logged as live, so `compactEvents` (`observe/compact.go`) drops its open mark.
-`isCutFromPossibleTrip` (`estimate/unexplained.go`) needs that sighting to reach the fuse.
+**Cause.** After the tie's mark, both sides of the open manual switch are logged as live, so `compactEvents` drops its open mark.
+`isCutFromPossibleTrip` needed that sighting to reach the fuse.
 
-**Open.** `TestAgedTieMarkKeepsATripSuspect` in `internal/supervisor/execute`.
+**Fix and cost.** Those of [tie-mark-clears-suspect-beside-fuse](tie-mark-clears-suspect-beside-fuse.md): the verdict needs no sighting.
+
+**Test.** `TestAgedTieMarkKeepsATripSuspect` in `internal/supervisor/execute`.

@@ -8,7 +8,11 @@ Mark the tie closed, open the backup's breaker, close the tie by hand, and relea
 
 **Seen.** The mark warns that a command would be refused, but the suspect leaves the outages. Automation then closes the backup's breaker onto the fault. With the mark after the close, the breaker stays open.
 
-**Likely cause.** The mark logs the segment as live, and `isBehindPossibleTrip` then finds the backup's sensor in its island.
-`isCutFromPossibleTrip` does not apply either, since the segment borders the fuse. Both are in `estimate/unexplained.go`.
+**Cause.** The estimate found a possible trip's suspects by walking the present positions from the segment to the fuse or to a sensor.
+After the mark, that walk reached the backup's sensor, which cleared the segment.
 
-**Open.** `TestTieMarkKeepsTheSuspectBesideAFuse` in `internal/supervisor/execute`.
+**Fix.** The logged zone decides instead. A segment of it with no sensor and no later repair report is `unproved` for every supply that does not pass the fuse, whatever the positions and marks. The state indexes the zones by segment.
+
+**Cost.** A suspect that a tie really supplies stays `unproved` until the fuse is inspected or the segment is reported repaired.
+
+**Test.** `TestTieMarkKeepsTheSuspectBesideAFuse` in `internal/supervisor/execute`.

@@ -37,6 +37,8 @@ type SegmentRecord struct {
 	RepairedAt time.Duration
 	// LostTestBefore, unless 0, follows a line test that may have failed on the segment, and of which no record is left.
 	LostTestBefore time.Duration
+	// PossibleTrips lists the switches that a fault in the segment may have tripped unseen since RepairedAt.
+	PossibleTrips []grid.SwitchIndex
 	// Carried, unless nil, stands in for events that have been dropped.
 	Carried *CarriedFinding
 }
@@ -80,9 +82,8 @@ type SwitchRecord struct {
 	HasBadIndicator              bool
 	// MayHaveTripped is a logged result of ListPossibleTrips.
 	MayHaveTripped bool
-	// TripZone is then the Zone of that trip, which preceded the log time TripBefore.
-	TripZone   []grid.SegmentIndex
-	TripBefore time.Duration
+	// TripZone is then the Zone of that trip.
+	TripZone []grid.SegmentIndex
 	// IsHeld means that a person opened the switch, and IsHeldByOperator that this was at an operator's request.
 	IsHeld, IsHeldByOperator bool
 	// OperatorOpenEpoch is that of the latest open that an operator commanded, or 0.

@@ -65,22 +65,19 @@ func (t terminal) isSupplySideOfTrip() bool {
 	return slices.Contains(t.TripZone, t.getFarSegment()) && !slices.Contains(t.TripZone, t.device.Segments[t.side])
 }
 
-// isCutFromPossibleTrip reports that s has no sensor, that a sighted open separates it from a switch that may have tripped, and that it is in the zone of that trip with no later repair.
-func (e *Estimate) isCutFromPossibleTrip(s *segmentState) bool {
-	if s.hasSensor() {
-		return false
-	}
-	reachesTrip := func(crossesSightings bool) bool {
-		reached, _ := e.walk(s.index, func(t terminal) bool {
-			return t.IsSilent && !t.device.IsProtective() && (t.isKnownClosed() || crossesSightings && t.Sighting != nil)
+// isCutFromPossibleTrip reports that s has no sensor, that a fault in it may have tripped a switch, and that its next supply need not pass that switch.
+// The logged zone decides that, not the present positions: a closed mark may precede its close, and an open mark may have been compacted.
+func (e *Estimate) isCutFromPossibleTrip(s *segmentState, isOnPath func(*switchState) bool) bool {
+	return !s.hasSensor() && slices.ContainsFunc(e.records.GetSegmentRecord(s.index).PossibleTrips, func(sw grid.SwitchIndex) bool {
+		tripper := e.getSwitch(sw)
+		if !isOnPath(tripper) {
+			return true
+		}
+		joined, _ := e.walk(s.index, func(t terminal) bool {
+			return t.isKnownClosed() && slices.Contains(tripper.TripZone, t.getFarSegment())
 		})
-		return slices.ContainsFunc(reached, func(member *segmentState) bool {
-			return slices.ContainsFunc(member.terminals, func(t terminal) bool {
-				return slices.Contains(t.TripZone, s.index) && e.records.GetSegmentRecord(s.index).RepairedAt < t.TripBefore
-			})
-		})
-	}
-	return reachesTrip(true) && !reachesTrip(false)
+		return !containsSegment(joined, tripper.device.Segments[grid.From]) && !containsSegment(joined, tripper.device.Segments[grid.To])
+	})
 }
 
 // listTripCandidates searches up to the next indicators that flagged nothing or, if that yields neither a candidate nor a fuse since marked open, beyond them.

@@ -58,7 +58,7 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*s
 	verdict, supplyCount := e.judgeOutages(segment, isOnPath)
 	record := e.records.GetSegmentRecord(segment)
 	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore || e.isBehindPossibleTrip(e.getSegment(segment), isOnPath) ||
-		e.isCutFromPossibleTrip(e.getSegment(segment)) {
+		e.isCutFromPossibleTrip(e.getSegment(segment), isOnPath) {
 		return max(verdict, Unproved)
 	}
 	return verdict

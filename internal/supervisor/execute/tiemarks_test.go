@@ -5,7 +5,6 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -21,7 +20,7 @@ func (p *crewPlayer) closeMarkedTie(markLead time.Duration) error {
 
 func TestTieMarkKeepsTheSuspectBesideAFuse(t *testing.T) {
 	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a3-a4:fuse a2-a5:fuse a4-b1:manual-tie | false | fault a4, wait - 8s, open a2-a3, release a4")
-	knownbug.ExpectFailure(t, "tie-mark-clears-suspect-beside-fuse", func() error { return p.closeMarkedTie(3 * time.Second) })
+	p.checkError(p.closeMarkedTie(3 * time.Second))
 }
 
 func TestAgedTieMarkKeepsATripSuspect(t *testing.T) {
@@ -29,5 +28,5 @@ func TestAgedTieMarkKeepsATripSuspect(t *testing.T) {
 	p := startAfterCrewSteps(t, text)
 	p.checkError(p.closeMarkedTie(3 * time.Second))
 	p = startAfterCrewSteps(t, text)
-	knownbug.ExpectFailure(t, "aged-tie-mark-clears-trip-suspect", func() error { return p.closeMarkedTie(time.Minute) })
+	p.checkError(p.closeMarkedTie(time.Minute))
 }

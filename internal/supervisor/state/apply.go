@@ -41,7 +41,7 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 		s.partial.noteChanges(entry)
 	}
 	for _, record := range entry.Switches {
-		s.switches[record.Index] = *record
+		s.putSwitch(record)
 	}
 	for _, record := range entry.Observations {
 		s.putObservation(record)
@@ -81,6 +81,14 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 	s.Version, s.modelRecord = version, snapshot.Model
 	s.Apply(now, snapshot)
 	return s
+}
+
+func (s *State) putSwitch(record *statepb.Switch) {
+	if previous := s.switches[record.Index].TripZone; !slices.Equal(previous, record.TripZone) {
+		removeFromIndex(s.tripsBySegment, previous, uint64(record.Index))
+		addToIndex(s.tripsBySegment, record.TripZone, uint64(record.Index))
+	}
+	s.switches[record.Index] = *record
 }
 
 func (s *State) putSegment(record *statepb.Segment) {

@@ -84,7 +84,7 @@ func (d *Draft) SkipIDs(count uint64) { d.lastID += count }
 func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) {
 	record := d.switches[sw]
 	update(&record)
-	d.switches[sw] = record
+	d.putSwitch(&record)
 	// History lists every move and command, so only other changes are merged.
 	if count := len(d.entry.Switches); count > 0 {
 		if last := d.entry.Switches[count-1]; last.Index == record.Index && last.Closed == record.Closed && last.Pending == record.Pending {

@@ -68,6 +68,7 @@ type State struct {
 	planBySwitch          []uint64
 	plansBySegment        map[grid.SegmentIndex][]uint64
 	testsBySegment        map[grid.SegmentIndex][]uint64
+	tripsBySegment        map[grid.SegmentIndex][]uint64 // the switches whose TripZone holds the segment
 	segmentTags           map[grid.SegmentIndex]tagList
 	switchTags            map[grid.SwitchIndex]tagList
 	sortedTags            tagList
@@ -92,6 +93,7 @@ func New(model *grid.Model, now time.Duration) *State {
 		planBySwitch:   make([]uint64, len(model.Switches)),
 		plansBySegment: map[grid.SegmentIndex][]uint64{},
 		testsBySegment: map[grid.SegmentIndex][]uint64{},
+		tripsBySegment: map[grid.SegmentIndex][]uint64{},
 		segmentTags:    map[grid.SegmentIndex]tagList{},
 		switchTags:     map[grid.SwitchIndex]tagList{},
 		receiptByKey:   map[receiptKey]*statepb.Receipt{},
@@ -116,7 +118,7 @@ func (s *State) clone(pool workers.Pool) *State {
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
 	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), slices.Clone(s.planBySwitch)
-	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
+	c.plansBySegment, c.testsBySegment, c.tripsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment), maps.Clone(s.tripsBySegment)
 	c.receiptByKey, c.expiredKeys = maps.Clone(s.receiptByKey), slices.Clone(s.expiredKeys)
 	c.sortedTags, c.segmentTags, c.switchTags = slices.Clone(s.sortedTags), cloneTagLists(s.segmentTags), cloneTagLists(s.switchTags)
 	return &c
@@ -192,6 +194,16 @@ func (s *State) ListPossibleTrips() (switches []grid.SwitchIndex) {
 	for index := range s.switches {
 		if s.switches[index].MayHaveTripped {
 			switches = append(switches, grid.SwitchIndex(index))
+		}
+	}
+	return switches
+}
+
+// ListPossibleTripsOf returns the switches that a fault in segment may have tripped unseen since its last repair report, in ascending order.
+func (s *State) ListPossibleTripsOf(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
+	for _, sw := range s.tripsBySegment[segment] {
+		if s.segments[segment].RepairedMs < s.switches[sw].TripBeforeMs {
+			switches = append(switches, grid.SwitchIndex(sw))
 		}
 	}
 	return switches

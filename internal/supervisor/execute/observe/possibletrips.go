@@ -120,12 +120,7 @@ func (o *Observer) listConnectedSegments(sw grid.SwitchIndex, zone []grid.Segmen
 
 // containsTripSuspect reports that one of segments lies in the zone of a possible trip, and has had no repair since.
 func (o *Observer) containsTripSuspect(segments []grid.SegmentIndex) bool {
-	return slices.ContainsFunc(o.Draft.ListPossibleTrips(), func(sw grid.SwitchIndex) bool {
-		record := o.Draft.Switch(sw)
-		return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
-			return slices.Contains(record.TripZone, int32(segment)) && o.Draft.Segment(segment).RepairedMs < record.TripBeforeMs
-		})
-	})
+	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool { return len(o.Draft.ListPossibleTripsOf(segment)) > 0 })
 }
 
 func (o *Observer) markInZone(segment grid.SegmentIndex) {

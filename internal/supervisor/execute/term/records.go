@@ -35,7 +35,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
 	if logged.MayHaveTripped {
-		record.TripZone, record.TripBefore = state.ConvertIndexes[grid.SegmentIndex](logged.TripZone), FromMS(logged.TripBeforeMs)
+		record.TripZone = state.ConvertIndexes[grid.SegmentIndex](logged.TripZone)
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
 	record.MayHaveLostCommand = !r.Contacts.IsWitnessChecked(sw) && r.Model.Switches[sw].Remote && !r.IsLogProvedComplete()
@@ -89,7 +89,9 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 
 func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRecord {
 	logged := r.Draft.Segment(segment)
-	return estimate.SegmentRecord{RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs), Carried: decodeFinding(logged.Finding)}
+	return estimate.SegmentRecord{
+		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs), PossibleTrips: r.Draft.ListPossibleTripsOf(segment), Carried: decodeFinding(logged.Finding),
+	}
 }
 
 func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
