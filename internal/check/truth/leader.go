@@ -120,13 +120,14 @@ func (c comparison) hasLoggedHandClose(sw grid.SwitchIndex) bool {
 	})
 }
 
-// noteJoinedCloses adds to the joinedCloses of sw each switch that a person has closed, that is logged as open, and that closed switches join to a side of sw.
+// noteJoinedCloses adds to the joinedCloses of sw each switch that a person has closed, that is logged as open or
+// absent from the leader's model, and that closed switches join to a side of sw.
 func (c comparison) noteJoinedCloses(sw grid.SwitchIndex) {
 	if c.switches[sw].joinedCloses == nil {
 		c.switches[sw].joinedCloses = map[grid.SwitchIndex]exemption{}
 	}
 	for other := range grid.SwitchIndex(len(c.switches)) {
-		if c.switches[other].isMovedByHand && c.switches[other].isClosed && c.convertSwitch(other) != grid.None && !c.leader.Draft.IsClosed(c.convertSwitch(other)) {
+		if c.switches[other].isMovedByHand && c.switches[other].isClosed && (c.convertSwitch(other) == grid.None || !c.leader.Draft.IsClosed(c.convertSwitch(other))) {
 			joined := c.listJoined(c.model.Switches[other].Segments[grid.From])
 			if slices.ContainsFunc(c.model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
 				c.switches[sw].joinedCloses[other] = c.exemptUntilMoveReported(other)
