@@ -88,3 +88,14 @@ func (b border) mayHaveTrippedEarlier(l *loss) bool {
 	previous := l.findPrevious()
 	return b.hasTripped && !b.isFinal && len(b.passages) == 0 && previous != nil && !previous.isProved
 }
+
+// mayHaveClosedUnsensed reports whether a commanded close that s has yet to sense may have joined the losses in the events at
+// lossIndex and farIndex. That close energized a side, which s then showed dead before both losses, and within SenseTime of the former.
+func (e *Estimate) mayHaveClosedUnsensed(s *switchState, lossIndex, farIndex int) bool {
+	for index := min(lossIndex, farIndex); s.Events[lossIndex].Time-s.Events[index].Time <= e.settings.SenseTime; index-- {
+		if s.startsRun(index) || hasDeadSide(s.Events[index-1]) {
+			return true
+		}
+	}
+	return false
+}

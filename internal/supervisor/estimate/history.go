@@ -144,7 +144,7 @@ func (e *Estimate) readReport(b *border, phase int) {
 	b.hasSag, b.hasOpened, b.hasTripped = group.HasSag, group.HasOpened, group.HasTripped
 	if shared := e.findSharedPhase(b.terminal, index); shared != 0 && b.isFinal {
 		b.farPhase = shared
-	} else if group.FarIndex >= 0 {
+	} else if group.FarIndex >= 0 && (group.WasClosed || e.mayHaveClosedUnsensed(b.switchState, index, first+group.FarIndex)) {
 		b.farPhase = terminal{b.switchState, b.side.Opposite()}.getPhase(first + group.FarIndex)
 	} else {
 		b.hasCutSupply = group.HasOpened && b.Events[index].Live[b.side.Opposite()]
