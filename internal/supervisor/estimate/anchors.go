@@ -6,17 +6,17 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// loggedAnchorRecords is Records without the StatusAnchors, which the next status replaces.
+// loggedAnchorRecords is Records without the StatusAnchors, which the next status replaces, and the UnloggedTime, which the next leader may lack.
 type loggedAnchorRecords struct{ Records }
 
 func (r loggedAnchorRecords) GetSwitchRecord(sw grid.SwitchIndex) SwitchRecord {
 	record := r.Records.GetSwitchRecord(sw)
-	record.StatusAnchorCount = 0
+	record.StatusAnchorCount, record.CompleteUntil, record.Age = 0, record.CompleteUntil-record.UnloggedTime, record.Age+record.UnloggedTime
 	return record
 }
 
 // ListDecisiveAnchors returns the switches around the section of segment that have StatusAnchors, if
-// a verdict or a failed set of the section would differ without those anchors. Otherwise it returns nil.
+// a verdict or a failed set of the section would differ without the unlogged statuses. Otherwise it returns nil.
 func (e *Estimate) ListDecisiveAnchors(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
 	logged := e.memory.allocateEstimate(e.model, e.settings, loggedAnchorRecords{e.records})
 	if !slices.ContainsFunc(e.getMatchedSegment(segment).section, func(member *segmentState) bool {

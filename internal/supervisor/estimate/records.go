@@ -59,6 +59,8 @@ type SwitchRecord struct {
 	// The first StatusAnchorCount of StatusAnchors follow Anchors.
 	StatusAnchors     [2]Anchor
 	StatusAnchorCount int
+	// UnloggedTime is the time by which a status that is not logged has advanced CompleteUntil.
+	UnloggedTime time.Duration
 	// Age bounds the time since CompleteUntil, if HasAge is set.
 	Age    time.Duration
 	HasAge bool

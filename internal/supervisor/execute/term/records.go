@@ -42,6 +42,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	if r.IsLogged(sw) {
 		record.StatusAnchorCount = len(r.AppendStatusAnchors(record.StatusAnchors[:0], sw, link.ReceivedAt))
 		record.CompleteUntil, record.IsMoving = link.Status.Time, link.Status.Moving
+		record.UnloggedTime = link.Status.Time - observation.CompleteUntil
 		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), r.isAgeBounded(link)
 		if record.HasAge {
 			record.ExpectedAge = max(r.Now-link.ReceivedAt, r.Now-link.SampledAfter-fieldlink.GetMaxDrift(link.SampledAfter-link.DatedFrom))
