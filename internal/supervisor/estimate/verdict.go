@@ -132,7 +132,17 @@ func (e *Estimate) judgeLosses(s *segmentState, isOnPath func(*switchState) bool
 	if coveredVerdict <= Provisional && e.isStoppedByTrippers(carried, isOnPath) {
 		return verdict, supplyCount + carried.SupplyCount
 	}
+	if e.awaitsTripper(s, carried) {
+		verdict = max(verdict, Provisional)
+	}
 	return max(verdict, carried.revise(coveredVerdict, max(verdict, coveredVerdict), hasFirstLoss)), supplyCount + carried.SupplyCount
+}
+
+// awaitsTripper reports that one of the Trippers of f has neither reported an outage of s nor been found silent, as after an election.
+func (e *Estimate) awaitsTripper(s *segmentState, f *CarriedFinding) bool {
+	return slices.ContainsFunc(f.Trippers, func(sw grid.SwitchIndex) bool {
+		return slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && slices.Contains(e.judgeLoss(l).awaited, sw) })
+	})
 }
 
 // listOpenLosses returns, latest first, the losses of s that no repair, lasting supply or passed line test has followed, and that no carried finding decides.
