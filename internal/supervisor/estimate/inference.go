@@ -310,13 +310,21 @@ func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 	return only
 }
 
-// hasSupplySideTrip reports that l had no sag, and that a protective switch on the far side of b sensed fault current at l and is open.
-// That current then shows no trip behind b.
+// hasSupplySideTrip reports that l had no sag, and that a switch on the far side of b sensed fault current at l, and has
+// tripped or lost voltage, or may yet report that. That current then shows no trip behind b.
 func (e *Estimate) hasSupplySideTrip(l *loss, b *border) bool {
 	return !e.isSource(b.getFarSegment()) && !slices.ContainsFunc(l.borders, func(own border) bool { return own.hasSag }) &&
 		slices.ContainsFunc(e.getSegment(b.getFarSegment()).terminals, func(t terminal) bool {
-			return t.device.IsProtective() && !t.isLastClosed() && e.hasFaultCurrentAt(t, l, 0)
+			mayBeCut := t.device.IsProtective() && !t.isLastClosed() || isDeadPhase(t.getLastPhase()) || t.hasJustSensedPassage(e.settings.SenseTime)
+			return mayBeCut && e.hasFaultCurrentAt(t, l, 0)
 		})
+}
+
+// hasJustSensedPassage reports a passage so near the end of the record that the trip and the loss that came with it may be missing.
+func (s *switchState) hasJustSensedPassage(senseTime time.Duration) bool {
+	return slices.ContainsFunc(s.Events, func(event switchio.Event) bool {
+		return event.Passage != switchio.NoPassage && s.CompleteUntil-event.Time <= senseTime
+	})
 }
 
 // checkOnlyTrip reports fault current that left the nearest reporting switch toward the source live, and that no switch but s can have cleared.

@@ -113,12 +113,12 @@ func (e *Estimate) isTraversed(l *loss, zone []*loss, boundary []*border) bool {
 func (e *Estimate) isContradicted(l *loss) bool {
 	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.mayHaveTripped() && !b.hasOpened })
 	return slices.ContainsFunc(trip, func(member *loss) bool {
-		_, boundary := e.collectZone(member, isJoint)
+		node, boundary := e.collectZone(member, isJoint)
 		if slices.ContainsFunc(member.borders, border.isProvedWrong) {
 			return true
 		}
 		f := e.countPassages(boundary)
-		return f.exitCount > 0 && f.entryCount == 0 && !f.isPartial
+		return f.exitCount > 0 && f.entryCount == 0 && !f.isPartial && !e.mayHaveUnmarkedSupply(member, node)
 	}) && !e.mayHaveTwoTrips(l)
 }
 
