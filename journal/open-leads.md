@@ -20,5 +20,4 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - A forecast error below a meter's rounding of 0.5 A counts as confirmed.
 - Seen three times: after an operator's open, an unmarked close of a manual tie and a fault on the backup, automation closed the operator's switch.
 - Seen: the suspect of a possible trip is listed as `no_path` once an open mark cuts it off. With two fuses in series, the advice then passes the close of the first.
-- Seen: `a4` loses its `unproved` verdict in the mark case `a1-a3:fuse a3-a4:fuse a3-b1:manual-tie | true | silence a0-a1, fault a4, open a1-a3, premark a3-b1`.
 - Seen once: the report omitted 39 s of an outage behind a killed controller.

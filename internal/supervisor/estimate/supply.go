@@ -111,6 +111,9 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 	if !isDeadPhase(far.phase) && e.HasLocatedFinding(far.index) || e.hasFailedTestBehindMark(far) || witness != nil && !witness.hasSensor() && e.hasFaultAfterRecords(far) {
 		return false
 	}
+	if !t.device.Remote && t.Sighting != nil && e.hasUnsensedFault(far) {
+		return false // A closed mark may precede its close.
+	}
 	hasReturned := witness != nil && len(witness.losses) > 0
 	if !isDeadPhase(far.phase) && (!hasReturned || !far.hasInheritedLoss() || far.losses[len(far.losses)-1].isProved) {
 		return true
@@ -127,6 +130,13 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 	isReconnected := far.phase == unmeasured && !t.device.Remote && !t.MayHaveTripped && t.Sighting != nil &&
 		e.isBeforeBy(e.getLossStamp(lastLoss), getLogStamp(t.Sighting.LogTime), inferenceMargin)
 	return (!last.conducts || e.getFarLoss(last) != nil || isReconnected || e.hasSupplyFollowedThrough(lastLoss, true)) && e.GetVerdict(far.index) < Doubtful
+}
+
+// hasUnsensedFault reports that s has no sensor, and that the indications of an observed trip place a fault in it, or may yet.
+func (e *Estimate) hasUnsensedFault(s *segmentState) bool {
+	return !s.hasSensor() && slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
+		return l.origin != nil && e.judgeLoss(l).verdict >= Doubtful && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip
+	})
 }
 
 // hasSupplyFollowed reports that the segment of l, which nothing measures, has had supply since l by the marked positions of its switches.

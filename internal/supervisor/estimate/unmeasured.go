@@ -46,7 +46,7 @@ func (e *Estimate) IsUnprovedBehindMark(segment grid.SegmentIndex) bool {
 	return (s.phase == unmeasured || !s.hasSensor()) && e.hasOnlyMarkedSupplies(s) && (record.RepairedAt < record.LostTestBefore || e.hasIndicatedTrip(s))
 }
 
-// hasIndicatedTrip reports that s is not clear for another reason than an outage that nothing observed.
+// hasIndicatedTrip reports that s is not clear for another reason than an outage that nothing observed, unless a silent controller may have.
 func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
 	if e.GetCarriedVerdict(s.index) == Clear {
 		return false
@@ -55,7 +55,16 @@ func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
 		return true
 	}
 	return slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
-		return l.origin != nil && e.judgeLoss(l).verdict != Clear && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip
+		return l.origin != nil && e.judgeLoss(l).verdict != Clear && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip ||
+			l.origin == nil && e.judgeLoss(l).verdict != Clear && e.hasSilentIndicator(s)
+	})
+}
+
+// hasSilentIndicator reports a silent controller among the nearest ones through which fault current may have reached s before a sighted open.
+func (e *Estimate) hasSilentIndicator(s *segmentState) bool {
+	zone, _ := e.walk(s.index, func(t terminal) bool { return !t.device.Remote && e.mayJoin(t) })
+	return slices.ContainsFunc(zone, func(member *segmentState) bool {
+		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return t.device.Remote && t.IsSilent && e.mayJoin(t) })
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
 // closeMarkedTie marks a4-b1 closed, closes it by hand after markLead with b1 dead, and releases b1.
@@ -29,4 +30,30 @@ func TestAgedTieMarkKeepsATripSuspect(t *testing.T) {
 	p.checkError(p.closeMarkedTie(3 * time.Second))
 	p = startAfterCrewSteps(t, text)
 	p.checkError(p.closeMarkedTie(time.Minute))
+}
+
+// startAfterMarkSteps is startAfterCrewSteps for a markPlayer.
+func startAfterMarkSteps(t *testing.T, text string) markPlayer {
+	c := parseCrewCase(text)
+	p := startMarkPlayer(t, c)
+	for _, step := range c.steps {
+		p.checkError(p.playMarkStep(step))
+	}
+	return p
+}
+
+func TestTieMarkKeepsAVerdictBehindASilentIndicator(t *testing.T) {
+	for _, markLead := range []time.Duration{3 * time.Second, time.Minute} {
+		p := startAfterMarkSteps(t, "a1-a3:fuse a3-a4:fuse a4-b1:manual-tie | false | silence a0-a1, fault a4, open a1-a3, release a4")
+		p.checkError(p.closeMarkedTie(markLead))
+	}
+	p := startAfterMarkSteps(t, "a1-a3:fuse a3-a4:fuse a3-b1:manual-tie | true | silence a0-a1, fault a4, open a1-a3, premark a3-b1")
+	expectEqual(t, "the verdict of a4", p.getVerdict("a4"), estimate.Unproved)
+}
+
+func TestEarlyTieMarkHidesNoLaterFault(t *testing.T) {
+	p := startAfterMarkSteps(t, "a1-a2:manual a2-a3:manual a2-b1:manual-tie | true | premark a2-b1, fault a3")
+	p.expectOutages("a1:faulted a2:faulted a3:faulted")
+	p = startAfterMarkSteps(t, "a1-a3:remote a3-b1:manual-tie | false | silence a1-a3, premark a3-b1, fault a3, close a0-a1, wait - 60s")
+	p.expectOutages("a3:faulted")
 }
