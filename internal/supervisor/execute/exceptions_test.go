@@ -83,3 +83,28 @@ func TestNewLeaderKeepsTheLowLoadOfADeadBranch(t *testing.T) {
 	f.repairAndReturn("a2")
 	f.expectDead("a4")
 }
+
+func TestLivePartConfirmsNoForecastForADeadBranch(t *testing.T) {
+	raiseForecast := func(f *fixture) { f.setForecast(0, 1) }
+	for name, test := range map[string]struct {
+		forecast     []float64
+		duringOutage func(*fixture)
+	}{
+		"new forecast":                  {[]float64{0, 0.9}, raiseForecast},
+		"scheduled step":                {[]float64{0, 0.9, (2 * settleTime).Seconds(), 1}, func(*fixture) {}},
+		"new forecast after a failover": {[]float64{0, 0.9}, func(f *fixture) { f.restartReplica(); f.advanceTime(settleTime); raiseForecast(f) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, rateBackup(500), rateLastSwitch)
+			f.setForecast(test.forecast...)
+			f.scaleLoads(0.9, "a1", "a2", "a3", "a4")
+			f.advanceTime(settleTime)
+			f.playFault("a2")()
+			test.duringOutage(f)
+			f.scaleLoads(1.25, "a1")
+			f.advanceTime(3 * time.Minute)
+			f.repairAndReturn("a2")
+			f.expectDead("a4")
+		})
+	}
+}

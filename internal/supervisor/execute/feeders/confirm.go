@@ -71,7 +71,7 @@ func (c currentCurve) boundScale(meter grid.SwitchIndex) (scale float64, isKnown
 	return 0, true
 }
 
-// confirmBranches stores, for each live segment, the scale at its nearest meter upstream if that is below the forecast.
+// confirmBranches stores, for each live segment, the scale at its nearest meter upstream.
 // Behind a meter with no usable sample, the scale from further upstream may only lower the stored one.
 func (r *Reviewer) confirmBranches(curve currentCurve, meters []grid.SwitchIndex) {
 	scales, hasRisen := map[grid.SegmentIndex]float64{}, false
@@ -108,7 +108,7 @@ func (r *Reviewer) confirmBranches(curve currentCurve, meters []grid.SwitchIndex
 	}
 }
 
-// confirmForecast stores the scale of live at the first of meters, and the lower ones of its branches.
+// confirmForecast stores the scale of live at the first of meters, and those of its branches.
 func (r *Reviewer) confirmForecast(live liveFeeder, meters []grid.SwitchIndex, view presentView) {
 	if len(meters) == 0 {
 		return

@@ -189,8 +189,10 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if incident == 0 {
 		incident = o.Draft.AllocateID()
 	}
+	load := o.BuildOutageSample(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs, record.LossClocks = true, incident, o.Draft.WallMS(), nil
+		record.LowLoad = load
 		if isHoldSuspended(record) {
 			record.Held, record.Origin = true, statepb.Origin_ORIGIN_UNSPECIFIED
 		}
@@ -224,9 +226,10 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if e.IsUnprovedBehindMark(segment) {
 		unproved = o.newUnprovedFinding(e, segment)
 	}
+	load := o.EndOutageSample(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident
-		record.LostTestBeforeMs = 0
+		record.LostTestBeforeMs, record.LowLoad = 0, load
 		if record.Held {
 			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED
 		} else {

@@ -7,22 +7,39 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// SetBranchSample stores a lower bound on the load scale at the meter nearest to segment if isBelowForecast, and otherwise deletes the stored one.
-// Only the normal-state exception reads it, so it is first logged when that applies to the segment's normal source.
+// SetBranchSample stores a lower bound on the load scale at the meter nearest to the live segment.
+// Only the normal-state exception reads it, so it is logged if isBelowForecast, from when that applies.
 func (t *Term) SetBranchSample(segment grid.SegmentIndex, scale float64, isBelowForecast bool) {
-	logged, source := t.Draft.Segment(segment).LowLoad, t.Model.Feeders[t.Model.Segments[segment].Feeder].Source
+	t.branchSamples[segment] = loadSample{scale, t.Now}
+	logged := t.Draft.Segment(segment).LowLoad
 	var next *statepb.LoadSample
-	if isBelowForecast {
-		t.branchSamples[segment] = loadSample{scale, t.Now}
-		if logged != nil || t.Limits.HasException(source, t.NewLoadView(t.Now).PeakScale) {
-			next = cmp.Or(t.buildSampleUpdate(t.branchSamples[segment], logged), logged)
-		}
-	} else {
-		delete(t.branchSamples, segment)
+	if isBelowForecast && (logged != nil || t.hasException(segment)) {
+		next = cmp.Or(t.buildSampleUpdate(t.branchSamples[segment], logged), logged)
 	}
 	if next != logged {
 		t.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LowLoad = next })
 	}
+}
+
+// hasException reports that the normal-state exception applies to the normal source of segment.
+func (t *Term) hasException(segment grid.SegmentIndex) bool {
+	return t.Limits.HasException(t.Model.Feeders[t.Model.Segments[segment].Feeder].Source, t.NewLoadView(t.Now).PeakScale)
+}
+
+// BuildOutageSample returns the value of Segment.low_load for an outage of segment that starts now. No meter measures a dead segment,
+// so that value bounds what it confirms of any later forecast. With no sample, it is the forecast in force.
+func (t *Term) BuildOutageSample(segment grid.SegmentIndex) *statepb.LoadSample {
+	sample := cmp.Or(t.getBranchSample(segment), loadSample{t.GetPresentScale(), t.Now})
+	return &statepb.LoadSample{Scale: sample.scale, LogTimeMs: uint64(max(0, t.Draft.LogTime(sample.sampledAt).Milliseconds()))}
+}
+
+// EndOutageSample returns the value of Segment.low_load after the outage of segment. This term keeps the sample until the next one.
+func (t *Term) EndOutageSample(segment grid.SegmentIndex) *statepb.LoadSample {
+	t.branchSamples[segment] = t.getBranchSample(segment)
+	if t.getBranchFraction(segment) < 1 && t.hasException(segment) {
+		return t.Draft.Segment(segment).LowLoad
+	}
+	return nil
 }
 
 // GetSegmentFraction implements limits.State. It is the confirmed fraction of the normal feeder
@@ -38,13 +55,18 @@ func (t *Term) IsWithinBranchSample(segment grid.SegmentIndex, scale float64) bo
 
 // getBranchFraction returns the fraction that the stored sample of segment confirms, or 1 if it has none.
 func (t *Term) getBranchFraction(segment grid.SegmentIndex) float64 {
-	if sample, exists := t.branchSamples[segment]; exists {
+	if sample := t.getBranchSample(segment); sample != (loadSample{}) {
 		return t.computeFraction(sample)
 	}
-	if logged := t.Draft.Segment(segment).LowLoad; logged != nil {
-		return t.computeFraction(t.convertSample(logged))
-	}
 	return 1
+}
+
+// getBranchSample returns this term's sample of segment, or else the logged one, or else the zero value.
+func (t *Term) getBranchSample(segment grid.SegmentIndex) loadSample {
+	if logged := t.Draft.Segment(segment).LowLoad; logged != nil {
+		return cmp.Or(t.branchSamples[segment], t.convertSample(logged))
+	}
+	return t.branchSamples[segment]
 }
 
 // GetMeasuredScale implements limits.State.

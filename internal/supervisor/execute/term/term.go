@@ -119,8 +119,8 @@ type Term struct {
 	forecast forecastCache
 	// loadSamples holds the last measurement of each feeder in this term.
 	loadSamples []loadSample
-	// branchSamples holds that of each segment whose load was below the forecast.
-	branchSamples map[grid.SegmentIndex]loadSample
+	// branchSamples holds that of each segment.
+	branchSamples []loadSample
 	// configuredSettings are this replica's own. Settings combines them with the logged ones.
 	configuredSettings Settings
 	// steadySince is the local time from which log time has run without a jump.
@@ -145,7 +145,7 @@ func New(config Config, now time.Duration) *Term {
 	t := &Term{
 		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, config.Workers), Now: now, Since: now, steadySince: now,
 		Times: slices.Repeat([]SegmentTimes{{LostAfter: state.Never, ChangedBefore: now}}, len(model.Segments)), configuredSettings: config.Settings,
-		loadSamples: make([]loadSample, len(model.Feeders)), branchSamples: map[grid.SegmentIndex]loadSample{},
+		loadSamples: make([]loadSample, len(model.Feeders)), branchSamples: make([]loadSample, len(model.Segments)),
 		Agenda: Agenda{DueAreas: NewDenseTimers[grid.SegmentIndex](len(model.Segments)), areas: make([]areaPace, len(model.Segments))},
 	}
 	// Records round their times up, and those of this term must be later. An election takes longer than that.

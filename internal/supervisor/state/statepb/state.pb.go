@@ -1494,7 +1494,7 @@ type Segment struct {
 	ColdLoads        []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over nominal load, if that was above the forecast; otherwise 0.
 	MeasuredScale float64 `protobuf:"fixed64,50,opt,name=measured_scale,json=measuredScale,proto3" json:"measuredScale,omitempty"`
-	// The last measurement at the nearest meter upstream, if that was below the forecast.
+	// The last measurement at the nearest meter upstream, if that was below the forecast or the segment is dead.
 	LowLoad *LoadSample `protobuf:"bytes,165,opt,name=low_load,json=lowLoad,proto3" json:"lowLoad,omitempty"`
 	// Formats 1 and 2 logged measured load over the forecast's peak instead. It holds until the next measurement.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
