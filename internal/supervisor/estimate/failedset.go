@@ -16,7 +16,7 @@ type FailedSet struct {
 	// Suspects are the members of Possible that have had neither supply nor a repair since. Each needs a line test,
 	// even if another member is known to hold a fault, since the test may have met two.
 	Suspects []grid.SegmentIndex
-	// Exonerated are those that have had a lasting supply or passed a line test since, and no repair before it.
+	// Exonerated are those that have had a lasting supply or passed a line test since, and no repair before it. If the test had no supply, all are.
 	Exonerated []grid.SegmentIndex
 	// IsVoid means that the test restricts no close: it never happened, or no segment is suspect.
 	IsVoid bool
@@ -63,9 +63,10 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 			set.Possible = append(set.Possible, segment)
 		}
 	}
+	hadNoSupply := test.IsUnanswered && e.hadNoSupply(set)
 	for _, segment := range set.Possible {
 		switch {
-		case slices.Contains(test.Passed, segment):
+		case hadNoSupply || slices.Contains(test.Passed, segment):
 			set.Exonerated = append(set.Exonerated, segment)
 		case e.isRepairedSince(segment, set.moment):
 			set.repaired = append(set.repaired, segment)
@@ -78,7 +79,7 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 	// A test that fails energizes nothing.
 	hasPassed := test.IsUnanswered && !slices.ContainsFunc(set.Reached, set.isSuspect) && !set.HasRepair() &&
 		test.Switch != grid.None && terminal{switchState: e.getSwitch(test.Switch)}.mayBeClosed()
-	set.IsVoid = hasPassed || test.IsUnanswered && e.hadNoSupply(set) || len(set.Suspects) == 0
+	set.IsVoid = hasPassed || len(set.Suspects) == 0
 	explains := func(member grid.SegmentIndex) bool {
 		return set.isSuspect(member) && e.GetVerdict(member) >= InZone || slices.ContainsFunc(e.ListFailedSets(member), set.isNarrowedBy)
 	}
