@@ -46,11 +46,14 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	o.keepOutages(sw)
 	delete(o.eventsRequestedAt, sw)
 	var carried state.Findings
-	var nearby []state.SegmentFinding
+	var nearby, settled []state.SegmentFinding
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++
 		carried = o.carryPastRecord(sw)
 		nearby = slices.DeleteFunc(o.carryNearbyFindings(sw), isPending)
+		// carryPastRecord has removed the ended findings of the sides. A second removal would undo restoreSettledOutages.
+		nearby = slices.DeleteFunc(nearby, func(f state.SegmentFinding) bool { return f.Finding == nil && slices.Contains(sides[:], f.Segment) })
+		settled = o.carrySettledOutages(sw)
 	}
 	start, observation := events[0], estimate.Observation{CompleteUntil: status.Time}
 	// Format 1 logged the position and no cabinet. Its grants also opened switches to sectionalize, which locates no fault.
@@ -70,6 +73,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Cabinet, record.Sequence, record.FromLossOffset, record.ToLossOffset = status.Cabinet, start.Sequence, offsets[grid.From], offsets[grid.To]
 	})
+	o.restoreSettledOutages(settled)
 	o.freezeFindings(carried)
 	o.restoreChangedVerdicts(nearby)
 	hasMoved := start.Closed != o.Draft.IsClosed(sw)
@@ -80,6 +84,24 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.noteChange(sw)
 	}
 	o.recordEvents(sw, link)
+}
+
+// carrySettledOutages returns a clear finding for each side of sw that has none, and whose outages a lasting supply has ended. It changes nothing.
+func (o *Observer) carrySettledOutages(sw grid.SwitchIndex) (findings []state.SegmentFinding) {
+	e := o.NewEstimate()
+	for _, segment := range o.Model.Switches[sw].Segments {
+		if record := o.Draft.Segment(segment); record.OutageCount > 0 && record.Finding == nil && e.IsSettled(segment) && e.IsMeasuredLive(segment) {
+			findings = append(findings, state.SegmentFinding{Segment: segment, Finding: &statepb.Finding{
+				Verdict: statepb.Finding_VERDICT_CLEAR, FirstOutage: record.OutageCount + 1, LastOutage: record.OutageCount, LogTimeMs: term.RoundUpMS(o.Draft.LogTime(o.Now)),
+			}})
+		}
+	}
+	return findings
+}
+
+// restoreSettledOutages logs the results of carrySettledOutages for the segments whose lasting supply only the replaced record proved.
+func (o *Observer) restoreSettledOutages(findings []state.SegmentFinding) {
+	o.putFindings(state.Findings{Segments: slices.DeleteFunc(findings, func(f state.SegmentFinding) bool { return o.NewEstimate().IsSettled(f.Segment) })})
 }
 
 // findClosedSince returns a log time from which the record of sw shows it closed. It returns 0 if there is none, or if a command may have closed sw after the end of that record.
