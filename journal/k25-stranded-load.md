@@ -65,7 +65,6 @@ The reading could be computed back from a later status with the wall clock. That
 - `low-forecast-sheds-picked-up-load`: 2 s after a forecast of 1% is set, a tie of an overloaded source opens, and its segment stays dead.
 - `hand-close-trips-beside-silent-breaker`: a close by hand trips a recloser while the breaker's radio is down, and the first segment stays unproved after it returns.
 - `new-cabinets-as-paused-controllers-resume`: cabinets are replaced 0.3 s after their late reports begin, and a healthy segment beside a silent tie counts as faulted.
-- `trip-just-after-new-cabinets-beside-hold`: a breaker trips 0.4 s after the cabinets of a held segment are replaced. That segment becomes unproved, and 32 s later suspect with no new report, which `fuzz` calls a wrong estimate.
 - `reclosed-lateral-unproved-after-later-trip`: a lateral with no sensor is opened and closed again, with both marks. After a trip 4 s later it is unproved, and no switch has a line test.
 - `new-cabinets-beside-silent-tripped-recloser`: a recloser trips and stays silent, and its neighbours' cabinets are replaced. After a second fault and an unproved election, it is in doubt.
 - `unmarked-close-then-trip-holds-load`: a crew closes a switch that stays marked open. A later trip holds its load again.

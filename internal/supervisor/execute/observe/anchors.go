@@ -17,8 +17,12 @@ const anchorCheckDelay = time.Second
 // ScheduleAnchorChecks follows a new status of sw.
 func (o *Observer) ScheduleAnchorChecks(sw grid.SwitchIndex) {
 	for _, segment := range o.Model.Switches[sw].Segments {
-		// If every switch reports, the outage numbers match the losses, and only a failed test needs the clocks.
-		if o.Draft.IsDead(segment) && (len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(o.Model.Segments[segment].Switches, o.Contacts.IsSilent)) {
+		// If every switch has reported the loss, the outage numbers match the losses, and only a failed test needs the clocks.
+		mayLackLoss := func(other grid.SwitchIndex) bool {
+			events := o.Draft.Observation(other).Events
+			return o.Contacts.IsSilent(other) || len(events) > 0 && findPresentLoss(events, o.Model.Switches[other].SideOf(segment)) == 0
+		}
+		if o.Draft.IsDead(segment) && (len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(o.Model.Segments[segment].Switches, mayLackLoss)) {
 			o.anchorChecks.Schedule(segment, max(o.Now, o.Times[segment].ChangedBefore+anchorCheckDelay))
 		}
 	}
