@@ -236,11 +236,23 @@ func (e *Estimate) findSimultaneous(l *loss, b *border, far *segmentState) *loss
 		if !mayMatch || l.phase != 0 && candidate.phase != 0 && b.startsAfter(l) != facing.startsAfter(candidate) {
 			continue
 		}
-		if isFirstSharedLoss(l, b) && isFirstSharedLoss(candidate, facing) || !e.areApart(e.getLossStamp(l), e.getLossStamp(candidate)) {
+		if isFirstSharedLoss(l, b) && isFirstSharedLoss(candidate, facing) ||
+			!e.areApart(e.getLossStamp(l), e.getLossStamp(candidate)) && !e.hasLaterMatch(l, candidate, b.index) && !e.hasLaterMatch(candidate, l, b.index) {
 			return candidate
 		}
 	}
 	return nil
+}
+
+// hasLaterMatch reports that a lasting supply has followed ended but not ongoing, and that a later loss of the segment of ended
+// may coincide with ongoing at sw too. That match takes precedence, since the other needs an open of sw between the two losses.
+func (e *Estimate) hasLaterMatch(ended, ongoing *loss, sw grid.SwitchIndex) bool {
+	return ended.isProved && ended.phase != 0 && ongoing.phase == ongoing.segment.phase && ongoing.phase != 0 && e.getSwitch(sw).isKnownClosed() &&
+		slices.ContainsFunc(ended.segment.losses, func(later *loss) bool {
+			b := later.findBorder(sw)
+			return later.phase > ended.phase && b.isUnmatched && b.far == nil && b.startsAfter(later) == b.startsAfter(ended) &&
+				!e.areApart(e.getLossStamp(later), e.getLossStamp(ongoing))
+		})
 }
 
 // wasDeadThrough reports that a segment was dead at a moment, and had been since before any trip that could be sensed together with it.
@@ -334,7 +346,9 @@ func (e *Estimate) findTripWhileDead(s *segmentState) *loss {
 // findSightedCut returns the loss that a sighted open beside a segment implies, if no other loss explains why the segment has no supply.
 func (e *Estimate) findSightedCut(s *segmentState) *loss {
 	for _, t := range s.terminals {
-		if t.Sighting == nil || t.Sighting.IsClosed || slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !e.precedesSightedTrip(l, t) }) {
+		if t.Sighting == nil || t.Sighting.IsClosed || slices.ContainsFunc(s.losses, func(l *loss) bool {
+			return !l.isProved && !e.precedesSightedTrip(l, t) && !e.mayHaveEndedBeforeMark(l, t)
+		}) {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
@@ -358,6 +372,26 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 func (e *Estimate) precedesSightedTrip(l *loss, t terminal) bool {
 	b := l.findBorder(t.index)
 	return t.Sighting.HasTripped && (b.isFinal && b.conducts && !b.hasOpened || b.far != nil && b.far.phase != 0 && b.far.segment.phase > b.far.phase)
+}
+
+// mayHaveEndedBeforeMark reports whether a supply through the switch of t may have ended the outage of l
+// after the end of the records of its segment, and before the open mark of that switch.
+func (e *Estimate) mayHaveEndedBeforeMark(l *loss, t terminal) bool {
+	if t.device.Remote || !t.IsHeld || t.Sighting.HasTripped || t.Sighting.LastOpenAt != 0 {
+		return false
+	}
+	mayBeUnrecorded := func(earliest, latest eventorder.Stamp) bool {
+		return !e.isBefore(getLogStamp(t.Sighting.LogTime), earliest) && !e.isBefore(latest, e.getLossStamp(l)) && !e.isKnownBeyond(l.segment, latest)
+	}
+	joined, isSupplied := e.walk(t.getFarSegment(), terminal.mayBeClosed)
+	return isSupplied && slices.ContainsFunc(joined, func(s *segmentState) bool {
+		if isLivePhase(s.phase) {
+			return s.phase > s.firstPhase && mayBeUnrecorded(e.getPhaseStart(s, s.phase), e.getPhaseStart(s, s.phase))
+		}
+		return slices.ContainsFunc(s.terminals, func(other terminal) bool {
+			return other.Command != nil && other.Command.CanClose && mayBeUnrecorded(getLogStamp(other.Command.ReleasedAt), getLogStamp(other.Command.SettledAt))
+		})
+	})
 }
 
 // precedesRecord reports that the record of a switch starts after the loss that dates l.
