@@ -51,6 +51,8 @@ type Host struct {
 	Settings supervisor.Settings
 	// ListAlarms, if not nil, returns the alarms about the server itself.
 	ListAlarms func() []*fenmarkv1.Alarm
+	// LimitWork runs work, which builds and sends one message of the stream of ctx, once few other streams do.
+	LimitWork func(ctx context.Context, work func() error) error
 }
 
 // Service implements fenmarkv1connect.ConsoleServiceHandler.

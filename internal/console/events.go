@@ -96,7 +96,8 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 		}
 		version = s.getVersion()
 	}
-	for sentAt, advancedAt := (time.Time{}), time.Now(); ; {
+	sentAt, advancedAt, isCaughtUp := time.Time{}, time.Now(), false
+	sendBatch := func() error {
 		batch, found, err := s.recorder.ReadBatch(version, math.MaxUint64, defaultEventLimit)
 		if found {
 			advancedAt = time.Now()
@@ -116,7 +117,14 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 			}
 			version, sentAt = response.Version, time.Now()
 		}
-		if len(batch.Events) < defaultEventLimit {
+		isCaughtUp = len(batch.Events) < defaultEventLimit
+		return nil
+	}
+	for {
+		if err := s.host.LimitWork(ctx, sendBatch); err != nil {
+			return err
+		}
+		if isCaughtUp {
 			if err := s.waitForRefresh(ctx, time.Now()); err != nil {
 				return err
 			}

@@ -3,10 +3,8 @@ package server
 import (
 	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"runtime"
-	"sync"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/server/httplimit"
@@ -24,6 +22,8 @@ const (
 	smallResponseBytes = 16 << 10
 	// answerSlotCount large answers from the state, and as many from the history, are built and encoded at a time.
 	answerSlotCount = 2
+	// feederSlotCount feeders, and pageSlotCount short pages of the history, are built or wait for an encoder at a time.
+	feederSlotCount, pageSlotCount = 16, 8
 	// slotTimeout leaves a call that gets its slot half of requestTimeout.
 	slotTimeout = requestTimeout / 2
 )
@@ -31,7 +31,10 @@ const (
 // admission bounds the memory of the calls in progress, and their share of the event loop.
 type admission struct {
 	calls, bodyBytes, responseBytes httplimit.Budget
-	stateAnswers, historyAnswers    *httplimit.FairSemaphore
+	// writeBodyBytes replaces bodyBytes for the operators' writes.
+	writeBodyBytes               httplimit.Budget
+	stateAnswers, historyAnswers *httplimit.FairSemaphore
+	feederAnswers, pageAnswers   *httplimit.FairSemaphore
 	// encoders keeps the other answers from occupying every core, which would starve the event loop.
 	encoders *httplimit.FairSemaphore
 	// largeReads and largeWrites each admit one request to the event loop.
@@ -45,7 +48,8 @@ func newAdmission() *admission {
 	return &admission{
 		calls: newBudget(maxCallCount), bodyBytes: newBudget(maxTotalBodyBytes), responseBytes: newBudget(maxTotalResponseBytes),
 		stateAnswers: httplimit.NewFairSemaphore(answerSlotCount), historyAnswers: httplimit.NewFairSemaphore(answerSlotCount),
-		encoders:   httplimit.NewFairSemaphore(max(1, runtime.GOMAXPROCS(0)/2)),
+		feederAnswers: httplimit.NewFairSemaphore(feederSlotCount), pageAnswers: httplimit.NewFairSemaphore(pageSlotCount),
+		writeBodyBytes: newBudget(maxTotalBodyBytes), encoders: httplimit.NewFairSemaphore(max(1, runtime.GOMAXPROCS(0)/2)),
 		largeReads: httplimit.NewFairSemaphore(1), largeWrites: httplimit.NewFairSemaphore(1),
 	}
 }
@@ -75,22 +79,34 @@ type meteredCall struct {
 	server  *Server
 	caller  string
 	isWrite bool
-	// slots, if not nil, has given the call a slot. The response then goes to buffer, so that
-	// the slot, the message and the codec's buffers are free while the client reads.
-	slots  *httplimit.FairSemaphore
-	status int
-	buffer bytes.Buffer
+	// slots, if not nil, has given the call a slot. If isLarge, that slot also covers the encoding.
+	slots   *httplimit.FairSemaphore
+	isLarge bool
+	// If isUnary, the response goes to buffer, so that the slot, the message and the codec's buffers are free while the client reads.
+	isUnary bool
+	status  int
+	buffer  bytes.Buffer
 	// isEncoding means that the call holds a slot of encoders, until its next Write.
 	isEncoding bool
 }
 
-// beginLargeAnswer gives the unary call of ctx one of slots, until its handler returns.
-func (s *Server) beginLargeAnswer(ctx context.Context, slots *httplimit.FairSemaphore) error {
+func getMeteredCall(ctx context.Context) *meteredCall {
+	return ctx.Value(meteredCallKey{}).(*meteredCall)
+}
+
+// beginAnswer gives the unary call of ctx one of slots, until its handler returns.
+func (s *Server) beginAnswer(ctx context.Context, slots *httplimit.FairSemaphore) error {
 	err := s.acquireSlot(ctx, slots)
-	if err == nil {
-		ctx.Value(meteredCallKey{}).(*meteredCall).slots = slots
+	if call := getMeteredCall(ctx); err == nil {
+		call.slots, call.isUnary = slots, true
 	}
 	return err
+}
+
+// beginLargeAnswer is beginAnswer for a call whose encoding would delay the others at admission.encoders.
+func (s *Server) beginLargeAnswer(ctx context.Context, slots *httplimit.FairSemaphore) error {
+	getMeteredCall(ctx).isLarge = true
+	return s.beginAnswer(ctx, slots)
 }
 
 // serveMetered serves an authenticated request within the limits of admission.
@@ -102,23 +118,35 @@ func (s *Server) serveMetered(handler http.Handler, writer http.ResponseWriter, 
 	defer limits.calls.Release(caller, 1)
 	call := &meteredCall{ResponseWriter: writer, server: s, caller: caller, isWrite: isWriteProcedure(request.URL.Path), status: http.StatusOK}
 	call.runHandler(handler, request)
-	if call.slots == nil {
+	if !call.isUnary {
 		return nil
 	}
-	if !limits.responseBytes.TryAcquire(caller, call.buffer.Len()) {
-		clear(writer.Header())
-		return s.refuseAsOverloaded("bytes of answers")
+	if call.isCharged(call.buffer.Len()) {
+		if !limits.responseBytes.TryAcquire(caller, call.buffer.Len()) {
+			clear(writer.Header())
+			return s.refuseAsOverloaded("bytes of answers")
+		}
+		defer limits.responseBytes.Release(caller, call.buffer.Len())
 	}
-	defer limits.responseBytes.Release(caller, call.buffer.Len())
 	writer.WriteHeader(call.status)
 	_, _ = writer.Write(call.buffer.Bytes())
 	return nil
 }
 
+// isCharged reports that byteCount bytes of the response count against admission.responseBytes.
+func (c *meteredCall) isCharged(byteCount int) bool {
+	return byteCount > smallResponseBytes && !c.isWrite
+}
+
 func (c *meteredCall) runHandler(handler http.Handler, request *http.Request) {
-	body := &meteredBody{ReadCloser: request.Body, call: c, expansion: 1, declaredBytes: int(min(request.ContentLength, maxRequestBytes))}
-	if request.Header.Get("Content-Encoding")+request.Header.Get("Connect-Content-Encoding")+request.Header.Get("Grpc-Encoding") != "" {
-		body.expansion = maxGzipRatio
+	body := &meteredBody{ReadCloser: request.Body, call: c, budget: &c.server.admission.bodyBytes, expansion: 1, declaredBytes: int(min(request.ContentLength, maxRequestBytes))}
+	if isOperatorWrite(request) {
+		body.budget = &c.server.admission.writeBodyBytes
+	}
+	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
+		if encoding := request.Header.Get(header); encoding != "" && encoding != "identity" {
+			body.expansion = maxGzipRatio
+		}
 	}
 	defer func() {
 		c.endEncoding()
@@ -127,21 +155,21 @@ func (c *meteredCall) runHandler(handler http.Handler, request *http.Request) {
 		}
 	}()
 	request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, c))
-	request.Body = body
+	request.Body = prefetchBody(body)
 	handler.ServeHTTP(c, request)
 }
 
 func (c *meteredCall) WriteHeader(status int) {
-	if c.status = status; c.slots == nil {
+	if c.status = status; !c.isUnary {
 		c.ResponseWriter.WriteHeader(status)
 	}
 }
 
 func (c *meteredCall) Write(data []byte) (int, error) {
-	if c.endEncoding(); c.slots != nil {
+	if c.endEncoding(); c.isUnary {
 		return c.buffer.Write(data)
 	}
-	if budget := &c.server.admission.responseBytes; len(data) > smallResponseBytes && !c.isWrite {
+	if budget := &c.server.admission.responseBytes; c.isCharged(len(data)) {
 		if !budget.TryAcquire(c.caller, len(data)) {
 			c.server.counters.Add("responses_aborted_overload", 1)
 			panic(http.ErrAbortHandler) // After an error, net/http would end the response normally, and an empty body is a valid message.
@@ -152,48 +180,10 @@ func (c *meteredCall) Write(data []byte) (int, error) {
 }
 
 func (c *meteredCall) Flush() {
-	if c.slots == nil {
+	if !c.isUnary {
 		_ = http.NewResponseController(c.ResponseWriter).Flush() // The next Write returns the error.
 	}
 }
 
 // Unwrap serves http.ResponseController.
 func (c *meteredCall) Unwrap() http.ResponseWriter { return c.ResponseWriter }
-
-// meteredBody charges a request's body, at its largest size after decompression, as it arrives.
-// A declared length is charged at once, since the parts of many bodies could otherwise fill the budget with none complete.
-type meteredBody struct {
-	io.ReadCloser
-	call      *meteredCall
-	expansion int
-	// declaredBytes is negative if the length is unknown.
-	declaredBytes int
-
-	// mutex guards the rest, since a proxy's read can outlast the handler.
-	mutex      sync.Mutex
-	byteCount  int
-	readBytes  int
-	isReleased bool
-}
-
-func (b *meteredBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.readBytes += count
-	// Only an administrator's model may exceed maxRequestBytes.
-	if amount := min(max(b.readBytes, b.declaredBytes)*b.expansion, maxRequestBytes) - b.byteCount; amount > 0 && !b.isReleased {
-		if !b.call.server.admission.bodyBytes.TryAcquire(b.call.caller, amount) {
-			return 0, b.call.server.refuseAsOverloaded("bytes of requests")
-		}
-		b.byteCount += amount
-	}
-	return count, err
-}
-
-func (b *meteredBody) releaseBytes() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isReleased = true
-	b.call.server.admission.bodyBytes.Release(b.call.caller, b.byteCount)
-}

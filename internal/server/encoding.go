@@ -15,6 +15,7 @@ type encodingLimiter struct{}
 
 func (encodingLimiter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		getMeteredCall(ctx).isUnary = true
 		response, err := next(ctx, request)
 		if err == nil {
 			err = beginEncoding(ctx, response.Any())
@@ -47,11 +48,25 @@ func (s limitedStream) Send(message any) error {
 
 // beginEncoding waits for a slot, unless the call of ctx is a write or has that of a large answer.
 func beginEncoding(ctx context.Context, message any) error {
-	call := ctx.Value(meteredCallKey{}).(*meteredCall)
-	if call.slots != nil || call.isWrite || call.isEncoding || proto.Size(message.(proto.Message)) <= maxUnlimitedEncodeBytes {
+	call := getMeteredCall(ctx)
+	if call.isLarge || call.isWrite || call.isEncoding || proto.Size(message.(proto.Message)) <= maxUnlimitedEncodeBytes {
 		return nil
 	}
-	if call.isEncoding = call.server.admission.encoders.Acquire(ctx, call.caller); !call.isEncoding {
+	return call.acquireEncoder(ctx)
+}
+
+// runWithEncoder implements console.Host.LimitWork. The slot ends at the first Write of work, or at its end.
+func runWithEncoder(ctx context.Context, work func() error) error {
+	call := getMeteredCall(ctx)
+	if err := call.acquireEncoder(ctx); err != nil {
+		return err
+	}
+	defer call.endEncoding()
+	return work()
+}
+
+func (c *meteredCall) acquireEncoder(ctx context.Context) error {
+	if c.isEncoding = c.server.admission.encoders.Acquire(ctx, c.caller); !c.isEncoding {
 		return ctx.Err()
 	}
 	return nil

@@ -88,10 +88,14 @@ func (s *Server) buildProxy(index int) *httputil.ReverseProxy {
 type forwardingTransport struct{ writes, others *http.Transport }
 
 func (t forwardingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if isWriteProcedure(request.URL.Path) && getCaller(request.Context()).Role >= fenmarkv1.Role_ROLE_OPERATOR {
+	if isOperatorWrite(request) {
 		return t.writes.RoundTrip(request)
 	}
 	return t.others.RoundTrip(request)
+}
+
+func isOperatorWrite(request *http.Request) bool {
+	return isWriteProcedure(request.URL.Path) && getCaller(request.Context()).Role >= fenmarkv1.Role_ROLE_OPERATOR
 }
 
 // isWriteProcedure reports whether the RPC at path, such as /fenmark.v1.SupervisorService/PlaceTag, takes WriteOptions.

@@ -66,17 +66,27 @@ func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Mes
 	return s.Call(ctx, caller, request)
 }
 
-// limitConsoleCalls refuses an oversize request, and gives a slot to each call that may read much of the history.
+// limitConsoleCalls refuses an oversize request, and gives a slot to each call whose answer grows with the history or the tags.
 func (s *Server) limitConsoleCalls(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, call connect.AnyRequest) (connect.AnyResponse, error) {
 		if size := proto.Size(call.Any().(proto.Message)); size > maxConsoleRequestBytes {
 			return nil, convertRefusal(supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "the request has %d bytes in protobuf; expected at most %d", size, maxConsoleRequestBytes))
 		}
-		list, _ := call.Any().(*fenmarkv1.ListEventsRequest)
-		if _, isReport := call.Any().(*fenmarkv1.GetReportRequest); isReport || list.GetLimit() > maxSmallRowCount || list.GetFilter() != "" {
-			if err := s.beginLargeAnswer(ctx, s.admission.historyAnswers); err != nil {
-				return nil, err
+		var err error
+		switch request := call.Any().(type) {
+		case *fenmarkv1.GetReportRequest:
+			err = s.beginLargeAnswer(ctx, s.admission.historyAnswers)
+		case *fenmarkv1.ListEventsRequest:
+			if request.Limit > maxSmallRowCount || request.Filter != "" {
+				err = s.beginLargeAnswer(ctx, s.admission.historyAnswers)
+			} else {
+				err = s.beginAnswer(ctx, s.admission.pageAnswers)
 			}
+		case *fenmarkv1.GetFeederRequest:
+			err = s.beginAnswer(ctx, s.admission.feederAnswers)
+		}
+		if err != nil {
+			return nil, err
 		}
 		return next(ctx, call)
 	}
