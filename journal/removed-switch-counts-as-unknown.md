@@ -1,7 +1,11 @@
-# The auditor counts a removed switch among the operable ones (open)
+# The client recorded a removed switch as unknown
 
-Found by a model that replayed fuzz seed 300000272 on an ideal radio. Two `model_edit` events remove ties. The client goes on asking for them, the supervisor rightly answers `unknown`, and `audit` reports 13% of unknown states against promise 7's 5%.
+Found by a model that replayed fuzz seed 300000272 on an ideal radio. Two `model_edit` events remove ties, and `audit` reported 13% of unknown states against promise 7's 5%.
 
-**Cause.** The auditor does not know which edits took effect. No fix was tried: an exemption for every edited switch would also cover an edit that was refused.
+**Cause.** The check was wrong. The client asks by feeder, and records each switch that an answer omits as `unknown`. It took that list from the plant's network.
+The supervisor rightly omits a switch that an administrator has removed, so it had refused nothing.
 
-**Test.** `TestRegressions/removed-switch-counts-as-unknown` in `internal/check/fuzz`, expected to fail.
+**Fix.** The simulator passes the API's answer to each model change to the client. An omission is excused only while the last acknowledged model lacks that switch.
+A refused or unanswered change excuses nothing, and an explicit `unknown` always counts. The auditor is unchanged.
+
+**Tests.** `TestRegressions/removed-switch-counts-as-unknown` in `internal/check/fuzz`. `TestOnlyAcknowledgedRemovalExcusesOmittedSwitch` gives the client doctored answers.

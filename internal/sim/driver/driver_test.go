@@ -251,3 +251,33 @@ func TestOmittedSwitchIsRecordedAsUnknown(t *testing.T) {
 	h.runUntil(0.9)
 	assertEqual(t, "switches of the first answer", h.filterRecords(trace.TypeQuery)[0].Switches, []trace.SwitchPosition{{Switch: "cbb", Position: trace.Unknown}})
 }
+
+func TestOnlyAcknowledgedRemovalExcusesOmittedSwitch(t *testing.T) {
+	unknown := []trace.SwitchPosition{{Switch: "cbb", Position: trace.Unknown}}
+	for name, test := range map[string]struct {
+		removedByVersion map[uint64][]string
+		answered         []*fenmarkv1.SwitchState
+		expected         []trace.SwitchPosition
+	}{
+		"removed":              {removedByVersion: map[uint64][]string{5: {"cbb"}}},
+		"not acknowledged":     {removedByVersion: map[uint64][]string{0: {"cbb"}}, expected: unknown},
+		"other switch removed": {removedByVersion: map[uint64][]string{5: {"cba"}}, expected: unknown},
+		"added again":          {removedByVersion: map[uint64][]string{5: {"cbb"}, 6: nil}, expected: unknown},
+		"answered as unknown":  {removedByVersion: map[uint64][]string{5: {"cbb"}}, answered: []*fenmarkv1.SwitchState{{Id: "cbb"}}, expected: unknown},
+	} {
+		h := createHarness(t, "", false)
+		h.answer = func(request Request) proto.Message {
+			if query, isQuery := request.Message.(*fenmarkv1.GetSwitchStatesRequest); isQuery && query.Feeders[0] == "fb" {
+				return &fenmarkv1.GetSwitchStatesResponse{Switches: test.answered}
+			}
+			return nil
+		}
+		for version, removed := range test.removedByVersion {
+			h.ObserveModelChange(version, removed)
+		}
+		h.runUntil(0.9)
+		if recorded := h.filterRecords(trace.TypeQuery)[0].Switches; !slices.Equal(recorded, test.expected) {
+			t.Errorf("%s: the first answer has the switches %v, expected %v", name, recorded, test.expected)
+		}
+	}
+}

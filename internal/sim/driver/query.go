@@ -30,6 +30,9 @@ type queries struct {
 	nextReplica int
 	answering   []bool              // by replica: its last query was answered
 	outstanding map[uint64]struct{} // request ids
+	// removedSwitches holds the ids that the last acknowledged model lacks, and modelVersion is the version of that write.
+	removedSwitches []string
+	modelVersion    uint64
 }
 
 func (d *Driver) startQueries() {
@@ -127,7 +130,15 @@ func (d *Driver) sendQuery(replica int, feeders []string, onRefusal func()) {
 	d.queries.outstanding[id] = struct{}{}
 }
 
-// appendOmittedSwitches adds as unknown each switch of feeders that answer lacks, so that omitting one is a refusal too.
+// ObserveModelChange takes a model that the API has acknowledged at version. removedSwitches are the ids of the plant's switches that it lacks.
+func (d *Driver) ObserveModelChange(version uint64, removedSwitches []string) {
+	if version > d.queries.modelVersion {
+		d.queries.modelVersion, d.queries.removedSwitches = version, removedSwitches
+	}
+}
+
+// appendOmittedSwitches adds as unknown each switch of feeders that answer lacks, so that omitting one is a refusal too,
+// unless an acknowledged model change has removed that switch.
 func (d *Driver) appendOmittedSwitches(answer []trace.SwitchPosition, feeders []string) []trace.SwitchPosition {
 	if d.isWholeAnswer(answer, feeders) {
 		return answer
@@ -138,7 +149,7 @@ func (d *Driver) appendOmittedSwitches(answer []trace.SwitchPosition, feeders []
 	}
 	for _, feeder := range feeders {
 		for _, index := range d.Model.Feeders[d.Model.FeederByID[feeder]].Switches {
-			if id := d.Model.Switches[index].ID; !isAnswered[id] {
+			if id := d.Model.Switches[index].ID; !isAnswered[id] && !slices.Contains(d.queries.removedSwitches, id) {
 				answer = append(answer, trace.SwitchPosition{Switch: id, Position: trace.Unknown})
 			}
 		}

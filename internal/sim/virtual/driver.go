@@ -149,6 +149,9 @@ func (s *simulation) sendResponse(response replica.Response) {
 		if response.ID == forecastRequestID {
 			written, _ := response.Message.(*fenmarkv1.WriteResponse)
 			s.isForecastAcknowledged = written.GetVersion() != 0
+		} else if index := reorderRequestID - response.ID; index < uint64(len(s.removedSwitches)) {
+			changed, _ := response.Message.(*fenmarkv1.ChangeModelResponse)
+			s.driver.ObserveModelChange(changed.GetVersion(), s.removedSwitches[index])
 		} else if response.ID != readinessRequestID {
 			s.driver.HandleResponse(s.now-s.timeZero, response.ID, response.Message, response.Refusal)
 			s.isDriverDirty = true

@@ -73,3 +73,15 @@ func (s *simulation) omitAddedSwitches(answer proto.Message) {
 		})
 	}
 }
+
+// registerModelRequest returns the id for a request to commit next.
+func (s *simulation) registerModelRequest(next *grid.Model) uint64 {
+	var removed []string
+	for i := range s.model.Switches {
+		if _, isKept := next.SwitchByID[s.model.Switches[i].ID]; !isKept {
+			removed = append(removed, s.model.Switches[i].ID)
+		}
+	}
+	s.removedSwitches = append(s.removedSwitches, removed)
+	return reorderRequestID - uint64(len(s.removedSwitches)-1)
+}

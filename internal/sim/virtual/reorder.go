@@ -14,8 +14,8 @@ const (
 	// One perturbed run in reorderPeriod commits up to reorderCount models.
 	reorderPeriod = 8
 	reorderCount  = 4
-	// reorderRequestID belongs to no request of the driver, so the response is ignored.
-	reorderRequestID = readinessRequestID - 1
+	// The ids of model requests count down from reorderRequestID, outside the range of the driver's.
+	reorderRequestID = forecastRequestID - 1
 )
 
 // scheduleReorders commits the same network with its elements in another order, at
@@ -66,5 +66,5 @@ func (s *simulation) submitModel(network *grid.Network) {
 		s.fail(fmt.Errorf("change the model: %w", err))
 		return
 	}
-	node.core.HandleModelRequest(now, reorderRequestID, administrator, supervisor.ModelRequest{Change: change})
+	node.core.HandleModelRequest(now, s.registerModelRequest(next), administrator, supervisor.ModelRequest{Change: change})
 }

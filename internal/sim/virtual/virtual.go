@@ -105,6 +105,8 @@ type Outage struct{ Cause, Detail string }
 type simulation struct {
 	// modelEdits holds the model_edit events in force. It is nil until the first.
 	modelEdits []*scenario.Event
+	// removedSwitches holds, for each model request in order, the ids of the plant's switches that its model lacks.
+	removedSwitches [][]string
 
 	Options
 	model    *grid.Model
