@@ -1,7 +1,10 @@
-# The check for silent overloads reports one that the plant does not have (open)
+# The check for silent overloads reported one that the plant did not have
 
-Found by `fuzz`, with seed 310017485. The check computes 13,890 kVA for a feeder rated at 12,960 kVA. Its breaker measures 385 A at 12.47 kV, about 8,500 kVA, so no alarm is due.
+Found by `fuzz`, with seed 310017485. The check computed 13,890 kVA for a feeder rated at 12,960 kVA. Its breaker measured 385 A at 12.47 kV, about 8,500 kVA, so no alarm was due.
 
-**Likely cause.** `findSilentOverload` omits cold load, which assumes that less load never raises a flow. On this feeder it does: the breaker measured 333 A at a higher load scale.
+**Cause.** The check was wrong. `findSilentOverload` omitted cold load, which assumes that less load never raises a flow. This feeder has 20 Mvar of capacitors, so less load does.
 
-**Open.** The check is unchanged. The regression case of this name is expected to fail.
+**Fix.** The check computes each segment's cold load from the trace, by the plant's formula. It now also finds an overload that only cold load causes, which it missed before.
+The 4,000 fuzz seeds from 400000001 show no such overload.
+
+**Tests.** `TestRegressions/overload-check-omits-cold-load`. `TestSilentOverloadIsFoundInDoctoredRun` requires a failure with no cold load, an ended one and a higher one.

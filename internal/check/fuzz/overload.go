@@ -28,18 +28,23 @@ func (m *overloadMonitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	m.Monitor.ObserveLeader(now, leader)
 }
 
-// finalState is the plant at the end of a case. It has no cold load, and no load change of a single bus.
+// finalState is the plant at the end of a case. It has no load change of a single bus.
 type finalState struct {
 	powerflow.NormalState
 	positions map[grid.SwitchIndex]bool
 	// loadChanges is indexed like the scenario's events, and holds those that have not ended.
 	loadChanges []*scenario.Event
+	// coldFactors is indexed by segment.
+	coldFactors []float64
 }
 
-func buildFinalState(c *Case, records []trace.Record) finalState {
+func (m *overloadMonitor) buildFinalState(c *Case, records []trace.Record) finalState {
 	s := finalState{
 		powerflow.NormalState{Model: c.Model, Scale: c.Scenario.Load.ScaleAt(c.Scenario.Duration())},
-		map[grid.SwitchIndex]bool{}, make([]*scenario.Event, len(c.Scenario.Events)),
+		map[grid.SwitchIndex]bool{}, make([]*scenario.Event, len(c.Scenario.Events)), make([]float64, len(c.Model.Segments)),
+	}
+	for segment := range s.coldFactors {
+		s.coldFactors[segment] = m.GetColdFactor(grid.SegmentIndex(segment), c.Scenario.Load.ColdLoad, c.Scenario.Duration())
 	}
 	for i := range records {
 		switch record := &records[i]; {
@@ -64,7 +69,7 @@ func (s finalState) IsClosed(sw grid.SwitchIndex) bool {
 
 // LoadScale implements powerflow.State.
 func (s finalState) LoadScale(segment grid.SegmentIndex) float64 {
-	scale, feeder := s.Scale, s.Model.Segments[segment].Feeder
+	scale, feeder := s.Scale*s.coldFactors[segment], s.Model.Segments[segment].Feeder
 	for _, change := range s.loadChanges {
 		if change != nil && feeder != grid.None && change.Feeder == s.Model.Feeders[feeder].ID {
 			scale *= change.Factor
@@ -86,7 +91,7 @@ func (m *overloadMonitor) findSilentOverload(c *Case, records []trace.Record) *F
 	describeOverload := func(noun, id string, kva, ratingKVA float64) *Failure {
 		return &Failure{KindSilentOverload, fmt.Sprintf("%s %s ends at %.0f kVA, above its rating of %.0f kVA, with no alarm", noun, id, kva, ratingKVA)}
 	}
-	final, solver := buildFinalState(c, records), powerflow.NewSolver(c.Model)
+	final, solver := m.buildFinalState(c, records), powerflow.NewSolver(c.Model)
 	for index, source := range c.Model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(index), final, powerflow.Options{})
 		if err != nil {

@@ -49,6 +49,7 @@ type segmentState struct {
 	outageCount uint32
 	// lostAt and restoredAt are the times of the latest loss and return of supply.
 	lostAt, restoredAt time.Duration
+	endedOutages       []endedOutage
 	// mismatchCount counts the consecutive comparisons in which the log contradicted a switch in contact.
 	mismatchCount int
 	// agreedAt is the time of the last comparison in which the log agreed with isDead.
@@ -178,7 +179,7 @@ func (m *Monitor) updateSupply(at time.Duration, tripCloses []exemption) {
 			s.outageCount++
 			s.lostAt, s.tripCloses = at, tripCloses
 		} else if s.isDead && isLive[i] {
-			s.restoredAt = at
+			s.restoredAt, s.endedOutages = at, append(s.endedOutages, endedOutage{s.lostAt, at})
 		}
 		s.isDead = !isLive[i]
 	}
