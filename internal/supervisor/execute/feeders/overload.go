@@ -2,6 +2,7 @@ package feeders
 
 import (
 	"fmt"
+	"math"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -15,12 +16,37 @@ func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 	case len(live.Segments) == 0:
 		r.logOverload(feeder, nil, false)
 	case !live.isRadial():
+		r.checkBreakerCurrent(live)
 		r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
 	case !r.isSteady(live):
 		r.invalidateFeeder(feeder)
 	case r.measureLoad(live):
 		r.checkLimits(live)
 	}
+}
+
+// checkBreakerCurrent compares the breaker's current with the feeder's rating, which needs no load flow and so no radial feeder.
+// It keeps a measured overload of another element.
+func (r *Reviewer) checkBreakerCurrent(live liveFeeder) {
+	feeder := &r.Model.Feeders[live.feeder]
+	if !r.hasSample(feeder.Breaker, live.settledAt) {
+		return
+	}
+	source := &r.Model.Sources[feeder.Source]
+	kva := math.Sqrt(3) * source.KV * source.VoltagePU * float64(r.Links.Link(feeder.Breaker).Status.CurrentA)
+	violation := &limits.Violation{Kind: limits.FeederRating, ID: feeder.ID, Value: kva, Limit: feeder.RatingKVA}
+	previous := r.Draft.Feeder(live.feeder).Overload
+	switch wasMeasured := previous != nil && !previous.ForecastOnly; {
+	case wasMeasured && previous.Element != formatElement(violation):
+	case kva > feeder.RatingKVA:
+		r.logOverload(live.feeder, violation, false)
+	case wasMeasured:
+		r.logOverload(live.feeder, nil, false)
+	}
+}
+
+func formatElement(violation *limits.Violation) string {
+	return fmt.Sprint(violation.Kind, "/", violation.ID)
 }
 
 func (r *Reviewer) checkLimits(live liveFeeder) {
@@ -59,7 +85,7 @@ func (r *Reviewer) listSharingFeeders(feeder grid.FeederIndex) []grid.FeederInde
 func (r *Reviewer) logOverload(feeder grid.FeederIndex, violation *limits.Violation, isForecastOnly bool) {
 	var overload *statepb.Overload
 	if violation != nil {
-		overload = &statepb.Overload{Element: fmt.Sprint(violation.Kind, "/", violation.ID), Text: violation.String(), ForecastOnly: isForecastOnly, SinceWallMs: r.Draft.WallMS()}
+		overload = &statepb.Overload{Element: formatElement(violation), Text: violation.String(), ForecastOnly: isForecastOnly, SinceWallMs: r.Draft.WallMS()}
 		if !isForecastOnly {
 			overload.Text = violation.FormatPresent()
 		}
