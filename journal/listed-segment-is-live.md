@@ -8,5 +8,4 @@ Found by a tester (a model). Here the tester was `TestRandomCrewSequences`, in 6
 
 **Test.** `TestCrewRegressions` and `TestRandomCrewSequences` now require that statement of every listed segment that is live in the plant.
 
-**Open.** An unsensed segment behind such a suspect still counts as out: `TestSegmentBehindASuppliedSuspectIsLoggedAsLive`, expected to fail.
-To log it as live would end its `unproved` verdict on the word of a mark, and a close with no line test could then follow.
+**Second fix.** An `unproved` segment behind such a suspect still counted as out, lest the mark end its verdict. A finding now keeps any verdict that a trip supports, so the segment counts as live from the mark, as it does behind a healthy one. `TestSegmentBehindASuppliedSuspectIsLoggedAsLive` shows it.

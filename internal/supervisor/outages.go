@@ -37,9 +37,9 @@ func (s *Supervisor) explainSegment(validAt time.Duration, advisor *advice.Advis
 		if !isCached {
 			planned = s.Leader.Explain(segment)
 		}
-		return advisor.CompleteReason(segment, reason, planned)
+		reason = advisor.CompleteReason(segment, reason, planned)
 	}
-	return reason
+	return advisor.AddPossibleFault(segment, reason)
 }
 
 // OutageQuery is a ListOutagesRequest with the progress of PrepareOutages.

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // CausePossibleTrip is that of a segment which counts as live, behind a switch that may have tripped unreported.
@@ -25,6 +26,12 @@ func (a *Advisor) ExplainPossibleTrip(sw grid.SwitchIndex) (behind []grid.Segmen
 			behind = append(behind, slices.DeleteFunc(island.Segments, a.current.IsDead)...)
 		}
 	}
+	// A closed mark may precede its close, so it does not show that a suspect has another supply.
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](a.current.Switch(sw).TripZone) {
+		if !a.current.IsDead(segment) && !a.hasReportingSensor(segment) && slices.Contains(a.current.ListPossibleTripsOf(segment), sw) && !slices.Contains(behind, segment) {
+			behind = append(behind, segment)
+		}
+	}
 	reason = Reason{
 		Cause:  CausePossibleTrip,
 		Detail: fmt.Sprintf("fault current that no reported trip explains may have opened %s", a.model.Switches[sw].ID),
@@ -36,6 +43,14 @@ func (a *Advisor) ExplainPossibleTrip(sw grid.SwitchIndex) (behind []grid.Segmen
 		reason.NextAction = Advise("Restore the radio of %s.", a.model.Switches[sw].ID)
 	}
 	return behind, reason
+}
+
+// AddPossibleFault returns the Reason of a dead segment, with any possible trips whose fault may lie there added to its Detail.
+func (a *Advisor) AddPossibleFault(segment grid.SegmentIndex, reason Reason) Reason {
+	if switches := a.current.ListPossibleTripsOf(segment); len(switches) > 0 && reason.Detail != "" && reason.Cause != CauseFaulted {
+		reason.Detail += "; it may hold a fault that opened " + a.nameSwitches(switches)
+	}
+	return reason
 }
 
 // findPossibleTrip returns a switch on the supply path of segment that may have tripped, or grid.None.

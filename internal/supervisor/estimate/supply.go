@@ -68,11 +68,11 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 				continue
 			}
 			far := e.getSegment(t.getFarSegment())
-			// Behind a suspect the supply is unproved, so it may end no verdict.
+			// Behind a suspect the supply is unproved, so it ends no fault or failed test. The log keeps a verdict for which IsUnprovedBehindMark holds.
 			isBehindSuspect := fronts[next].isBehindSuspect
 			switch {
 			case far.supply != supplyDead:
-			case e.receivesSupply(far, t, witness) && (!isBehindSuspect || far.phase == unmeasured && len(e.records.ListTests(far.index)) == 0 && e.GetVerdict(far.index) == Clear):
+			case e.receivesSupply(far, t, witness) && (!isBehindSuspect || far.phase == unmeasured && len(e.records.ListTests(far.index)) == 0 && e.GetVerdict(far.index) <= Unproved):
 				far.supply, fronts = supplyLive, append(fronts, front{far, witness, isBehindSuspect})
 			case (far.phase == unmeasured || !far.hasSensor()) && !t.device.Remote && !t.device.IsProtective() && (t.Sighting != nil || isBehindSuspect) &&
 				(e.GetVerdict(far.index) >= Doubtful || e.hasFailedTestBehindMark(far)) && !slices.ContainsFunc(fronts, func(f front) bool { return f.segment == far }):
@@ -133,9 +133,12 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 }
 
 // hasUnsensedFault reports that s has no sensor, and that the indications of an observed trip place a fault in it, or may yet.
+// A finding decides for the trips before it.
 func (e *Estimate) hasUnsensedFault(s *segmentState) bool {
+	f := e.records.GetSegmentRecord(s.index).Carried
 	return !s.hasSensor() && slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
-		return l.origin != nil && e.judgeLoss(l).verdict >= Doubtful && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip
+		return l.origin != nil && (f == nil || !e.isBefore(e.getLossStamp(l), getLogStamp(f.LogTime))) &&
+			e.judgeLoss(l).verdict >= Doubtful && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip
 	})
 }
 

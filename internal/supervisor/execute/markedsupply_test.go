@@ -6,7 +6,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -28,9 +27,7 @@ func TestClearedSegmentBehindASuppliedSuspectIsLoggedAsLive(t *testing.T) {
 }
 
 func TestSegmentBehindASuppliedSuspectIsLoggedAsLive(t *testing.T) {
-	knownbug.ExpectFailure(t, "listed-segment-is-live", func() error {
-		return playCrewCase(t, parseCrewCase("a1-a2:fuse a1-a3:remote a3-a4:recloser b1-b2:manual b2-b3:fuse a4-b1:tie | false | fault b1, repair b1, follow b1, close b1-b2"))
-	})
+	checkCrewCase(t, "a1-a2:fuse a1-a3:remote a3-a4:recloser b1-b2:manual b2-b3:fuse a4-b1:tie | false | fault b1, repair b1, follow b1, close b1-b2")
 }
 
 func TestEarlyClosedMarkKeepsTheNeedForALineTest(t *testing.T) {

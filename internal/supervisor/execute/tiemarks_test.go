@@ -57,3 +57,53 @@ func TestEarlyTieMarkHidesNoLaterFault(t *testing.T) {
 	p = startAfterMarkSteps(t, "a1-a3:remote a3-b1:manual-tie | false | silence a1-a3, premark a3-b1, fault a3, close a0-a1, wait - 60s")
 	p.expectOutages("a3:faulted")
 }
+
+func TestTripSuspectStaysListedBehindATieMark(t *testing.T) {
+	p := startAfterMarkSteps(t, "a1-a2:remote a2-a3:fuse a3-a4:manual a2-a5:fuse a4-b1:manual-tie | false | fault a4, open a3-a4, release a4, premark a4-b1, wait - 60s")
+	p.expectOutages("a3:possible_trip a4:possible_trip a5:possible_trip")
+	p.repairBuses("a4")
+	p.expectOutages("a3:possible_trip a5:possible_trip")
+}
+
+func TestDeadTripSuspectNamesItsPossibleFault(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a3-a4:fuse | false | fault a4, open a2-a3, repair a3, release a4")
+	rows := p.sendRequest(&fenmarkv1.ListOutagesRequest{Buses: []string{"a4"}}).(*fenmarkv1.ListOutagesResponse).Segments
+	p.expectMatch(rows[0].Detail, "it may hold a fault that opened a3-a4")
+	// The advised close of a2-a3 is safe: a3-a4 is open if a4 holds the fault.
+	p.checkError(p.playSteps("follow a3", "wait - 15s"))
+	p.expectOutages("a4:possible_trip")
+}
+
+func TestConfirmedTripKeepsASuspectBehindATieMark(t *testing.T) {
+	for silentID, switches := range map[string]string{"a2-a3": "a2-a3:recloser", "a3-a6": "a2-a3:fuse a3-a6:remote"} {
+		t.Run(silentID, func(t *testing.T) {
+			t.Parallel()
+			p := startAfterMarkSteps(t, "a1-a2:remote "+switches+" a3-a4:manual a2-a5:fuse a4-b1:manual-tie | false | wait - 1s")
+			restoreRadio := p.cutRadio(silentID)
+			for _, step := range []string{"fault a4", "premark a4-b1", "open a3-a4", "wait - 60s"} {
+				p.checkError(p.playMarkStep(step))
+			}
+			restoreRadio()
+			p.advanceTime(settleTime)
+			p.checkError(p.closeMarkedTie(time.Minute))
+		})
+	}
+}
+
+func TestTieMarkSuppliesALateralThatAFindingClears(t *testing.T) {
+	checkCrewCase(t, "a1-a2:fuse a2-a3:manual b1-b2:remote a2-b1:manual-tie | false | fault a1, follow a1, open b0-b1, release b2, follow a3 45s, follow a1, close a2-b1")
+}
+
+func TestFaultLocatedAfterATieMarkOutlastsItsNeighboursSupply(t *testing.T) {
+	p := startAfterMarkSteps(t, "a1-a2:remote a2-a3:recloser a3-a4:manual a2-a5:fuse a4-b1:manual-tie | false | wait - 1s")
+	restoreRadio := p.cutRadio("a2-a3")
+	for _, step := range []string{"fault a4", "premark a4-b1", "wait - 122s", "open a3-a4", "release a4"} {
+		p.checkError(p.playMarkStep(step))
+	}
+	restoreRadio()
+	p.checkError(p.playSteps("wait - 8s", "repair a3"))
+	for range 20 {
+		p.advanceTime(500 * time.Millisecond)
+		expectEqual(t, "whether a4 may have a line test", p.getVerdict("a4").AllowsLineTest(), false)
+	}
+}

@@ -17,7 +17,11 @@ import (
 func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 	record, status := o.Draft.Switch(sw), &link.Status
 	if record.MayHaveTripped && !o.Contacts.IsSilent(sw) {
-		o.clearPossibleTrip(sw)
+		if !status.Closed || slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool { return !event.Closed }) {
+			o.clearPossibleTrip(sw)
+		} else {
+			o.removePossibleTrip(sw)
+		}
 	}
 	if status.Local != record.Local {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Local = status.Local })

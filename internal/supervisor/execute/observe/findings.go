@@ -35,8 +35,10 @@ func (o *Observer) carrySettledFindings(sw grid.SwitchIndex) {
 
 // carryInferredFault logs the finding of a new suspect beside an inferred trip. It rests on an order
 // of events that the present statuses prove, and that later ones may not, since the clocks drift.
+// A suspect that only a closed mark joins to a source needs one too, since a neighbour's next supply would clear it.
 func (o *Observer) carryInferredFault(segment grid.SegmentIndex) {
-	if slices.ContainsFunc(o.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+	hasMarkedSupply := o.Walker.WalkClosed(o.Draft.MayBeClosed, segment).IsSupplied() && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied()
+	if hasMarkedSupply || slices.ContainsFunc(o.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		return o.Draft.Switch(sw).Inferred != nil && o.Draft.Switch(sw).Tripped && !o.Model.Switches[sw].Remote
 	}) {
 		findings := o.CarryFindings([]grid.SegmentIndex{segment}).Segments

@@ -48,12 +48,23 @@ func (o *Observer) ListPendingPassages() (switches []grid.SwitchIndex) {
 	return switches
 }
 
-func (o *Observer) clearPossibleTrip(sw grid.SwitchIndex) {
+func (o *Observer) removePossibleTrip(sw grid.SwitchIndex) {
 	if o.Draft.Switch(sw).MayHaveTripped {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 			record.MayHaveTripped, record.TripZone, record.TripBeforeMs = false, nil, 0
 		})
 	}
+}
+
+// clearPossibleTrip ends the possible trip of sw, which observations have confirmed. They may no longer
+// lead to each of its suspects, since marks have changed the positions. Such a suspect stays unproved.
+func (o *Observer) clearPossibleTrip(sw grid.SwitchIndex) {
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](o.Draft.Switch(sw).TripZone) {
+		if e := o.NewEstimate(); slices.Contains(o.Draft.ListPossibleTripsOf(segment), sw) && !e.IsSensed(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
+			o.markUnsensedUnproved(segment)
+		}
+	}
+	o.removePossibleTrip(sw)
 }
 
 // resolvePossibleTrip precedes a person's report of the position of sw. If it was found open, the fault lies behind it, unless it has been repaired.
@@ -65,7 +76,7 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 	if !previous.MayHaveTripped || isClosed && !previous.Closed {
 		return
 	}
-	if o.clearPossibleTrip(sw); isClosed == previous.Closed {
+	if o.removePossibleTrip(sw); isClosed == previous.Closed {
 		o.carrySettledFindings(sw)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 	}
