@@ -8,6 +8,12 @@ Partly fixed. Found by a tester (a model). A `possible_trip` fuse was marked clo
 
 **Cost.** The next outage of a lateral whose fuse was intact needs a line test or a repair report, and so does the supply of the segment before it.
 
-**Open.** The lateral still leaves the outages at the mark, although it is dead and faulted. Keeping it listed would need a repair report after every inspection.
+**Open.** The lateral still leaves the outages at the mark, although it is dead and faulted. The alarm `unproved` names it until its repair report.
+No list can be right in both of these histories, whose observations and requests are equal. Two unsensed laterals, X and Y, lie behind one indicator.
+
+1. Y has the fault, and its fuse is marked closed early.
+2. X has the fault, and Y's fuse is found intact and marked closed.
+
+`TestUnexplainedFaultCurrentListsTheFusesThatIndicatorsAllow` requires that Y leave the list in the second. Only a request that tells an inspection from a close would separate them.
 
 **Tests.** In `internal/supervisor/execute`: `TestEarlyFuseMarkAllowsNoUntestedClose` and `TestRepairReportRestoresAnInspectedLateral`. `TestEarlyClosedMarkKeepsAPossibleTrip` is expected to fail.

@@ -79,6 +79,15 @@ func (s surveyor) addDangerAlarms() {
 	}
 }
 
+// addUnprovedAlarms raises one alarm for each feeder with segments that count as live, and yet need a line test.
+func (s surveyor) addUnprovedAlarms() {
+	for feeder := range grid.FeederIndex(len(s.model.Feeders)) {
+		if text, action := s.advisor.ExplainLiveUnproved(feeder); action != nil {
+			s.addAlarm(feeder, &fenmarkv1.Alarm{Id: "unproved/" + s.model.Feeders[feeder].ID, Priority: medium, Kind: advice.CauseUnproved, Segment: action.Bus, Text: text, NextAction: action})
+		}
+	}
+}
+
 func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
 	device, record := &s.model.Switches[sw], s.current.Switch(sw)
 	if record.Stuck {

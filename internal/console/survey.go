@@ -119,6 +119,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.surveyOutages()
 	s.countUnknownCustomers()
 	s.addDangerAlarms()
+	s.addUnprovedAlarms()
 	s.addRadioAlarms()
 	s.addLineTestAlarms()
 	s.addPlanAlarms()

@@ -68,6 +68,30 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 	}
 }
 
+func TestLiveUnprovedSegmentHasAnAlarmUntilItIsSensedOrRepaired(t *testing.T) {
+	model := generateModel(t, 8)
+	segment := model.Feeders[0].Segments[0]
+	for _, c := range []struct {
+		isSilent, expectsAlarm bool
+		repairedMS             uint64
+	}{{true, true, 1}, {true, false, 2}, {false, false, 1}} {
+		record := &statepb.Segment{Index: int32(segment), RepairedMs: c.repairedMS, Finding: &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, LogTimeMs: 2}}
+		entry, links := &statepb.Entry{Policy: &statepb.Policy{}, Segments: []*statepb.Segment{record}}, newLinkSurvey(model)
+		for _, sw := range model.Segments[segment].Switches {
+			if c.isSilent {
+				links.silent = append(links.silent, silentController{sw, time.Minute})
+			}
+		}
+		overview := buildSurvey(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
+		hasAlarm := slices.ContainsFunc(overview.Alarms, func(alarm *fenmarkv1.Alarm) bool {
+			return alarm.Kind == "unproved" && alarm.NextAction.Bus == model.SegmentID(segment)
+		})
+		if hasAlarm != c.expectsAlarm {
+			t.Errorf("%+v: the alarms are %v", c, overview.Alarms)
+		}
+	}
+}
+
 func TestOverviewSeparatesOutagesThatNoControllerConfirms(t *testing.T) {
 	model, entry := generateModel(t, 8), &statepb.Entry{Policy: &statepb.Policy{}}
 	addIncident(entry, model, 0, statepb.Segment{})

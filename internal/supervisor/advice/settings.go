@@ -71,6 +71,9 @@ func (a *Advisor) PredictReturn(feeder grid.FeederIndex, scope []grid.SwitchInde
 		effects = buildWarning("The return of feeder %s covers %s. They move back only as faults, tags, holds, modes and limits allow. That may energize dead segments, and briefly interrupts the customers of each tie.",
 			id, wording.JoinNames(covered))
 	}
+	if text, action := a.ExplainLiveUnproved(feeder); action != nil {
+		effects = append(effects, buildNote("%s. %s", text, action.Text)...)
+	}
 	if len(held) > 0 {
 		effects = append(effects, buildWarning("An operator holds %s open. The return closes such a switch once both of its sides are live.", wording.JoinNames(held))...)
 	}

@@ -7,11 +7,34 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/wording"
 )
 
 // NeedsLineTest reports a leader's cause which means that only a close with a line test may energize the segment.
 func NeedsLineTest(cause string) bool { return cause == CauseUnproved || cause == plan.CauseUntestable }
+
+// ExplainLiveUnproved describes the segments of feeder that count as live with no sensor, and whose next supply
+// needs a line test or a repair report. It returns a nil action if there is none.
+func (a *Advisor) ExplainLiveUnproved(feeder grid.FeederIndex) (text string, action *fenmarkv1.NextAction) {
+	isUnmovedJoint := func(sw grid.SwitchIndex) bool {
+		device := &a.model.Switches[sw]
+		return !device.Remote && !device.IsProtective() && a.current.IsClosed(sw) && a.current.Switch(sw).Inferred == nil
+	}
+	var segments []grid.SegmentIndex
+	for _, segment := range a.model.Feeders[feeder].Segments {
+		if record := a.current.Segment(segment); !record.Dead && record.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && record.RepairedMs < record.Finding.LogTimeMs &&
+			!slices.ContainsFunc(a.walker.WalkClosed(isUnmovedJoint, segment).Segments, a.hasReportingSensor) {
+			segments = append(segments, segment)
+		}
+	}
+	if len(segments) == 0 {
+		return "", nil
+	}
+	action = a.adviseReport(segments)
+	action.Text = fmt.Sprintf("Have a crew check %s, then report each one repaired.", a.NameSegments(segments))
+	return fmt.Sprintf("No sensor rules out a fault in %s, so a restoration or a return to normal there needs a line test", a.NameSegments(segments)), action
+}
 
 // explainUntested returns the detail and the next action for a cause of NeedsLineTest. They cover all
 // restorable segments of one incident that switching could join to segment, since any may lie on its supply path.

@@ -86,9 +86,15 @@ func (e *Estimate) hasSingleCutWithoutCurrent(l *loss) bool {
 	})
 }
 
-// mayHaveSensedFault reports a sag at b, or a passage that the segment of l did not provably outlast.
+// mayHaveSensedFault reports a sag at b, or a passage that the segment of l did not provably outlast, and that its repair did not follow.
 func (e *Estimate) mayHaveSensedFault(l *loss, b *border) bool {
-	return b.hasSag || slices.ContainsFunc(b.passages, func(p passage) bool { return e.mayOverlap(l, b, p) })
+	return b.hasSag || slices.ContainsFunc(b.passages, func(p passage) bool { return e.mayOverlap(l, b, p) && !e.precedesRepair(l, b, p) })
+}
+
+// precedesRepair reports that a repair report for the segment of l followed an earlier passage at b, which then shows no fault that is still there.
+func (e *Estimate) precedesRepair(l *loss, b *border, p passage) bool {
+	repairedAt := e.records.GetSegmentRecord(l.segment.index).RepairedAt
+	return repairedAt != 0 && p.age > e.getOverlapTime() && e.isBefore(e.getLatestCause(b.switchState, p.time), getLogStamp(repairedAt))
 }
 
 // findNearestProtection returns the index of the first protective switch on a supply path, or -1.
@@ -270,7 +276,9 @@ func (e *Estimate) hasTooFewPassages(l *loss, path []*border, nearest int, hasEx
 	isBehindFuse := nearest >= 0 && !path[nearest].device.Remote && (path[nearest].Sighting == nil || !path[nearest].Sighting.HasTripped)
 	return slices.ContainsFunc(path, func(witness *border) bool {
 		return (hasExit || isBehindFuse && witness.hasTripped) && len(witness.passages) > 0 &&
-			!slices.ContainsFunc(witness.passages[1:], func(p passage) bool { return e.mayOverlap(l, witness, p) })
+			!slices.ContainsFunc(witness.passages[1:], func(p passage) bool {
+				return e.mayOverlap(l, witness, p) && (hasExit || !e.precedesRepair(l, witness, p))
+			})
 	})
 }
 
