@@ -108,3 +108,30 @@ func TestLivePartConfirmsNoForecastForADeadBranch(t *testing.T) {
 		})
 	}
 }
+
+func TestUnmeasuredOutageConfirmsNoLaterStep(t *testing.T) {
+	for name, stepAfter := range map[string]time.Duration{"step before the trip": settleTime * 3 / 2, "step after the trip": settleTime * 5 / 2} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, rateBackup(500), rateLastSwitch)
+			f.setForecast(0, 0.9, stepAfter.Seconds(), 1)
+			f.scaleLoads(0.9, "a1", "a2", "a3", "a4")
+			f.advanceTime(settleTime)
+			f.isReplicaBusy = true
+			f.advanceTime(settleTime)
+			f.playFault("a2")()
+			f.isReplicaBusy = false
+			f.restartReplica()
+			f.scaleLoads(1.25, "a1")
+			f.advanceTime(3 * time.Minute)
+			f.repairAndReturn("a2")
+			f.expectDead("a4")
+		})
+	}
+}
+
+func TestPastPeakLeavesADeadBranchConfirmed(t *testing.T) {
+	f := startFixture(t, rateBackup(500), rateLastSwitch)
+	f.setForecast(0, 1, 60, 1.2, 90, 1)
+	f.repairWithColdLoad("a2")
+	f.expectDead("")
+}

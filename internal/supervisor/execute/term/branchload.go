@@ -27,9 +27,13 @@ func (t *Term) hasException(segment grid.SegmentIndex) bool {
 }
 
 // BuildOutageSample returns the value of Segment.low_load for an outage of segment that starts now. No meter measures a dead segment,
-// so that value bounds what it confirms of any later forecast. With no sample, it is the forecast in force.
+// so that value bounds what it confirms of any later forecast. With no sample, an earlier leader
+// found the load no lower than some step that has started.
 func (t *Term) BuildOutageSample(segment grid.SegmentIndex) *statepb.LoadSample {
-	sample := cmp.Or(t.getBranchSample(segment), loadSample{t.GetPresentScale(), t.Now})
+	sample := t.getBranchSample(segment)
+	if sample == (loadSample{}) {
+		sample = loadSample{t.getLowestStartedScale(), t.Now}
+	}
 	return &statepb.LoadSample{Scale: sample.scale, LogTimeMs: uint64(max(0, t.Draft.LogTime(sample.sampledAt).Milliseconds()))}
 }
 

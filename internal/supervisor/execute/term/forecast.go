@@ -48,16 +48,29 @@ func (t *Term) RefreshForecast() {
 }
 
 // GetScaleInForce returns the highest forecast scale that may have applied from the local time since until now.
+func (t *Term) GetScaleInForce(since time.Duration) float64 { return t.getHighestScale(since, t.Now) }
+
+// getHighestScale returns the highest forecast scale that may have applied between two local times.
 // A step is logged as starting late, by ExpiryMargin and the drift since the forecast was set, and log time may lag too.
-func (t *Term) GetScaleInForce(since time.Duration) float64 {
-	steps, end := t.Draft.ListForecastSteps(t.Draft.LogTime(since)), t.Draft.LogTime(t.Now)+ExpiryMargin
-	if len(steps) == 0 || FromMS(steps[0].FromMs) > end {
+func (t *Term) getHighestScale(since, until time.Duration) float64 {
+	steps := t.Draft.ListForecastSteps(t.Draft.LogTime(since))
+	if len(steps) == 0 || FromMS(steps[0].FromMs) > t.Draft.LogTime(t.Now)+ExpiryMargin {
 		return t.Settings.PeakScale
 	}
+	end := max(t.Draft.LogTime(until)+ExpiryMargin, FromMS(steps[0].FromMs))
 	end += t.getStepDelay(end)
 	scale := 0.0
 	for ; len(steps) > 0 && FromMS(steps[0].FromMs) <= end; steps = steps[1:] {
 		scale = max(scale, steps[0].Scale)
+	}
+	return scale
+}
+
+// getLowestStartedScale returns the lowest scale since the forecast was set, whose first step is the scale that it replaced.
+func (t *Term) getLowestStartedScale() float64 {
+	scale, logTime := t.GetPresentScale(), t.Draft.LogTime(t.Now)
+	for steps := t.Draft.Policy().Forecast; len(steps) > 0 && FromMS(steps[0].FromMs) <= logTime; steps = steps[1:] {
+		scale = min(scale, steps[0].Scale)
 	}
 	return scale
 }

@@ -70,12 +70,12 @@ func (t *Term) GetConfirmedFraction(feeder grid.FeederIndex) float64 {
 	return t.computeFraction(t.loadSamples[feeder])
 }
 
-// computeFraction compares sample with the highest forecast scale since.
+// computeFraction compares sample with the higher of the forecast at its time and the present one.
 func (t *Term) computeFraction(sample loadSample) float64 {
 	if sample.scale == 0 {
 		return 0
 	}
-	return min(1, sample.scale/t.GetScaleInForce(sample.sampledAt))
+	return min(1, sample.scale/max(t.getHighestScale(sample.sampledAt, sample.sampledAt), t.GetScaleInForce(t.Now)))
 }
 
 // WarmScale is the multiplier without cold load.
