@@ -73,6 +73,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Cabinet, record.Sequence, record.FromLossOffset, record.ToLossOffset = status.Cabinet, start.Sequence, offsets[grid.From], offsets[grid.To]
 	})
+	o.recordDroppedColdLoads(sw, &start)
 	o.restoreSettledOutages(settled)
 	o.freezeFindings(carried)
 	o.restoreChangedVerdicts(nearby)
@@ -84,6 +85,16 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.noteChange(sw)
 	}
 	o.recordEvents(sw, link)
+}
+
+// recordDroppedColdLoads logs the cold load of each outage that ended before start, the first event of the new record of sw, and that no other record holds.
+func (o *Observer) recordDroppedColdLoads(sw grid.SwitchIndex, start *switchio.Event) {
+	for side, segment := range o.Model.Switches[sw].Segments {
+		record := o.Draft.Segment(segment)
+		if record.Dead && start.Live[side] && start.LossCounts[side] > record.OutageCount && len(o.NewEstimate().ListOutages(segment, record.OutageCount)) == 0 {
+			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, false)
+		}
+	}
 }
 
 // carrySettledOutages returns a clear finding for each side of sw that has none, and whose outages a lasting supply has ended. It changes nothing.
