@@ -137,8 +137,22 @@ func (e *Estimate) listMarkedZone(t terminal, p livePassage) []grid.SegmentIndex
 		return nil // Its supply outlasted the current.
 	}
 	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool {
-		return !e.IsDead(segment) || e.wasDeadBefore(e.getSegment(segment), p.earliest) || e.isRepairedAfter(segment, p)
+		return !e.IsDead(segment) || e.wasDeadBefore(e.getSegment(segment), p.earliest) || e.isRepairedAfter(segment, p) || e.isJudgedByReports(segment, p)
 	})
+}
+
+// isJudgedByReports reports that a final finding clears a loss of segment that may coincide with p, and that its
+// controllers have reported in full that fault current left it then, or never entered it.
+func (e *Estimate) isJudgedByReports(segment grid.SegmentIndex, p livePassage) bool {
+	s := e.getMatchedSegment(segment)
+	f := e.findStandingFinding(s)
+	if f == nil || f.Verdict != Clear || f.CanRise || len(s.losses) == 0 {
+		return false
+	}
+	latest := s.losses[len(s.losses)-1]
+	return e.isCovered(latest) && !e.isBefore(e.getLossStamp(latest), p.earliest) && !e.isBefore(p.latest, e.getLossStamp(latest)) &&
+		(slices.ContainsFunc(latest.borders, func(b border) bool { return b.isFinal && e.hasFinalExit(&b) }) ||
+			!slices.ContainsFunc(latest.borders, func(b border) bool { return !b.isFinal || !b.hasNoPassage() }))
 }
 
 func (e *Estimate) isRepairedAfter(segment grid.SegmentIndex, p livePassage) bool {
