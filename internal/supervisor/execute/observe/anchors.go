@@ -31,7 +31,10 @@ func (o *Observer) ScheduleAnchorChecks(sw grid.SwitchIndex) {
 func (o *Observer) recordDecisiveAnchors(segment grid.SegmentIndex) {
 	for _, sw := range o.NewEstimate().ListDecisiveAnchors(segment) {
 		o.Counters["decisive_anchors_logged"]++
-		o.putObservation(sw, estimate.Observation{CompleteUntil: o.Links.Link(sw).Status.Time}, false)
+		// The anchors that putObservation adds allow for the drift since the status arrived, so they may not give the same proof.
+		link := o.Links.Link(sw)
+		arrival := slices.DeleteFunc(o.AppendStatusAnchors(nil, sw, link.ReceivedAt), func(anchor estimate.Anchor) bool { return !anchor.IsArrival })
+		o.putObservation(sw, estimate.Observation{CompleteUntil: link.Status.Time, Anchors: arrival}, false)
 		o.WakeSwitch(sw)
 	}
 }
