@@ -25,7 +25,7 @@ const measurementLifetime = 5 * time.Minute
 func (h *Handler) SetForecast(steps []ForecastStep) {
 	logTime := h.StampLogTime()
 	if steps[0].After > 0 {
-		steps = slices.Concat([]ForecastStep{{Scale: h.GetScaleInForce(h.Now)}}, steps)
+		steps = slices.Concat([]ForecastStep{{Scale: h.BoundPresentScale()}}, steps)
 	}
 	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.Forecast, policy.ForecastWallMs = nil, h.Draft.WallMS()
