@@ -44,9 +44,22 @@ func (r *replay) matchOpenRequest(index grid.SwitchIndex) (isPossible, isCertain
 			continue
 		}
 		failedAt, isLatestMove := r.findFailureTime(w.plan), r.history.findPeriod(index, w.answeredAt) <= r.history.findPeriod(index, r.now)
-		isPossible, isCertain = isPossible || failedAt > r.now, isCertain || w.isAccepted && failedAt == forever && isLatestMove
+		isPossible, isCertain = isPossible || failedAt > r.now, isCertain || w.isAccepted && failedAt == forever && isLatestMove && !r.mayBeCompletedAndUndone(index, w)
 	}
 	return isPossible, isCertain
+}
+
+// mayBeCompletedAndUndone reports that a switch has opened since the request w was sent, and was then closed by hand.
+// That open may have completed the request, and the close then ended its hold.
+func (r *replay) mayBeCompletedAndUndone(index grid.SwitchIndex, w *write) bool {
+	hasOpened := false
+	for _, move := range r.history.moves[index] {
+		if hasOpened && move.T < r.now && move.Position == trace.Closed && move.Cause == trace.CauseManual {
+			return true
+		}
+		hasOpened = hasOpened || move.T > w.sentAt && move.Position == trace.Open
+	}
+	return false
 }
 
 // findFailureTime returns when a plan was first seen as failed or cancelled, or forever.
