@@ -46,6 +46,33 @@ func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
 	return origins
 }
 
+// ListLateExplanations returns those of segments whose present outage only a trip or a command after getLogTime(segment) seems to explain.
+func (e *Estimate) ListLateExplanations(segments []grid.SegmentIndex, getLogTime func(grid.SegmentIndex) time.Duration) (late []grid.SegmentIndex) {
+	zones := map[*loss]*lossZone{}
+	hasCause := func(l *loss) bool {
+		for i := range l.borders {
+			if b := &l.borders[i]; b.hasSag || b.hasTripped || e.hasAutomaticOpen(b) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, segment := range segments {
+		isTimelyCause := func(l *loss) bool {
+			return hasCause(l) && !e.isBefore(getLogStamp(getLogTime(segment)), e.getLossStamp(l))
+		}
+		hasAnyCause, hasTimelyCause := false, false
+		for _, l := range e.listPresentLosses(e.getMatchedSegment(segment)) {
+			members := e.getLossZone(l, zones).members
+			hasAnyCause, hasTimelyCause = hasAnyCause || slices.ContainsFunc(members, hasCause), hasTimelyCause || slices.ContainsFunc(members, isTimelyCause)
+		}
+		if hasAnyCause && !hasTimelyCause {
+			late = append(late, segment)
+		}
+	}
+	return late
+}
+
 // isStartRecorded reports that a switch observed l, and that no finding stands in for dropped events of it.
 func (e *Estimate) isStartRecorded(l *loss) bool {
 	return l.origin != nil && !l.precedesRecord() && !e.isCovered(l)

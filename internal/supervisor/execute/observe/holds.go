@@ -2,6 +2,7 @@ package observe
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -29,7 +30,9 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 		// A hold from an earlier format has no time.
 		return isOriginSettled(record) && (record.HeldMs == 0 || !e.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
 	})
-	for index, origin := range e.ListOrigins(unsettled) {
+	origins := e.ListOrigins(unsettled)
+	misattributed := listMisattributedOutages(t, e, unsettled, origins)
+	for index, origin := range origins {
 		segment := unsettled[index]
 		record := t.Draft.Segment(segment)
 		change, isNewOutage := originChange{segment: segment}, !record.Dead || isOriginSettled(record) || slices.Contains(renewed, segment)
@@ -39,6 +42,7 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 		// The events that explained an outage may have been dropped since.
 		switch {
 		case origin >= estimate.OriginPossiblePerson && !isNewOutage && record.Origin != statepb.Origin_ORIGIN_UNEXPLAINED && isOriginFinal(t, e, segment):
+		case !isNewOutage && slices.Contains(misattributed, segment):
 		case origin == estimate.OriginPerson:
 			change.origin, change.isHeld = statepb.Origin_ORIGIN_UNSPECIFIED, true
 		case origin == estimate.OriginTrip:
@@ -48,11 +52,25 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 		case origin == estimate.OriginPossiblePerson && change.origin != statepb.Origin_ORIGIN_COMMAND, origin == estimate.OriginUnreported && isNewOutage:
 			change.origin = statepb.Origin_ORIGIN_UNEXPLAINED
 		}
-		if change.origin != record.Origin || change.isHeld || record.Held {
+		if change.origin != record.Origin || change.isHeld || record.Held || isNewOutage && change.origin == statepb.Origin_ORIGIN_UNEXPLAINED {
 			changes = append(changes, change)
 		}
 	}
 	return changes
+}
+
+// listMisattributedOutages returns those of segments whose element of origins is a trip or a command that followed the logging of their outage
+// as unexplained. Once the events that date an outage are dropped, the estimate can match it with any loss beside it.
+func listMisattributedOutages(t *term.Term, e *estimate.Estimate, segments []grid.SegmentIndex, origins []estimate.Origin) []grid.SegmentIndex {
+	getLogTime := func(segment grid.SegmentIndex) time.Duration { return term.FromMS(t.Draft.Segment(segment).HeldMs) }
+	var explained []grid.SegmentIndex
+	for index, segment := range segments {
+		if (origins[index] == estimate.OriginTrip || origins[index] == estimate.OriginCommand) && t.Draft.IsOutageUnexplained(segment) &&
+			getLogTime(segment) != 0 && !e.WasSuppliedAfter(segment, getLogTime(segment)) {
+			explained = append(explained, segment)
+		}
+	}
+	return e.ListLateExplanations(explained, getLogTime)
 }
 
 // isOriginFinal reports that events of the start of the outage of segment have been dropped, and that this step logs no person's open around it.
@@ -115,7 +133,7 @@ func (o *Observer) putOrigin(change originChange) {
 		return
 	}
 	o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) {
-		if record.Origin, record.Held, record.HeldMs = change.origin, change.isHeld, 0; isOriginSettled(record) {
+		if record.Origin, record.Held, record.HeldMs = change.origin, change.isHeld, 0; isOriginSettled(record) || record.Origin == statepb.Origin_ORIGIN_UNEXPLAINED {
 			record.HeldMs = term.RoundUpMS(o.StampLogTime())
 		}
 	})
@@ -135,6 +153,19 @@ func (o *Observer) holdPossiblyDeadSegment(segment grid.SegmentIndex) {
 			record.Origin, record.HeldMs = statepb.Origin_ORIGIN_HOLD_SUSPENDED, nowMS
 		})
 		o.changed = append(o.changed, segment)
+	}
+}
+
+// holdUnexplainedOutages follows an open mark of sw. It holds the segments with an unexplained outage that closed switches join to either side.
+func (o *Observer) holdUnexplainedOutages(sw grid.SwitchIndex) {
+	sides := slices.DeleteFunc(slices.Clone(o.Model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool { return !o.Draft.NeedsRelease(side) })
+	joined := o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return o.Draft.IsClosed(other) && o.Draft.NeedsRelease(far)
+	}, sides...).Segments
+	for _, segment := range slices.Clone(joined) {
+		if o.Draft.IsOutageUnexplained(segment) {
+			o.HoldSegment(segment)
+		}
 	}
 }
 

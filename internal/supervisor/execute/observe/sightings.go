@@ -140,6 +140,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
 		mark := &statepb.Sighting{ByPerson: true}
 		var dropped []grid.SegmentIndex
+		confirmsOpen := !isClosed && !record.Closed
 		if !record.Closed {
 			mark.LastOpenMs = record.Inferred.GetLogTimeMs()
 		}
@@ -154,6 +155,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.deriveSupply()
 		for _, segment := range dropped {
 			o.holdPossiblyDeadSegment(segment)
+		}
+		if confirmsOpen {
+			o.holdUnexplainedOutages(sw)
 		}
 	} else if record.Tripped && !record.Held {
 		// The trip is only inferred, so the crew may have pulled the fuse. The fault stays listed.
