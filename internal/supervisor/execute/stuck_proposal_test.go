@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -42,4 +43,42 @@ func TestRetryOfAStuckOpenKeepsTheProposedVersion(t *testing.T) {
 	if version := f.getTerm().Draft.ActivePlan(reviewed.Id).GetVersion(); version != reviewed.Version {
 		t.Errorf("the version of plan %d is %d, expected %d", reviewed.Id, version, reviewed.Version)
 	}
+}
+
+func TestRetriesOfStuckOpensKeepTheProposalBesideAnAutomaticTie(t *testing.T) {
+	f := startFixture(t, changeSwitch("ac", func(record *grid.SwitchRecord) { record.From = "a3" }))
+	f.setFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
+	f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a12", "a23"}})
+	f.playFault("a1")
+	f.advanceTime(settleTime)
+	reviewed := f.waitForPlanOf("ab")
+	f.advanceTime(settleTime)
+	f.approvePlan(reviewed, "")
+	f.advanceTime(settleTime)
+	f.expectDead("a1 a2 a3")
+}
+
+func TestProposalKeepsItsTieWhileItRestoresAsMuch(t *testing.T) {
+	f := startFixture(t)
+	f.setFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
+	f.setFeederMode("c", fenmarkv1.Mode_MODE_ADVISORY)
+	restoreRadio := f.cutRadio("ab")
+	f.advanceTime(settleTime)
+	f.playFault("a1")
+	reviewed := f.waitForPlanOf("ac")
+	restoreRadio()
+	f.advanceTime(3 * settleTime)
+	f.approvePlan(reviewed, "")
+	f.advanceTime(settleTime)
+	f.expectDead("a1")
+}
+
+// waitForPlanOf returns the first active plan that has a step for the switch id.
+func (f *fixture) waitForPlanOf(id string) (active *statepb.Plan) {
+	f.t.Helper()
+	f.waitUntil(func() bool {
+		active, _ = f.getTerm().Draft.FindStep(f.model.SwitchByID[id])
+		return active != nil
+	})
+	return active
 }

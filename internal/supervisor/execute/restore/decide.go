@@ -40,12 +40,13 @@ func (d *decision) chooseSteps() {
 	}
 	d.reopenJoints()
 	// What can be restored without an approval does not wait for one.
-	d.isAutomaticOnly = true
+	mayNeedApproval := slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder)
+	d.isAutomaticOnly, d.keepsStuckClosed = true, mayNeedApproval
 	result := d.addPickups(d.planWithinHorizon)
 	d.cutUnsettled()
-	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
-	if slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder) {
-		d.addPickups(func() plan.Result { return d.planPickups(plan.Options{}) })
+	d.isAutomaticOnly, d.allowsApproval, d.keepsStuckClosed, d.approvalFrom = false, true, true, len(d.steps)
+	if mayNeedApproval {
+		d.addPickups(d.planForApproval)
 	}
 	if d.isLimited = result.Limited; d.isLimited || len(d.steps) > 0 {
 		d.backups = d.findBackupSources()
@@ -123,6 +124,43 @@ func (v *planView) planWithFewNewCuts() plan.Result {
 	}
 	kept.Limited = result.Limited
 	return kept
+}
+
+// planForApproval plans the pickups that need an approval. It moves only switches that have a logged step, unless others restore more
+// or need fewer ties or untested closes. Round trips and margins vary, and each change of a proposal invalidates its version.
+func (v *planView) planForApproval() plan.Result {
+	result := v.planPickups(plan.Options{})
+	if !slices.ContainsFunc(result.Steps, func(step plan.Step) bool { return !v.Draft.IsReserved(step.Switch) }) ||
+		!slices.ContainsFunc(v.ownPlans, func(id uint64) bool { return v.Draft.ActivePlan(id).NeedsApproval }) {
+		return result
+	}
+	refused, refusedTesters := slices.Clone(v.refused), slices.Clone(v.refusedTesters)
+	v.keepsCuts, v.keepsCloses = true, true
+	v.postponed = v.listStuckSwitches()
+	kept := v.planAdmittedPickups(plan.Options{})
+	v.keepsCuts, v.keepsCloses, v.postponed, v.refused, v.refusedTesters = false, false, nil, refused, refusedTesters
+	keptCounts, bestCounts := v.countPickups(kept.Steps), v.countPickups(result.Steps)
+	if len(kept.Steps) == 0 || kept.RestoredWeight < result.RestoredWeight*(1-1e-9) || keptCounts.segmentCount < bestCounts.segmentCount ||
+		keptCounts.tieCount > bestCounts.tieCount || keptCounts.untestedCount > bestCounts.untestedCount {
+		return result
+	}
+	return kept
+}
+
+// pickupCounts holds the segments that a plan energizes, those of them that it energizes with no line test, and the ties that it closes.
+type pickupCounts struct{ segmentCount, untestedCount, tieCount int }
+
+func (v *planView) countPickups(steps []plan.Step) (counts pickupCounts) {
+	for sw, segments := range v.iteratePickups(steps) {
+		counts.segmentCount += len(segments)
+		if !v.Links.HasLineTest(sw) {
+			counts.untestedCount += len(segments)
+		}
+		if v.Model.Switches[sw].NormallyOpen {
+			counts.tieCount++
+		}
+	}
+	return counts
 }
 
 // maxPlanAttempts bounds how often one pickup is planned around closes that the estimator refuses.

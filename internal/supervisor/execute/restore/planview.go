@@ -51,6 +51,10 @@ type planView struct {
 	avoidsTies bool
 	// keepsCuts permits no open that is not logged already.
 	keepsCuts bool
+	// keepsCloses permits no close of a switch that has no logged step.
+	keepsCloses bool
+	// keepsStuckClosed counts a stuck switch as closed until a retry has opened it.
+	keepsStuckClosed bool
 
 	work, plannerRunCount int
 }
@@ -226,7 +230,7 @@ func (v *planView) getReservedPosition(sw grid.SwitchIndex) (isClosed, isReserve
 
 // IsClosed implements plan.View.
 func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
-	if v.allowsApproval && v.Draft.Switch(sw).Stuck && v.Draft.IsClosed(sw) { // A proposal must not change with each retry of the open.
+	if v.keepsStuckClosed && v.Draft.Switch(sw).Stuck && v.Draft.IsClosed(sw) { // A proposal must not change with each retry of the open.
 		return !v.isUnexplained(sw)
 	}
 	if isClosed, isDecided := v.positions[sw]; isDecided && !v.isFrozen(sw) {
@@ -284,6 +288,7 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) && (!v.avoidsTies || v.releaser.IsNormalClose(sw)) &&
+		(!v.keepsCloses || v.Draft.IsReserved(sw)) &&
 		!slices.ContainsFunc(v.listSupplyModes(sw), func(mode state.Mode) bool {
 			return mode == state.Disabled || mode == state.Advisory && !v.allowsApproval
 		})
