@@ -6,4 +6,4 @@
 - **Cause.** The automatic pass counted each retried open as done, and assigned the load to the automatic tie. Only the [pass for approvals](stuck-open-changes-proposed-version.md) counted a stuck switch as closed.
 - **Fix.** In an area that borders an advisory feeder, both passes do.
 - **Cost.** There, a close behind a stuck switch is planned only once the retried open has been read back.
-- **Test.** `TestRetriesOfStuckOpensKeepTheProposalBesideAnAutomaticTie` in `internal/supervisor/execute`.
+- **Test.** `TestRetriesOfStuckOpensKeepTheProposalBesideAnAutomaticTie`, and `TestRetriesOfIsolatingOpensKeepTheProposedPlan`, in `internal/supervisor/execute`.

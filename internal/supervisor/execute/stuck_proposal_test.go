@@ -82,3 +82,20 @@ func (f *fixture) waitForPlanOf(id string) (active *statepb.Plan) {
 	})
 	return active
 }
+
+func TestRetriesOfIsolatingOpensKeepTheProposedPlan(t *testing.T) {
+	f := startFixture(t, parseCrewCase("a1-a2:remote a2-a3:remote a3-a4:remote a4-a5:remote a5-b1:tie a4-a1:tie | true | ").replaceNetwork)
+	f.setFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
+	freeSwitches := f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a2-a3", "a3-a4"}})
+	f.playFault("a2")
+	var reviewed *statepb.Plan
+	f.waitUntil(func() bool {
+		reviewed, _ = f.getTerm().Draft.FindStep(f.model.SwitchByID["a5-b1"])
+		return reviewed != nil
+	})
+	f.advanceTime(3 * settleTime)
+	expectEqual(t, "the version of the proposed plan", f.getTerm().Draft.ActivePlan(reviewed.Id).GetVersion(), reviewed.Version)
+	freeSwitches()
+	f.advanceTime(3 * settleTime)
+	f.expectDead("a2")
+}
