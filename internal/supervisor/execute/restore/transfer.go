@@ -122,7 +122,8 @@ func (r *Restorer) startTransfer(d *decision) {
 func (v *planView) excludeAwaitingTransfer() (hasOthers bool) {
 	for index, segment := range v.area {
 		if v.isAwaitingInterruption(segment) {
-			v.segments[index].isExcluded = true
+			// An early cut would divide the segments that a retest is about to test together.
+			v.segments[index].isExcluded, v.segments[index].awaitsEvidence = true, false
 		} else {
 			hasOthers = true
 		}
