@@ -61,6 +61,8 @@ type Controller struct {
 	output       Output
 	// envelopes holds other nodes' datagrams until the next Flush.
 	envelopes []fieldlink.Datagram
+	// forwardReceivers have each been forwarded a replica's datagram, and may return one reply in an envelope.
+	forwardReceivers []fieldlink.Address
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
 
@@ -146,15 +148,23 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 	if c.sensor.isAttached {
 		echo := c.uplink.echo
-		c.handleSealedDatagram(now, fieldlink.UnpackDatagram(data))
+		c.handleSealedDatagram(now, data)
 		if c.uplink.echo != echo {
 			c.uplink.lastHop, _, _ = fieldlink.ParseHeader(data)
 		}
 	}
 }
 
-func (c *Controller) handleSealedDatagram(now time.Duration, data []byte) {
+func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
+	data := fieldlink.UnpackDatagram(received)
+	isEnvelope := len(data) < len(received)
+	if isEnvelope && c.forwardReply(data) {
+		return
+	}
 	from, payload, err := c.endpoint.Open(data)
+	if isEnvelope && err == nil && from.IsReplica() {
+		c.uplink.lastForwarder, _, _ = fieldlink.ParseHeader(received)
+	}
 	switch {
 	case err != nil:
 	case fieldlink.IsForward(data):
@@ -169,7 +179,7 @@ func (c *Controller) handleSealedDatagram(now time.Duration, data []byte) {
 	case c.endpoint.HasOlderGeneration(data): // It changes nothing, and the reply shows a replica the generation to use.
 		var downlink fieldlink.Downlink
 		if err = downlink.Decode(payload); err == nil {
-			c.queueLeaderlessReply(now, from.Index(), &downlink)
+			c.queueLeaderlessReply(from.Index(), leaderlessPoll{c.uplink.echo, downlink.UsesDetours}) // A retired key must not date a status.
 		}
 	default:
 		var downlink fieldlink.Downlink
@@ -219,7 +229,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 	}
 	if m.WitnessTerm == 0 {
 		if m.Poll {
-			c.queueLeaderlessReply(now, replica, m)
+			c.queueLeaderlessReply(replica, leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours})
 		}
 		return
 	}

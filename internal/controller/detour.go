@@ -10,6 +10,9 @@ import (
 // maxForwardBacklog is the transmission time in the radio's queue from which other nodes' datagrams are dropped.
 const maxForwardBacklog = 100 * time.Millisecond
 
+// maxForwardReceivers bounds Controller.forwardReceivers. The oldest is dropped first.
+const maxForwardReceivers = 8
+
 // handleForward queues the datagram of a forward. A replica's goes to a controller, and a peer's to a replica.
 // With more than fieldlink.MaxNearDetours detours, a peer's own datagram also goes on through one other peer.
 func (c *Controller) handleForward(sender fieldlink.Address, data []byte) error {
@@ -18,10 +21,34 @@ func (c *Controller) handleForward(sender fieldlink.Address, data []byte) error 
 		return fieldlink.ErrMisaddressed
 	}
 	c.envelopes = append(c.envelopes, fieldlink.BuildEnvelope(c.storage.address, to, data))
+	if !to.IsReplica() && !slices.Contains(c.forwardReceivers, to) {
+		c.forwardReceivers = append(c.forwardReceivers, to)
+		c.forwardReceivers = c.forwardReceivers[max(0, len(c.forwardReceivers)-maxForwardReceivers):]
+	}
 	if from == sender && to.IsReplica() && c.uplink.schedule.DetourCount > fieldlink.MaxNearDetours {
 		c.extendDetour(sender, data)
 	}
 	return nil
+}
+
+// forwardReply queues data, the content of an envelope, if it goes from one of forwardReceivers to a replica. It reports whether it did.
+func (c *Controller) forwardReply(data []byte) bool {
+	from, to, ok := fieldlink.ParseHeader(data)
+	index := slices.Index(c.forwardReceivers, from)
+	if !ok || !to.IsReplica() || index < 0 {
+		return false
+	}
+	c.forwardReceivers = slices.Delete(c.forwardReceivers, index, index+1)
+	c.envelopes = append(c.envelopes, fieldlink.BuildEnvelope(c.storage.address, to, data))
+	return true
+}
+
+// sendEnvelopeReply sends a copy of report to replica through lastForwarder, which needs no peer key.
+func (c *Controller) sendEnvelopeReply(now time.Duration, report *fieldlink.Report, replica int) {
+	if via := c.uplink.lastForwarder; !via.IsReplica() {
+		report.Flags |= fieldlink.FlagDetour
+		c.transmit(now, fieldlink.BuildEnvelope(c.storage.address, via, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), report).Data))
+	}
 }
 
 // extendDetour queues a forward of the datagram of origin to a peer on the far side of this switch.

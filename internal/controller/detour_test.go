@@ -82,3 +82,21 @@ func TestOnlyEvidenceIsReportedAtOnceOnANarrowCollector(t *testing.T) {
 		}
 	}
 }
+
+func TestEachForwardAllowsOneReplyInAnEnvelope(t *testing.T) {
+	a, b, c := createSegment(t)
+	replica := fieldlink.NewReplicaEndpoint(1, testKeys)
+	expectForwardCount := func(sender *fixture, expected int) {
+		t.Helper()
+		a.forwarded = nil
+		a.deliverDatagram(fieldlink.BuildEnvelope(sender.address, a.address, sender.endpoint.SealReport(1, &fieldlink.Report{}).Data).Data)
+		if len(a.forwarded) != expected {
+			t.Errorf("the controller forwarded %d datagrams of %v, expected %d", len(a.forwarded), sender.address, expected)
+		}
+	}
+	expectForwardCount(b, 0)
+	a.deliverDatagram(replica.SealForward(a.address, replica.Seal(b.address, &fieldlink.Downlink{Poll: true}).Data).Data)
+	expectForwardCount(c, 0)
+	expectForwardCount(b, 1)
+	expectForwardCount(b, 0)
+}

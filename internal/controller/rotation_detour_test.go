@@ -32,3 +32,25 @@ func TestReplyToAnOlderGenerationTakesADetour(t *testing.T) {
 		t.Error("no reply to 5 polls takes a detour with two key generations")
 	}
 }
+
+func TestOlderGenerationCannotChooseTheEchoedStamp(t *testing.T) {
+	f, keys := createFixture(t, 0, true), createRotatedKeys()
+	c, replica := f.loadWithKey(keys.ControllerKey(f.address)), fieldlink.NewReplicaEndpoint(0, keys)
+	c.HandleReading(f.now, f.reading)
+	c.HandleDatagram(f.now, replica.Seal(f.address, &fieldlink.Downlink{Clock: 1, Stamp: time.Hour, Poll: true}).Data)
+	replyCount := 0
+	for end := f.now + time.Second; f.now < end; f.now += time.Millisecond {
+		for _, datagram := range c.Flush(f.now).Datagrams {
+			var report fieldlink.Report
+			if err := report.Decode(fieldlink.PeekPayload(datagram.Data), &fieldlink.Status{}); err != nil || report.Clock != 0 || report.Stamp != 0 {
+				t.Fatalf("a report echoes clock %d and stamp %v with error %v, expected neither", report.Clock, report.Stamp, err)
+			}
+			if report.Flags.Has(fieldlink.FlagReply) {
+				replyCount++
+			}
+		}
+	}
+	if replyCount != 1 {
+		t.Errorf("the poll got %d replies, expected 1", replyCount)
+	}
+}

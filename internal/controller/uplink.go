@@ -26,6 +26,8 @@ type uplink struct {
 	echo, probed receivedStamp
 	// lastHop delivered that stamp first.
 	lastHop fieldlink.Address
+	// lastForwarder delivered the last envelope with a replica's message. It is a replica's address until then.
+	lastForwarder fieldlink.Address
 	// A heartbeat before quietUntil is skipped.
 	quietUntil time.Duration
 	// unansweredCount reports have needed an answer in vain. The first had the time askedAt and the sequence askedSequence.
@@ -105,13 +107,12 @@ func (u *uplink) observeProbe(now time.Duration, m *fieldlink.Downlink) {
 	}
 }
 
-// queueLeaderlessReply answers a poll with no term. The reply echoes that
-// replica's own stamp, which proves it fresh, and nothing else changes.
-func (c *Controller) queueLeaderlessReply(now time.Duration, replica int, m *fieldlink.Downlink) {
+// queueLeaderlessReply answers poll with a status that echoes poll.asked. Nothing else changes.
+func (c *Controller) queueLeaderlessReply(replica int, poll leaderlessPoll) {
 	if c.uplink.leaderlessPolls == nil {
 		c.uplink.leaderlessPolls = map[int]leaderlessPoll{}
 	}
-	c.uplink.leaderlessPolls[replica] = leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours}
+	c.uplink.leaderlessPolls[replica] = poll
 }
 
 func (c *Controller) getUplinkDeadline() time.Duration {
@@ -151,11 +152,12 @@ func (c *Controller) sendReport(now time.Duration) {
 		report.Flags |= fieldlink.FlagReply | fieldlink.AllGroups
 		delete(u.leaderlessPolls, replica)
 	}
+	isDetourReply := poll.usesDetours
 	if u.replyAt != Never && !report.Flags.Has(fieldlink.FlagReply) { // Any report that echoes the leader serves as the reply.
 		u.commandReplyAfter = min(u.commandReplyAfter, now+u.schedule.RoundTrip)
 		report.Flags |= fieldlink.FlagReply | fieldlink.FlagWitnessSaved.If(c.storage.saveAt == Never)
 		if u.replyAt, u.replyAfter = Never, now+c.pacing.ReplyGap; u.replyUsesDetours {
-			detourCount = max(detourCount, 1)
+			detourCount, isDetourReply = max(detourCount, 1), true
 		}
 	}
 	report.Flags |= fieldlink.FlagSag.If(u.hasSagged) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
@@ -164,6 +166,9 @@ func (c *Controller) sendReport(now time.Duration) {
 	c.sendDetours(now, &report, replica, detourCount)
 	if poll.usesDetours {
 		c.sendLeaderlessDetours(now, &report, replica)
+	}
+	if isDetourReply && c.history.acknowledgedTime == 0 { // No leader has checked the stored peer keys.
+		c.sendEnvelopeReply(now, &report, replica)
 	}
 	c.counters.add(statusesSent)
 	if report.Flags.Has(changeGroups) && report.Clock == u.echo.clock {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"time"
 
 	"fenmark.example/fenmark/internal/controller"
@@ -15,6 +16,10 @@ type fieldController struct {
 	reading  switchio.Reading
 	isCutOff bool
 	saveErr  error
+	// isUplinkDown drops its datagrams to and from the replicas. With hasPeerRadio, it receives those of other controllers.
+	isUplinkDown, hasPeerRadio bool
+	// keys replaces the initial keyring from its next start.
+	keys *fieldlink.Keyring
 	// moveCount counts the moves that the controller has requested.
 	moveCount int
 	lastMove  switchio.Request
@@ -46,7 +51,7 @@ func (g *modelGroup) startController(index int) {
 	address, c := fieldlink.ControllerAddress(index), g.field[index]
 	var err error
 	c.Controller, err = controller.New(controller.Config{
-		Address: address, Key: fieldlink.NewKeyring([]byte("secret")).ControllerKey(address), ReplicaCount: groupSize, Boot: uint32(g.lastID), Seed: g.lastID, Store: c,
+		Address: address, Key: cmp.Or(c.keys, fieldlink.NewKeyring([]byte("secret"))).ControllerKey(address), ReplicaCount: groupSize, Boot: uint32(g.lastID), Seed: g.lastID, Store: c,
 		SenseTime: g.senseTimes[index],
 	}, g.now)
 	g.check(err)
@@ -70,7 +75,7 @@ func (g *modelGroup) deliverToField(datagrams []fieldlink.Datagram) {
 	}
 	for _, datagram := range datagrams {
 		from, _, _ := fieldlink.ParseHeader(datagram.Data)
-		if c := g.field[datagram.To.Index()]; c != nil && !c.isCutOff && !g.cutLinks[g.getFieldLink(from.Index(), datagram.To.Index(), false)] {
+		if c := g.field[datagram.To.Index()]; c != nil && !c.isCutOff && !c.isUplinkDown && !g.cutLinks[g.getFieldLink(from.Index(), datagram.To.Index(), false)] {
 			c.HandleDatagram(g.now, datagram.Data)
 		}
 	}
@@ -84,8 +89,10 @@ func (g *modelGroup) flushField() {
 		}
 		output := c.Flush(g.now)
 		for _, datagram := range output.Datagrams {
-			if to := datagram.To.Index(); datagram.To.IsReplica() && !c.isCutOff && to != g.suspended && !g.cutLinks[g.getFieldLink(to, index, true)] {
+			if to := datagram.To.Index(); datagram.To.IsReplica() && !c.isCutOff && !c.isUplinkDown && to != g.suspended && !g.cutLinks[g.getFieldLink(to, index, true)] {
 				g.replicas[to].HandleDatagram(g.readClock(to), datagram.Data)
+			} else if peer := g.field[to]; !datagram.To.IsReplica() && !c.isCutOff && peer != nil && peer.hasPeerRadio && !peer.isCutOff {
+				peer.HandleDatagram(g.now, datagram.Data)
 			}
 		}
 		for _, request := range output.Requests {
