@@ -17,7 +17,7 @@ type switchesCommand struct {
 	List  listSwitchesCommand `cmd:"" default:"withargs" help:"Print positions that are at most 5 s stale."`
 	Open  openSwitchCommand   `cmd:"" help:"Open a switch, through the admission check."`
 	Close closeSwitchCommand  `cmd:"" help:"Close a switch, through the admission check."`
-	Mark  markSwitchCommand   `cmd:"" help:"Mark an indicator as bad or good, a stuck switch as fixed, or the position of a switch with no controller."`
+	Mark  markSwitchCommand   `cmd:"" help:"Mark an indicator as bad or good, a stuck switch as fixed, a removed controller as disconnected, or the position of a switch with no controller."`
 }
 
 type listSwitchesCommand struct {
@@ -78,7 +78,7 @@ func (c *closeSwitchCommand) Run(ctx context.Context, console *Console) error {
 
 type markSwitchCommand struct {
 	switchWriteFlags
-	Mark string `arg:"" enum:"indicator-bad,indicator-good,fixed,open,closed" help:"One of ${enum}. The last two record a move by hand of a switch with no controller."`
+	Mark string `arg:"" enum:"indicator-bad,indicator-good,fixed,controller-disconnected,open,closed" help:"One of ${enum}. The last two record a move by hand of a switch with no controller."`
 }
 
 func (c *markSwitchCommand) Run(ctx context.Context, console *Console) error {

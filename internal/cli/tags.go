@@ -71,6 +71,11 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 		}
 		tag, err := waitForTag(ctx, api, placed.Id, (*fenmarkv1.Tag).GetConfirmed)
 		if err != nil {
+			for _, effect := range placed.Effects {
+				if effect.Warning {
+					err = fmt.Errorf("%w\n%s", err, effect.Text)
+				}
+			}
 			return fmt.Errorf("tag %d is placed but NOT confirmed, so it protects nobody yet; see `fenmark tags list`: %w", placed.Id, err)
 		}
 		if tag.SupplyUnknown {

@@ -80,6 +80,7 @@ var (
 	markFormats   = map[string]string{
 		"MARK_INDICATOR_BAD": "marked the indicator of %s as bad", "MARK_INDICATOR_GOOD": "marked the indicator of %s as good",
 		"MARK_FIXED": "marked %s as fixed", "MARK_OPEN": "recorded that a crew opened %s", "MARK_CLOSED": "recorded that a crew closed %s",
+		"MARK_CONTROLLER_DISCONNECTED": "recorded that a crew disconnected the removed controller of %s",
 	}
 )
 

@@ -81,6 +81,7 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 	if !hasController(r.Model(), int(report.SenderIndex)) {
 		r.gateway.endpoint.ObserveReport(report) // The controller obeys only that generation.
 		r.revokeGrantIfRemoved(int(report.SenderIndex))
+		r.observeRemovedReport(report)
 	}
 	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
 	if sw == grid.None {

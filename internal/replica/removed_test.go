@@ -36,3 +36,59 @@ func TestRemovedControllerLosesItsGrant(t *testing.T) {
 		}
 	}
 }
+
+// removeController makes s1 a switch with no controller and the id nextID.
+func (g *modelGroup) removeController(nextID string) {
+	g.t.Helper()
+	network, leader := g.initial.Network(), g.replicas[g.findLeader()]
+	network.Switches[sectionalizerIndex].ID, network.Switches[sectionalizerIndex].Remote = nextID, new(false)
+	model, err := network.Build()
+	g.check(err)
+	base, _ := leader.GetModelVersion(g.now)
+	change, err := migrate.Prepare(base, model, nil, 0)
+	g.check(err)
+	g.lastID++
+	leader.HandleModelRequest(g.now, g.lastID, administrator, supervisor.ModelRequest{Change: change})
+	g.expectCode(g.lastID, accepted)
+}
+
+func TestRemovedControllerWithNoUplinkLosesItsGrant(t *testing.T) {
+	g, removed := startGroupWithPeerRadio(t)
+	removed.isUplinkDown = true
+	g.removeController("s1")
+	g.placeSwitchTag("s1")
+	if g.expectTagConfirmed(time.Second, true); removed.reading.InhibitVersion == 0 {
+		t.Error("the tag is confirmed, and the removed controller may still isolate")
+	}
+}
+
+func TestSwitchTagWaitsForTheRemovedController(t *testing.T) {
+	for _, nextID := range []string{"s1", "renamed"} {
+		t.Run(nextID, func(t *testing.T) {
+			g, removed := startGroupWithPeerRadio(t)
+			removed.isCutOff = true
+			g.removeController(nextID)
+			g.placeSwitchTag(nextID)
+			for index := range groupSize {
+				g.check(g.startReplica(index, g.initial))
+				g.expectTagConfirmed(5*time.Second, false)
+			}
+			removed.isCutOff, removed.isUplinkDown = false, true
+			if g.expectTagConfirmed(20*time.Second, true); removed.reading.InhibitVersion == 0 {
+				t.Error("the tag is confirmed, and the removed controller may still isolate")
+			}
+		})
+	}
+}
+
+func TestSwitchTagWaitsForTheDisconnectionOfARevokedController(t *testing.T) {
+	g, _ := startGroupWithPeerRadio(t)
+	mark := &fenmarkv1.MarkSwitchRequest{Switch: "s1", Mark: fenmarkv1.MarkSwitchRequest_MARK_CONTROLLER_DISCONNECTED}
+	g.revokeSectionalizer(0, 1, 2)
+	g.expectCode(g.submitRequest(g.findLeader(), administrator, mark), fenmarkv1.Refusal_CODE_INVALID)
+	g.removeController("s1")
+	g.placeSwitchTag("s1")
+	g.expectTagConfirmed(20*time.Second, false)
+	g.expectCode(g.submitRequest(g.findLeader(), administrator, mark), accepted)
+	g.expectTagConfirmed(time.Second, true)
+}

@@ -73,6 +73,7 @@ type Replica struct {
 	requests     requests
 	reads        reads
 	witnessPolls witnessPolls
+	revocations  grantRevocations
 	// forwardedReads is ascending by deadline.
 	forwardedReads []forwardedRead
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
@@ -145,6 +146,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay, ReplicaSettings: r.health.listSettings(),
 			ManifestDigests: r.manifest.Digests, IsManifestOnMajority: r.manifest.IsOnMajority, LacksManifest: r.lacksManifest,
 		})
+		r.advanceRevocations(leader)
 	}
 	r.inputsPending = false
 	r.serveRequests()
@@ -241,7 +243,7 @@ func (r *Replica) flushNode() error {
 }
 
 func (r *Replica) stepDown() {
-	r.supervisor.Leader = nil
+	r.supervisor.Leader, r.revocations.leader = nil, nil
 	r.abandonRequests()
 }
 

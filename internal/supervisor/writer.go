@@ -233,6 +233,11 @@ func (w writer) markSwitch(r *fenmarkv1.MarkSwitchRequest) (action, *fenmarkv1.R
 			refusal = refuseInvalid("switch %q has a controller, which reports its position", r.GetSwitch())
 		}
 		return withoutID(func() { w.leader.MarkPosition(sw, mark == fenmarkv1.MarkSwitchRequest_MARK_CLOSED) }), refusal
+	case fenmarkv1.MarkSwitchRequest_MARK_CONTROLLER_DISCONNECTED:
+		if refusal == nil && w.draft.Model.Switches[sw].Remote {
+			refusal = refuseInvalid("switch %q has a controller in the model; remove it there first", r.GetSwitch())
+		}
+		return withoutID(func() { w.leader.ClearRemovedController(sw) }), refusal
 	}
-	return nil, refuseInvalid("mark is %v; expected indicator-bad, indicator-good, fixed, open or closed", r.GetMark())
+	return nil, refuseInvalid("mark is %v; expected indicator-bad, indicator-good, fixed, controller-disconnected, open or closed", r.GetMark())
 }

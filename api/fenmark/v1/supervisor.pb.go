@@ -83,6 +83,8 @@ const (
 	// A crew has moved a switch that has no controller.
 	MarkSwitchRequest_MARK_OPEN   MarkSwitchRequest_Mark = 4
 	MarkSwitchRequest_MARK_CLOSED MarkSwitchRequest_Mark = 5
+	// A crew has disconnected the controller that a change of the model took from the switch.
+	MarkSwitchRequest_MARK_CONTROLLER_DISCONNECTED MarkSwitchRequest_Mark = 6
 )
 
 // Enum value maps for MarkSwitchRequest_Mark.
@@ -94,14 +96,16 @@ var (
 		3: "MARK_FIXED",
 		4: "MARK_OPEN",
 		5: "MARK_CLOSED",
+		6: "MARK_CONTROLLER_DISCONNECTED",
 	}
 	MarkSwitchRequest_Mark_value = map[string]int32{
-		"MARK_UNSPECIFIED":    0,
-		"MARK_INDICATOR_BAD":  1,
-		"MARK_INDICATOR_GOOD": 2,
-		"MARK_FIXED":          3,
-		"MARK_OPEN":           4,
-		"MARK_CLOSED":         5,
+		"MARK_UNSPECIFIED":             0,
+		"MARK_INDICATOR_BAD":           1,
+		"MARK_INDICATOR_GOOD":          2,
+		"MARK_FIXED":                   3,
+		"MARK_OPEN":                    4,
+		"MARK_CLOSED":                  5,
+		"MARK_CONTROLLER_DISCONNECTED": 6,
 	}
 )
 
@@ -2277,11 +2281,11 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\"Z\n" +
 	"\x12ReleaseHoldRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
-	"\x03bus\x18\x02 \x01(\tR\x03bus\"\x96\x02\n" +
+	"\x03bus\x18\x02 \x01(\tR\x03bus\"\xb9\x02\n" +
 	"\x11MarkSwitchRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x126\n" +
-	"\x04mark\x18\x03 \x01(\x0e2\".fenmark.v1.MarkSwitchRequest.MarkR\x04mark\"}\n" +
+	"\x04mark\x18\x03 \x01(\x0e2\".fenmark.v1.MarkSwitchRequest.MarkR\x04mark\"\x9f\x01\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x10MARK_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARK_INDICATOR_BAD\x10\x01\x12\x17\n" +
@@ -2289,7 +2293,8 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\n" +
 	"MARK_FIXED\x10\x03\x12\r\n" +
 	"\tMARK_OPEN\x10\x04\x12\x0f\n" +
-	"\vMARK_CLOSED\x10\x052\xb2\v\n" +
+	"\vMARK_CLOSED\x10\x05\x12 \n" +
+	"\x1cMARK_CONTROLLER_DISCONNECTED\x10\x062\xb2\v\n" +
 	"\x11SupervisorService\x12H\n" +
 	"\tGetStatus\x12\x1c.fenmark.v1.GetStatusRequest\x1a\x1d.fenmark.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetSwitchStates\x12\".fenmark.v1.GetSwitchStatesRequest\x1a#.fenmark.v1.GetSwitchStatesResponse\x12H\n" +

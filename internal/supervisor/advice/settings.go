@@ -105,7 +105,13 @@ func (a *Advisor) PredictProbe(segment grid.SegmentIndex) Effects {
 
 // PredictSwitchTag returns the effects of a do-not-operate tag on sw.
 func (a *Advisor) PredictSwitchTag(sw grid.SwitchIndex) Effects {
-	return buildNote("Once the tag is confirmed, no command moves switch %s. Until then, a move that is under way may complete.", a.model.Switches[sw].ID)
+	device := &a.model.Switches[sw]
+	effects := buildNote("Once the tag is confirmed, no command moves switch %s. Until then, a move that is under way may complete.", device.ID)
+	if !device.Remote && a.current.Switch(sw).RemovedController != nil {
+		effects = append(effects, buildWarning("The removed controller of %s may still open it, so the tag stays unconfirmed. "+
+			"Have a crew disconnect that controller, then run `fenmark switches mark` with `controller-disconnected`.", device.ID)...)
+	}
+	return effects
 }
 
 // PredictCondition returns the effects of marking the indicator or the mechanism of sw.
@@ -115,6 +121,8 @@ func (a *Advisor) PredictCondition(sw grid.SwitchIndex, mark fenmarkv1.MarkSwitc
 		return buildNote("Fault location no longer relies on the indicator of %s, so more segments may wait for a patrol.", id)
 	case fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_GOOD:
 		return buildWarning("Fault location relies on the indicator of %s again. Segments that it clears may be energized at once. One that is already unproved or faulted still needs a line test or a repair report.", id)
+	case fenmarkv1.MarkSwitchRequest_MARK_CONTROLLER_DISCONNECTED:
+		return buildWarning("Tags on %s no longer wait for its removed controller. If that is still connected, it may open the switch under a confirmed tag.", id)
 	default:
 		return buildWarning("Automation may move %s at once. Everyone must be clear.", id)
 	}

@@ -139,6 +139,46 @@ func (c *conversion) convertSwitches() {
 		record.Index = int32(i)
 		c.Entry.Switches = append(c.Entry.Switches, record)
 	}
+	for earlier := range grid.SwitchIndex(len(c.base.Switches)) {
+		c.recordRemovedController(earlier)
+	}
+}
+
+// recordRemovedController logs, on the successor of the switch earlier, a controller that the next model lacks and that may hold a grant.
+func (c *conversion) recordRemovedController(earlier grid.SwitchIndex) {
+	later, isKept := c.switches[earlier], c.switches[earlier] != grid.None
+	if !isKept {
+		later = c.findRenamedSwitch(earlier)
+	}
+	if later == grid.None || isKept && c.next.Switches[later].Remote {
+		return
+	}
+	logged, record, device := c.current.Switch(earlier), c.Entry.Switches[later], &c.next.Switches[later]
+	switch {
+	case c.base.Switches[earlier].Remote && hasReported(logged):
+		record.RemovedController = &statepb.RemovedController{Address: uint32(c.base.GetAddress(earlier)), Version: c.index}
+		if !device.Remote {
+			c.addNote("no new tag on switch %q is confirmed until its removed controller reports that its grant has ended; "+
+				"if it cannot, disconnect it, and mark the switch `controller-disconnected`", device.ID)
+		}
+	case logged.RemovedController != nil:
+		record.RemovedController = &statepb.RemovedController{Address: logged.RemovedController.Address, Version: c.index}
+	}
+}
+
+// findRenamedSwitch returns the new switch that joins the buses of the removed switch earlier, or grid.None.
+func (c *conversion) findRenamedSwitch(earlier grid.SwitchIndex) grid.SwitchIndex {
+	from, to := c.buses[c.base.Switches[earlier].Buses[grid.From]], c.buses[c.base.Switches[earlier].Buses[grid.To]]
+	if from == grid.None {
+		return grid.None
+	}
+	for _, sw := range c.next.Segments[c.next.Buses[from].Segment].Switches {
+		device := &c.next.Switches[sw]
+		if _, exists := c.base.SwitchByID[device.ID]; !exists && slices.Contains(device.Buses[:], from) && slices.Contains(device.Buses[:], to) {
+			return sw
+		}
+	}
+	return grid.None
 }
 
 // addController keeps the recorded position of a switch as a sighting, which its first report replaces. An open one is in doubt until then.

@@ -42,6 +42,13 @@ func (h *Handler) noteTagChange(tag *statepb.Tag) {
 	h.WakeSwitch(grid.SwitchIndex(tag.Switch))
 }
 
+// ClearRemovedController records that no removed controller can open sw.
+func (h *Handler) ClearRemovedController(sw grid.SwitchIndex) {
+	if h.Draft.Switch(sw).RemovedController != nil {
+		h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.RemovedController = nil })
+	}
+}
+
 // ConfirmTags confirms the tags that have become safe to rely on.
 func (h *Handler) ConfirmTags() { h.tagTimers.RunDue(h.Now, nil, h.confirmTag) }
 
@@ -70,6 +77,9 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 		sw := grid.SwitchIndex(tag.Switch)
 		if version := h.Links.Link(sw).Status.GrantVersion; h.Model.Switches[sw].Remote && (version < tag.Version || !contact.IsGrantOfLog(h.Draft.State, sw, version)) {
 			h.Contacts.RequestStatus(sw, 0, false)
+			return false
+		}
+		if !h.Model.Switches[sw].Remote && h.Draft.Switch(sw).RemovedController != nil {
 			return false
 		}
 		if wasRestored := len(h.Draft.Policy().AddressSalts) > 0; wasRestored && !h.Model.Switches[sw].Remote && h.Now-h.Since < orphanDetectionTime {

@@ -610,6 +610,8 @@ type Switch struct {
 	// With may_have_tripped: the segments in which the fault then lies, and a log time after that current.
 	TripZone     []int32 `protobuf:"varint,61,rep,packed,name=trip_zone,json=tripZone,proto3" json:"tripZone,omitempty"`
 	TripBeforeMs uint64  `protobuf:"varint,62,opt,name=trip_before_ms,json=tripBeforeMs,proto3" json:"tripBeforeMs,omitempty"`
+	// Present until that controller reports an empty grant, or an operator marks it as disconnected.
+	RemovedController *RemovedController `protobuf:"bytes,170,opt,name=removed_controller,json=removedController,proto3" json:"removedController,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -817,6 +819,41 @@ func (x *Switch) GetTripZone() []int32 {
 func (x *Switch) GetTripBeforeMs() uint64 {
 	if x != nil {
 		return x.TripBeforeMs
+	}
+	return 0
+}
+
+func (x *Switch) GetRemovedController() *RemovedController {
+	if x != nil {
+		return x.RemovedController
+	}
+	return nil
+}
+
+// RemovedController is a controller that a change of the model removed, and whose grant may still open its switch.
+type RemovedController struct {
+	unknownFields []byte
+	Address       uint32 `protobuf:"varint,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The index of that change. Every grant for the address is empty from this version on.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+}
+
+func (x *RemovedController) Reset() {
+	*x = RemovedController{}
+}
+
+func (*RemovedController) ProtoMessage() {}
+
+func (x *RemovedController) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *RemovedController) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -3006,6 +3043,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
 	r.TripZone = protobuf_go_lite.CloneSlice(m.TripZone)
+	r.RemovedController = protobuf_go_lite.CloneVTValue(m.RemovedController)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3013,6 +3051,23 @@ func (m *Switch) CloneVT() *Switch {
 }
 
 func (m *Switch) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RemovedController) CloneVT() *RemovedController {
+	if m == nil {
+		return (*RemovedController)(nil)
+	}
+	r := new(RemovedController)
+	r.Address = m.Address
+	r.Version = m.Version
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RemovedController) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -3975,6 +4030,18 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.RemovedController != nil {
+		size, err := m.RemovedController.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.ClosedSinceMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedSinceMs))
 		i--
@@ -4165,6 +4232,48 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Index != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RemovedController) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RemovedController) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RemovedController) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Address != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Address))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -6482,6 +6591,22 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.DiskFailed)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.SuppliedFeeder)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedSinceMs)
+	if m.RemovedController != nil {
+		l = m.RemovedController.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RemovedController) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7832,6 +7957,81 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClosedSinceMs = 0
 			m.ClosedSinceMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedController", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.RemovedController == nil {
+				m.RemovedController = &RemovedController{}
+			}
+			if err := m.RemovedController.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RemovedController) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RemovedController: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RemovedController: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			m.Address, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
