@@ -77,6 +77,7 @@ func TestReplaceReplicaCompletesWhenRepeatedAfterAKill(t *testing.T) {
 		d.killReplicas(2)
 		isKilled = d.killAtRename("admin replace-replica 2", renameCount, "cluster")
 		d.tryScript("fenmark admin replace-replica 2") // It fails if the directory is complete.
+		d.expect("fenmark admin replace-replica 2", 2, "it is complete", "admin sync")
 		d.installReplicas(2)
 		d.run("fenmark status --wait replicas")
 	}

@@ -9,3 +9,5 @@ Found by a tester (a model): in 30 of 109 random kills. `authority retire` and `
 
 **Tests.** `TestAdminCommandsCompleteWhenRepeatedAfterAKillAtEachStep`, `TestReplaceReplicaCompletesWhenRepeatedAfterAKill` and
 `TestTokenListShowsWhatTheReplicasAccept` in `deploy`.
+
+A tester (a model) later repeated a killed `replace-replica`, and was told to move the finished directory away. It still exits with status 2, since that directory could be a running replica's, but the error now says how to continue.

@@ -10,6 +10,9 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once: `key list` counted revoked controllers, and `outages` blamed a revoked controller on its radio.
 - `ListEvents` ignores cancellation, so a filter of many words can hold both history slots.
 - Seen once: after an early closed mark, the report ended a sensed outage 3 s early.
+- Seen: `replace-replica` only warns while its revocation is not secured. That matters if a replica other than the replaced one lacks the manifest, which takes more than three.
+- `admin backup` tries no other replica if the leader's history is damaged. It fails, and leaves a backup of the state alone.
+- Seen: `238b796` logged no fault zone of several segments, so an upgrade line-tests one again. Once, such a zone on a disabled feeder was listed as `mode`, with the advice to switch manually. That cause hides `unproved`, and only a remote close passes the admission check.
 
 ## Switching
 
@@ -21,3 +24,4 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen in 3 of 1,000 seeds of `TestRandomCrewSequences`: a live segment with no sensor stays a suspect, as in the crew case `a1-a3:fuse a3-a4:manual a4-a5:remote | false | fault a4, repair a4, close a1-a3, open a3-a4`.
 - Seen: a fault that only silent controllers sensed loses its `unproved` verdict when its neighbour has supply again, as in the mark case `a1-a2:fuse a2-a3:fuse a2-a4:remote | false | silence a0-a1, fault a3, open a1-a2, close a1-a2`.
 - Seen once: the report omitted 39 s of an outage behind a killed controller.
+- After a restore, a tag on a manual switch waits only 8 s for a controller that the backup lacks. One with no uplink is not heard, and keeps its grant.

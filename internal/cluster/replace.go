@@ -106,7 +106,8 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 // It refuses if the replica's directory exists, since that may hold data.
 func (d *Directory) buildReplacementConfig(index int, model *grid.Model) (*Config, error) {
 	if _, err := os.Lstat(d.ReplicaDirectory(index)); !errors.Is(err, fs.ErrNotExist) {
-		return nil, input.Errorf(d.ReplicaDirectory(index), "the directory exists: stop that replica and move its directory away first")
+		return nil, input.Errorf(d.ReplicaDirectory(index), "the directory exists: stop that replica and move its directory away first. "+
+			"If an interrupted `replace-replica` wrote it, it is complete: install it, start the replica, and run `fenmark admin sync`")
 	}
 	config, err := d.loadConfigForModel(model)
 	if err != nil {
