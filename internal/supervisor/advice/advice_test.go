@@ -126,3 +126,13 @@ func TestASegmentJoinedToASourceIsNeverCalledDead(t *testing.T) {
 		}
 	}
 }
+
+func TestModeAdviceRequiresAPatrolBeforeACloseByHand(t *testing.T) {
+	model, err := grid.Parse("network", []byte(networkText))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if text := buildAdvisor(model, "f1:disabled").ExplainSegment(model.GetSegmentOfBus("b")).NextAction.Text; !strings.Contains(text, "patrol before a close by hand") {
+		t.Errorf("the advice is %q, expected it to require a patrol", text)
+	}
+}

@@ -91,6 +91,6 @@ func (a *Advisor) explainMode(segment grid.SegmentIndex) *Reason {
 		action.Substation = a.model.Substations[a.model.Sources[a.model.Feeders[feeder].Source].Substation].ID
 		area = "substation " + action.Substation
 	}
-	action.Text = fmt.Sprintf("Set %s to automatic, or switch manually.", area)
+	action.Text = fmt.Sprintf("Set %s to automatic, or switch manually. The mode rules out no fault, so patrol before a close by hand.", area)
 	return &Reason{Cause: CauseMode, Detail: fmt.Sprintf("the mode of %s is %s", area, enumname.FormatKeyword(fenmarkv1.Mode(mode).String())), NextAction: action}
 }
