@@ -6,7 +6,7 @@ Found by a tester (a model) on real processes: after `key revoke` of the control
 
 **Fix.** While no status of its boot is acknowledged, a controller also returns its reply in a plain envelope to the neighbour that delivered the poll.
 That neighbour passes on one such datagram for each that it has forwarded to the sender. The reply stays sealed end to end.
-Alternating the generations of the polls would not have covered the empty disk.
+Alternating the generations of the polls would not have covered the empty disk. A first version ignored the envelope's own addresses, and so forwarded misdelivered ones.
 
 **Cost.** One more copy of such a reply. No format changes, but a neighbour with an earlier release drops the envelope.
 

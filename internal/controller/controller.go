@@ -158,7 +158,7 @@ func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
 	data := fieldlink.UnpackDatagram(received)
 	isEnvelope := len(data) < len(received)
-	if isEnvelope && c.forwardReply(data) {
+	if isEnvelope && c.forwardReply(received, data) {
 		return
 	}
 	from, payload, err := c.endpoint.Open(data)

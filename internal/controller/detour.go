@@ -31,11 +31,12 @@ func (c *Controller) handleForward(sender fieldlink.Address, data []byte) error 
 	return nil
 }
 
-// forwardReply queues data, the content of an envelope, if it goes from one of forwardReceivers to a replica. It reports whether it did.
-func (c *Controller) forwardReply(data []byte) bool {
+// forwardReply queues data, the content of envelope, if one of forwardReceivers sends it through this controller to a replica. It reports whether it did.
+func (c *Controller) forwardReply(envelope, data []byte) bool {
+	sender, via, _ := fieldlink.ParseHeader(envelope)
 	from, to, ok := fieldlink.ParseHeader(data)
 	index := slices.Index(c.forwardReceivers, from)
-	if !ok || !to.IsReplica() || index < 0 {
+	if !ok || !to.IsReplica() || index < 0 || sender != from || via != c.storage.address {
 		return false
 	}
 	c.forwardReceivers = slices.Delete(c.forwardReceivers, index, index+1)

@@ -96,6 +96,8 @@ func TestEachForwardAllowsOneReplyInAnEnvelope(t *testing.T) {
 	}
 	expectForwardCount(b, 0)
 	a.deliverDatagram(replica.SealForward(a.address, replica.Seal(b.address, &fieldlink.Downlink{Poll: true}).Data).Data)
+	// A misdelivered envelope must not use up the allowance.
+	a.deliverDatagram(fieldlink.BuildEnvelope(c.address, 1, b.endpoint.SealReport(1, &fieldlink.Report{}).Data).Data)
 	expectForwardCount(c, 0)
 	expectForwardCount(b, 1)
 	expectForwardCount(b, 0)
