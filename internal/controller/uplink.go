@@ -53,8 +53,8 @@ type uplink struct {
 
 // leaderlessPoll is a poll with no term, or any message in an older key generation.
 type leaderlessPoll struct {
-	asked       receivedStamp
-	usesDetours bool
+	asked                           receivedStamp
+	usesDetours, hasOlderGeneration bool
 }
 
 func (c *Controller) startUplink(now time.Duration) {
@@ -167,7 +167,8 @@ func (c *Controller) sendReport(now time.Duration) {
 	if poll.usesDetours {
 		c.sendLeaderlessDetours(now, &report, replica)
 	}
-	if isDetourReply && c.history.acknowledgedTime == 0 { // No leader has checked the stored peer keys.
+	// The peer key may be missing, or date from before the revocation that added a generation.
+	if isDetourReply && c.history.acknowledgedTime == 0 && (poll.hasOlderGeneration || !c.endpoint.HasPeerKey(u.lastForwarder)) {
 		c.sendEnvelopeReply(now, &report, replica)
 	}
 	c.counters.add(statusesSent)
