@@ -200,8 +200,10 @@ func (n *Node) observeCandidate(from int, term uint64) {
 }
 
 // observePreVoteGrant ends this replica's own pre-vote in favour of a lower index. Two that cross on a slow link would both succeed, and split the vote.
-func (n *Node) observePreVoteGrant(to int) {
-	if e := &n.election; to < n.config.Index && !e.hasYielded {
+// A peer has that precedence once for each term, since one that receives no grants repeats its pre-vote without end.
+func (n *Node) observePreVoteGrant(to int, term uint64) {
+	if e, p := &n.election, &n.peers[to]; to < n.config.Index && !e.hasYielded && p.yieldedTerm != term {
+		p.yieldedTerm = term
 		if e.hasYielded = true; e.role == raft.StatePreCandidate {
 			e.deadline = max(e.deadline, n.now+maxRoundTrip) // An earlier campaign would count the late grants of this one.
 		}

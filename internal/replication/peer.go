@@ -10,6 +10,8 @@ import (
 
 // peer is what this replica knows about one replica of the group.
 type peer struct {
+	// yieldedTerm is the last term for which this replica ended its own pre-vote in favour of the peer.
+	yieldedTerm uint64
 	// incarnation identifies a boot: a counter in the high half, random bits in the
 	// low half. It needs no disk: a replica raises its own past any that it hears of.
 	incarnation uint64

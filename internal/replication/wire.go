@@ -177,7 +177,7 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 		}
 	case raftpb.MsgPreVoteResp:
 		if !message.GetReject() {
-			n.observePreVoteGrant(to)
+			n.observePreVoteGrant(to, message.GetTerm())
 		}
 	case raftpb.MsgVoteResp:
 		envelope.Unproved = !n.isProved()
