@@ -76,6 +76,17 @@ func (c *fieldCheck) isUnansweredFor(duration time.Duration) bool {
 	return c.unansweredCount >= silentCount && c.now-c.unansweredSince > duration
 }
 
+// chooseSender returns the index of the replica that transmits an urgent message on a direct route.
+func (c *fieldCheck) chooseSender() int {
+	switch receiver := c.routes.lastReceiver; {
+	case c.ownScore >= linkscore.Suspect:
+		return c.bestPeer
+	case c.isActive() && c.isUnansweredFor(c.getReplyTimeout()) && c.health.getListenerMask()&(1<<receiver) != 0:
+		return receiver
+	}
+	return c.config.Index
+}
+
 func (c *fieldCheck) isActive() bool { return c.status.Leading && c.config.Count > 1 }
 
 func (c *fieldCheck) getReplyTimeout() time.Duration { return 2 * c.roundTrip }

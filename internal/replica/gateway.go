@@ -6,7 +6,6 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/replica/linkscore"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 )
 
@@ -57,8 +56,8 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours
 		via = route.Via
 	}
 	// A verdict against the link takes seconds on a slow radio, and one more hop costs little.
-	if via == g.config.Index && isUrgent(message) && g.fieldCheck.ownScore >= linkscore.Suspect {
-		via = g.fieldCheck.bestPeer
+	if via == g.config.Index && isUrgent(message) {
+		via = g.fieldCheck.chooseSender()
 	}
 	g.sendVia(via, sw, message, detours)
 }

@@ -55,6 +55,8 @@ type routeTable struct {
 	term         uint64
 	// lastProbedIndex makes the substations take turns.
 	lastProbedIndex int
+	// lastReceiver is the index of the replica that got the latest reply.
+	lastReceiver int
 }
 
 // resetIfOutdated gives a new term or model direct routes.
@@ -64,6 +66,7 @@ func (t *routeTable) resetIfOutdated() {
 		t.bySubstation = nil
 	case t.bySubstation == nil || t.model != model || t.term != t.status.Term:
 		t.bySubstation, t.model, t.term = make([]route, len(model.Substations)), model, t.status.Term
+		t.lastReceiver = t.config.Index
 		for index := range t.bySubstation {
 			t.bySubstation[index].Via = t.config.Index
 		}
@@ -80,6 +83,7 @@ func (t *routeTable) getRoute(sw grid.SwitchIndex) *route {
 
 // observeReply takes a reply that the controller of sw sent directly to the replica with the index receiver.
 func (t *routeTable) observeReply(sw grid.SwitchIndex, receiver int) {
+	t.lastReceiver = receiver
 	if r := t.getRoute(sw); r != nil && r.Via == receiver {
 		r.unansweredCount = 0
 	}
