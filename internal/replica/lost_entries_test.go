@@ -72,6 +72,9 @@ func TestStatusNamesADivergedLog(t *testing.T) {
 	if r.restartLeader(); !strings.Contains(r.listProblems(r.leader), "log diverged") {
 		t.Errorf("the problems are %q, expected a diverged log", r.listProblems(r.leader))
 	}
+	if !strings.Contains(r.listProblems(r.leader), "a restore of that backup would erase") {
+		t.Errorf("the problems are %q, expected a warning against a restore", r.listProblems(r.leader))
+	}
 }
 
 func TestAnswerThatRestsOnAnUnacknowledgedWriteSaysSo(t *testing.T) {

@@ -77,7 +77,8 @@ func (r *Replica) describeRecoveryObstacle() string {
 	case replication.AwaitsIntactMajority:
 		return "log lost, and no intact majority can supply it: start every other replica, or restore from an offline backup of an intact one"
 	case replication.HasDiverged:
-		return "log diverged: the others lost entries that this replica committed; take an offline backup of it, then restore that backup or replace this replica"
+		return "log diverged: the others lost entries that this replica committed; take an offline backup of it, then replace this replica; " +
+			"a restore of that backup would erase every write that the others have acknowledged since"
 	case replication.AwaitsWitnesses:
 		return fmt.Sprintf("restarted within a bare majority, and %d of the required %d witness controllers answer: start the other replicas, or repair the radio",
 			obstacle.HeardCount, obstacle.RequiredCount)

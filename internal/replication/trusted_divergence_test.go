@@ -1,9 +1,11 @@
 package replication_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/replication/memstore"
 )
 
@@ -68,4 +70,28 @@ func TestEmptyFollowerRecoversBesideADivergedPeer(t *testing.T) {
 		c.restartOnStore(order[1]+order[2]-c.findLeader(), memstore.New())
 		c.commitEntries(1, 30*time.Second)
 	})
+}
+
+func TestOriginalDiskReturnsBesideADivergedPeer(t *testing.T) {
+	c, order := newSettledCluster(0, 3)
+	original := c.replicas[order[1]].store
+	c.loseEntries(order)
+	c.commitEntries(5, time.Second)
+	c.healLinks()
+	c.runFor(4 * time.Second)
+	c.hasWitnesses = true
+	clear(c.hashes) // The original disk replays the lost entries.
+	c.restartOnStore(order[1], original)
+	c.runFor(10 * time.Second)
+	clear(c.hashes)
+	hasLeader := func() bool { return c.findLeader() >= 0 }
+	knownbug.ExpectFailure(t, "original-disk-beside-diverged-replica", func() error {
+		if !c.runUntil(30*time.Second, hasLeader) {
+			return errors.New("three running replicas elect no leader within 30 s")
+		}
+		return nil
+	})
+	c.restartOnStore(order[0], memstore.New())
+	c.restartOnStore(order[1], memstore.New())
+	c.commitEntries(1, 30*time.Second)
 }

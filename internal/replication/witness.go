@@ -153,6 +153,6 @@ func (n *Node) reportHistoryConflict(source string, conflict position) {
 	}
 	n.conflicts, n.status.HistoryConflict = append(n.conflicts, conflict), true
 	n.counters["history_conflict"]++
-	n.logger.Error("committed entries were lost; restore the cluster from its most complete replica",
+	n.logger.Error("committed entries were lost; back up the replica that holds them before replacing it",
 		"source", source, "term", conflict.term, "index", conflict.index)
 }
