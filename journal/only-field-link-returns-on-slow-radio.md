@@ -4,7 +4,7 @@ Found by `fuzz`, with seed 400030647. No running replica receives from the field
 
 **Cause.** The leader used a follower's link only after four probes had timed out on its own and succeeded on that one. That took 3.3 s, although the leader had had no reply for 4 s before.
 
-**Fix.** After 12 requests and a reply timeout with no reply, the leader sends commands and urgent polls through the replica that received the latest reply.
+**Fix.** After 12 requests and a reply timeout with no reply, the leader sends commands and urgent polls through a replica that has had a reply from that substation since.
 
 | case | late runs before, in 200 seeds | after |
 | --- | --- | --- |

@@ -76,13 +76,14 @@ func (c *fieldCheck) isUnansweredFor(duration time.Duration) bool {
 	return c.unansweredCount >= silentCount && c.now-c.unansweredSince > duration
 }
 
-// chooseSender returns the index of the replica that transmits an urgent message on a direct route.
-func (c *fieldCheck) chooseSender() int {
-	switch receiver := c.routes.lastReceiver; {
+// chooseSender returns the index of the replica that transmits an urgent message on direct, which may be nil.
+func (c *fieldCheck) chooseSender(direct *route) int {
+	switch {
 	case c.ownScore >= linkscore.Suspect:
 		return c.bestPeer
-	case c.isActive() && c.isUnansweredFor(c.getReplyTimeout()) && c.health.getListenerMask()&(1<<receiver) != 0:
-		return receiver
+	case direct != nil && c.isUnansweredFor(c.getReplyTimeout()) && direct.repliedAt > c.unansweredSince+c.getReplyTimeout() &&
+		c.health.getListenerMask()&(1<<direct.lastReceiver) != 0:
+		return direct.lastReceiver
 	}
 	return c.config.Index
 }

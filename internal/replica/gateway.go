@@ -57,7 +57,7 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours
 	}
 	// A verdict against the link takes seconds on a slow radio, and one more hop costs little.
 	if via == g.config.Index && isUrgent(message) {
-		via = g.fieldCheck.chooseSender()
+		via = g.fieldCheck.chooseSender(g.routes.getRoute(sw))
 	}
 	g.sendVia(via, sw, message, detours)
 }

@@ -33,6 +33,9 @@ type route struct {
 	probedAt time.Duration
 	// probeCount rotates the choice of controllers.
 	probeCount uint64
+	// lastReceiver is the index of the replica that got the latest reply, at repliedAt.
+	lastReceiver int
+	repliedAt    time.Duration
 }
 
 func (r *route) observeRequest(now time.Duration) {
@@ -55,8 +58,6 @@ type routeTable struct {
 	term         uint64
 	// lastProbedIndex makes the substations take turns.
 	lastProbedIndex int
-	// lastReceiver is the index of the replica that got the latest reply.
-	lastReceiver int
 }
 
 // resetIfOutdated gives a new term or model direct routes.
@@ -66,9 +67,8 @@ func (t *routeTable) resetIfOutdated() {
 		t.bySubstation = nil
 	case t.bySubstation == nil || t.model != model || t.term != t.status.Term:
 		t.bySubstation, t.model, t.term = make([]route, len(model.Substations)), model, t.status.Term
-		t.lastReceiver = t.config.Index
 		for index := range t.bySubstation {
-			t.bySubstation[index].Via = t.config.Index
+			t.bySubstation[index].Via, t.bySubstation[index].lastReceiver = t.config.Index, t.config.Index
 		}
 	}
 }
@@ -83,9 +83,10 @@ func (t *routeTable) getRoute(sw grid.SwitchIndex) *route {
 
 // observeReply takes a reply that the controller of sw sent directly to the replica with the index receiver.
 func (t *routeTable) observeReply(sw grid.SwitchIndex, receiver int) {
-	t.lastReceiver = receiver
-	if r := t.getRoute(sw); r != nil && r.Via == receiver {
-		r.unansweredCount = 0
+	if r := t.getRoute(sw); r != nil {
+		if r.lastReceiver, r.repliedAt = receiver, t.now; r.Via == receiver {
+			r.unansweredCount = 0
+		}
 	}
 }
 
