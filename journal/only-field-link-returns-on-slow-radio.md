@@ -9,7 +9,7 @@ Found by `fuzz`, with seed 400030647. No running replica receives from the field
 | case | late runs before, in 200 seeds | after |
 | --- | --- | --- |
 | `only-field-link-returns-on-slow-radio` | 3, and the original seed | 0 |
-| `lossy-leader-on-slow-radio` | 3 | 2 (seeds 104 and 134) |
+| `lossy-leader-on-slow-radio` | 3 | 2 (seeds 42 and 134) |
 
 **Failed attempt.** Counting a follower's answer to a probe at once left the first case at 4 late runs.
 
