@@ -16,7 +16,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Switching
 
-- Seen once: a fuse that blew in the instant of an operator's open upstream was not listed.
 - Seen once, with failovers: a repair report for three segments left two `faulted`.
 - Seen with 100 blown fuses: healthy fuses further downstream were listed as `possible_trip` too.
 - Seen once, and not in 584 variants: a late open mark above a `possible_trip` fuse made its healthy lateral `faulted`.

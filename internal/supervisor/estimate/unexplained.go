@@ -33,7 +33,7 @@ func (e *Estimate) ListPossibleTrips(sw grid.SwitchIndex, reportTime time.Durati
 	for index := 1; index < len(s.Events); index++ {
 		for _, entry := range []terminal{{s, grid.From}, {s, grid.To}} {
 			switch sensedAt := s.Events[index].Time; {
-			case !e.hasOutlastedPassage(entry, index):
+			case !e.hasOutlastedPassage(entry, index) && !e.isPassageAtPersonOpen(entry, index):
 			case s.HasAge && s.CompleteUntil+s.Age-sensedAt < reportTime:
 				isIncomplete = true
 			default:
@@ -47,6 +47,23 @@ func (e *Estimate) ListPossibleTrips(sw grid.SwitchIndex, reportTime time.Durati
 // hasOutlastedPassage is isLivePassage for a switch that may have lost its supply since, for another cause.
 func (e *Estimate) hasOutlastedPassage(t terminal, index int) bool {
 	return e.isLivePassageUntil(t, index, t.Events[index].Time+2*e.settings.SenseTime)
+}
+
+// isPassageAtPersonOpen reports that event index is fault current into the segment of t, sensed together with the start of
+// its present outage, and that a person's open began that outage. The current may then have been cleared further out.
+func (e *Estimate) isPassageAtPersonOpen(t terminal, index int) bool {
+	event := &t.Events[index]
+	if event.Passage == switchio.NoPassage || !event.HasSag || !t.isEntry(event) || t.HasBadIndicator || !isDeadPhase(t.getLastPhase()) {
+		return false
+	}
+	lost, segment := t.findPhaseStart(t.getLastPhase()), t.device.Segments[t.side]
+	if lost < 0 || (t.Events[lost].Time-event.Time).Abs() > 2*e.settings.SenseTime || e.ListOrigins([]grid.SegmentIndex{segment})[0] != OriginPerson {
+		return false
+	}
+	return !slices.ContainsFunc(e.listPresentLosses(e.getMatchedSegment(segment)), func(l *loss) bool {
+		trip, _ := e.collectTrip(l)
+		return containsBorder(trip, func(b border) bool { return b.hasTripped })
+	})
 }
 
 // isBehindPossibleTrip reports that nothing measures segment behind a switch that may have tripped, and through which its next supply need not pass.
