@@ -268,9 +268,10 @@ func (e *Estimate) hasPersonOpen(b *border) bool {
 }
 
 // hasAutomaticOpen reports that a plan's command opened the switch of b at its loss. After a later close, the log may no longer show that an operator asked for that.
+// An open explains no loss that reached both sides of its switch.
 func (e *Estimate) hasAutomaticOpen(b *border) bool {
 	open, isLatest := e.findOpen(b)
-	return !b.IsHeld && (open.Cause == switchio.CauseCommand && isLatest || b.mayHaveOpenedUnreported() && b.Sighting != nil && b.Sighting.IsByCommand)
+	return !b.IsHeld && (open.Cause == switchio.CauseCommand && isLatest && b.farPhase == 0 || b.mayHaveOpenedUnreported() && b.Sighting != nil && b.Sighting.IsByCommand)
 }
 
 // mayHaveOpenedUnreported reports a switch that may have been closed until the loss, and that has not reported all that came with it.
