@@ -16,7 +16,7 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Switching
 
-- Seen once, with failovers: a repair report for three segments left two `faulted`.
+- Seen once, with failovers: a repair report for three segments left two `faulted`. It did not repeat in 96 variants on one replica, with restarts around the report.
 - Seen with 100 blown fuses: healthy fuses further downstream were listed as `possible_trip` too.
 - Seen once, and not in 584 variants: a late open mark above a `possible_trip` fuse made its healthy lateral `faulted`.
 - A forecast error below a meter's rounding of 0.5 A counts as confirmed.
