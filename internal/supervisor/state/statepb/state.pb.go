@@ -1509,7 +1509,7 @@ type Segment struct {
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// Only in format 2, where a release cleared `held` and kept this.
 	HeldByOpen bool `protobuf:"varint,25,opt,name=held_by_open,json=heldByOpen,proto3" json:"heldByOpen,omitempty"`
-	// The log time at which the hold began or, with ORIGIN_RELEASED, ended.
+	// The log time at which the hold, or the unexplained outage, began or, with ORIGIN_RELEASED, ended.
 	HeldMs uint64 `protobuf:"varint,70,opt,name=held_ms,json=heldMs,proto3" json:"heldMs,omitempty"`
 	Origin Origin `protobuf:"varint,71,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Groups the segments that lost supply together; 0 while live.
