@@ -118,6 +118,8 @@ func (e *Estimate) boundUnreported(l *loss) {
 		switch {
 		case b.isReported:
 			continue
+		case e.mayPrecedeDroppedMark(l, b):
+			b.conducts = true
 		case b.Sighting == nil && b.Command == nil && (l.phase == 0 || b.getLastPhase() < l.phase) && !b.hasJustMoved(e.settings.SenseTime):
 			b.conducts = b.isLastClosed()
 		case b.Sighting == nil && l.phase != 0 && b.getLastPhase() > l.phase && b.findPhaseStart(l.phase) < 0:
@@ -127,6 +129,13 @@ func (e *Estimate) boundUnreported(l *loss) {
 		}
 		b.isUnmatched = b.conducts
 	}
+}
+
+// mayPrecedeDroppedMark reports that l came with a sag, that no finding covers it, and that it may precede a mark of b
+// which has been compacted. That happens if the sensor of l was silent until then.
+func (e *Estimate) mayPrecedeDroppedMark(l *loss, b *border) bool {
+	return !b.device.Remote && b.Sighting == nil && b.SightingDroppedAt != 0 && l.origin != nil && !e.isCovered(l.origin) &&
+		slices.ContainsFunc(l.origin.borders, func(own border) bool { return own.hasSag }) && e.mayPrecedeDroppedSighting(b.switchState, e.getLossStamp(l))
 }
 
 // mayJoin reports that a switch may have been closed at some time that its record does not cover.

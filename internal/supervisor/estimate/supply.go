@@ -133,11 +133,11 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 }
 
 // hasUnsensedFault reports that s has no sensor, and that the indications of an observed trip place a fault in it, or may yet.
-// A finding decides for the trips before it.
+// A finding decides for the trips before it, except those whose late reports may raise it.
 func (e *Estimate) hasUnsensedFault(s *segmentState) bool {
 	f := e.records.GetSegmentRecord(s.index).Carried
 	return !s.hasSensor() && slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
-		return l.origin != nil && (f == nil || !e.isBefore(e.getLossStamp(l), getLogStamp(f.LogTime))) &&
+		return l.origin != nil && (f == nil || f.Verdict == Unproved && f.CanRise && !e.isCovered(l) || !e.isBefore(e.getLossStamp(l), getLogStamp(f.LogTime))) &&
 			e.judgeLoss(l).verdict >= Doubtful && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip
 	})
 }

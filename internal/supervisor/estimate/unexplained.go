@@ -101,7 +101,8 @@ func (e *Estimate) isCutFromPossibleTrip(s *segmentState, isOnPath func(*switchS
 func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (candidates []PossibleTrip) {
 	for _, trustsIndicators := range []bool{true, false} {
 		region, _ := e.findIsland(p.entry.device.Segments[p.entry.side], func(t terminal) bool {
-			return t.index != p.entry.index && t.mayBeClosed() && (!trustsIndicators || t.HasBadIndicator || !e.isCompleteBeyond(t.switchState, p.latest))
+			return t.index != p.entry.index && (t.mayBeClosed() || e.mayBeMarkedOpenAfter(t, p)) &&
+				(!trustsIndicators || t.HasBadIndicator || !e.isCompleteBeyond(t.switchState, p.latest))
 		})
 		for position, member := range region {
 			for _, t := range member.terminals {
@@ -141,7 +142,12 @@ func (e *Estimate) selectCuttingFuses(candidates []PossibleTrip, traversed *segm
 
 // isFuseMarkedOpen reports a fuse whose open mark may have followed p.
 func (e *Estimate) isFuseMarkedOpen(t terminal, p livePassage) bool {
-	return !t.device.Remote && t.device.IsProtective() && t.IsHeld && t.Sighting != nil && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest)
+	return t.device.IsProtective() && e.mayBeMarkedOpenAfter(t, p)
+}
+
+// mayBeMarkedOpenAfter reports a switch with no controller whose open mark may have followed p. A release ends the hold, but not the mark.
+func (e *Estimate) mayBeMarkedOpenAfter(t terminal, p livePassage) bool {
+	return !t.device.Remote && t.Sighting != nil && (t.IsHeld || !t.Sighting.IsClosed && !t.Sighting.HasTripped) && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest)
 }
 
 // listMarkedZone returns the dead segments behind the open fuse of t that may hold the fault of p, and that have not been repaired since.
@@ -227,7 +233,7 @@ func (e *Estimate) explainsPassage(t terminal, p livePassage) bool {
 // replaced. A person's report of its position counts only from reportTime after the passage, when the alarm had been raised.
 func (e *Estimate) mayHaveCleared(t terminal, p livePassage, reportTime time.Duration) bool {
 	if !t.device.IsProtective() || t.device.Remote && !t.mayBeClosed() || e.isCompleteBeyond(t.switchState, p.latest) ||
-		t.Sighting != nil && e.isBeforeBy(p.latest, getLogStamp(t.Sighting.LogTime), reportTime) {
+		t.Sighting != nil && e.isBeforeBy(p.latest, getLogStamp(t.Sighting.LogTime), reportTime) && !e.isBetweenMarks(t, p) {
 		return false
 	}
 	cutOff, isSupplied := e.walk(t.getFarSegment(), func(other terminal) bool { return other.index != t.index && other.mayBeClosed() })
@@ -236,6 +242,11 @@ func (e *Estimate) mayHaveCleared(t terminal, p livePassage, reportTime time.Dur
 		return !e.isSource(t.getFarSegment()) && !e.IsMeasured(t.getFarSegment())
 	}
 	return !isSupplied && !e.containsLiveBeyond(cutOff, p.latest)
+}
+
+// isBetweenMarks reports that p may have followed the sighting as open which a closed mark of t has replaced. The close itself may then have caused p.
+func (e *Estimate) isBetweenMarks(t terminal, p livePassage) bool {
+	return t.Sighting.IsClosed && t.Sighting.LastOpenAt != 0 && !e.isBefore(p.latest, getLogStamp(t.Sighting.LastOpenAt))
 }
 
 // containsLiveBeyond reports that the records of one of segments end live, after a moment.

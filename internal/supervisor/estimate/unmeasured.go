@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
@@ -56,22 +57,49 @@ func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
 	}
 	return slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
 		return l.origin != nil && e.judgeLoss(l).verdict != Clear && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip ||
-			l.origin == nil && e.judgeLoss(l).verdict != Clear && e.hasSilentIndicator(s)
+			l.origin == nil && e.judgeLoss(l).verdict != Clear && e.hasSilentIndicator(s.index, l.stamp, e.mayJoin)
 	})
 }
 
-// hasSilentIndicator reports a silent controller among the nearest ones through which fault current may have reached s before a sighted open.
-func (e *Estimate) hasSilentIndicator(s *segmentState) bool {
-	zone, _ := e.walk(s.index, func(t terminal) bool { return !t.device.Remote && e.mayJoin(t) })
+// hasSilentIndicator reports that one of the controllers nearest to segment, through the switches for which conducts holds, may have sensed fault current
+// before moment: it is silent and its record ends earlier, or it has reported a passage that ListPossibleTrips may have yet to examine.
+func (e *Estimate) hasSilentIndicator(segment grid.SegmentIndex, moment eventorder.Stamp, conducts func(terminal) bool) bool {
+	zone, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && conducts(t) })
 	return slices.ContainsFunc(zone, func(member *segmentState) bool {
-		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return t.device.Remote && t.IsSilent && e.mayJoin(t) })
+		return slices.ContainsFunc(member.terminals, func(t terminal) bool {
+			return t.device.Remote && conducts(t) && (t.IsSilent && !e.isCompleteBeyond(t.switchState, moment) || e.containsOutlastedPassage(t))
+		})
 	})
+}
+
+// MayHaveFedUnseenFault reports that segment has supply, and that fault current may have passed it before logTime, and not have been examined.
+func (e *Estimate) MayHaveFedUnseenFault(segment grid.SegmentIndex, logTime time.Duration) bool {
+	return !e.IsDead(segment) && e.hasSilentIndicator(segment, getLogStamp(logTime), terminal.mayBeClosed)
+}
+
+// containsOutlastedPassage reports that hasOutlastedPassage holds for an event of t.
+func (e *Estimate) containsOutlastedPassage(t terminal) bool {
+	for index := 1; index < len(t.Events); index++ {
+		if e.hasOutlastedPassage(t, index) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasOnlyMarkedSupplies reports that every known supply of s passes a switch with no controller that has a sighting.
 func (e *Estimate) hasOnlyMarkedSupplies(s *segmentState) bool {
 	joined, isSupplied := e.findIsland(s.index, func(t terminal) bool { return t.isKnownClosed() && (t.device.Remote || t.Sighting == nil) })
-	return !isSupplied && !slices.ContainsFunc(joined[1:], (*segmentState).isMeasuredLive)
+	if isSupplied {
+		return false
+	}
+	hasClosedMark := slices.ContainsFunc(joined, func(member *segmentState) bool {
+		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return !t.device.Remote && t.Sighting != nil && t.Sighting.IsClosed })
+	})
+	// The record of a silent switch stays live during an outage, and a closed mark removes the loss that would contradict it.
+	return !slices.ContainsFunc(joined[1:], func(member *segmentState) bool {
+		return member.isMeasuredLive() && (member.hasSensor() || !hasClosedMark)
+	})
 }
 
 // isRecordedBesideMark reports that l may precede the close that the mark of b reports, and that a sensor on the side of far, which is

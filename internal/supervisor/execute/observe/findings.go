@@ -252,6 +252,19 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 			o.markInZone(segment)
 		}
 	}
+	// An earlier closed mark hides the outage that the open would imply, and with it the verdict of a fault that only a silent controller sensed.
+	for _, side := range o.Model.Switches[sw].Segments {
+		if !o.NewEstimate().MayHaveFedUnseenFault(o.Model.Switches[sw].Across(side), o.StampLogTime()) {
+			continue
+		}
+		for _, segment := range slices.Clone(o.Walker.WalkClosed(isManualJoint, side).Segments) {
+			if e := o.NewEstimate(); hasOnlyMarkedSupply(segment) && !e.IsDead(segment) && !e.IsSensed(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
+				finding := o.newUnprovedFinding(e, segment)
+				finding.CanRise = true
+				o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment, Finding: finding}}})
+			}
+		}
+	}
 }
 
 // mayBeClosedWithoutMark reports that sw may be closed, and that this position does not rest on a closed mark, which may precede its close.
