@@ -125,3 +125,18 @@ func TestPeoplesActionsStand(t *testing.T) {
 		{"trip after a failed open", "", play(operate(3, "cbA", "open"), "3.1 operator 0 id=7\n8 plan 7 failed cbA=open"+isolation+"20 close cbA")},
 	})
 }
+
+func TestOnlyACloseByHandAfterAnOpenMayEndAPendingRequest(t *testing.T) {
+	const switchHeld, firstTrip = "opened by", "10 fault a2\n10.08 trip cbA\n"
+	buildStory := func(sentAtS float64, closeLine string) story {
+		return story{
+			events: makeOperation(sentAtS, `"operate_switch", "switches": ["cbA"], "position": "open"`),
+			script: firstTrip + closeLine + "\n12 trip cbA\n13 operator 0 id=7\n20 close cbA",
+		}
+	}
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"trip and close by hand after the request", "", buildStory(10, "11 manual cbA closed")},
+		{"automatic close after the request", switchHeld, buildStory(10, "11 close cbA")},
+		{"request after the close by hand", switchHeld, buildStory(11.5, "11 manual cbA closed")},
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -89,6 +90,46 @@ func TestOnlySegmentsThatAGrantCutOffAfterACloseByHandAreExempt(t *testing.T) {
 		}
 		if !slices.Equal(exempt, c.expected) {
 			t.Errorf("%s: exempt segments = %q, expected %q", name, exempt, c.expected)
+		}
+	}
+}
+
+func TestCloseOfRemovedTieIsExemptOnlyUntilItsReportIsDue(t *testing.T) {
+	const removal = `{"at_s": 1, "type": "model_edit", "mode": "remove_tie", "switches": ["tie"]}`
+	const silence = `, {"at_s": 1, "type": "radio_down", "switches": ["tie"]}`
+	base, _ := buildRun(t, "")
+	network := base.Network()
+	network.Switches = append(network.Switches, grid.SwitchRecord{ID: "tie", From: "a1", To: "b1", NormallyOpen: true})
+	model, err := network.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	closeByHand := trace.Record{T: 5 * time.Second, Type: trace.TypeSwitch, Switch: "tie", Position: trace.Closed, Cause: trace.CauseManual}
+	trip := trace.Record{T: 6 * time.Second, Type: trace.TypeSwitch, Switch: "cbA", Position: trace.Open, Cause: trace.CauseProtection}
+	for _, test := range []struct {
+		name, events string
+		added        []trace.Record
+		isViolation  bool
+	}{
+		{"silent closed tie", removal + silence, []trace.Record{closeByHand, trip}, false},
+		{"silent open tie", removal + silence, []trace.Record{trip}, true},
+		{"overdue report", removal, []trace.Record{closeByHand, trip}, true},
+	} {
+		played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 60, "events": [`+test.events+`]}`), model)
+		if err != nil {
+			t.Fatal(err)
+		}
+		monitor := &doctoredMonitor{NewMonitor(model), test.added}
+		result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Monitor: monitor})
+		if err != nil {
+			t.Fatal(err)
+		}
+		evidence := audit.NewEvidence(model, played, trace.Merge(result.Records, test.added))
+		isViolation := slices.ContainsFunc(monitor.differences, func(d difference) bool {
+			return strings.Contains(d.message, `switch "cbA" is open`) && !d.isExempt(evidence)
+		})
+		if isViolation != test.isViolation {
+			t.Errorf("%s: the unlogged trip is reported: %t, expected %t", test.name, isViolation, test.isViolation)
 		}
 	}
 }
