@@ -57,6 +57,8 @@ type segmentState struct {
 	// heldMS is the log time of the latest committed hold, and heldOutage the number of its outage, or 0 if that is unknown.
 	heldMS     uint64
 	heldOutage uint32
+	// suppliedHoldMS is the log time of the hold that the leader had at its last step while the plant supplied the segment.
+	suppliedHoldMS uint64
 	// heldTerm is the term of the last leader whose log had the hold.
 	heldTerm             uint64
 	mayHoldEarlierOutage exemption
@@ -133,7 +135,7 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		if s.isClosed {
 			s.closeEpoch, s.isCloseUnlogged = max(s.closeEpoch, record.Epoch), s.cause == trace.CauseManual
 		}
-		m.updateSupply(record.T, tripCloses)
+		m.updateSupply(record.T, record.Cause, tripCloses)
 	default:
 	}
 }
@@ -166,7 +168,7 @@ func (m *Monitor) listJoined(segments ...grid.SegmentIndex) []grid.SegmentIndex 
 	return segments
 }
 
-func (m *Monitor) updateSupply(at time.Duration, tripCloses []exemption) {
+func (m *Monitor) updateSupply(at time.Duration, cause trace.Cause, tripCloses []exemption) {
 	isLive := make([]bool, len(m.segments))
 	for i := range m.model.Sources {
 		for _, segment := range m.listJoined(m.model.Sources[i].Segment) {
@@ -177,6 +179,9 @@ func (m *Monitor) updateSupply(at time.Duration, tripCloses []exemption) {
 		s := &m.segments[i]
 		if !s.isDead && !isLive[i] {
 			s.outageCount++
+			if cause == trace.CauseManual { // An open mark may precede its open, so its hold must last.
+				s.suppliedHoldMS = 0
+			}
 			s.lostAt, s.tripCloses = at, tripCloses
 		} else if s.isDead && isLive[i] {
 			s.restoredAt, s.endedOutages = at, append(s.endedOutages, endedOutage{s.lostAt, at})
