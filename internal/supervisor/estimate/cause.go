@@ -36,6 +36,7 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 	}
 	paths := e.listPossibleSupplies(l)
 	if len(paths) == 0 {
+		l.finding.lacksSupply = true
 		return true // A person has closed a switch that has not reported, or the losses were matched wrongly.
 	}
 	var trippers []*switchState

@@ -42,6 +42,8 @@ type finding struct {
 	awaited []grid.SwitchIndex
 	// trippers, unless empty, lists unreported switches of which one must have tripped if a fault was shown.
 	trippers []*switchState
+	// lacksSupply means that the records leave no supply path, which the report of any switch of the trip may change.
+	lacksSupply bool
 }
 
 // maxBriefSupplies is how often a segment may be energized into a trip before it needs a line test.
@@ -232,7 +234,11 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
 	own := e.countPassages(ownBoundary)
 	zone, boundary := e.collectZone(l, isUnindicated)
-	for _, member := range zone {
+	awaitedZone := zone
+	if l.finding.lacksSupply {
+		awaitedZone, _ = e.collectTrip(l)
+	}
+	for _, member := range awaitedZone {
 		for _, b := range member.borders {
 			if b.conducts && !b.IsSilent && (!b.isReported && (member.phase == 0 || b.getLastPhase() < member.phase) || b.isReported && b.isUnmatched || b.mayHaveTrippedEarlier(member)) {
 				l.finding.awaited = append(l.finding.awaited, b.index)
