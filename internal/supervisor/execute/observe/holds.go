@@ -194,16 +194,22 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 
 // isSupplyProved reports that the switches of a held segment show its supply. If none has a controller, those of the held segments joined to it must, or else the marked positions.
 // Unless they have just reported the end of an outage, their records must reach beyond the start of the hold: a silent switch's record stays live.
+// No supply is proved through a switch that may have tripped.
 func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
 	hasSensor := func(member grid.SegmentIndex) bool {
 		return slices.ContainsFunc(t.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote })
 	}
 	if !hasSensor(segment) {
+		isBehindPossibleTrip := false
 		joined := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			if record := t.Draft.Switch(sw); record.Closed && slices.Contains(record.TripZone, int32(t.Model.Switches[sw].Across(far))) {
+				isBehindPossibleTrip = true
+				return false
+			}
 			return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) && (t.Draft.Segment(far).Held || isHoldSuspended(t.Draft.Segment(far)))
 		}, segment).Segments
 		sensed := slices.DeleteFunc(joined, func(member grid.SegmentIndex) bool { return !hasSensor(member) })
-		return len(sensed) == 0 || slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
+		return len(sensed) == 0 && !isBehindPossibleTrip || slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
 	}
 	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
 	return e.IsMeasuredLive(segment) && (hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
