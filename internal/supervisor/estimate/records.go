@@ -90,7 +90,7 @@ type SwitchRecord struct {
 	IsHeld, IsHeldByOperator bool
 	// OperatorOpenEpoch is that of the latest open that an operator commanded, or 0.
 	OperatorOpenEpoch uint64
-	// MayHaveLostCommand means that log entries may be lost, and that the controller has not been heard since.
+	// MayHaveLostCommand means that log entries may be lost, and that the controller has not been heard since, or has events that are not logged.
 	MayHaveLostCommand bool
 }
 

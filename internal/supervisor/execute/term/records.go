@@ -38,7 +38,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		record.TripZone = state.ConvertIndexes[grid.SegmentIndex](logged.TripZone)
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
-	record.MayHaveLostCommand = !r.Contacts.IsWitnessChecked(sw) && r.Model.Switches[sw].Remote && !r.IsLogProvedComplete()
+	record.MayHaveLostCommand = (!r.Contacts.IsWitnessChecked(sw) || !r.IsLogged(sw)) && r.Model.Switches[sw].Remote && !r.IsLogProvedComplete()
 	if r.IsLogged(sw) {
 		record.StatusAnchorCount = len(r.AppendStatusAnchors(record.StatusAnchors[:0], sw, link.ReceivedAt))
 		record.CompleteUntil, record.IsMoving = link.Status.Time, link.Status.Moving
