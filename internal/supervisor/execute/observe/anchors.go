@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // A status with no event is not logged, yet its anchors can prove an order of past events that those of the next status
@@ -16,6 +17,10 @@ const anchorCheckDelay = time.Second
 
 // ScheduleAnchorChecks follows a new status of sw.
 func (o *Observer) ScheduleAnchorChecks(sw grid.SwitchIndex) {
+	if o.completesEventAfterSilence(sw) {
+		o.putObservation(sw, estimate.Observation{CompleteUntil: o.Links.Link(sw).Status.Time}, false)
+		o.WakeSwitch(sw)
+	}
 	for _, segment := range o.Model.Switches[sw].Segments {
 		// If every switch has reported the loss, the outage numbers match the losses, and only a failed test needs the clocks.
 		mayLackLoss := func(other grid.SwitchIndex) bool {
@@ -37,4 +42,15 @@ func (o *Observer) recordDecisiveAnchors(segment grid.SegmentIndex) {
 		o.putObservation(sw, estimate.Observation{CompleteUntil: link.Status.Time, Anchors: arrival}, false)
 		o.WakeSwitch(sw)
 	}
+}
+
+// completesEventAfterSilence reports that sw has been silent since its last event, and that only an unlogged status proves that
+// nothing more was sensed together with that event. That can divide a section, and so change a verdict outside those of sw.
+func (o *Observer) completesEventAfterSilence(sw grid.SwitchIndex) bool {
+	logged := o.Draft.Observation(sw)
+	if len(logged.Events) < 2 || o.Contacts.GetSilentSince(sw) <= o.Since || !o.IsLogged(sw) {
+		return false
+	}
+	groupEnd := logged.Events[len(logged.Events)-1].Time + switchio.GetGroupWindow(o.Settings.SenseTime)
+	return logged.CompleteUntil <= groupEnd && o.Links.Link(sw).Status.Time-groupEnd > o.Now-o.Contacts.GetSilentSince(sw)
 }
