@@ -8,5 +8,6 @@ proved the supply, and judged the new outage by its own cause. The check reporte
 
 **Fix.** The check notes a hold that the leader has while the plant supplies the segment. Such a hold may end in the next outage, unless an open
 by hand began that outage, since a mark may precede its open. The product is unchanged.
+A hold that is committed only after the supply has returned, as in seed 400066735, belongs to the earlier outage too.
 
 **Tests.** `TestRegressions/late-mark-holds-supplied-segment` and `TestRegressions/late-marks-hold-supplied-segment`.

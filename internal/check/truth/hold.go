@@ -13,12 +13,13 @@ import (
 func (c comparison) checkHold(segment grid.SegmentIndex) {
 	actual, record := &c.segments[segment], c.leader.Committed.Segment(c.convertSegment(segment))
 	// A hold may first be committed as suspended, or after the supply that followed it has ended.
-	if !actual.isDead {
-		actual.suppliedHoldMS = c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs
+	if actual.draftHoldMS = c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs; !actual.isDead {
+		actual.suppliedHoldMS = actual.draftHoldMS
 	}
 	if record.Held {
 		if actual.heldTerm = c.leader.Number; record.HeldMs != actual.heldMS {
-			if actual.heldMS, actual.heldOutage = record.HeldMs, 0; c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs == record.HeldMs && record.HeldMs != actual.suppliedHoldMS {
+			if actual.heldMS, actual.heldOutage = record.HeldMs, 0; c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs == record.HeldMs &&
+				record.HeldMs != actual.suppliedHoldMS && record.HeldMs != actual.endedHoldMS {
 				actual.heldOutage, actual.mayHoldEarlierOutage = actual.outageCount, c.exemptEarlierOutage(segment)
 			}
 		}

@@ -59,6 +59,8 @@ type segmentState struct {
 	heldOutage uint32
 	// suppliedHoldMS is the log time of the hold that the leader had at its last step while the plant supplied the segment.
 	suppliedHoldMS uint64
+	// draftHoldMS is the log time of the hold in the leader's draft, and endedHoldMS its value at the latest return of supply.
+	draftHoldMS, endedHoldMS uint64
 	// heldTerm is the term of the last leader whose log had the hold.
 	heldTerm             uint64
 	mayHoldEarlierOutage exemption
@@ -185,6 +187,7 @@ func (m *Monitor) updateSupply(at time.Duration, cause trace.Cause, tripCloses [
 			s.lostAt, s.tripCloses = at, tripCloses
 		} else if s.isDead && isLive[i] {
 			s.restoredAt, s.endedOutages = at, append(s.endedOutages, endedOutage{s.lostAt, at})
+			s.endedHoldMS = s.draftHoldMS
 		}
 		s.isDead = !isLive[i]
 	}
