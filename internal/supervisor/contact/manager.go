@@ -63,6 +63,8 @@ type Config struct {
 type contact struct {
 	// statusAt is when its last status was taken.
 	statusAt time.Duration
+	// silenceResetAt is when the return of its collector last ended its silence.
+	silenceResetAt time.Duration
 	// sentAt is when the last message left, and firstAttemptAt when the oldest unanswered poll or command did. Each may be state.Never.
 	sentAt, firstAttemptAt time.Duration
 	// changeCount is the link's ChangeCount that the leader has been told of.

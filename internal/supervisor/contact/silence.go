@@ -35,6 +35,12 @@ const (
 // IsSilent reports that plans should go around the controller of sw, or that it has none. It changes only in Begin.
 func (m *Manager) IsSilent(sw grid.SwitchIndex) bool { return m.contacts[sw].isSilent }
 
+// MayBeSilent is IsSilent, but also holds while no status has arrived since the election, or since the return of the collector restarted the silence timeout.
+func (m *Manager) MayBeSilent(sw grid.SwitchIndex) bool {
+	c, link := &m.contacts[sw], m.Links.Link(sw)
+	return c.isSilent || !link.IsHeard() || link.ReceivedAt < max(m.since, c.silenceResetAt)
+}
+
 // GetSilentSince returns when a controller last became or stopped being silent, or state.Never for a switch with no controller.
 func (m *Manager) GetSilentSince(sw grid.SwitchIndex) time.Duration {
 	return m.contacts[sw].silentSince
@@ -111,7 +117,9 @@ func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
 	for _, other := range m.Model.Substations[m.Model.Switches[sw].Substation].Switches {
 		if c := &m.contacts[other]; c.isSilent && m.Model.Switches[other].Remote {
 			c.firstAttemptAt, c.attemptCount, c.nextAttemptAt, m.overdueAt[other] = state.Never, 0, m.now, m.now+m.getHeartbeatGap(other)
-			m.setSilent(other, false)
+			if m.setSilent(other, false); other != sw {
+				c.silenceResetAt = m.now
+			}
 			m.markDue(other)
 		}
 	}

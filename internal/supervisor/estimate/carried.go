@@ -206,6 +206,14 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	return f
 }
 
+// NeedsUnprovedFinding reports that a loss which only a sighting implies makes segment a suspect, and that no standing finding has a verdict above Unproved.
+func (e *Estimate) NeedsUnprovedFinding(segment grid.SegmentIndex) bool {
+	s := e.getMatchedSegment(segment)
+	f := e.findStandingFinding(s)
+	return (f == nil || f.Verdict <= Unproved) &&
+		slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool { return l.origin == nil && e.judgeLoss(l).verdict != Clear })
+}
+
 // GetCarriedVerdict returns the Verdict that CarryFinding would give segment.
 func (e *Estimate) GetCarriedVerdict(segment grid.SegmentIndex) Verdict {
 	verdict, _ := e.judgeCarriedOutages(segment)

@@ -202,7 +202,7 @@ func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, moment eventorder.
 
 // isConfirmedLive reports a present supply. One that is only derived may have stopped at a fuse, so a switch in contact must confirm it.
 func (e *Estimate) isConfirmedLive(s *segmentState) bool {
-	return !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !s.hasSensor())
+	return !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !s.mayHaveSensor())
 }
 
 // hasHadLastingSupplySince reports that a segment has been live since the test, for longer than a trip takes.

@@ -108,7 +108,7 @@ func (e *Estimate) isAfterCommand(l *loss, command *Command) bool {
 // That is an assumption, so the walk ends at a segment that measures its own voltage.
 func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchState) (members []*segmentState, joints []*switchState) {
 	members, _ = e.walk(segment, func(t terminal) bool {
-		isJoint := t.switchState != except && !e.getSegment(t.device.Segments[t.side]).hasSensor() && !t.device.IsProtective() && t.Sighting == nil && t.Command == nil &&
+		isJoint := t.switchState != except && !e.getSegment(t.device.Segments[t.side]).mayHaveSensor() && !t.device.IsProtective() && t.Sighting == nil && t.Command == nil &&
 			!slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return !event.Closed }) && e.GetPosition(t.index) == Closed
 		if isJoint {
 			joints = append(joints, t.switchState)
@@ -120,6 +120,11 @@ func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchSt
 
 // hasSensor reports that one of the segment's switches is in contact.
 func (s *segmentState) hasSensor() bool {
+	return slices.ContainsFunc(s.terminals, func(t terminal) bool { return !t.IsSilent && !t.MayBeSilent })
+}
+
+// mayHaveSensor reports that one of the segment's switches has not been found silent.
+func (s *segmentState) mayHaveSensor() bool {
 	return slices.ContainsFunc(s.terminals, func(t terminal) bool { return !t.IsSilent })
 }
 

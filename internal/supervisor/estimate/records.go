@@ -79,6 +79,8 @@ type SwitchRecord struct {
 	// IsSilent means that the controller does not answer now. IsUnreachable means that it has
 	// not for so long that a working link is ruled out. Both hold with no controller.
 	IsSilent, IsUnreachable bool
+	// MayBeSilent also holds for a controller that has sent no status since its silence timeout restarted, as after an election.
+	MayBeSilent bool
 	// HasLineTest is that of the model too. A switch that only reports one may test a line, but is not relied on to.
 	HasLineTest, ReportsLineTest bool
 	HasBadIndicator              bool

@@ -71,7 +71,7 @@ func (e *Estimate) isBehindPossibleTrip(s *segmentState, isOnPath func(*switchSt
 	if s.hasSensor() {
 		return false
 	}
-	island, isSupplied := e.walk(s.index, func(t terminal) bool { return t.IsSilent && !t.MayHaveTripped && t.isKnownClosed() })
+	island, isSupplied := e.walk(s.index, func(t terminal) bool { return (t.IsSilent || t.MayBeSilent) && !t.MayHaveTripped && t.isKnownClosed() })
 	return !isSupplied && !slices.ContainsFunc(island, (*segmentState).hasSensor) && slices.ContainsFunc(island, func(member *segmentState) bool {
 		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return t.MayHaveTripped && !t.isSupplySideOfTrip() && !isOnPath(t.switchState) })
 	})

@@ -67,7 +67,7 @@ func (e *Estimate) hasSilentIndicator(segment grid.SegmentIndex, moment eventord
 	zone, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && conducts(t) })
 	return slices.ContainsFunc(zone, func(member *segmentState) bool {
 		return slices.ContainsFunc(member.terminals, func(t terminal) bool {
-			return t.device.Remote && conducts(t) && (t.IsSilent && !e.isCompleteBeyond(t.switchState, moment) || e.containsOutlastedPassage(t))
+			return t.device.Remote && conducts(t) && ((t.IsSilent || t.MayBeSilent) && !e.isCompleteBeyond(t.switchState, moment) || e.containsOutlastedPassage(t))
 		})
 	})
 }

@@ -16,7 +16,8 @@ import (
 // recordState logs what a status shows beyond its events, all of which the draft holds.
 func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 	record, status := o.Draft.Switch(sw), &link.Status
-	if record.MayHaveTripped && !o.Contacts.IsSilent(sw) {
+	// A new leader may hold a status from before the trip, and has yet to find the controller silent.
+	if record.MayHaveTripped && !o.Contacts.IsSilent(sw) && (!status.Closed || link.SampledAfter >= o.ToLocalTime(record.TripBeforeMs)) {
 		if !status.Closed || slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool { return !event.Closed }) {
 			o.clearPossibleTrip(sw)
 		} else {

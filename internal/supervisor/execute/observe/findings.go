@@ -24,10 +24,16 @@ func isPending(f state.SegmentFinding) bool {
 	return f.Finding.GetVerdict() == statepb.Finding_VERDICT_PENDING
 }
 
-// carrySettledFindings precedes a person's report of the position of sw. No event is dropped, so a pending verdict needs no finding.
+// carrySettledFindings precedes a person's report of the position of sw. No event is dropped, so a pending verdict needs no finding,
+// unless no switch observed its outage: the report may remove the sighting that implies it. That segment stays unproved, and later reports may revise that.
 // An unanswered test may have yet to happen, so no segment is logged as reached by it.
 func (o *Observer) carrySettledFindings(sw grid.SwitchIndex) {
-	findings := o.carryFindingsAt(sw)
+	findings, e := o.carryFindingsAt(sw), o.NewEstimate()
+	for _, f := range findings.Segments {
+		if isPending(f) && e.NeedsUnprovedFinding(f.Segment) {
+			f.Finding.Verdict = statepb.Finding_VERDICT_UNPROVED
+		}
+	}
 	findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
 	findings.Tests = slices.DeleteFunc(findings.Tests, (*statepb.FailedTest).GetAssumed)
 	o.putFindings(findings)

@@ -116,7 +116,7 @@ func (o *Observer) listConnectedSegments(sw grid.SwitchIndex, zone []grid.Segmen
 	inner := slices.DeleteFunc(slices.Clone(o.Model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool { return !slices.Contains(zone, side) })
 	mayHaveOpened := func(other grid.SwitchIndex) bool {
 		device := &o.Model.Switches[other]
-		return device.Remote && o.Contacts.IsSilent(other) && slices.Contains(zone, device.Segments[grid.From]) && slices.Contains(zone, device.Segments[grid.To])
+		return device.Remote && o.Contacts.MayBeSilent(other) && slices.Contains(zone, device.Segments[grid.From]) && slices.Contains(zone, device.Segments[grid.To])
 	}
 	passesSupply := func(other grid.SwitchIndex) bool { return o.mayBeClosedWithoutMark(other) && !mayHaveOpened(other) }
 	joined := slices.Clone(o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {

@@ -37,6 +37,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	if logged.MayHaveTripped {
 		record.TripZone = state.ConvertIndexes[grid.SegmentIndex](logged.TripZone)
 	}
+	record.MayBeSilent = r.Contacts.MayBeSilent(sw)
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
 	record.MayHaveLostCommand = (!r.Contacts.IsWitnessChecked(sw) || !r.IsLogged(sw)) && r.Model.Switches[sw].Remote && !r.IsLogProvedComplete()
 	if r.IsLogged(sw) {

@@ -1,0 +1,96 @@
+package execute_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+)
+
+// silentLateralCases leave a4 dead, disconnected and unproved, with one controller silent.
+var silentLateralCases = map[string]string{
+	"sensor":   "a1-a3:fuse a3-a4:manual a1-a5:fuse a4-a6:remote a4-b1:manual-tie | false | silence a4-a6, fault a4, open a3-a4, release a4",
+	"recloser": "a1-a3:recloser a3-a4:manual a1-a5:fuse a4-b1:manual-tie | false | silence a1-a3, fault a4, open a3-a4, release a4",
+	"breaker":  "a1-a4:fuse a4-b1:manual-tie | false | silence a0-a1, fault a4, open a1-a4, release a4",
+}
+
+func TestTieMarkKeepsAPendingSuspect(t *testing.T) {
+	p := startAfterMarkSteps(t, "a1-a4:fuse a1-a7:manual a7-a8:remote a8-a9:remote a7-a6:remote a4-b1:manual-tie | false | open a1-a7, wait - 60s, silence a0-a1")
+	restoreRadio := p.cutRadio("a8-a9")
+	p.checkError(p.playSteps("fault a4", "open a1-a4", "release a4", "wait - 20s"))
+	restoreRadio()
+	p.waitUntil(func() bool { return p.getVerdict("a4") == estimate.Pending })
+	p.checkError(p.closeMarkedTie(25 * time.Second))
+}
+
+func TestFailoverKeepsASuspectBesideASilentController(t *testing.T) {
+	for name, text := range silentLateralCases {
+		t.Run(name, func(t *testing.T) {
+			p := startAfterMarkSteps(t, text)
+			p.checkError(p.closeMarkedTie(20 * time.Second))
+			p.applyModelEdit(func(network *grid.Network) { network.Buses[2].Customers++ }) // Its term inherits the statuses, as that of a standby does.
+			p.checkError(p.playSteps("wait - 30s", "restart -", "wait - 30s"))
+		})
+	}
+}
+
+func TestFailoverNearATieMarkKeepsASuspect(t *testing.T) {
+	for name, text := range silentLateralCases {
+		for _, delay := range []time.Duration{0, 300 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second, 10 * time.Second} {
+			t.Run(name+"/before/"+delay.String(), func(t *testing.T) {
+				p := startAfterMarkSteps(t, text)
+				p.restartReplica()
+				p.waitUntil(func() bool { return p.sendRequest(&fenmarkv1.ListOutagesRequest{}) != nil })
+				p.advanceTime(delay)
+				p.checkError(p.closeMarkedTie(25 * time.Second))
+			})
+			t.Run(name+"/after/"+delay.String(), func(t *testing.T) {
+				p := startAfterMarkSteps(t, text)
+				p.markPosition("a4-b1", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+				p.advanceTime(delay)
+				p.restartReplica()
+				p.advanceTime(settleTime)
+				p.checkError(p.closeMarkedTie(25 * time.Second))
+			})
+		}
+	}
+}
+
+// The return of a collector restarts the silence timeout of all its controllers, as an election does.
+func TestCollectorReturnKeepsASuspectBesideASilentController(t *testing.T) {
+	for name, text := range silentLateralCases {
+		t.Run(name, func(t *testing.T) {
+			p := startAfterMarkSteps(t, text)
+			p.checkError(p.closeMarkedTie(20 * time.Second))
+			restoreRadios := p.cutRadio("a0-a1", "b0-b1")
+			p.advanceTime(30 * time.Second)
+			restoreRadios()
+			p.checkError(p.playSteps("wait - 30s"))
+		})
+	}
+}
+
+func TestDeadSegmentBehindASilentSwitchIsListed(t *testing.T) {
+	checkListed := func(t *testing.T, text, bus string) error {
+		p := startAfterMarkSteps(t, text)
+		expectEqual(t, "whether the plant supplies "+bus, p.isLive(p.model.GetSegmentOfBus(bus)), false)
+		if len(p.sendRequest(&fenmarkv1.ListOutagesRequest{Buses: []string{bus}}).(*fenmarkv1.ListOutagesResponse).Segments) == 0 {
+			return fmt.Errorf("dead segment %s is not listed", bus)
+		}
+		return nil
+	}
+	t.Run("trip", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "silent-breaker-trip-omits-first-segment", func() error {
+			return checkListed(t, "a1-a2:manual a2-a3:remote | false | silence a0-a1, fault a1, wait - 30s", "a1")
+		})
+	})
+	t.Run("grant", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "repair-unlists-outage-behind-silent-switch", func() error {
+			return checkListed(t, "a1-a2:remote a2-a3:remote | true | silence a2-a3, fault a3, repair a3, repair a2, wait - 30s", "a3")
+		})
+	})
+}
