@@ -34,14 +34,14 @@ type listHistoryCommand struct {
 }
 
 func (c *listHistoryCommand) Run(ctx context.Context, console *Console) error {
-	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
+	return c.useClient(ctx, func(timeout context.Context, cluster *client.Client) error {
 		request := &fenmarkv1.ListEventsRequest{
 			Incident: c.Incident, Feeder: c.Feeder, WritesOnly: c.Audit, Limit: c.Limit, BeforeVersion: c.Before, Filter: c.Filter,
 		}
 		if c.Output != "" {
 			return c.exportEvents(ctx, console, cluster, request)
 		}
-		response, err := cluster.ListEvents(ctx, request)
+		response, err := cluster.ListEvents(timeout, request)
 		if err != nil {
 			return err
 		}
@@ -60,12 +60,14 @@ func (c *listHistoryCommand) Run(ctx context.Context, console *Console) error {
 
 const exportPageSize = 10_000
 
+// exportEvents applies c.Timeout to each page, since the history has no size limit.
 func (c *listHistoryCommand) exportEvents(ctx context.Context, console *Console, cluster *client.Client, request *fenmarkv1.ListEventsRequest) error {
 	var document []byte
 	var gaps []*fenmarkv1.HistoryGap
 	for request.Csv, request.Limit = true, exportPageSize; ; {
-		page, err := cluster.ListEvents(ctx, request)
-		if err != nil {
+		timeout, cancel := context.WithTimeout(ctx, c.Timeout)
+		page, err := cluster.ListEvents(timeout, request)
+		if cancel(); err != nil {
 			return err
 		}
 		if document != nil {
