@@ -40,6 +40,19 @@ func TestRepeatedSwitchIDGivesOneState(t *testing.T) {
 	}
 }
 
+func TestSwitchNamedByIDAndByFeederGivesOneState(t *testing.T) {
+	viewer := startServer(t)["viewer"]
+	request := &fenmarkv1.GetSwitchStatesRequest{Feeders: []string{"f1"}}
+	feeder, err := viewer.GetSwitchStates(t.Context(), request)
+	check(t, err)
+	request.Switches = []string{feeder.Switches[1].Id}
+	response, err := viewer.GetSwitchStates(t.Context(), request)
+	check(t, err)
+	if len(response.Switches) != len(feeder.Switches) || response.Switches[0].Id != request.Switches[0] {
+		t.Errorf("the answer has %d states and starts with %s, expected %d and %s", len(response.Switches), response.Switches[0].Id, len(feeder.Switches), request.Switches[0])
+	}
+}
+
 func TestLongListIsWholeAndCanBeFiltered(t *testing.T) {
 	const tagCount = 600
 	operator := startServer(t)["operator"]

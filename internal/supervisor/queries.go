@@ -73,19 +73,24 @@ func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switc
 func (s *Supervisor) GetSwitchStates(now time.Duration, appliedTerm uint64, request *fenmarkv1.GetSwitchStatesRequest) (*fenmarkv1.GetSwitchStatesResponse, *fenmarkv1.Refusal) {
 	model := s.Committed.Model
 	var switches []grid.SwitchIndex
+	isNamed := map[grid.SwitchIndex]bool{}
 	for _, id := range request.GetSwitches() {
 		sw, refusal := findElement(model.SwitchByID, "switch", id)
 		if refusal != nil {
 			return nil, refusal
 		}
-		switches = append(switches, sw)
+		switches, isNamed[sw] = append(switches, sw), true
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.GetFeeders()))) {
 		feeder, refusal := findElement(model.FeederByID, "feeder", id)
 		if refusal != nil {
 			return nil, refusal
 		}
-		switches = append(switches, model.Feeders[feeder].Switches...)
+		for _, sw := range model.Feeders[feeder].Switches {
+			if !isNamed[sw] {
+				switches = append(switches, sw)
+			}
+		}
 	}
 	if len(request.GetSwitches())+len(request.GetFeeders()) == 0 {
 		for i := range model.Switches {
