@@ -26,8 +26,8 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		leader := api.Replica(api.LastReplica())
-		data, err := downloadBackup(timeout, leader)
+		leaderIndex := api.LastReplica()
+		data, err := downloadBackup(timeout, api.Replica(leaderIndex))
 		if err != nil {
 			return err
 		}
@@ -39,7 +39,7 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 			return errors.New("the replica lost state during the backup; try again")
 		}
 		err = saveBackup(console, c.Output, data, func(path string) ([]*fenmarkv1.HistoryGap, error) {
-			return downloadHistory(ctx, leader, path, backup.Index, c.Timeout)
+			return downloadHistoryWithFailover(ctx, api, leaderIndex, path, backup.Index, c.Timeout)
 		})
 		if err != nil {
 			return err

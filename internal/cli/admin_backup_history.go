@@ -89,6 +89,26 @@ func removeStagedHistories(backupPath string) error {
 	return err
 }
 
+// downloadHistoryWithFailover is downloadHistory from the replica at leaderIndex or, if that fails, from the first other serving replica that succeeds.
+func downloadHistoryWithFailover(ctx context.Context, api *client.Client, leaderIndex int, path string, through uint64, timeout time.Duration) ([]*fenmarkv1.HistoryGap, error) {
+	gaps, err := downloadHistory(ctx, api.Replica(leaderIndex), path, through, timeout)
+	if err == nil {
+		return gaps, nil
+	}
+	failures := []error{fmt.Errorf("replica %d: %w", leaderIndex, err)}
+	for index, status := range getStatuses(ctx, api) {
+		// The stream of a replica outside the majority would end early, and count as withheld.
+		if index == leaderIndex || !status.response.GetServing() {
+			continue
+		}
+		if gaps, err = downloadHistory(ctx, api.Replica(index), path, through, timeout); err == nil {
+			return gaps, nil
+		}
+		failures = append(failures, fmt.Errorf("replica %d: %w", index, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
 // downloadHistory writes the replica's history up to the version through to
 // path. timeout bounds the time in which the download makes no progress.
 func downloadHistory(ctx context.Context, replica *client.Replica, path string, through uint64, timeout time.Duration) ([]*fenmarkv1.HistoryGap, error) {
