@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
 // startWithOldDisk revokes the token of ana while replica 2 is down, and stops every replica.
@@ -69,6 +70,17 @@ func TestOtherRevocationsWithNoWitnessAreNotConfirmed(t *testing.T) {
 			d.expect("fenmark admin "+command, 3, "2 of 3", "old disk could undo it")
 		})
 	}
+}
+
+func TestReplacementThatAnotherReplicaLacksIsNotConfirmed(t *testing.T) {
+	d := newDeployment(t, "cluster")
+	d.run("mv " + clustertest.Initialize(t, 5, "").Path + " cluster")
+	d.installReplicas(0, 1, 2)
+	absent, replaced := d.startProcess("fenmark-replica", "--dir", "cluster/replica-3"), d.startProcess("fenmark-replica", "--dir", "cluster/replica-4")
+	d.run("fenmark status --wait replicas --timeout 60s")
+	killProcess(absent)
+	killProcess(replaced)
+	d.expect("rm -r cluster/replica-4; fenmark admin replace-replica 4", 3, "3 of 5", "old disk could undo it")
 }
 
 // downgradeManifests gives the cluster directory and its replicas a manifest of the first format.

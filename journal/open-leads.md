@@ -10,7 +10,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once: `key list` counted revoked controllers, and `outages` blamed a revoked controller on its radio.
 - `ListEvents` ignores cancellation, so a filter of many words can hold both history slots.
 - Seen once: after an early closed mark, the report ended a sensed outage 3 s early.
-- Seen: `replace-replica` only warns while its revocation is not secured. That matters if a replica other than the replaced one lacks the manifest, which takes more than three.
 - Seen: `238b796` logged no fault zone of several segments, so an upgrade line-tests one again. Once, such a zone on a disabled feeder was listed as `mode`. That cause still hides `unproved`, so its advice now asks for a patrol before a close by hand.
 
 ## Switching

@@ -11,7 +11,7 @@ Suspected by a reviewer (a model), and reproduced in virtual time. A replica lac
 | `key retire`, `rotate-certificate` and `sync` exited with status 0 while an old disk could undo their revocation. | They exit with status 3, like `token revoke`. |
 
 A bare majority whose logs lack the revocation too elects no leader, since the witnesses have saved its entry.
-`replace-replica` still only warns: the replica that lacks its change is the new one, whose directory has it.
+`replace-replica` only warns [if the one replica](replacement-succeeds-unsecured.md) that lacks its change is the new one, whose directory has it.
 
 A tester (a model) saw two more faults. `fenmark status` listed no problem while a replica refused every token; that replica now gives the cause, and does not count as serving.
 A read that the event loop did not answer in time had no `Refusal`, and is now `STALE`.

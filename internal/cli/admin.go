@@ -47,6 +47,8 @@ type adminSession struct {
 	console *Console
 	// isRevoking makes it an error, and not a warning, if an old disk could still undo the change.
 	isRevoking bool
+	// isReplacing implies isRevoking if a replica other than the replaced one, whose new directory has the change, lacks it.
+	isReplacing bool
 }
 
 func (f *clusterFlag) useSession(console *Console, use func(*adminSession) error) error {
@@ -108,6 +110,9 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 	}
 	if _, err := fmt.Fprintln(s.console.Out, summary); err != nil {
 		return err
+	}
+	if s.isReplacing && len(failures) > 1 { // The call to the replaced replica always fails, since its certificate is revoked.
+		s.isRevoking = true
 	}
 	if err := s.activateAdminToken(ctx); err != nil || len(failures) == 0 || s.awaitSecuredManifest(ctx) {
 		return err

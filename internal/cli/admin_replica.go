@@ -139,6 +139,7 @@ func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err 
 			return err
 		}
 		printReplicaDirectory(console, session.Directory, c.Replica)
+		session.isReplacing = true
 		return session.sendManifest(ctx)
 	})
 }
