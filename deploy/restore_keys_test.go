@@ -49,6 +49,33 @@ func TestTagAfterARestoreIsConfirmedOnlyOnceAnOrphanedGrantHasEnded(t *testing.T
 	}
 }
 
+func TestTagAfterARestoreWaitsForAControllerThatIsNotHeard(t *testing.T) {
+	const applyManualSwitch = `jq '.lines[-1] as $line | .lines |= .[:-1] | .switches += [{id: "added", from: $line.from, to: $line.to, remote: false}]' network.json >manual.json
+		fenmark admin model apply manual.json`
+	for name, scripts := range map[string]struct{ beforeBackup, afterRestore string }{
+		"manual in the backup":    {beforeBackup: applyManualSwitch},
+		"added after the restore": {afterRestore: applyManualSwitch},
+		"added and made manual":   {afterRestore: "fenmark admin model apply next.json; " + applyManualSwitch},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startField(t)
+			f.run(scripts.beforeBackup)
+			f.run("fenmark admin backup -o before.backup")
+			f.provisionSwitch("added")
+			f.startAddedController("added")
+			killProcess(f.controllers[8]) // Its disk keeps the grant.
+			f.restoreBackup("before.backup")
+			f.run(scripts.afterRestore)
+			if f.isAddedSwitchInhibited() {
+				t.Fatal("the switch is inhibited, expected its controller to have kept the grant")
+			}
+			f.expect("fenmark tags place --switch added --timeout 15s", 3, "NOT confirmed", "controller-disconnected")
+			f.run("fenmark switches mark added controller-disconnected")
+			f.waitForOutput("fenmark tags --json | jq '.tags[0].confirmed'", "true")
+		})
+	}
+}
+
 func TestControllerAddedSinceTheBackupSpeaksForNoOtherSwitch(t *testing.T) {
 	f := startField(t)
 	f.run("fenmark admin backup -o before.backup; cp -r cluster copy")

@@ -10,7 +10,7 @@ A dead or revoked controller cannot answer, and cannot be told from one that is 
 
 **Cost.** One optional field in the log, one value of `MarkSwitchRequest.Mark`, and two datagrams every 8 s for each unanswered removal.
 
-**Limits.** A removal by an earlier release has no record. Nor has a controller whose switch is removed too: no tag can name that, and the leader polls it 12 times.
+**Limits.** A removal by an earlier release has no record. A controller whose switch is removed too is [logged in the policy](renamed-bus-forgets-removed-controller.md).
 The polls use only the leader's own field link; while that is down, the tag stays unconfirmed.
 
 **Tests.** `TestRemovedControllerWithNoUplinkLosesItsGrant`, `TestSwitchTagWaitsForTheRemovedController` and `TestSwitchTagWaitsForTheDisconnectionOfARevokedController` in `internal/replica`.

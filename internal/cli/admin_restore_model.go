@@ -41,6 +41,25 @@ func (s *adminSession) prepareRestoredModel(backup *cluster.Backup) (*grid.Model
 		salts = append(salts, fieldlink.AddressSalt{FirstAddress: salt.FirstAddress, Salt: salt.Salt})
 	}
 	s.Keyring().ReplaceSalts(salts)
+	recordUnknownControllers(snapshot, model)
 	backup.Data, err = snapshot.MarshalVT()
 	return model, err
+}
+
+// recordUnknownControllers notes in snapshot that each switch with no reporting controller may have gained one, with a grant, since the backup.
+func recordUnknownControllers(snapshot *statepb.Entry, model *grid.Model) {
+	hasRecord := map[int]bool{}
+	for _, record := range snapshot.Switches {
+		hasRecord[int(record.Index)] = true
+	}
+	for index := range model.Switches {
+		if !hasRecord[index] { // A snapshot omits a switch in its initial state.
+			snapshot.Switches = append(snapshot.Switches, &statepb.Switch{Index: int32(index), Closed: !model.Switches[index].NormallyOpen})
+		}
+	}
+	for _, record := range snapshot.Switches {
+		if !state.HasReported(record) && record.RemovedController == nil {
+			record.RemovedController = &statepb.RemovedController{Address: state.UnknownAddress}
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // A controller that the model no longer has may still be running. No mode or tag reaches it, so its grant must end.
@@ -37,6 +38,8 @@ type grantRevocation struct {
 	attemptCount       int
 	dueAt              time.Duration
 	isAcknowledged     bool
+	// isInPolicy keeps it after its last poll, so that a later report still clears it from the policy.
+	isInPolicy bool
 }
 
 func hasController(model *grid.Model, address int) bool {
@@ -74,10 +77,19 @@ func (r *Replica) loadRevocations(leader *execute.Leader) {
 	var pending []*grantRevocation
 	model, isLogged := r.Model(), map[int]bool{}
 	for sw := range grid.SwitchIndex(len(model.Switches)) {
-		if removed := leader.Draft().Switch(sw).RemovedController; removed != nil && !hasController(model, int(removed.Address)) {
+		if removed := leader.Draft().Switch(sw).RemovedController; removed != nil && removed.Address != state.UnknownAddress && !hasController(model, int(removed.Address)) {
 			isLogged[int(removed.Address)] = true
 			pending = append(pending, &grantRevocation{address: int(removed.Address), version: removed.Version, sw: sw, neighbourAddresses: listNeighbourAddresses(model, sw)})
 		}
+	}
+	neighbourAddresses := map[int][]int{}
+	for _, revocation := range r.revocations.pending {
+		neighbourAddresses[revocation.address] = revocation.neighbourAddresses
+	}
+	for _, removed := range leader.Draft().Policy().RemovedControllers {
+		address := int(removed.Address)
+		isLogged[address] = true
+		pending = append(pending, &grantRevocation{address: address, version: removed.Version, sw: grid.None, neighbourAddresses: neighbourAddresses[address], isInPolicy: true})
 	}
 	for _, revocation := range r.revocations.pending {
 		if revocation.sw = grid.None; !isLogged[revocation.address] && !hasController(model, revocation.address) {
@@ -93,15 +105,18 @@ func (r *Replica) advanceRevocations(leader *execute.Leader) {
 		r.loadRevocations(leader)
 	}
 	for _, revocation := range r.revocations.pending {
-		if revocation.isAcknowledged && revocation.sw != grid.None {
+		switch {
+		case revocation.isAcknowledged && revocation.sw != grid.None:
 			leader.ClearRemovedController(revocation.sw)
-		} else if !revocation.isAcknowledged && r.now >= revocation.dueAt {
+		case revocation.isAcknowledged:
+			leader.ClearRemovedAddress(uint32(revocation.address), revocation.version)
+		case r.now >= revocation.dueAt && (revocation.sw != grid.None || revocation.attemptCount < maxUnloggedAttempts):
 			r.pollRemovedController(revocation)
 		}
 	}
 	r.revocations.pending = slices.DeleteFunc(r.revocations.pending, func(revocation *grantRevocation) bool {
 		if revocation.sw == grid.None {
-			return revocation.isAcknowledged || revocation.attemptCount >= maxUnloggedAttempts
+			return revocation.isAcknowledged || !revocation.isInPolicy && revocation.attemptCount >= maxUnloggedAttempts
 		}
 		return leader.Draft().Switch(revocation.sw).RemovedController == nil
 	})

@@ -1,10 +1,12 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 )
@@ -40,8 +42,14 @@ func TestRemovedControllerLosesItsGrant(t *testing.T) {
 // removeController makes s1 a switch with no controller and the id nextID.
 func (g *modelGroup) removeController(nextID string) {
 	g.t.Helper()
-	network, leader := g.initial.Network(), g.replicas[g.findLeader()]
+	network := g.initial.Network()
 	network.Switches[sectionalizerIndex].ID, network.Switches[sectionalizerIndex].Remote = nextID, new(false)
+	g.commitNetwork(network)
+}
+
+func (g *modelGroup) commitNetwork(network *grid.Network) {
+	g.t.Helper()
+	leader := g.replicas[g.findLeader()]
 	model, err := network.Build()
 	g.check(err)
 	base, _ := leader.GetModelVersion(g.now)
@@ -91,4 +99,39 @@ func TestSwitchTagWaitsForTheDisconnectionOfARevokedController(t *testing.T) {
 	g.expectTagConfirmed(20*time.Second, false)
 	g.expectCode(g.submitRequest(g.findLeader(), administrator, mark), accepted)
 	g.expectTagConfirmed(time.Second, true)
+}
+
+func TestTagOnANewSwitchWaitsForTheControllerOfARemovedSwitch(t *testing.T) {
+	for name, replaceSwitch := range map[string]func(*modelGroup, *grid.Network){
+		"new terminal": func(g *modelGroup, network *grid.Network) {
+			line, device := network.Lines[0], &network.Switches[sectionalizerIndex]
+			line.ID, line.From, line.To = "jumper", "b2", "pole"
+			device.ID, device.From, device.Remote = "manual", "pole", new(false)
+			network.Buses, network.Lines = append(network.Buses, grid.BusRecord{ID: "pole"}), append(network.Lines, line)
+			g.commitNetwork(network)
+		},
+		"two changes": func(g *modelGroup, network *grid.Network) {
+			line := network.Lines[0]
+			line.ID, line.From, line.To = "jumper", "b2", "b3"
+			network.Switches, network.Lines = slices.Delete(network.Switches, sectionalizerIndex, sectionalizerIndex+1), append(network.Lines, line)
+			g.commitNetwork(network)
+			g.removeController("manual")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, removed := startGroupWithPeerRadio(t)
+			removed.isCutOff = true
+			replaceSwitch(g, g.initial.Network())
+			g.placeSwitchTag("manual")
+			for index := range groupSize {
+				g.check(g.startReplica(index, g.initial))
+				g.expectTagConfirmed(5*time.Second, false)
+			}
+			g.expectTagConfirmed(90*time.Second, false) // The polls have ended.
+			removed.isCutOff = false
+			if g.expectTagConfirmed(30*time.Second, true); removed.reading.InhibitVersion == 0 {
+				t.Error("the tag is confirmed, and the removed controller may still isolate")
+			}
+		})
+	}
 }

@@ -107,7 +107,12 @@ func (a *Advisor) PredictProbe(segment grid.SegmentIndex) Effects {
 func (a *Advisor) PredictSwitchTag(sw grid.SwitchIndex) Effects {
 	device := &a.model.Switches[sw]
 	effects := buildNote("Once the tag is confirmed, no command moves switch %s. Until then, a move that is under way may complete.", device.ID)
-	if !device.Remote && a.current.Switch(sw).RemovedController != nil {
+	switch {
+	case device.Remote || !a.current.MayHaveRemovedController(sw):
+	case a.current.Switch(sw).RemovedController.Address == state.UnknownAddress:
+		effects = append(effects, buildWarning("Switch %s may have a controller that a restore or a change of the model removed, so the tag stays unconfirmed. "+
+			"Have a crew check that none is connected, then run `fenmark switches mark` with `controller-disconnected`.", device.ID)...)
+	default:
 		effects = append(effects, buildWarning("The removed controller of %s may still open it, so the tag stays unconfirmed. "+
 			"Have a crew disconnect that controller, then run `fenmark switches mark` with `controller-disconnected`.", device.ID)...)
 	}

@@ -25,6 +25,8 @@ type conversion struct {
 	index      uint64
 	// hasNewController is set by convertSwitches.
 	hasNewController bool
+	// removedControllers are those whose switches have no successor.
+	removedControllers []*statepb.RemovedController
 	// findings and tests replace those of current, by segment of base and by id.
 	findings map[grid.SegmentIndex]*statepb.Finding
 	tests    map[uint64]*statepb.FailedTest
@@ -51,6 +53,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 		c.Entry.Segments = append(c.Entry.Segments, c.mergeSegments(grid.SegmentIndex(i)))
 	}
 	c.convertModes()
+	c.recordUnknownControllers()
 	c.convertReturns()
 	for _, plan := range snapshot.Plans {
 		c.convertPlan(plan)
@@ -150,12 +153,16 @@ func (c *conversion) recordRemovedController(earlier grid.SwitchIndex) {
 	if !isKept {
 		later = c.findRenamedSwitch(earlier)
 	}
-	if later == grid.None || isKept && c.next.Switches[later].Remote {
+	if later == grid.None {
+		c.keepControllerOfRemovedSwitch(earlier)
+		return
+	}
+	if isKept && c.next.Switches[later].Remote {
 		return
 	}
 	logged, record, device := c.current.Switch(earlier), c.Entry.Switches[later], &c.next.Switches[later]
 	switch {
-	case c.base.Switches[earlier].Remote && hasReported(logged):
+	case c.base.Switches[earlier].Remote && state.HasReported(logged):
 		record.RemovedController = &statepb.RemovedController{Address: uint32(c.base.GetAddress(earlier)), Version: c.index}
 		if !device.Remote {
 			c.addNote("no new tag on switch %q is confirmed until its removed controller reports that its grant has ended; "+
@@ -163,6 +170,28 @@ func (c *conversion) recordRemovedController(earlier grid.SwitchIndex) {
 		}
 	case logged.RemovedController != nil:
 		record.RemovedController = &statepb.RemovedController{Address: logged.RemovedController.Address, Version: c.index}
+	}
+}
+
+// keepControllerOfRemovedSwitch adds the controller of the switch earlier to c.removedControllers, if it may hold a grant.
+func (c *conversion) keepControllerOfRemovedSwitch(earlier grid.SwitchIndex) {
+	if logged := c.current.Switch(earlier); c.base.Switches[earlier].Remote && state.HasReported(logged) {
+		c.removedControllers = append(c.removedControllers, &statepb.RemovedController{Address: uint32(c.base.GetAddress(earlier)), Version: c.index})
+	} else if removed := logged.RemovedController; removed != nil && removed.Address != state.UnknownAddress {
+		c.removedControllers = append(c.removedControllers, &statepb.RemovedController{Address: removed.Address, Version: c.index})
+	}
+}
+
+// recordUnknownControllers notes on each new switch that it may be the switch of a controller which the model lacks.
+func (c *conversion) recordUnknownControllers() {
+	policy := c.Entry.Policy
+	if policy.RemovedControllers = append(policy.RemovedControllers, c.removedControllers...); !state.MayHaveUnknownControllers(policy) {
+		return
+	}
+	for i, record := range c.Entry.Switches {
+		if _, exists := c.base.SwitchByID[c.next.Switches[i].ID]; !exists && record.RemovedController == nil {
+			record.RemovedController = &statepb.RemovedController{Address: state.UnknownAddress}
+		}
 	}
 }
 
@@ -187,9 +216,6 @@ func (c *conversion) addController(device *grid.Switch, record *statepb.Switch) 
 	record.Unverified, c.hasNewController = !record.Closed, true
 	c.addNote("switch %q keeps its recorded position until its controller reports; run `fenmark admin provision` for its key", device.ID)
 }
-
-// hasReported reports that the log has held a status of the controller of record.
-func hasReported(record *statepb.Switch) bool { return record.Cabinet != 0 || record.Boot != 0 }
 
 // removeController clears what only a controller reports. A switch whose position has never been recorded takes its normal one.
 func (c *conversion) removeController(device *grid.Switch, record *statepb.Switch) {

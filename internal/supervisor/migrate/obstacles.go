@@ -62,7 +62,7 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	case later == grid.None && c.hasUnconfirmedSupply(sw) && c.mayRejoinSides(device):
 		c.addObstacle("switch %q would be removed or renamed while it is, or may be, open; restore the supply through it first", device.ID)
 	case isKept || later == grid.None || !device.Remote:
-	case !hasReported(record) && (record.Unverified || record.Inferred != nil): // No command has moved it.
+	case !state.HasReported(record) && (record.Unverified || record.Inferred != nil): // No command has moved it.
 	case record.Unverified:
 		c.addObstacle("switch %q would lose its controller while a lost command may have closed it", device.ID)
 	case record.Closed == c.next.Switches[later].NormallyOpen:

@@ -49,6 +49,18 @@ func (h *Handler) ClearRemovedController(sw grid.SwitchIndex) {
 	}
 }
 
+// ClearRemovedAddress records that the controller at address, whose switch was removed too, has reported an empty grant of version.
+func (h *Handler) ClearRemovedAddress(address uint32, version uint64) {
+	isRevoked := func(removed *statepb.RemovedController) bool {
+		return removed.Address == address && removed.Version <= version
+	}
+	if slices.ContainsFunc(h.Draft.Policy().RemovedControllers, isRevoked) {
+		h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+			policy.RemovedControllers = slices.DeleteFunc(policy.RemovedControllers, isRevoked)
+		})
+	}
+}
+
 // ConfirmTags confirms the tags that have become safe to rely on.
 func (h *Handler) ConfirmTags() { h.tagTimers.RunDue(h.Now, nil, h.confirmTag) }
 
@@ -79,7 +91,7 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 			h.Contacts.RequestStatus(sw, 0, false)
 			return false
 		}
-		if !h.Model.Switches[sw].Remote && h.Draft.Switch(sw).RemovedController != nil {
+		if !h.Model.Switches[sw].Remote && h.Draft.MayHaveRemovedController(sw) {
 			return false
 		}
 		if wasRestored := len(h.Draft.Policy().AddressSalts) > 0; wasRestored && !h.Model.Switches[sw].Remote && h.Now-h.Since < orphanDetectionTime {

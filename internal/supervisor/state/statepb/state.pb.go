@@ -2395,6 +2395,8 @@ type Policy struct {
 	ReplicaSettings []*Settings `protobuf:"bytes,101,rep,name=replica_settings,json=replicaSettings,proto3" json:"replicaSettings,omitempty"`
 	// The controller with the longest sensing delay, if that exceeds every replica's.
 	SlowestController *ControllerSense `protobuf:"bytes,102,opt,name=slowest_controller,json=slowestController,proto3" json:"slowestController,omitempty"`
+	// The removed controllers whose switches the model lacks too, until each reports an empty grant.
+	RemovedControllers []*RemovedController `protobuf:"bytes,171,rep,name=removed_controllers,json=removedControllers,proto3" json:"removedControllers,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -2567,6 +2569,13 @@ func (x *Policy) GetReplicaSettings() []*Settings {
 func (x *Policy) GetSlowestController() *ControllerSense {
 	if x != nil {
 		return x.SlowestController
+	}
+	return nil
+}
+
+func (x *Policy) GetRemovedControllers() []*RemovedController {
+	if x != nil {
+		return x.RemovedControllers
 	}
 	return nil
 }
@@ -3537,6 +3546,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.AddressSalts = protobuf_go_lite.CloneVTSlice(m.AddressSalts)
 	r.ReplicaSettings = protobuf_go_lite.CloneVTSlice(m.ReplicaSettings)
 	r.SlowestController = protobuf_go_lite.CloneVTValue(m.SlowestController)
+	r.RemovedControllers = protobuf_go_lite.CloneVTSlice(m.RemovedControllers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -5832,6 +5842,20 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.RemovedControllers) > 0 {
+		for iNdEx := len(m.RemovedControllers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RemovedControllers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if m.ForecastWallMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ForecastWallMs))
 		i--
@@ -7043,6 +7067,10 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.ManifestDigest)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ManifestIndex)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ForecastWallMs)
+	for _, e := range m.RemovedControllers {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10882,6 +10910,19 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedControllers", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RemovedControllers = append(m.RemovedControllers, &RemovedController{})
+			if err := m.RemovedControllers[len(m.RemovedControllers)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
