@@ -43,6 +43,7 @@ func TestTagAfterARestoreIsConfirmedOnlyOnceAnOrphanedGrantHasEnded(t *testing.T
 	f.startAddedController("added")
 	f.restoreBackup("before.backup")
 	f.run("jq '.switches[-1].remote = false' next.json >manual.json; fenmark admin model apply manual.json")
+	f.run("fenmark switches mark added controller-disconnected") // The mark is wrong, but a controller in contact still loses its grant in time.
 	f.run("fenmark tags place --switch added --timeout 60s", "is confirmed")
 	if !f.isAddedSwitchInhibited() {
 		t.Error("the tag is confirmed, but the switch's controller may still open it")

@@ -319,7 +319,7 @@ func TestDifferencesNameFields(t *testing.T) {
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
 		&statepb.Entry{}: 21, &statepb.Switch{}: 30, &statepb.Command{}: 15, &statepb.Segment{}: 27, &statepb.Feeder{}: 8,
-		&statepb.Plan{}: 15, &statepb.Step{}: 11, &statepb.Tag{}: 8, &statepb.FailedTest{}: 12, &statepb.Policy{}: 24,
+		&statepb.Plan{}: 15, &statepb.Step{}: 11, &statepb.Tag{}: 8, &statepb.FailedTest{}: 12, &statepb.Policy{}: 25,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)
