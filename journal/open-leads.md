@@ -20,6 +20,5 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - A forecast error below a meter's rounding of 0.5 A counts as confirmed.
 - Seen in 3 of 1,000 seeds of `TestRandomCrewSequences`: a live segment with no sensor stays a suspect, as in the crew case `a1-a3:fuse a3-a4:manual a4-a5:remote | false | fault a4, repair a4, close a1-a3, open a3-a4`.
 - Seen once: the report omitted 39 s of an outage behind a killed controller.
-- After a restore, a tag on a manual switch waits only 8 s for a controller that the backup lacks. One with no uplink is not heard, and keeps its grant.
 - A controller with no uplink stays silent if its peer keys predate a revocation, as on an old disk, and the polls are in its newest generation and carry no grant.
 - From the code: a closed mark just after an election extends no finding across a controller that has yet to be found silent (`extendFindings`).
