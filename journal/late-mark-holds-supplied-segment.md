@@ -6,7 +6,7 @@ proved the supply, and judged the new outage by its own cause. The check reporte
 
 **Cause.** The check was wrong. It dated a hold by the first committed state with `Held`, and these holds were first committed as suspended.
 
-**Fix.** The check notes a hold that the leader has while the plant supplies the segment. Such a hold may end in the next outage, unless an open
+**Fix.** The check notes a hold that the leader has while the plant supplies the segment after an outage. Such a hold may end in the next outage, unless an open
 by hand began that outage, since a mark may precede its open. The product is unchanged.
 A hold that is committed only after the supply has returned, as in seed 400066735, belongs to the earlier outage too.
 

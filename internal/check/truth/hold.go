@@ -12,8 +12,8 @@ import (
 // A new leader may lack its entry after the loss of a disk.
 func (c comparison) checkHold(segment grid.SegmentIndex) {
 	actual, record := &c.segments[segment], c.leader.Committed.Segment(c.convertSegment(segment))
-	// A hold may first be committed as suspended, or after the supply that followed it has ended.
-	if actual.draftHoldMS = c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs; !actual.isDead {
+	// The hold of an earlier outage may first be committed as suspended, or after the supply that followed it has ended.
+	if actual.draftHoldMS = c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs; !actual.isDead && actual.outageCount > 0 {
 		actual.suppliedHoldMS = actual.draftHoldMS
 	}
 	if record.Held {

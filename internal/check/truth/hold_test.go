@@ -2,6 +2,7 @@ package truth
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,6 +79,54 @@ func TestHoldEndsOnlyWithReleaseOrSupply(t *testing.T) {
 		records := trace.Merge(test.records, []trace.Record{opened, {T: time.Minute, Type: trace.TypeEnd}})
 		if err := c.Check(&audit.Summary{}, audit.NewEvidence(model, played, records)); (err != nil) != test.isViolation {
 			t.Errorf("a hold that ends by %s gives the error %v", test.name, err)
+		}
+	}
+}
+
+func TestLateCommitExemptsAHoldOnlyAfterAnEarlierOutage(t *testing.T) {
+	for steps, isViolation := range map[string]bool{
+		"open draft close trip commit": false,
+		"open close draft trip commit": false,
+		"open draft commit":            true,
+		"open close trip draft commit": true,
+		"draft open commit":            true,
+		"draft trip draft commit":      true,
+		"draft trip commit":            true,
+		"draft command commit":         true,
+	} {
+		model, played := buildRun(t, "")
+		draft, committed, segment := state.NewDraft(state.New(model, 0), 1), state.NewDraft(state.New(model, 0), 1), model.GetSegmentOfBus("a1")
+		c := comparison{NewMonitor(model), &term.Term{Config: term.Config{Committed: committed.State}, Model: model, Draft: draft}}
+		var records []trace.Record
+		for index, step := range strings.Fields(steps) {
+			c.now = time.Duration(index+1) * time.Second
+			switch step {
+			case "draft":
+				draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Dead, record.Held, record.HeldMs = true, true, uint64(index+1) })
+			case "commit":
+				c.now += 30 * time.Second // Every report is due.
+				committed.UpdateSegment(segment, func(record *statepb.Segment) {
+					record.Dead, record.Held, record.HeldMs = true, true, draft.Segment(segment).HeldMs
+				})
+			default:
+				record := moveBreakerByHand(c.now, trace.PositionOf(step == "close"))
+				if step == "trip" {
+					record.Cause = trace.CauseProtection
+				}
+				if step == "command" {
+					record.Cause = trace.CauseCommand
+				}
+				records = append(records, record)
+				c.ObserveRecord(record)
+			}
+			c.checkHold(segment)
+		}
+		committed.UpdateSegment(segment, func(record *statepb.Segment) { record.Held = false })
+		c.now = 40 * time.Second
+		c.checkHold(segment)
+		records = append(records, trace.Record{T: time.Minute, Type: trace.TypeEnd})
+		if err := c.Check(&audit.Summary{}, audit.NewEvidence(model, played, records)); (err != nil) != isViolation {
+			t.Errorf("a hold that ends after %q gives the error %v, isViolation is %t", steps, err, isViolation)
 		}
 	}
 }
