@@ -362,3 +362,21 @@ It did not review the product's fixes for safety. Its own two commits only add m
 | `4c7cad3`, `7fa6bfe`, `fc544a2` | Each marker came with a new case, and names its kind. | `overload-check-omits-cold-load` marks a defect of the check, which is unchanged. |
 | `68e25ac`, `c1212e7`, `3816d3e`, `aecea17`, `0df021b`, `baaae23` | They alter no existing test. | The two expected failures of `aecea17` accept any wrong set of dead segments. |
 | `52abc60` | It removes an exception to promise 4 that the contract lacks. | The contract lacks the one for a saturated collector too. |
+
+## Changes after `e38898b`
+
+A model that wrote none of them checked the commits up to `4f269d4`. None changes the plant, a draw or an existing case, or marks a case that passed before.
+It did not review the product's fixes. Its own correction has had no second reader.
+
+| commit | verdict | gap |
+| --- | --- | --- |
+| `ae52db4`, `116fb3c` | **Narrowed.** A hold of an earlier outage may end. But one on a segment that had never lost supply could too, after a trip or a commanded open. `TestLateCommitExemptsAHoldOnlyAfterAnEarlierOutage` | Any earlier outage counts. The leader's draft identifies the hold, although the plant proves the supply. As before, a hold that is committed before its outage begins is unchecked. |
+| `a3864a0` | Right: a removed tie counts like any other unreported close. `TestCloseOfRemovedTieIsExemptOnlyUntilItsReportIsDue` bounds it. | The fuzzer silences a removed tie for the rest of the run, so its report may never be due. |
+| `048912b` | Right: a person's close ends the hold, by promise 8. `TestOnlyACloseByHandAfterAnOpenMayEndAPendingRequest` bounds it. | None found. |
+| `61763aa` | Right: only the client's acknowledged removal excuses an omission. | The acknowledgement is compared with the answer's arrival, not its version. |
+| `451ed64` | Right: it uses the contract's formula for cold load, and three doctored runs fail. | None found. |
+| `bbc4a45`, other edits of tests | The new field is converted. Expected failures became assertions, and fixtures gained options. | None found. |
+| `0af369f`, `41ad4bf` | The three cases differ from their originals only in their options. Both marked ones fail as described, and the third is fixed. | A `K25` marker covers any stranded load of its case. |
+
+`trip-raises-capacitor-current` stays marked. A second load flow confirms that no close contributes to its overload.
+But promise 3 also names a later forecast, and the normal state is within the rating, so the text does not excuse it.
