@@ -111,7 +111,7 @@ func (e *Estimate) listPresentLosses(s *segmentState) []*loss {
 	return present
 }
 
-// lossZone holds the losses that may be simultaneous, short of the switches that a person opened at an unknown time.
+// lossZone holds the losses that may be simultaneous, short of the switches that a person opened at an unknown time, and of those that no record shows closed.
 type lossZone struct {
 	members  []*loss
 	boundary []*border
@@ -125,7 +125,7 @@ func (e *Estimate) getLossZone(l *loss, cache map[*loss]*lossZone) *lossZone {
 		return zone
 	}
 	zone := &lossZone{}
-	zone.members, zone.boundary = e.collectZone(l, func(b *border) bool { return !b.hasUndatedPersonOpen() })
+	zone.members, zone.boundary = e.collectZone(l, func(b *border) bool { return !b.hasUndatedPersonOpen() && !b.isOpenThroughoutRecord() })
 	zone.boundary = slices.DeleteFunc(zone.boundary, func(b *border) bool { return !b.conducts })
 	for _, member := range zone.members {
 		cache[member] = zone
@@ -282,6 +282,14 @@ func (b *border) isOnlyPossiblyClosed() bool {
 	return !b.isReported && !b.isKnownClosed() && b.Command != nil && b.Command.CanClose
 }
 
+// isOpenThroughoutRecord reports a switch that can have been closed only before the start of its record, and whose open indicates no fault.
+// The outages on its two sides may be unrelated, so the cause of one does not explain the other.
+func (b *border) isOpenThroughoutRecord() bool {
+	return !b.isReported && b.Sighting == nil && !b.mayBeClosed() && len(b.Events) > 0 && !slices.ContainsFunc(b.Events, func(event switchio.Event) bool {
+		return event.Closed || event.Cause == switchio.CauseGrant || event.Cause == switchio.CauseProtection
+	})
+}
+
 // hasUndatedPersonOpen reports a switch that a person has opened, and that has not reported whether that was at the loss.
 func (b *border) hasUndatedPersonOpen() bool {
 	return b.IsHeld && b.mayHaveOpenedUnreported() && !b.hasOpened && (b.Command == nil || !b.Command.CanClose)
@@ -295,6 +303,9 @@ func (b *border) awaitsOperatorOpen() bool {
 // listSupplyingTerminals returns the terminals beyond the boundary of zone, up to the nearest switches in contact.
 func (e *Estimate) listSupplyingTerminals(zone *lossZone) (terminals []terminal) {
 	for _, b := range zone.boundary {
+		if b.isOpenThroughoutRecord() {
+			continue
+		}
 		beyond, _ := e.walk(b.getFarSegment(), func(t terminal) bool { return t.index != b.index && t.IsSilent && t.isKnownClosed() })
 		for _, s := range beyond {
 			terminals = append(terminals, s.terminals...)
