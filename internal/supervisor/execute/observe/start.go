@@ -47,8 +47,10 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	delete(o.eventsRequestedAt, sw)
 	var carried state.Findings
 	var nearby, settled []state.SegmentFinding
+	var finalSets []*estimate.FailedSet
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++
+		finalSets = o.listFinalFailedSets(sw)
 		carried = o.carryPastRecord(sw)
 		nearby = slices.DeleteFunc(o.carryNearbyFindings(sw), isPending)
 		// carryPastRecord has removed the ended findings of the sides. A second removal would undo restoreSettledOutages.
@@ -74,6 +76,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		record.Cabinet, record.Sequence, record.FromLossOffset, record.ToLossOffset = status.Cabinet, start.Sequence, offsets[grid.From], offsets[grid.To]
 	})
 	o.recordDroppedColdLoads(sw, &start)
+	o.exonerateUnreachedSegments(finalSets)
 	o.restoreSettledOutages(settled)
 	o.freezeFindings(carried)
 	o.restoreChangedVerdicts(nearby)
@@ -85,6 +88,40 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.noteChange(sw)
 	}
 	o.recordEvents(sw, link)
+}
+
+// listFinalFailedSets returns the ID and Possible of each failed set beside sw whose extent is final. It changes nothing.
+func (o *Observer) listFinalFailedSets(sw grid.SwitchIndex) (sets []*estimate.FailedSet) {
+	e := o.NewEstimate()
+	for _, segment := range o.Model.Switches[sw].Segments {
+		for _, set := range e.ListFailedSets(segment) {
+			if e.IsExtentFinal(set) {
+				sets = append(sets, &estimate.FailedSet{Test: estimate.Test{ID: set.ID}, Possible: slices.Clone(set.Possible)})
+			}
+		}
+	}
+	return sets
+}
+
+// exonerateUnreachedSegments follows the replacement of a record, whose clock may have ordered a test against a close by hand.
+// A segment that only the loss of that order adds to one of finalSets is logged as unable to have failed the test.
+func (o *Observer) exonerateUnreachedSegments(finalSets []*estimate.FailedSet) {
+	for _, final := range finalSets {
+		tests := o.Draft.FailedTestsOf(final.Possible[0])
+		index := slices.IndexFunc(tests, func(test *statepb.FailedTest) bool { return test.Id == final.ID })
+		if index < 0 {
+			continue
+		}
+		test := tests[index].CloneVT()
+		for _, member := range o.NewEstimate().ListFailedSets(final.Possible[0])[index].Possible {
+			if !slices.Contains(final.Possible, member) && !slices.Contains(test.Passed, int32(member)) {
+				test.Passed = append(test.Passed, int32(member))
+			}
+		}
+		if len(test.Passed) > len(tests[index].Passed) {
+			o.Draft.PutFailedTest(test)
+		}
+	}
 }
 
 // recordDroppedColdLoads logs the cold load of each outage that ended before start, the first event of the new record of sw, and that no other record holds.
