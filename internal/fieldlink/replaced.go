@@ -28,3 +28,14 @@ func (k *Keyring) SealForReplacedKey(self Address, data []byte, m *Downlink) []b
 	}
 	return nil
 }
+
+// SealInEachGeneration returns m under each valid key of a controller, which obeys only the newest that it holds.
+func (e *ReplicaEndpoint) SealInEachGeneration(to Address, m *Downlink) (datagrams []Datagram) {
+	for _, generation := range e.keys.ListGenerations() {
+		if e.keys.isValid(to, generation) {
+			key := e.deriveLinkKey(to, generation)
+			datagrams = append(datagrams, key.seal(kindPlain, e.self, to, m.Append(nil)))
+		}
+	}
+	return datagrams
+}

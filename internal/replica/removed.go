@@ -131,16 +131,14 @@ func (r *Replica) pollRemovedController(revocation *grantRevocation) {
 	message.Poll, message.UsesDetours = true, len(revocation.neighbourAddresses) > 0
 	revocation.dueAt = r.now + minRevocationInterval<<min(revocation.attemptCount, maxRevocationDoublings)
 	revocation.attemptCount++
-	datagram := endpoint.Seal(fieldlink.ControllerAddress(revocation.address), message)
-	if datagram.Data == nil {
-		return
-	}
-	if r.output.Datagrams = append(r.output.Datagrams, datagram); !message.UsesDetours {
-		return
-	}
-	via := revocation.neighbourAddresses[revocation.attemptCount%len(revocation.neighbourAddresses)]
-	if forward := endpoint.SealForward(fieldlink.ControllerAddress(via), datagram.Data); forward.Data != nil {
-		r.output.Datagrams = append(r.output.Datagrams, forward)
+	for _, datagram := range endpoint.SealInEachGeneration(fieldlink.ControllerAddress(revocation.address), message) {
+		if r.output.Datagrams = append(r.output.Datagrams, datagram); !message.UsesDetours {
+			continue
+		}
+		via := revocation.neighbourAddresses[revocation.attemptCount%len(revocation.neighbourAddresses)]
+		if forward := endpoint.SealForward(fieldlink.ControllerAddress(via), datagram.Data); forward.Data != nil {
+			r.output.Datagrams = append(r.output.Datagrams, forward)
+		}
 	}
 }
 

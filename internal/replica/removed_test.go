@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
@@ -133,5 +134,28 @@ func TestTagOnANewSwitchWaitsForTheControllerOfARemovedSwitch(t *testing.T) {
 				t.Error("the tag is confirmed, and the removed controller may still isolate")
 			}
 		})
+	}
+}
+
+func TestRemovedControllerWithNoUplinkLosesItsGrantDuringARotation(t *testing.T) {
+	g, removed := startGroupWithPeerRadio(t)
+	removed.keys = fieldlink.NewKeyring([]byte("secret"))
+	removed.keys.AddGeneration([]byte("next"))
+	for index := range groupSize {
+		g.replicas[index].SetKeys(removed.keys)
+	}
+	g.startController(sectionalizerIndex)
+	g.advanceTime(10 * time.Second)
+	removed.isCutOff = true
+	g.removeController("s1")
+	g.placeSwitchTag("s1")
+	for index := range groupSize {
+		g.check(g.startReplica(index, g.initial))
+		g.replicas[index].SetKeys(removed.keys)
+		g.expectTagConfirmed(5*time.Second, false)
+	}
+	removed.isCutOff, removed.isUplinkDown = false, true
+	if g.expectTagConfirmed(60*time.Second, true); removed.reading.InhibitVersion == 0 {
+		t.Error("the tag is confirmed, and the removed controller may still isolate")
 	}
 }
