@@ -4,6 +4,6 @@ Found by a tester (a model) on real processes. One viewer repeated `ListEvents` 
 
 **Cause.** Only longer pages took a slot. Every other call decoded its page at once, and kept it while it waited for an encoder.
 
-**Fix.** Short pages have 8 slots of their own. `WatchEvents` had the same mistake, and now reads each batch under an encoder slot. A page that waits 5 s is refused as `STALE`.
+**Fix.** Short pages have 8 slots of their own. `WatchEvents` had the same mistake, and now reads each batch under one of 8 more. A page that waits 5 s is refused as `STALE`.
 
-**Test.** `TestFewFeedersAndEventPagesAreBuiltAtATime` and `TestStreamBuildsItsMessageUnderAnEncoderSlot` in `internal/server`.
+**Test.** `TestFewFeedersAndEventPagesAreBuiltAtATime` and `TestStreamBuildsItsMessageUnderABatchSlot` in `internal/server`.

@@ -51,6 +51,8 @@ type Host struct {
 	Settings supervisor.Settings
 	// ListAlarms, if not nil, returns the alarms about the server itself.
 	ListAlarms func() []*fenmarkv1.Alarm
+	// BeginEventPage waits until few other calls read a page of the history. The call of ctx counts as one until it ends.
+	BeginEventPage func(ctx context.Context, request *fenmarkv1.ListEventsRequest) error
 	// LimitWork runs work, which builds and sends one message of the stream of ctx, once few other streams do.
 	LimitWork func(ctx context.Context, work func() error) error
 }

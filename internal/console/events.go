@@ -56,6 +56,9 @@ func (s *Service) ListEvents(ctx context.Context, request *fenmarkv1.ListEventsR
 	if err != nil {
 		return nil, err
 	}
+	if err := s.host.BeginEventPage(ctx, request); err != nil { // OpenView may wait, so it precedes the slot.
+		return nil, err
+	}
 	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.SelectRetainedGaps(view.Gaps)}
 	if next := max(s.getVersion(), view.GetLastVersion()) + 1; !cluster.Serving {
 		response.Gaps = append(response.Gaps, &fenmarkv1.HistoryGap{FirstVersion: next, LastVersion: next, ToUnixMs: time.Now().UnixMilli(), OpenEnded: true})

@@ -22,7 +22,7 @@ const (
 	smallResponseBytes = 16 << 10
 	// answerSlotCount large answers from the state, and as many from the history, are built and encoded at a time.
 	answerSlotCount = 2
-	// feederSlotCount feeders, and pageSlotCount short pages of the history, are built or wait for an encoder at a time.
+	// feederSlotCount feeders, and pageSlotCount short pages of the history and batches of its streams, are built or wait for an encoder at a time.
 	feederSlotCount, pageSlotCount = 16, 8
 	// slotTimeout leaves a call that gets its slot half of requestTimeout.
 	slotTimeout = requestTimeout / 2
@@ -32,9 +32,9 @@ const (
 type admission struct {
 	calls, bodyBytes, responseBytes httplimit.Budget
 	// writeBodyBytes replaces bodyBytes for the operators' writes.
-	writeBodyBytes               httplimit.Budget
-	stateAnswers, historyAnswers *httplimit.FairSemaphore
-	feederAnswers, pageAnswers   *httplimit.FairSemaphore
+	writeBodyBytes                            httplimit.Budget
+	stateAnswers, historyAnswers              *httplimit.FairSemaphore
+	feederAnswers, pageAnswers, streamBatches *httplimit.FairSemaphore
 	// encoders keeps the other answers from occupying every core, which would starve the event loop.
 	encoders *httplimit.FairSemaphore
 	// largeReads and largeWrites each admit one request to the event loop.
@@ -48,7 +48,7 @@ func newAdmission() *admission {
 	return &admission{
 		calls: newBudget(maxCallCount), bodyBytes: newBudget(maxTotalBodyBytes), responseBytes: newBudget(maxTotalResponseBytes),
 		stateAnswers: httplimit.NewFairSemaphore(answerSlotCount), historyAnswers: httplimit.NewFairSemaphore(answerSlotCount),
-		feederAnswers: httplimit.NewFairSemaphore(feederSlotCount), pageAnswers: httplimit.NewFairSemaphore(pageSlotCount),
+		feederAnswers: httplimit.NewFairSemaphore(feederSlotCount), pageAnswers: httplimit.NewFairSemaphore(pageSlotCount), streamBatches: httplimit.NewFairSemaphore(pageSlotCount),
 		writeBodyBytes: newBudget(maxTotalBodyBytes), encoders: httplimit.NewFairSemaphore(max(1, runtime.GOMAXPROCS(0)/2)),
 		largeReads: httplimit.NewFairSemaphore(1), largeWrites: httplimit.NewFairSemaphore(1),
 	}
@@ -83,11 +83,12 @@ type meteredCall struct {
 	slots   *httplimit.FairSemaphore
 	isLarge bool
 	// If isUnary, the response goes to buffer, so that the slot, the message and the codec's buffers are free while the client reads.
-	isUnary bool
-	status  int
-	buffer  bytes.Buffer
-	// isEncoding means that the call holds a slot of encoders, until its next Write.
-	isEncoding bool
+	isUnary    bool
+	hasFlushed bool
+	status     int
+	buffer     bytes.Buffer
+	// isEncoding means that the call holds a slot of encoders, and hasBatch one of streamBatches, until its next Write.
+	isEncoding, hasBatch bool
 }
 
 func getMeteredCall(ctx context.Context) *meteredCall {
@@ -130,6 +131,9 @@ func (s *Server) serveMetered(handler http.Handler, writer http.ResponseWriter, 
 	}
 	writer.WriteHeader(call.status)
 	_, _ = writer.Write(call.buffer.Bytes())
+	if call.hasFlushed { // net/http would otherwise add a Content-Length, which excludes gRPC's trailers from HTTP/1.1.
+		_ = http.NewResponseController(writer).Flush()
+	}
 	return nil
 }
 
@@ -180,7 +184,7 @@ func (c *meteredCall) Write(data []byte) (int, error) {
 }
 
 func (c *meteredCall) Flush() {
-	if !c.isUnary {
+	if c.hasFlushed = true; !c.isUnary {
 		_ = http.NewResponseController(c.ResponseWriter).Flush() // The next Write returns the error.
 	}
 }

@@ -100,7 +100,12 @@ func TestFewFeedersAndEventPagesAreBuiltAtATime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, finish := &Server{admission: newAdmission()}, make(chan struct{})
 			var startedCount atomic.Int64
-			call := s.limitConsoleCalls(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+			call := s.limitConsoleCalls(func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+				if page, isPage := request.Any().(*fenmarkv1.ListEventsRequest); isPage {
+					if err := s.beginEventPage(ctx, page); err != nil {
+						return nil, err
+					}
+				}
 				startedCount.Add(1)
 				<-finish
 				return connect.NewResponse(&fenmarkv1.ListEventsResponse{}), nil
@@ -120,12 +125,12 @@ func TestFewFeedersAndEventPagesAreBuiltAtATime(t *testing.T) {
 	}
 }
 
-func TestStreamBuildsItsMessageUnderAnEncoderSlot(t *testing.T) {
+func TestStreamBuildsItsMessageUnderABatchSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, finish, slotCount := &Server{admission: newAdmission()}, make(chan struct{}), int64(max(1, runtime.GOMAXPROCS(0)/2))
+		s, finish, slotCount := &Server{admission: newAdmission()}, make(chan struct{}), int64(pageSlotCount)
 		var startedCount atomic.Int64
 		handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			_ = runWithEncoder(request.Context(), func() error {
+			_ = runWithBatchSlot(request.Context(), func() error {
 				startedCount.Add(1)
 				<-finish
 				return nil
@@ -137,6 +142,9 @@ func TestStreamBuildsItsMessageUnderAnEncoderSlot(t *testing.T) {
 		}
 		if synctest.Wait(); startedCount.Load() != slotCount {
 			t.Errorf("%d streams build a message, expected %d", startedCount.Load(), slotCount)
+		}
+		for range max(1, runtime.GOMAXPROCS(0)/2) { // This deadlocks if a stream that is still reading holds an encoder.
+			s.admission.encoders.Acquire(t.Context(), "other")
 		}
 		close(finish)
 		if synctest.Wait(); startedCount.Load() != 3*slotCount {
@@ -161,9 +169,25 @@ func TestBufferedAnswerKeepsItsStatusInEachProtocol(t *testing.T) {
 		caller := connect.NewClient[fenmarkv1.Event, fenmarkv1.Event](listener.Client(), listener.URL+"/test.Service/Call", protocol)
 		if response, err := caller.CallUnary(t.Context(), connect.NewRequest(&fenmarkv1.Event{Text: "x"})); err != nil || response.Msg.Text != "x" {
 			t.Errorf("%s gave %v and the error %v, expected the request's text", name, response, err)
+		} else if length := response.Header().Get("Content-Length"); name == "gRPC" && length != "" {
+			t.Errorf("the gRPC answer has the Content-Length %s, expected none", length)
 		}
 		if _, err := caller.CallUnary(t.Context(), connect.NewRequest(&fenmarkv1.Event{})); connect.CodeOf(err) != connect.CodeNotFound {
 			t.Errorf("%s gave the error %v, expected not_found", name, err)
 		}
+	}
+}
+
+func TestEventPageTakesNoSlotBeforeItsView(t *testing.T) {
+	s, hasSlot := &Server{admission: newAdmission()}, true
+	call := s.limitConsoleCalls(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
+		hasSlot = getMeteredCall(ctx).slots != nil
+		return connect.NewResponse(&fenmarkv1.ListEventsResponse{}), nil
+	})
+	_ = s.serveMetered(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = call(request.Context(), connect.NewRequest(&fenmarkv1.ListEventsRequest{}))
+	}), httptest.NewRecorder(), newCallerRequest(t, "viewer", ""))
+	if hasSlot {
+		t.Error("ListEvents holds a slot while it may still wait for the history")
 	}
 }

@@ -52,29 +52,29 @@ func beginEncoding(ctx context.Context, message any) error {
 	if call.isLarge || call.isWrite || call.isEncoding || proto.Size(message.(proto.Message)) <= maxUnlimitedEncodeBytes {
 		return nil
 	}
-	return call.acquireEncoder(ctx)
-}
-
-// runWithEncoder implements console.Host.LimitWork. The slot ends at the first Write of work, or at its end.
-func runWithEncoder(ctx context.Context, work func() error) error {
-	call := getMeteredCall(ctx)
-	if err := call.acquireEncoder(ctx); err != nil {
-		return err
-	}
-	defer call.endEncoding()
-	return work()
-}
-
-func (c *meteredCall) acquireEncoder(ctx context.Context) error {
-	if c.isEncoding = c.server.admission.encoders.Acquire(ctx, c.caller); !c.isEncoding {
+	if call.isEncoding = call.server.admission.encoders.Acquire(ctx, call.caller); !call.isEncoding {
 		return ctx.Err()
 	}
 	return nil
 }
 
+// runWithBatchSlot implements console.Host.LimitWork. The slot ends at the first Write of work, or at its end.
+// It is not an encoder's, since work may wait for a hung disk.
+func runWithBatchSlot(ctx context.Context, work func() error) error {
+	call := getMeteredCall(ctx)
+	if call.hasBatch = call.server.admission.streamBatches.Acquire(ctx, call.caller); !call.hasBatch {
+		return ctx.Err()
+	}
+	defer call.endEncoding()
+	return work()
+}
+
 func (c *meteredCall) endEncoding() {
 	if c.isEncoding {
-		c.isEncoding = false
 		c.server.admission.encoders.Release()
 	}
+	if c.hasBatch {
+		c.server.admission.streamBatches.Release()
+	}
+	c.isEncoding, c.hasBatch = false, false
 }

@@ -66,22 +66,16 @@ func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Mes
 	return s.Call(ctx, caller, request)
 }
 
-// limitConsoleCalls refuses an oversize request, and gives a slot to each call whose answer grows with the history or the tags.
+// limitConsoleCalls refuses an oversize request, and gives a slot to each report and each view of a feeder.
 func (s *Server) limitConsoleCalls(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, call connect.AnyRequest) (connect.AnyResponse, error) {
 		if size := proto.Size(call.Any().(proto.Message)); size > maxConsoleRequestBytes {
 			return nil, convertRefusal(supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "the request has %d bytes in protobuf; expected at most %d", size, maxConsoleRequestBytes))
 		}
 		var err error
-		switch request := call.Any().(type) {
+		switch call.Any().(type) {
 		case *fenmarkv1.GetReportRequest:
 			err = s.beginLargeAnswer(ctx, s.admission.historyAnswers)
-		case *fenmarkv1.ListEventsRequest:
-			if request.Limit > maxSmallRowCount || request.Filter != "" {
-				err = s.beginLargeAnswer(ctx, s.admission.historyAnswers)
-			} else {
-				err = s.beginAnswer(ctx, s.admission.pageAnswers)
-			}
 		case *fenmarkv1.GetFeederRequest:
 			err = s.beginAnswer(ctx, s.admission.feederAnswers)
 		}
@@ -90,4 +84,12 @@ func (s *Server) limitConsoleCalls(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return next(ctx, call)
 	}
+}
+
+// beginEventPage implements console.Host.BeginEventPage.
+func (s *Server) beginEventPage(ctx context.Context, request *fenmarkv1.ListEventsRequest) error {
+	if request.Limit > maxSmallRowCount || request.Filter != "" {
+		return s.beginLargeAnswer(ctx, s.admission.historyAnswers)
+	}
+	return s.beginAnswer(ctx, s.admission.pageAnswers)
 }
