@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/posix"
 )
 
 // These tests open what each earlier release stored when it was stopped in a storm.
@@ -38,8 +39,33 @@ func runForEachRelease(t *testing.T, test func(upgrade)) {
 		{"first-release", []string{" 5=STATE_APPLIED", " 7=STATE_FAILED"}, 1886843502067799, 84, false},
 		{"second-release", []string{" 4=STATE_APPLIED", " 8=STATE_FAILED"}, 1886892828131417, 81, true},
 	} {
-		t.Run(earlier.name, func(t *testing.T) { test(upgrade{extractRelease(t, earlier.name), earlier}) })
+		t.Run(earlier.name, func(t *testing.T) {
+			d := upgrade{extractRelease(t, earlier.name), earlier}
+			if d.storesCabinets {
+				d.setBootID("another")
+				d.storesCabinets = false
+			}
+			test(d)
+		})
+		if earlier.storesCabinets {
+			t.Run(earlier.name+"-without-reboot", func(t *testing.T) {
+				if uptime := posix.ReadClock(); uptime < recordedUptime {
+					t.Skipf("the cabinets use the monotonic clock, which reads %v; the fixture needs at least %v", uptime, recordedUptime)
+				}
+				d := upgrade{extractRelease(t, earlier.name), earlier}
+				d.setBootID("$(cat /proc/sys/kernel/random/boot_id)")
+				test(d)
+			})
+		}
 	}
+}
+
+// recordedUptime follows every reading of the cabinets' clocks in the fixtures.
+const recordedUptime = 28 * time.Minute
+
+// setBootID replaces the boot id of the saved plant with the shell word id. Its cabinets resume only under the machine's own.
+func (d *deployment) setBootID(id string) {
+	d.run(`sed -i -E "s/(\"boot_id\": *\")[^\"]+/\1`+id+`/" up/cluster/field/field/plant.json; grep -c "`+id+`" up/cluster/field/field/plant.json`, "1")
 }
 
 const listOutages = `fenmark outages --json | jq -r '"[" + ([.segments[] | "\(.id)=\(.cause)"] | sort | join(" ")) + "]"'`
