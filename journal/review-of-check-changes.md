@@ -365,7 +365,7 @@ It did not review the product's fixes for safety. Its own two commits only add m
 
 ## Changes after `e38898b`
 
-A model that wrote none of them checked the commits up to `4f269d4`. None changes the plant, a draw or an existing case, or marks a case that passed before.
+A model that wrote none of them checked the commits up to `8703892`. None changes the plant, a draw or an existing case, or marks a case that passed before.
 It did not review the product's fixes. Its own correction has had no second reader.
 
 | commit | verdict | gap |
@@ -376,6 +376,7 @@ It did not review the product's fixes. Its own correction has had no second read
 | `61763aa` | Right: only the client's acknowledged removal excuses an omission. | The acknowledgement is compared with the answer's arrival, not its version. |
 | `451ed64` | Right: it uses the contract's formula for cold load, and three doctored runs fail. | None found. |
 | `bbc4a45`, other edits of tests | The new field is converted. Expected failures became assertions, and fixtures gained options. | None found. |
+| `42ddb8a` | The test of a tag after a restore gains the mark that the product now requires, and keeps its assertions. The new policy field holds no index. | That tag is no longer confirmed without an operator's mark. |
 | `0af369f`, `41ad4bf` | The three cases differ from their originals only in their options. Both marked ones fail as described, and the third is fixed. | A `K25` marker covers any stranded load of its case. |
 
 `trip-raises-capacitor-current` stays marked. A second load flow confirms that no close contributes to its overload.
