@@ -328,6 +328,9 @@ func (c *conversion) convertPlan(plan *statepb.Plan) {
 	slices.Sort(plan.ApprovedPickups)
 	for _, step := range plan.Steps {
 		step.Switch = int32(c.switches[step.Switch])
+		if step.Switch == grid.None && step.State == statepb.StepState_STEP_STATE_FAILED {
+			plan.FailedMs = 0 // The remaining steps must not make it applied.
+		}
 	}
 	plan.Steps = slices.DeleteFunc(plan.Steps, func(step *statepb.Step) bool { return step.Switch == grid.None })
 	c.Entry.Plans = append(c.Entry.Plans, plan)
