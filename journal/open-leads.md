@@ -11,6 +11,10 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - `ListEvents` ignores cancellation, so a filter of many words can hold both history slots.
 - Seen once: after an early closed mark, the report ended a sensed outage 3 s early.
 - Seen: `238b796` logged no fault zone of several segments, so an upgrade line-tests one again. Once, such a zone on a disabled feeder was listed as `mode`. That cause still hides `unproved`, so its advice now asks for a patrol before a close by hand.
+- Seen: twelve forwarded writes got HTTP 499 with no `Refusal`, probably during a SIGTERM.
+- In a storm, a console on a link below about 0.5 Mbit/s may never get its first overview.
+- No alarm names a removed controller that may still hold a grant. A model change that moves a manual switch's id onto a removed remote switch's buses forgets that controller.
+- Seen: a renaming model change or a restart added one or two empty cancelled plans.
 
 ## Switching
 
@@ -22,3 +26,7 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once: the report omitted 39 s of an outage behind a killed controller.
 - A controller with no uplink stays silent if its peer keys predate a revocation, as on an old disk, and the polls are in its newest generation and carry no grant.
 - From the code: a closed mark just after an election extends no finding across a controller that has yet to be found silent (`extendFindings`).
+- An open of a manual switch before its mark can erase the measured load of a segment with no sensor. A model change does not rescale `low_load` on a reshaped segment.
+- Seen on a busy machine: eight returns or transfers were cancelled after their open, three with no injected failure.
+- Seen once: with the breaker silent, a fuse marked open was replaced with no mark and blew again. The late passage was blamed on the only other fuse.
+- Seen: with fuses in series, a faulted lateral shows as `position_unknown`, and its next action has no command.
