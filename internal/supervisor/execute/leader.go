@@ -108,6 +108,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.recordConflict(conflict)
 	}
 	for _, sw := range updates {
+		l.releaser.RetainReplacedRecord(sw)
 		l.observer.RecordStatus(sw)
 		l.releaser.CompleteFailedPlan(sw)
 		l.reviewer.NoteCurrent(sw)

@@ -1,6 +1,7 @@
 package release
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -68,6 +69,43 @@ func (r *Releaser) findPlannedMove(step *statepb.Step, endVersion uint64) *switc
 	return nil
 }
 
+// replacedRecord is what the draft held of a switch before the first events of a new cabinet.
+type replacedRecord struct {
+	cabinet uint32
+	// version is that of the entry that replaced the record.
+	version uint64
+	events  []switchio.Event
+	pending *statepb.Command
+	// nextEvent is the first event of the new record, or nil until that is logged.
+	nextEvent *switchio.Event
+}
+
+// RetainReplacedRecord runs before a status of sw is logged. It saves the record of sw if the status has another cabinet id and a failed plan awaits sw.
+func (r *Releaser) RetainReplacedRecord(sw grid.SwitchIndex) {
+	if record := r.Draft.Switch(sw); record.Cabinet != r.Links.Link(sw).Status.Cabinet && len(r.failedPlans[sw]) > 0 {
+		r.replacedRecords[sw] = &replacedRecord{cabinet: record.Cabinet, version: r.Draft.Version, events: r.Draft.Observation(sw).Events, pending: record.Pending}
+	}
+}
+
+// findMoveAcrossCabinets is findPlannedMove for a record that was replaced from endVersion on. The move may lie between the two
+// records, and step.AfterSequence does not order the new cabinet's events, so the switch must have the position of step now.
+func (r *Releaser) findMoveAcrossCabinets(step *statepb.Step, endVersion uint64) *switchio.Event {
+	sw := grid.SwitchIndex(step.Switch)
+	replaced := r.replacedRecords[sw]
+	if replaced == nil || replaced.nextEvent == nil || replaced.version < endVersion ||
+		r.Draft.IsClosed(sw) != step.Close || step.Failure == failureReasons[fieldlink.ResultLineTestFailed] {
+		return nil
+	}
+	if max(replaced.pending.GetEpoch(), replaced.nextEvent.Epoch) >= endVersion ||
+		slices.ContainsFunc(replaced.events, func(event switchio.Event) bool { return event.Epoch >= endVersion }) {
+		return nil
+	}
+	if count := len(replaced.events); replaced.nextEvent.Closed == step.Close && (count == 0 || replaced.events[count-1].Closed != step.Close) {
+		return replaced.nextEvent
+	}
+	return r.findPlannedMove(&statepb.Step{Switch: step.Switch, Close: step.Close}, endVersion)
+}
+
 func (r *Releaser) putFinishedPlan(finished *statepb.Plan) {
 	r.Draft.PutPlan(finished)
 	for _, step := range finished.Steps {
@@ -117,6 +155,9 @@ func (r *Releaser) isAutomaticMoveAfter(sw grid.SwitchIndex, move *switchio.Even
 
 // CompleteFailedPlan follows new events of sw. If they supply the last missing move of a failed plan, it logs that plan as applied.
 func (r *Releaser) CompleteFailedPlan(sw grid.SwitchIndex) {
+	if replaced := r.replacedRecords[sw]; replaced != nil && replaced.nextEvent == nil && replaced.cabinet != r.Draft.Switch(sw).Cabinet {
+		replaced.nextEvent = new(r.Draft.Observation(sw).Events[0])
+	}
 	for _, failed := range slices.Clone(r.failedPlans[sw]) {
 		r.completePlan(sw, failed)
 	}
@@ -129,7 +170,7 @@ func (r *Releaser) completePlan(sw grid.SwitchIndex, failed *statepb.Plan) {
 	}
 	completed := failed.CloneVT()
 	isReached := func(step *statepb.Step) bool {
-		move := r.findPlannedMove(step, failed.Version)
+		move := cmp.Or(r.findPlannedMove(step, failed.Version), r.findMoveAcrossCabinets(step, failed.Version))
 		return move != nil && (failed.Purpose != statepb.Purpose_PURPOSE_OPERATOR || !r.isAutomaticMoveAfter(grid.SwitchIndex(step.Switch), move, failed.FailedMs))
 	}
 	if markReached(completed, isReached); completed.State != statepb.PlanState_PLAN_STATE_APPLIED {

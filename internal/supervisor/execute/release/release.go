@@ -24,6 +24,8 @@ type Releaser struct {
 	requestDeadlines map[uint64]time.Duration
 	// failedPlans holds, for each switch, the finished plans in which its step failed, oldest first.
 	failedPlans map[grid.SwitchIndex][]*statepb.Plan
+	// replacedRecords holds the last record that a new cabinet replaced while its switch was in failedPlans.
+	replacedRecords map[grid.SwitchIndex]*replacedRecord
 }
 
 // stepFailure is the latest failure of a switch's step.
@@ -41,7 +43,8 @@ type stepFailure struct {
 func New(t *term.Term) *Releaser {
 	return &Releaser{
 		Term: t, blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
-		stepFailures: map[grid.SwitchIndex]stepFailure{}, failedPlans: map[grid.SwitchIndex][]*statepb.Plan{},
+		stepFailures: map[grid.SwitchIndex]stepFailure{}, replacedRecords: map[grid.SwitchIndex]*replacedRecord{},
+		failedPlans: map[grid.SwitchIndex][]*statepb.Plan{},
 	}
 }
 
