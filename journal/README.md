@@ -112,17 +112,19 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
 | [advised-tie-takes-supply-from-blown-fuse](advised-tie-takes-supply-from-blown-fuse.md) | A crew was told to close a tie to a lateral whose fuse may have blown |
 | [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
-| [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s (open) |
+| [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
 | [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
 | [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks (open) |
-| [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late while an operator cycles a breaker (open) |
+| [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late behind one slow datagram (open) |
 | [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
 | [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
 | [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |
 | [audit-log-silently-stale](audit-log-silently-stale.md) | The audit log omitted writes while one disk was low |
+| [audit-matches-open-request-twice](audit-matches-open-request-twice.md) | The auditor required a hold that a person's close had ended |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
+| [backup-needs-leaders-history](backup-needs-leaders-history.md) | `admin backup` saved no history while the leader's was damaged |
 | [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stayed off normal after all repairs |
 | [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | An indicator that was marked bad stranded healthy load |
 | [bad-indicator-on-side-branch](bad-indicator-on-side-branch.md) | A bad indicator made its branch a suspect of every trip on the feeder |
@@ -130,7 +132,9 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [branch-current-never-measured](branch-current-never-measured.md) | A sectionalizer's excess current was never measured |
 | [breaker-cycles-during-return](breaker-cycles-during-return.md) | A return to normal repeated a close that had no supply |
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
+| [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
+| [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | Bypass takes removed controller record (open) |
 | [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
 | [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
 | [change-model-errors-lack-refusal](change-model-errors-lack-refusal.md) | `ChangeModel`'s errors lacked the `Refusal`, or its next action |
@@ -140,15 +144,19 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [cleared-lateral-becomes-suspect](cleared-lateral-becomes-suspect.md) | A cleared lateral with no sensor became a suspect again |
 | [clients-keep-trusting-retired-authority](clients-keep-trusting-retired-authority.md) | Clients kept trusting a retired authority |
 | [close-released-to-replaced-cabinet](close-released-to-replaced-cabinet.md) | A close that was released to a replaced cabinet counted as a failed line test |
+| [closed-mark-clears-outage-behind-silent-indicator](closed-mark-clears-outage-behind-silent-indicator.md) | A closed mark clears an outage behind a silent indicator |
 | [closed-mark-clears-unproved-lateral](closed-mark-clears-unproved-lateral.md) | An early closed mark cleared an unproved lateral |
 | [closed-mark-ends-outage-late](closed-mark-ends-outage-late.md) | A closed mark ended an unsensed outage late |
 | [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erased a failed line test |
 | [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
-| [closed-switch-counts-open-after-marked-tie](closed-switch-counts-open-after-marked-tie.md) | A closed switch counts as open after a fault behind a marked tie (open) |
+| [closed-switch-counts-open-after-marked-tie](closed-switch-counts-open-after-marked-tie.md) | A closed switch counts as open after a fault behind a marked tie |
 | [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that had compacted lost automatic entries did not rejoin |
 | [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | Compaction of an early closed mark erased a located fault |
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
+| [compaction-revives-void-test](compaction-revives-void-test.md) | Compaction revives an unanswered test that had no supply |
+| [compressed-write-loses-its-reserve](compressed-write-loses-its-reserve.md) | Viewers' uploads blocked an operator's compressed write |
+| [confirmed-trip-drops-suspect-behind-tie-mark](confirmed-trip-drops-suspect-behind-tie-mark.md) | A confirmed trip drops a suspect behind an early tie mark |
 | [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
 | [conservative-forecast-strands-last-segment](conservative-forecast-strands-last-segment.md) | A slightly high forecast keeps a repaired feeder's last segment dead at 37% loading |
 | [console-blames-radio-for-missing-line-test](console-blames-radio-for-missing-line-test.md) | A missing line test was blamed on the radio |
@@ -188,11 +196,14 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
 | [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
-| [early-fuse-mark-erases-possible-trip](early-fuse-mark-erases-possible-trip.md) | An early closed mark of a fuse erases its possible trip (open) |
+| [early-cut-divides-retest](early-cut-divides-retest.md) | An early cut divided the segments of a running retest |
+| [early-fuse-mark-erases-possible-trip](early-fuse-mark-erases-possible-trip.md) | An early closed mark of a fuse erases its possible trip |
 | [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
 | [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
 | [early-mark-erases-unproved-verdict](early-mark-erases-unproved-verdict.md) | An early closed mark erases an unproved verdict |
 | [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) | Two marks of a fuse left its fault unlisted |
+| [early-tie-mark-hides-later-fault](early-tie-mark-hides-later-fault.md) | An early closed mark of a tie hides a later fault |
+| [election-raises-carried-verdict](election-raises-carried-verdict.md) | An election briefly made a segment behind a silent recloser need a line test |
 | [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
 | [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
 | [empty-disk-never-recovers-on-slow-link](empty-disk-never-recovers-on-slow-link.md) | A replica with an empty disk never recovered over a slow link |
@@ -208,11 +219,15 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [failed-probe-counts-as-tested](failed-probe-counts-as-tested.md) | A probe that tested nothing counted as the one test |
 | [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
 | [failed-transfer-starts-no-pause](failed-transfer-starts-no-pause.md) | A transfer whose close failed started no pause |
+| [failover-clears-suspect-beside-silent-controller](failover-clears-suspect-beside-silent-controller.md) | A new leader counted a silent controller as a sensor |
 | [failover-discards-shared-load-floor](failover-discards-shared-load-floor.md) | After a failover, a returning meter discards measured load, and a pickup overloads the feeder |
 | [failover-forgets-load-of-dead-feeder](failover-forgets-load-of-dead-feeder.md) | After a failover, a tripped feeder of an overloaded source stayed dead |
 | [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
+| [failover-reexamines-explained-passage](failover-reexamines-explained-passage.md) | A failover makes cleared segments suspect behind a marked fuse |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
 | [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
+| [feeder-tags-exhaust-memory](feeder-tags-exhaust-memory.md) | Views of a feeder with many tags exhausted a replica's memory |
+| [finished-plan-stays-failed](finished-plan-stays-failed.md) | A plan whose steps were all reached stays `failed` (open) |
 | [first-forecast-arrives-late](first-forecast-arrives-late.md) | A run blamed the supervisor for a forecast that it had not received |
 | [first-format-copy-syncs-to-one-replica](first-format-copy-syncs-to-one-replica.md) | After an upgrade, an older copy revived a token through a single replica |
 | [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
@@ -220,16 +235,20 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answered `unknown` just after a new cluster was ready |
 | [forced-retire-erases-every-witness](forced-retire-erases-every-witness.md) | Key files from after `key retire --force` erased every controller's state |
 | [forecast-future-step-applies-now](forecast-future-step-applies-now.md) | A forecast that starts in the future applied at once |
+| [forecast-raised-in-outage-excuses-cold-load](forecast-raised-in-outage-excuses-cold-load.md) | A feeder's live part confirmed a raised forecast for its dead part |
 | [full-remote-tie-hides-manual-supply](full-remote-tie-hides-manual-supply.md) | A remote tie with no headroom hid the advice for every other supply |
 | [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
+| [fuse-blown-just-before-trip-stays-unlisted](fuse-blown-just-before-trip-stays-unlisted.md) | Fuse blown just before trip stays unlisted (open) |
 | [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
 | [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |
 | [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that was pulled during another feeder's fault held nothing |
 | [fuse-trip-after-earlier-outage-counts-as-clear](fuse-trip-after-earlier-outage-counts-as-clear.md) | A crew was advised to replace a fuse onto its fault |
 | [fuse-trip-after-tie-mark-omits-segment](fuse-trip-after-tie-mark-omits-segment.md) | A blown fuse left a dead segment with no sensor unlisted |
+| [fuse-trip-at-operator-open](fuse-trip-at-operator-open.md) | A fuse that blew just before an operator's open was not listed |
 | [fuse-trip-blames-disconnected-lateral](fuse-trip-blames-disconnected-lateral.md) | A blown fuse places its fault in a lateral that was already disconnected |
 | [fuse-trip-under-backfeed-stays-locating](fuse-trip-under-backfeed-stays-locating.md) | A fuse that blew under backfeed left its segments `locating` |
 | [fuse-zone-omits-faulted-lateral](fuse-zone-omits-faulted-lateral.md) | Behind a blown fuse, the segment that held the fault was called healthy |
+| [future-forecast-drops-started-step](future-forecast-drops-started-step.md) | A forecast with only future steps dropped a step that had started |
 | [gained-controller-erases-mark](gained-controller-erases-mark.md) | A manual switch that gained a controller lost its marked position |
 | [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
 | [go-client-cancel-without-key](go-client-cancel-without-key.md) | The Go client cancelled a key that it had just made up |
@@ -242,6 +261,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
 | [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
 | [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
+| [heartbeat-removes-supply-path](heartbeat-removes-supply-path.md) | A heartbeat made a clear segment unproved while reports were on their way |
 | [held-switch-released-by-unrelated-close](held-switch-released-by-unrelated-close.md) | An unrelated close released a held switch |
 | [high-forecast-excuses-cold-load](high-forecast-excuses-cold-load.md) | A forecast that was too high let cold load overload a feeder |
 | [history-accepts-unknown-feeder](history-accepts-unknown-feeder.md) | The history of a misspelled feeder was empty |
@@ -251,7 +271,9 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [history-follow-never-fails-over](history-follow-never-fails-over.md) | `history follow` spun on one replica |
 | [history-list-incomplete-without-warning](history-list-incomplete-without-warning.md) | The audit log was exported empty, with no warning |
 | [history-omits-outage-ended-before-report](history-omits-outage-ended-before-report.md) | The report's interruptions differed from the plant's |
+| [history-pages-sleep-in-their-slots](history-pages-sleep-in-their-slots.md) | Pages of the history waited for it in their slots |
 | [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) | A partial resupply ended the rest of a hold |
+| [hold-ends-behind-possible-trip](hold-ends-behind-possible-trip.md) | A supply on one side of a blown fuse ended the hold on the other |
 | [http2-buffers-exhaust-memory](http2-buffers-exhaust-memory.md) | HTTP/2 buffers exhausted a replica's memory |
 | [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) | A hung disk stopped a controller altogether |
 | [idempotency-key-ignores-reason](idempotency-key-ignores-reason.md) | A reused key with another reason returned the first crew's tag |
@@ -272,6 +294,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [inferred-supply-ends-hold](inferred-supply-ends-hold.md) | An inferred supply ended a hold |
 | [inferred-supply-ends-logged-fault](inferred-supply-ends-logged-fault.md) | A supply that was only inferred ended a logged fault |
 | [inferred-trip-awaits-heartbeat](inferred-trip-awaits-heartbeat.md) | A healthy segment behind a manual recloser was a suspect until a heartbeat came |
+| [intact-fuse-mark-blocks-return](intact-fuse-mark-blocks-return.md) | The mark of an intact fuse blocks a return to normal, and nothing says why |
 | [interrupted-backup-deletes-history](interrupted-backup-deletes-history.md) | An interrupted backup deleted the previous backup's history |
 | [interrupted-revoke-looks-done](interrupted-revoke-looks-done.md) | After a killed `token revoke`, the token looked revoked and still worked |
 | [k1-old-disk-loses-confirmed-write](k1-old-disk-loses-confirmed-write.md) | A bare majority with one old disk lost a confirmed tag |
@@ -312,16 +335,23 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [known-leader-loses-one-collector](known-leader-loses-one-collector.md) | A leader that lost one collector restored nothing behind it (K20) |
 | [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
 | [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
+| [late-heartbeat-completes-move](late-heartbeat-completes-move.md) | The heartbeat that completed a move lowered a verdict, and was not logged |
 | [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
+| [late-mark-holds-supplied-segment](late-mark-holds-supplied-segment.md) | The check of holds missed a supply that followed a hold |
 | [late-open-mark-forgets-failed-test](late-open-mark-forgets-failed-test.md) | A late open mark does not reinstate a fault that a line test found |
 | [late-open-mark-forgets-possible-trip](late-open-mark-forgets-possible-trip.md) | A late open mark did not reinstate the fault of a possible trip |
+| [late-open-mark-in-radio-outage-strands-load](late-open-mark-in-radio-outage-strands-load.md) | Late open mark in radio outage strands load (open) |
 | [late-open-mark-misses-silent-lateral](late-open-mark-misses-silent-lateral.md) | A late open mark reinstated no fault in a lateral whose sensor was silent |
+| [late-open-mark-widens-failed-test](late-open-mark-widens-failed-test.md) | A late open mark leaves a failed test too wide |
+| [late-passage-behind-open-mark-locates-no-fault](late-passage-behind-open-mark-locates-no-fault.md) | A late passage behind an open mark locates no fault |
 | [late-replica-misses-majority-suspend](late-replica-misses-majority-suspend.md) | A replica that resumed late showed a stale position as fresh |
 | [late-report-after-new-cabinets](late-report-after-new-cabinets.md) | A late report cleared nothing once a cabinet had been replaced |
+| [late-report-leaves-live-lateral-faulted](late-report-leaves-live-lateral-faulted.md) | Late report leaves live lateral faulted (open) |
 | [late-report-strands-unsensed-lateral](late-report-strands-unsensed-lateral.md) | A late report does not clear a segment that has a lateral with no sensor |
 | [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
-| [later-high-forecast-excuses-cold-load](later-high-forecast-excuses-cold-load.md) | A later forecast step that is too high excuses cold load (open) |
+| [later-high-forecast-excuses-cold-load](later-high-forecast-excuses-cold-load.md) | A later forecast step that is too high excuses cold load |
 | [later-trip-clears-possible-trip-zone](later-trip-clears-possible-trip-zone.md) | A later trip cleared a segment in the zone of a possible trip |
+| [later-trip-explains-crew-outage](later-trip-explains-crew-outage.md) | After new cabinets, a later trip explained a crew's outage |
 | [later-trip-hides-open-by-hand](later-trip-hides-open-by-hand.md) | A later trip hid a crew's open |
 | [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
 | [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
@@ -329,18 +359,21 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [limit-advice-omits-open-that-fits](limit-advice-omits-open-that-fits.md) | A manual tie that could carry part of an outage was advised against for all of it |
 | [line-test-meets-located-fault](line-test-meets-located-fault.md) | Two more line tests met a located fault |
 | [list-plans-deposes-leader](list-plans-deposes-leader.md) | Viewers that listed the plans deposed the leader |
-| [listed-segment-is-live](listed-segment-is-live.md) | An outage's row did not say that its segment may be live (open) |
+| [listed-segment-is-live](listed-segment-is-live.md) | An outage's row did not say that its segment may be live |
 | [live-part-replaces-feeder-measurement](live-part-replaces-feeder-measurement.md) | After a trip, the live part replaces the measurement of the whole feeder |
 | [load-draws](load-draws.md) | What the fuzzer's new load draws found |
-| [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment (open) |
+| [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment |
+| [logged-anchor-weaker-than-status](logged-anchor-weaker-than-status.md) | A verdict alternates although its anchors are logged |
 | [logged-minority-change-undoes-revocation](logged-minority-change-undoes-revocation.md) | A change that had reached one replica outranked a majority's revocation |
 | [long-forecast-stalls-every-leader](long-forecast-stalls-every-leader.md) | One valid forecast stalled each leader in turn |
+| [long-history-export-times-out](long-history-export-times-out.md) | `history -o` exported nothing of a long history |
 | [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
 | [lost-close-proves-recloser-open](lost-close-proves-recloser-open.md) | A close that the log had lost left a closed recloser counted as open |
 | [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a possible loss of entries, healthy segments with no line test stayed dead |
 | [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
 | [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
 | [lost-next-authority-blocks-rotation](lost-next-authority-blocks-rotation.md) | A safe copy could not finish a rotation of the authority |
+| [lost-open-awaits-events](lost-open-awaits-events.md) | After lost entries, an open switch counted as closed until its events arrived |
 | [lost-open-widens-hold](lost-open-widens-hold.md) | A hold crossed a tie that was only in doubt |
 | [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault was isolated late when its only report was lost and repeated to a dead replica |
 | [lost-test-result-is-forgotten](lost-test-result-is-forgotten.md) | A line test whose result was lost with its cabinet was forgotten |
@@ -383,7 +416,9 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [new-cabinet-after-inferred-trip](new-cabinet-after-inferred-trip.md) | A new cabinet's late report of a trip cleared the fault |
 | [new-cabinet-drops-events](new-cabinet-drops-events.md) | The retained events of a new cabinet were discarded |
 | [new-cabinet-during-failed-test](new-cabinet-during-failed-test.md) | A new cabinet kept a failed line test from being divided |
-| [new-cabinet-lowers-inherited-verdict](new-cabinet-lowers-inherited-verdict.md) | A verdict falls after a new cabinet behind a silent switch (open) |
+| [new-cabinet-hides-planned-move](new-cabinet-hides-planned-move.md) | A new cabinet hid the last move of a cancelled plan |
+| [new-cabinet-lowers-inherited-verdict](new-cabinet-lowers-inherited-verdict.md) | A verdict falls after a new cabinet behind a silent switch |
+| [new-cabinet-widens-failed-test](new-cabinet-widens-failed-test.md) | A new cabinet widened a failed line test |
 | [new-cabinets-lose-dead-time](new-cabinets-lose-dead-time.md) | Replacing a dead segment's cabinets gave it the full cold load |
 | [new-cluster-grants-inhibited](new-cluster-grants-inhibited.md) | After a new `init`, local isolation was off while the cluster was ready |
 | [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
@@ -401,30 +436,41 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [one-fault-probed-twice](one-fault-probed-twice.md) | One fault could be probed twice |
 | [one-meter-confirms-forecast](one-meter-confirms-forecast.md) | One meter, within 2%, confirmed the forecast for a whole feeder |
 | [only-diverged-replica-reaches-field](only-diverged-replica-reaches-field.md) | Queries were refused while only a diverged replica reached the field |
-| [open-before-trip-proves-fuse-open](open-before-trip-proves-fuse-open.md) | An unmarked open just before a trip made an intact fuse count as open (open) |
+| [only-field-link-returns-on-slow-radio](only-field-link-returns-on-slow-radio.md) | A leader kept polling through its dead link after a working one had returned |
+| [open-before-trip-proves-fuse-open](open-before-trip-proves-fuse-open.md) | An unmarked open just before a trip made an intact fuse count as open |
 | [open-by-hand-with-trips-in-loop](open-by-hand-with-trips-in-loop.md) | The auditor expected held load of a loop to be restored |
 | [open-cuts-fault-before-trip](open-cuts-fault-before-trip.md) | The auditor demanded the isolation of a fault that nothing had sensed |
-| [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark (open) |
+| [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
+| [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
 | [operator-close-runs-after-majority-returns](operator-close-runs-after-majority-returns.md) | An operator's close ran 41 s late, when the majority returned |
 | [operator-open-backfed-before-its-report](operator-open-backfed-before-its-report.md) | An operator's open was backfed before its report |
 | [operator-open-never-times-out](operator-open-never-times-out.md) | An operator's open to a silent controller stayed `running` |
 | [operator-open-reported-with-dead-close](operator-open-reported-with-dead-close.md) | An operator's open held nothing if it was reported together with a later close |
+| [original-disk-beside-diverged-replica](original-disk-beside-diverged-replica.md) | Two diverged replicas block the election, and the status advised a harmful restore (partly open) |
+| [other-fuse-leaves-reclosed-lateral-unproved](other-fuse-leaves-reclosed-lateral-unproved.md) | Other fuse leaves reclosed lateral unproved (open) |
 | [outage-query-by-buses-deposes-leader](outage-query-by-buses-deposes-leader.md) | A list of outages by bus deposed the leader |
+| [outage-without-majority-confirms-later-forecast](outage-without-majority-confirms-later-forecast.md) | A segment that lost supply with no majority confirmed a later forecast step |
+| [outages-omit-suspect-of-possible-trip](outages-omit-suspect-of-possible-trip.md) | The outages omit the suspect of a possible trip after a mark |
 | [outdated-replica-revives-field-key](outdated-replica-revives-field-key.md) | A revoked field key worked through a replica with an outdated manifest |
-| [overload-check-omits-cold-load](overload-check-omits-cold-load.md) | The check for silent overloads reports one that the plant does not have (open) |
+| [overload-check-omits-cold-load](overload-check-omits-cold-load.md) | The check for silent overloads reported one that the plant did not have |
+| [overload-on-possible-loop](overload-on-possible-loop.md) | A feeder that might be part of a loop raised no overload alarm |
 | [oversize-write-deposes-leader](oversize-write-deposes-leader.md) | A write over its limit deposed the leader |
 | [partial-repair-closes-onto-tested-fault](partial-repair-closes-onto-tested-fault.md) | A neighbour's repair report ended a whole failed test |
 | [partial-repair-energizes-rest-of-zone](partial-repair-energizes-rest-of-zone.md) | A report for one segment energized the rest of its zone |
 | [passed-line-test-proves-nothing](passed-line-test-proves-nothing.md) | K25: a segment that had passed a line test stayed a suspect |
+| [past-forecast-peak-strands-repaired-segment](past-forecast-peak-strands-repaired-segment.md) | A past forecast peak kept a repaired segment dead |
+| [pending-close-joins-two-trips](pending-close-joins-two-trips.md) | A pending close joined two trips, and cleared a shown fault |
 | [pending-return-undoes-later-switching](pending-return-undoes-later-switching.md) | An old return to normal undid an operator's later transfer |
 | [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
 | [plan-changes-within-one-version](plan-changes-within-one-version.md) | A plan showed as running and then as applied at one version |
 | [plan-timeline-ends-at-running](plan-timeline-ends-at-running.md) | A list of events ended with a plan still running |
 | [pooled-buffers-exhaust-memory](pooled-buffers-exhaust-memory.md) | 200 viewers still end a leader that has 2 GiB and 99,000 tags |
+| [pre-votes-of-replica-that-receives-nothing](pre-votes-of-replica-that-receives-nothing.md) | A replica that received nothing kept the other two from electing a leader |
 | [printed-command-takes-id-for-flag](printed-command-takes-id-for-flag.md) | A printed command failed for an id that starts with "-" |
 | [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
 | [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
+| [proposal-alternates-between-ties](proposal-alternates-between-ties.md) | A proposal alternated between two equal ties |
 | [provision-writes-undelivered-key](provision-writes-undelivered-key.md) | `provision` wrote a key generation that no replica had |
 | [pulled-fuse-counts-as-blown](pulled-fuse-counts-as-blown.md) | A fuse that a crew pulls counts as blown, and its open mark is ignored |
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
@@ -444,23 +490,28 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [relief-repeats-stuck-switch](relief-repeats-stuck-switch.md) | Relief commanded a stuck switch without end |
 | [relief-worsens-light-load-overload](relief-worsens-light-load-overload.md) | An open after a pickup worsened a normal overload at light load |
 | [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
+| [removed-detoured-controller-defeats-tag](removed-detoured-controller-defeats-tag.md) | A removed controller opened its switch under a confirmed tag |
 | [removed-sensor-invents-suspect](removed-sensor-invents-suspect.md) | Removing a dead segment's only sensor made it unproved |
-| [removed-switch-counts-as-unknown](removed-switch-counts-as-unknown.md) | The auditor counts a removed switch among the operable ones (open) |
+| [removed-switch-counts-as-unknown](removed-switch-counts-as-unknown.md) | The client recorded a removed switch as unknown |
+| [removed-tie-closed-by-hand](removed-tie-closed-by-hand.md) | The check of positions ignored a close by hand of a removed tie |
+| [renamed-bus-forgets-removed-controller](renamed-bus-forgets-removed-controller.md) | The controller of a removed switch opened its replacement under a confirmed tag |
 | [renamed-lateral-loses-possible-trip](renamed-lateral-loses-possible-trip.md) | Renaming a fuse together with its lateral erases a possible trip |
 | [renamed-open-switch-hides-fault](renamed-open-switch-hides-fault.md) | Renaming an open manual switch hid the fault behind it |
-| [reordered-marks-alternate-verdict](reordered-marks-alternate-verdict.md) | A verdict alternates after two marks arrive in the wrong order (open) |
+| [reordered-marks-alternate-verdict](reordered-marks-alternate-verdict.md) | A verdict alternates after two marks arrive in the wrong order |
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
 | [repair-report-clears-later-fault-of-new-cabinet](repair-report-clears-later-fault-of-new-cabinet.md) | An earlier repair report cleared a later fault, which was then energized again and again |
 | [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | The audit counted a repair report from its acknowledgement |
 | [repair-report-in-flight-during-test](repair-report-in-flight-during-test.md) | The audit missed a repair report that took effect between two line tests |
 | [repair-settled-by-dead-sensor](repair-settled-by-dead-sensor.md) | A repair report behind silent switches omitted a segment that had just tripped |
+| [repair-unlists-outage-behind-silent-switch](repair-unlists-outage-behind-silent-switch.md) | A repaired segment behind a silent switch leaves the outages while dead |
 | [repairs-stale-after-pause](repairs-stale-after-pause.md) | After a pause, the list of repairs was 25 s stale |
 | [repeated-model-apply-acknowledged-unsecured](repeated-model-apply-acknowledged-unsecured.md) | A repeated `admin model apply` succeeded before its change was safe |
 | [repeated-open-leaves-plan-failed](repeated-open-leaves-plan-failed.md) | Only the latest failed plan of a switch could become applied |
 | [repeated-outages-erase-located-fault](repeated-outages-erase-located-fault.md) | Many outages beside a located fault erased it |
 | [repeated-switch-ids-exhaust-memory](repeated-switch-ids-exhaust-memory.md) | A viewer's queries with repeated switch ids ended a replica |
 | [replaced-fuse-invents-fault](replaced-fuse-invents-fault.md) | Replacing a blown fuse as advised places a fault in a live lateral |
+| [replacement-succeeds-unsecured](replacement-succeeds-unsecured.md) | `replace-replica` succeeded while an old disk could undo its revocation |
 | [replacement-takes-used-address](replacement-takes-used-address.md) | `replace-replica --address` accepted another replica's address |
 | [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
@@ -471,6 +522,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
 | [restore-forgets-failed-line-test](restore-forgets-failed-line-test.md) | After a restore, a switch with no line test closed onto a fault that a line test had met |
 | [restore-gap-misdated](restore-gap-misdated.md) | After a restore, the lost period was reported as complete |
+| [restore-hides-unheard-controller](restore-hides-unheard-controller.md) | After a restore, a tag was confirmed while an unheard controller held a grant |
 | [restore-invents-tag-placements](restore-invents-tag-placements.md) | After a restore, every tag was listed as placed again |
 | [restore-lowers-epochs](restore-lowers-epochs.md) | A third restore lowered the epochs |
 | [restore-orphans-controller-grant](restore-orphans-controller-grant.md) | A controller that a restore had forgotten kept its grant |
@@ -484,7 +536,11 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
+| [resupplied-possible-trip-stays-held](resupplied-possible-trip-stays-held.md) | Resupplied possible trip stays held (open) |
+| [retests-cycle-one-switch](retests-cycle-one-switch.md) | Retests close one switch four times |
+| [retired-key-chooses-echoed-stamp](retired-key-chooses-echoed-stamp.md) | A retired key chose the stamp that dates a status |
 | [retired-key-still-commands-switches](retired-key-still-commands-switches.md) | A retired field key still commanded every switch |
+| [return-after-replaced-fuse-strands-load](return-after-replaced-fuse-strands-load.md) | A return to normal soon after a fuse's replacement strands load |
 | [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
 | [return-approves-close-behind-dead-tie](return-approves-close-behind-dead-tie.md) | A return loaded an advisory backup through a tie that was dead when the plan was made |
 | [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
@@ -493,19 +549,26 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [return-restores-advisory-neighbour](return-restores-advisory-neighbour.md) | One feeder's return restored an advisory neighbour |
 | [return-undoes-neighbour-switching](return-undoes-neighbour-switching.md) | Returning one feeder undid an operator's switching on another |
 | [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
+| [returning-sensor-clears-trip-suspect](returning-sensor-clears-trip-suspect.md) | A returning sensor clears the suspect of a possible trip |
 | [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
+| [revocation-silences-detoured-neighbour](revocation-silences-detoured-neighbour.md) | A controller with no uplink and no valid peer key stayed silent |
 | [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
 | [rotation-blocks-removed-controllers-revocation](rotation-blocks-removed-controllers-revocation.md) | With two key generations, a removed controller ignored its empty grant |
+| [rotation-keeps-removed-controller-grant](rotation-keeps-removed-controller-grant.md) | During a key rotation, a removed controller with no uplink kept its grant |
 | [rotation-silences-detoured-controller](rotation-silences-detoured-controller.md) | With two key generations, a controller with no uplink can fall silent |
 | [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
 | [second-election-on-slow-disks](second-election-on-slow-disks.md) | Plans showed as applied late on slow disks, or through a lossy leader |
 | [second-fuse-hides-first-fuse](second-fuse-hides-first-fuse.md) | A second blown fuse hid the first |
 | [second-silent-meter-discards-measured-load](second-silent-meter-discards-measured-load.md) | A second silent meter discarded the measured load |
 | [second-trip-after-blown-fuse](second-trip-after-blown-fuse.md) | An earlier passage kept a late report from clearing a segment |
+| [seed-400196089](seed-400196089.md) | Automation energized a crew's outage just after new cabinets |
 | [sensorless-outage-dated-late](sensorless-outage-dated-late.md) | An outage of a segment with no sensor was dated from the radio's return |
 | [series-fuses-strand-their-supply](series-fuses-strand-their-supply.md) | Two possible trips in series stranded the segment before them |
 | [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
+| [silence-across-marks-leaves-lateral-unproved](silence-across-marks-leaves-lateral-unproved.md) | Silence across both marks leaves a healthy lateral unproved |
 | [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
+| [silent-breaker-trip-omits-first-segment](silent-breaker-trip-omits-first-segment.md) | The faulted first segment behind a silent breaker is not listed |
+| [silent-controller-at-closed-mark-strands-load](silent-controller-at-closed-mark-strands-load.md) | A controller that is silent at a closed mark strands load |
 | [silent-held-switch-closed-by-hand](silent-held-switch-closed-by-hand.md) | An unreported close of a silent, held switch let automation energize the held segment |
 | [silent-meter-keeps-spike](silent-meter-keeps-spike.md) | A spike beside a silent meter kept a backup full |
 | [silent-meter-lowers-measured-load](silent-meter-lowers-measured-load.md) | A short radio outage left a segment's measured load too low |
@@ -513,16 +576,21 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
 | [slow-disk-schedule-delays-result](slow-disk-schedule-delays-result.md) | A command's result came 5 s late after the disks had recovered |
 | [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
+| [slow-queries-retain-pooled-buffers](slow-queries-retain-pooled-buffers.md) | Slow uploads retained large pooled buffers |
 | [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan was shown late after a slow recovery and a handover |
+| [small-event-pages-exhaust-memory](small-event-pages-exhaust-memory.md) | Short pages of the history exhausted a replica's memory |
 | [split-segment-counted-twice](split-segment-counted-twice.md) | The report counted part of a split segment twice |
 | [stale-approval-energizes-more](stale-approval-energizes-more.md) | An approval at an old version energized a segment that nobody reviewed |
 | [stale-copy-revives-token](stale-copy-revives-token.md) | Repeating a refused command from an older copy of `cluster/` revived revoked tokens |
+| [stale-live-record-confirms-tie-mark](stale-live-record-confirms-tie-mark.md) | A stale live record confirms a tie mark |
 | [stale-record-ends-hold](stale-record-ends-hold.md) | A closed mark ended a hold on the stale record of a silent controller |
+| [stale-status-ends-possible-trip](stale-status-ends-possible-trip.md) | A status from before a trip ended a silent recloser's possible trip |
 | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
 | [stuck-joint-never-retested](stuck-joint-never-retested.md) | A tie that had once been stuck was never used for a retest |
 | [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
+| [stuck-opens-cancel-proposal](stuck-opens-cancel-proposal.md) | Retries of two stuck opens cancelled an advisory proposal |
 | [stuck-retry-cancels-approved-plan](stuck-retry-cancels-approved-plan.md) | The retry of a stuck switch cancels a plan as soon as it is approved |
 | [stuck-retry-replaces-proposed-plan](stuck-retry-replaces-proposed-plan.md) | The retry of a stuck close replaces the proposed plan |
 | [stuck-tie-hides-overload](stuck-tie-hides-overload.md) | A stuck tie's retry hid an overload |
@@ -530,10 +598,12 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [stuck-ties-starve-working-tie](stuck-ties-starve-working-tie.md) | Two stuck ties starved a working one |
 | [substation-gateways-break-local-isolation](substation-gateways-break-local-isolation.md) | With a gateway for each substation, controllers beside a tie could not isolate |
 | [supply-only-overrides-advisory](supply-only-overrides-advisory.md) | A feeder's supply-only mode lifted its substation's advisory mode |
+| [supply-returns-during-cabinet-replacement](supply-returns-during-cabinet-replacement.md) | A supply that returns during a cabinet's replacement has no cold load |
 | [suspect-behind-fuse-blocks-tie](suspect-behind-fuse-blocks-tie.md) | A suspect behind a fuse kept a tie from restoring its clear neighbours |
 | [suspect-hides-supply-behind-it](suspect-hides-supply-behind-it.md) | A live segment behind a suspect with no sensor stayed listed as dead |
 | [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stayed dead although the auditor found a safe way to it |
 | [suspend-shortens-dead-time](suspend-shortens-dead-time.md) | After a suspend of every replica, a pickup had no cold load |
+| [switch-state-listed-twice](switch-state-listed-twice.md) | `GetSwitchStates` listed a switch twice |
 | [sync-cannot-repair-bare-majority](sync-cannot-repair-bare-majority.md) | With a replica down, `admin sync` could not supersede a failed change |
 | [sync-supersedes-logged-revocation](sync-supersedes-logged-revocation.md) | `admin sync` superseded a confirmed revocation |
 | [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
@@ -541,13 +611,17 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
 | [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
 | [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |
-| [tie-mark-clears-suspect-beside-fuse](tie-mark-clears-suspect-beside-fuse.md) | An early closed mark of a tie clears the segment beside a possibly tripped fuse (open) |
+| [tie-mark-clears-suspect-beside-fuse](tie-mark-clears-suspect-beside-fuse.md) | An early closed mark of a tie clears the segment beside a possibly tripped fuse |
 | [tie-mark-erases-possible-trip-suspect](tie-mark-erases-possible-trip-suspect.md) | An early closed mark of a tie erased the suspect of a replaced fuse |
 | [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
 | [tie-mark-hides-unreported-trip](tie-mark-hides-unreported-trip.md) | A closed mark on a tie hid an unreported trip |
+| [tie-supply-ends-operator-hold](tie-supply-ends-operator-hold.md) | A crew's tie ends the hold of an operator's open (no bug) |
 | [time-limit-seeds](time-limit-seeds.md) | Late restoration and isolation in `fuzz`, by cause |
+| [transfer-open-explains-crew-outage](transfer-open-explains-crew-outage.md) | A transfer's open explained a crew's outage |
 | [transfer-strands-load-behind-fuse](transfer-strands-load-behind-fuse.md) | A transfer dropped the load behind a replaced fuse, and did not restore it |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
+| [trip-just-after-new-cabinets-beside-hold](trip-just-after-new-cabinets-beside-hold.md) | Clock drift raises a verdict 32 s after new cabinets |
+| [trip-raises-capacitor-current](trip-raises-capacitor-current.md) | A trip and a falling forecast overload a capacitor's line |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
 | [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
 | [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop left a healthy segment unproved |
@@ -556,8 +630,9 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [undated-outage-gets-full-cold-load](undated-outage-gets-full-cold-load.md) | An outage of seconds counted with the highest cold load |
 | [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
 | [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
+| [unlogged-heartbeat-lowers-verdict](unlogged-heartbeat-lowers-verdict.md) | A heartbeat that was not logged lowered a verdict |
 | [unmarked-close-clears-fault](unmarked-close-clears-fault.md) | A fault during an unmarked close counted as clear |
-| [unmarked-close-hides-unsensed-fault](unmarked-close-hides-unsensed-fault.md) | A fault behind an unmarked close is placed on the supply side (partly open) (open) |
+| [unmarked-close-hides-unsensed-fault](unmarked-close-hides-unsensed-fault.md) | A fault behind an unmarked close is placed on the supply side (partly open) |
 | [unmarked-open-proves-another-switch-open](unmarked-open-proves-another-switch-open.md) | An open that awaited its mark made another switch count as open |
 | [unmarked-open-proves-fuse-open](unmarked-open-proves-fuse-open.md) | An unmarked open was taken for a blown fuse |
 | [unmarked-open-upstream-of-trip](unmarked-open-upstream-of-trip.md) | A recloser's trip hid an unmarked open on its supply side |
@@ -566,19 +641,21 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [unproved-election-forgets-failed-test](unproved-election-forgets-failed-test.md) | An unproved election and a new cabinet forgot a failed line test |
 | [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
 | [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |
+| [unrelated-radio-return-clears-unproved-fault](unrelated-radio-return-clears-unproved-fault.md) | A tie mark erased a pending verdict behind a silent breaker |
 | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
 | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
 | [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stayed off |
 | [unsecured-plan-shown-applied](unsecured-plan-shown-applied.md) | The console and the history showed a plan as applied, and it was then lost |
 | [unseen-rollback-sweep](unseen-rollback-sweep.md) | What the fuzzer found once it drew unseen rollbacks |
 | [unsensed-pickup-frees-capacity](unsensed-pickup-frees-capacity.md) | The planner offered a backup's capacity twice, for a moment |
-| [untraced-seeds](untraced-seeds.md) | Five fuzzed failures whose cause is not traced (open) |
+| [untraced-seeds](untraced-seeds.md) | Fuzzed failures whose cause is not traced |
 | [unverified-switch-loses-position](unverified-switch-loses-position.md) | A model change recorded an open, held switch as closed |
 | [up-cannot-resume-after-new-switch](up-cannot-resume-after-new-switch.md) | `up` could not resume after a model change added a controller |
 | [up-overwrites-deployed-cluster](up-overwrites-deployed-cluster.md) | `up --dir .` overwrote a deployment's cluster directory |
 | [upgrade-invents-holds-and-faults](upgrade-invents-holds-and-faults.md) | The upgrade from `238b796` invented holds and faults |
 | [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
 | [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |
+| [upgrade-test-depends-on-boot-id](upgrade-test-depends-on-boot-id.md) | The upgrade tests passed only until the machine restarted |
 | [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
 | [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After an upgrade, `admin sync` failed whenever a replica was down |
 | [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |

@@ -381,3 +381,5 @@ It did not review the product's fixes. Its own correction has had no second read
 
 `trip-raises-capacitor-current` stays marked. A second load flow confirms that no close contributes to its overload.
 But promise 3 also names a later forecast, and the normal state is within the rating, so the text does not excuse it.
+
+A reviewer (a model) accepted `5fd8a1a`: no assertion changes, and both cases run. The case with no reboot is skipped in a machine's first 28 minutes.

@@ -1,14 +1,26 @@
-# Five fuzzed failures whose cause is not traced
+# Fuzzed failures whose cause is not traced
 
-Found by `fuzz --seed 320000001 --seeds 20000` at `6caf5e6`.
+Found by `fuzz --seed 600000001 --seeds 195000` at `57aa468`.
 
-| seed | events | failure |
+| seed | kind | failure |
 | --- | --- | --- |
-| 320015361 | A crew opens a manual switch and closes it onto a fault. The downlink is down, and the cabinets are replaced twice. | `forbidden_move`: a plan energizes a segment that the open had de-energized. |
-| 320017653 | Four faults within 0.2 s, soon after an election. | `wrong_estimate`: the estimate clears a shown fault. |
-| 320013018 | Two controllers are down during a repair and a temporary fault upstream. | `wrong_estimate`: a verdict falls with no new observation. |
-| 320006398 | A tie closed by hand, a killed controller, a new cabinet, and a restart of all replicas. | `wrong_estimate`: a verdict rises with no new observation. |
-| 320018814 | Five faults, with approvals in `advisory` mode. | `oscillation`: a switch closes four times. [One cause](early-cut-divides-retest.md) is fixed. |
+| 600014611 | `applied_means_done` | at 19.956 s: every step of plan 3 was reached at t=5.415, but it was not seen as applied within 5 s (last seen as applied) |
+| 600018359 | `wrong_estimate` | at 36.994 s: segment "f1-b8" needed nothing, and with no new observation or report needs a line test |
+| 600034627 | `fresh_or_refused` | at 124.000 s: members of a majority refused 1260 of 1260 queries outside failure transitions; the limit is 5% |
+| 600040510 | `applied_means_done` | at 57.715 s: every step of plan 100005 was reached at t=37.297, but it was not seen as applied within 5 s (last seen as failed) |
+| 600059135 | `wrong_estimate` | at 66.859 s: segment "f1-b7" needed nothing, and with no new observation or report needs a line test |
+| 600060119 | `applied_means_done` | at 8.860 s: every step of plan 2 was reached at t=3.502, but it was not seen as applied within 5 s (last seen as applied) |
+| 600067889 | `forbidden_move` | at 4.539 s: plan 9 operated switch "f3-s4", although mode advisory was in force since t=3.701 |
+| 600089129 | `applied_means_done` | at 16.065 s: every step of plan 100006 was reached at t=11.065, but it was not seen as applied within 5 s (last seen as applied) |
+| 600094875 | `wrong_estimate` | at 44.630 s: segment "f3-b1" needed a repair report, and with no new observation or report needs nothing |
+| 600111288 | `oscillation` | at 36.858 s: switch "f3-cb" has closed 4 times since the last event |
+| 600125287 | `applied_means_done` | at 27.689 s: every step of plan 8 was reached at t=16.874, but it was not seen as applied within 5 s (last seen as failed) |
+| 600125519 | `silent_overload` | source t1 ends at 20392 kVA, above its rating of 19000 kVA, with no alarm |
+| 600139276 | `wrong_estimate` | at 47.006 s: segment "f3-b3" needed a repair report, and with no new observation or report needs nothing |
+| 600142865 | `wrong_estimate` | at 48.101 s: segment "f1-b1" needed a line test, and with no new observation or report needs nothing |
+| 600172796 | `wrong_estimate` | at 58.156 s: the estimate clears the fault on bus "f4-b10", which was shown at 23.897 s |
+| 600183254 | `wrong_estimate` | at 9.687 s: the estimate clears the fault on bus "f2-b9", which was shown at 9.398 s |
+| 600189218 | `wrong_estimate` | at 7.852 s: segment "f4-b1" has a cold load of 1.863, but admission allows for 1.000 |
 
-**Open.** No fix was tried. Each is the case `seed-N` of `TestRegressions`, expected to fail.
-That sweep's other failures have no case: 320005150 is late, and 320003043, 320004850, 320011330 and 320017695 strand load.
+**Open.** No fix was tried. `TestUntracedSeeds` in `deploy` expects each to fail. 600018359 passes at `ef08177`, so it may be a regression.
+The seeds of this and earlier sweeps that only restore late or strand load mostly have no case.
