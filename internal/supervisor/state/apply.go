@@ -11,7 +11,7 @@ import (
 )
 
 // Format is the version of the entry and snapshot encoding.
-const Format = 3
+const Format = 4
 
 // Decode parses a log entry or a snapshot.
 func Decode(data []byte) (*statepb.Entry, error) {
@@ -24,6 +24,9 @@ func Decode(data []byte) (*statepb.Entry, error) {
 	}
 	if entry.Format == 2 {
 		upgradeFormat2Entry(entry)
+	}
+	if entry.Format == 3 {
+		upgradeFormat3Entry(entry)
 	}
 	if entry.Format != Format {
 		return nil, fmt.Errorf("supervisor state has format %d; this release reads formats 1 to %d", entry.Format, Format)

@@ -37,7 +37,7 @@ var carriedVerdicts = map[statepb.Condition]statepb.Finding_Verdict{
 
 // upgradeFormat2Entry converts an entry or a snapshot of format 2.
 func upgradeFormat2Entry(entry *statepb.Entry) {
-	entry.Format = Format
+	entry.Format = 3
 	for _, record := range entry.Segments {
 		if record.Dead && record.HeldByOpen && !record.Held {
 			record.Origin, record.HeldMs = statepb.Origin_ORIGIN_RELEASED, entry.LogTimeMs+1
@@ -54,6 +54,12 @@ func upgradeFormat2Entry(entry *statepb.Entry) {
 			record.Carried = statepb.Condition_CONDITION_NONE
 		}
 	}
+}
+
+// upgradeFormat3Entry converts an entry or a snapshot of format 3. Format 4 adds records and fields that restrict
+// switching, so a release that would ignore them must refuse it.
+func upgradeFormat3Entry(entry *statepb.Entry) {
+	entry.Format = Format
 }
 
 // resolveOrigin replaces ORIGIN_NOT_LOGGED in the next record of a segment by an earlier release of the same outage.
