@@ -842,7 +842,9 @@ type PendingReturn struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Feeder string                 `protobuf:"bytes,1,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// The switches that it may still move to their normal positions.
-	Switches      []string `protobuf:"bytes,2,rep,name=switches,proto3" json:"switches,omitempty"`
+	Switches []string `protobuf:"bytes,2,rep,name=switches,proto3" json:"switches,omitempty"`
+	// Why the feeder is not back to normal yet.
+	Obstacle      string `protobuf:"bytes,3,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *PendingReturn) GetSwitches() []string {
 		return x.Switches
 	}
 	return nil
+}
+
+func (x *PendingReturn) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
 }
 
 type ListTagsRequest struct {
@@ -2189,10 +2198,11 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05plans\x18\x02 \x03(\v2\x10.fenmark.v1.PlanR\x05plans\x12%\n" +
 	"\x0epruned_version\x18\x03 \x01(\x04R\rprunedVersion\x12B\n" +
-	"\x0fpending_returns\x18F \x03(\v2\x19.fenmark.v1.PendingReturnR\x0ependingReturns\"C\n" +
+	"\x0fpending_returns\x18F \x03(\v2\x19.fenmark.v1.PendingReturnR\x0ependingReturns\"_\n" +
 	"\rPendingReturn\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1a\n" +
-	"\bswitches\x18\x02 \x03(\tR\bswitches\"#\n" +
+	"\bswitches\x18\x02 \x03(\tR\bswitches\x12\x1a\n" +
+	"\bobstacle\x18\x03 \x01(\tR\bobstacle\"#\n" +
 	"\x0fListTagsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"y\n" +
 	"\x10ListTagsResponse\x12\x18\n" +

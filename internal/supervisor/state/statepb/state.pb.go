@@ -1544,6 +1544,8 @@ type Segment struct {
 	// The interruptions of live customers for this segment's outage, by transfers and by retests.
 	Transfers *Backoff `protobuf:"bytes,100,opt,name=transfers,proto3" json:"transfers,omitempty"`
 	Retests   *Backoff `protobuf:"bytes,101,opt,name=retests,proto3" json:"retests,omitempty"`
+	// For each incident with an outage, the number of retests that have interrupted this segment.
+	RetestInterruptions []*Backoff `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -1741,6 +1743,13 @@ func (x *Segment) GetRetests() *Backoff {
 	return nil
 }
 
+func (x *Segment) GetRetestInterruptions() []*Backoff {
+	if x != nil {
+		return x.RetestInterruptions
+	}
+	return nil
+}
+
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
 type Feeder struct {
 	unknownFields   []byte
@@ -1750,9 +1759,11 @@ type Feeder struct {
 	// With return_requested: a request named this feeder, and not only one that it backs up.
 	ReturnNamed bool `protobuf:"varint,80,opt,name=return_named,json=returnNamed,proto3" json:"returnNamed,omitempty"`
 	// With return_requested: the ids of the other feeders whose requests cover this one as a backup.
-	ReturnOrigins []string  `protobuf:"bytes,160,rep,name=return_origins,json=returnOrigins,proto3" json:"returnOrigins,omitempty"`
-	GrantVersion  uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	Overload      *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
+	ReturnOrigins []string `protobuf:"bytes,160,rep,name=return_origins,json=returnOrigins,proto3" json:"returnOrigins,omitempty"`
+	// The ids of the other feeders whose switches automation has moved for this feeder's faults or outages, since its last completed return to normal.
+	DisplacedFeeders []string  `protobuf:"bytes,380,rep,name=displaced_feeders,json=displacedFeeders,proto3" json:"displacedFeeders,omitempty"`
+	GrantVersion     uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	Overload         *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 	// It is absent until the normal state of the feeder's source has broken a limit.
 	LastLoad *LoadSample `protobuf:"bytes,150,opt,name=last_load,json=lastLoad,proto3" json:"lastLoad,omitempty"`
 }
@@ -1794,6 +1805,13 @@ func (x *Feeder) GetReturnNamed() bool {
 func (x *Feeder) GetReturnOrigins() []string {
 	if x != nil {
 		return x.ReturnOrigins
+	}
+	return nil
+}
+
+func (x *Feeder) GetDisplacedFeeders() []string {
+	if x != nil {
+		return x.DisplacedFeeders
 	}
 	return nil
 }
@@ -3325,6 +3343,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.LowLoad = protobuf_go_lite.CloneVTValue(m.LowLoad)
 	r.Transfers = protobuf_go_lite.CloneVTValue(m.Transfers)
 	r.Retests = protobuf_go_lite.CloneVTValue(m.Retests)
+	r.RetestInterruptions = protobuf_go_lite.CloneVTSlice(m.RetestInterruptions)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3346,6 +3365,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.ReturnNamed = m.ReturnNamed
 	r.GrantVersion = m.GrantVersion
 	r.ReturnOrigins = protobuf_go_lite.CloneSlice(m.ReturnOrigins)
+	r.DisplacedFeeders = protobuf_go_lite.CloneSlice(m.DisplacedFeeders)
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
 	r.LastLoad = protobuf_go_lite.CloneVTValue(m.LastLoad)
 	if len(m.unknownFields) > 0 {
@@ -4995,6 +5015,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.RetestInterruptions) > 0 {
+		for iNdEx := len(m.RetestInterruptions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetestInterruptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x17
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.LowLoad != nil {
 		size, err := m.LowLoad.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5229,6 +5263,15 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.DisplacedFeeders) > 0 {
+		for iNdEx := len(m.DisplacedFeeders) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.DisplacedFeeders[iNdEx])
+			i--
+			dAtA[i] = 0x17
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.ReturnOrigins) > 0 {
 		for iNdEx := len(m.ReturnOrigins) - 1; iNdEx >= 0; iNdEx-- {
@@ -6858,6 +6901,10 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.LowLoad.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	for _, e := range m.RetestInterruptions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6882,6 +6929,7 @@ func (m *Feeder) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeStringSlice(2, m.ReturnOrigins)
+	n += protobuf_go_lite.SizeStringSlice(2, m.DisplacedFeeders)
 	n += len(m.unknownFields)
 	return n
 }
@@ -9494,6 +9542,19 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 380:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetestInterruptions", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RetestInterruptions = append(m.RetestInterruptions, &Backoff{})
+			if err := m.RetestInterruptions[len(m.RetestInterruptions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9623,6 +9684,16 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ReturnOrigins = append(m.ReturnOrigins, v)
+		case 380:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedFeeders", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DisplacedFeeders = append(m.DisplacedFeeders, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
