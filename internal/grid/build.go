@@ -45,6 +45,10 @@ func buildModel(n *Network, problems *input.Error) (*Model, error) {
 	if limit := b.model.MinVoltagePU; !(limit >= 0 && limit <= 1.5) {
 		problems.Addf("min_voltage_pu is %g, expected 0 to 1.5", limit)
 	}
+	b.model.MaxVoltagePU = applyDefault(n.MaxVoltagePU, DefaultMaxVoltagePU)
+	if limit := b.model.MaxVoltagePU; n.MaxVoltagePU != nil && !(limit > b.model.MinVoltagePU && limit <= 2) {
+		problems.Addf("max_voltage_pu is %g, expected above min_voltage_pu, %g, and at most 2", limit, b.model.MinVoltagePU)
+	}
 	b.addBuses(n.Buses)
 	b.addLines(n.Lines)
 	b.addSwitches(n.Switches)
@@ -162,16 +166,18 @@ func (b *builder) addSwitches(records []SwitchRecord) {
 		registerID(b, m.SwitchByID, e)
 		kind := slices.Index(kindNames, input.NormalizeKeyword(cmp.Or(r.Kind, Sectionalizer.String())))
 		if kind < 0 {
-			b.problems.Addf("%v: kind is %.80q, expected breaker, recloser or sectionalizer", e, r.Kind)
+			b.problems.Addf("%v: kind is %.80q, expected breaker, recloser, sectionalizer or fuse", e, r.Kind)
 			kind = int(Breaker) // valid anywhere, so no second problem follows
 		}
 		b.checkRange(e, "open_ms", applyDefault(r.OpenMS, 0), 0, maxTravelMS)
 		b.checkRange(e, "close_ms", applyDefault(r.CloseMS, 0), 0, maxTravelMS)
 		m.Switches[index] = Switch{
 			ID: r.ID, Kind: SwitchKind(kind), Buses: b.resolveTerminals(e, r.From, r.To), NormallyOpen: r.NormallyOpen,
-			LineTest: applyDefault(r.LineTest, true), Remote: applyDefault(r.Remote, true), OpenMS: r.OpenMS, CloseMS: r.CloseMS,
+			LineTest: applyDefault(r.LineTest, true), Remote: applyDefault(r.Remote, SwitchKind(kind) != Fuse),
+			OpenMS: r.OpenMS, CloseMS: r.CloseMS,
 			RatingA: b.checkRating(e, "rating_a", r.RatingA), Heads: None, Feeder: None, Substation: None,
 		}
+		b.addEquipment(e, &r, &m.Switches[index])
 	}
 }
 
@@ -182,10 +188,10 @@ func (b *builder) addSources(records []SourceRecord) {
 		b.unresolved = true
 	}
 	m.Sources, m.SubstationByID = make([]Source, len(records)), map[string]SubstationIndex{}
-	sourceByID := make(map[string]SourceIndex, len(records))
+	m.SourceByID = make(map[string]SourceIndex, len(records))
 	for index, r := range records {
 		e := element{"source", index, r.ID}
-		registerID(b, sourceByID, e)
+		registerID(b, m.SourceByID, e)
 		substationID := cmp.Or(r.Substation, r.ID)
 		substation, exists := m.SubstationByID[substationID]
 		if !exists {

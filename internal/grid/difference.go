@@ -36,9 +36,12 @@ func Compare(before, after *Model) []Difference {
 		ID           string  `json:"id"`
 		Name         string  `json:"name"`
 		MinVoltagePU float64 `json:"min_voltage_pu"`
+		MaxVoltagePU float64 `json:"max_voltage_pu"`
 	}
 	a, b := before.Network(), after.Network()
-	differences := appendDifferences(nil, ElementNetwork, []header{{"", a.Name, *a.MinVoltagePU}}, []header{{"", b.Name, *b.MinVoltagePU}})
+	differences := appendDifferences(nil, ElementNetwork,
+		[]header{{"", a.Name, before.MinVoltagePU, before.MaxVoltagePU}},
+		[]header{{"", b.Name, after.MinVoltagePU, after.MaxVoltagePU}})
 	differences = appendDifferences(differences, ElementSource, a.Sources, b.Sources)
 	differences = appendDifferences(differences, ElementFeeder, a.Feeders, b.Feeders)
 	differences = appendDifferences(differences, ElementSwitch, a.Switches, b.Switches)
@@ -63,7 +66,7 @@ func appendDifferences[Record any](differences []Difference, element string, bef
 		}
 		delete(unmatched, id)
 		for field := range record.NumField() {
-			if from, to := reflect.Indirect(earlier.Field(field)), reflect.Indirect(record.Field(field)); !from.Equal(to) {
+			if from, to := reflect.Indirect(earlier.Field(field)), reflect.Indirect(record.Field(field)); !isEqual(from, to) {
 				name, _, _ := strings.Cut(record.Type().Field(field).Tag.Get("json"), ",")
 				differences = append(differences, Difference{Changed, element, id, name, formatField(name, from), formatField(name, to)})
 			}
@@ -77,11 +80,18 @@ func appendDifferences[Record any](differences []Difference, element string, bef
 	return differences
 }
 
+func isEqual(a, b reflect.Value) bool {
+	if a.Kind() == reflect.Slice {
+		return reflect.DeepEqual(a.Interface(), b.Interface())
+	}
+	return a.Equal(b)
+}
+
 func formatField(name string, value reflect.Value) string {
 	switch {
-	case !value.IsValid():
+	case !value.IsValid(), value.IsZero() && (name == "reset_s" || name == "indicator" || name == "interlock"):
 		return "default"
-	case strings.HasPrefix(name, "rating_") && value.IsZero():
+	case (strings.HasPrefix(name, "rating_") || name == "battery_s") && value.IsZero():
 		return "unlimited"
 	}
 	return fmt.Sprint(value)

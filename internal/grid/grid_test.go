@@ -64,7 +64,17 @@ func TestParseNamesElementAndCause(t *testing.T) {
 		{`"normally_open": true`, `"normally_open": false`, `joins sources`},
 		{`"switches": [`, `"switches": [{"id": "s0", "from": "b1", "to": "b3"},`, `switch "s1": is normally closed and forms a loop`},
 		{`"cb1", "kind": "breaker"`, `"cb1", "kind": "recloser"`, `switch "cb1": kind is recloser`},
-		{`"cb1", "kind": "breaker"`, `"cb1", "kind": "fuse"`, `switch "cb1": kind is "fuse"`},
+		{`"cb1", "kind": "breaker"`, `"cb1", "kind": "relay"`, `switch "cb1": kind is "relay"`},
+		{`"cb1", "kind": "breaker"`, `"cb1", "kind": "fuse"`, `switch "cb1": kind is fuse`},
+		{`"id": "s1"`, `"id": "s1", "kind": "fuse", "remote": true`, `a fuse has no controller`},
+		{`"id": "tie"`, `"id": "tie", "kind": "fuse"`, `a fuse is normally closed`},
+		{`"id": "s1"`, `"id": "s1", "reclose_s": [1]`, `switch "s1": reclose_s, reset_s and fuse_saving apply only`},
+		{`"id": "cb1"`, `"id": "cb1", "reclose_s": [1, 2, 3, 4, 5]`, `reclose_s has 5 dead times`},
+		{`"id": "cb1"`, `"id": "cb1", "reclose_s": [-1]`, `reclose_s is -1`},
+		{`"id": "s1"`, `"id": "s1", "indicator": "up"`, `indicator is "up", expected one of`},
+		{`"id": "cb2"`, `"id": "cb2", "interlock": "start"`, `requires "line_test": false`},
+		{`"id": "s1"`, `"id": "s1", "battery_s": 0`, `battery_s: must be greater than 0`},
+		{`"sources"`, `"max_voltage_pu": 0.9, "sources"`, `max_voltage_pu is 0.9`},
 		{`"breaker": "cb2"`, `"breaker": "cb1"`, `feeder "f2": breaker "cb1" already heads feeder "f1"`},
 		{`"breaker": "cb2"`, `"breaker": "s1"`, `switch "cb2": breaker touches the bus of source "t2", but no feeder`},
 		{`"bus": "sub2"`, `"bus": "sub1"`, `source "t2": bus "sub1" is already supplied`},
@@ -83,6 +93,41 @@ func TestParseReportsDecodingAndMeaningTogether(t *testing.T) {
 	var problems *input.Error
 	if _, err := Parse("sample.json", []byte(text)); !errors.As(err, &problems) || len(problems.Problems) != 3 {
 		t.Fatalf("error is %v, expected 3 problems", err)
+	}
+}
+
+func TestEquipmentRoundTripsAndIsCompared(t *testing.T) {
+	plain, _ := Load(samplePath)
+	text := strings.NewReplacer(
+		`"sources"`, `"max_voltage_pu": 1.05, "sources"`, `"id": "s1"`, `"id": "s1", "kind": "Fuse"`,
+		`"id": "cb1"`, `"id": "cb1", "reclose_s": [0.5, 5], "reset_s": 20, "fuse_saving": true`,
+		`"id": "cb2"`, `"id": "cb2", "indicator": "None", "interlock": "start", "line_test": false, "battery_s": 9`,
+	).Replace(readSample(t))
+	m, err := Parse("sample.json", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if fuse := m.Switches[m.SwitchByID["s1"]]; fuse.Remote || !fuse.IsProtective() {
+		t.Errorf("fuse is %+v, expected it to be protective with no controller", fuse)
+	}
+	if again, err := Parse("again", m.Network().Marshal()); err != nil || !reflect.DeepEqual(m, again) {
+		t.Errorf("round trip changed the model; error: %v", err)
+	}
+	var fields []string
+	for _, difference := range Compare(plain, m) {
+		fields = append(fields, difference.Field)
+	}
+	expected := "max_voltage_pu reclose_s reset_s fuse_saving line_test indicator interlock battery_s kind"
+	if actual := strings.Join(fields, " "); actual != expected {
+		t.Errorf("changed fields are %q, expected %q", actual, expected)
+	}
+}
+
+// Stored states and grants hold the digest, so a new optional field must not change it.
+func TestDigestIsStable(t *testing.T) {
+	const expected = 0x46e312d3c96fb36b
+	if m, _ := Load(samplePath); m.GetDigest() != expected {
+		t.Errorf("digest is %#x, expected %#x", m.GetDigest(), uint64(expected))
 	}
 }
 

@@ -44,11 +44,12 @@ func (s Side) Opposite() Side { return 1 - s }
 // SwitchKind is the `kind` field of a switch.
 type SwitchKind uint8
 
-// The switch kinds. Reclosers and breakers trip on fault current.
+// The switch kinds. All but a sectionalizer open on fault current. A fuse has no controller.
 const (
 	Sectionalizer SwitchKind = iota
 	Recloser
 	Breaker
+	Fuse
 )
 
 // Model is a validated, immutable network with defaults applied and references
@@ -56,6 +57,7 @@ const (
 type Model struct {
 	Name         string
 	MinVoltagePU float64
+	MaxVoltagePU float64
 	Buses        []Bus
 	Lines        []Line
 	Switches     []Switch
@@ -66,6 +68,7 @@ type Model struct {
 
 	BusByID        map[string]BusIndex
 	SwitchByID     map[string]SwitchIndex
+	SourceByID     map[string]SourceIndex
 	FeederByID     map[string]FeederIndex
 	SubstationByID map[string]SubstationIndex
 
@@ -116,6 +119,7 @@ type Switch struct {
 	RatingA      float64
 	// OpenMS and CloseMS are the switch's own travel times, or nil.
 	OpenMS, CloseMS *float64
+	Equipment
 	// Heads is the feeder whose breaker this switch is, or None.
 	Heads FeederIndex
 	// Feeder normally supplies the From bus; for a feeder breaker it equals Heads.

@@ -13,12 +13,16 @@ const Format = "fenmark-network/1"
 // DefaultMinVoltagePU applies when a file has no `min_voltage_pu`.
 const DefaultMinVoltagePU = 0.92
 
+// DefaultMaxVoltagePU applies when a file has no `max_voltage_pu`.
+const DefaultMaxVoltagePU = 1.1
+
 // Network is the network file. A zero or nil optional field takes its default;
 // a zero rating is unlimited.
 type Network struct {
 	Format       string         `json:"format" input:"required"`
 	Name         string         `json:"name,omitzero"`
 	MinVoltagePU *float64       `json:"min_voltage_pu,omitzero"`
+	MaxVoltagePU *float64       `json:"max_voltage_pu,omitzero"`
 	Sources      []SourceRecord `json:"sources" input:"required"`
 	Feeders      []FeederRecord `json:"feeders"`
 	Buses        []BusRecord    `json:"buses" input:"required"`
@@ -83,9 +87,16 @@ type SwitchRecord struct {
 	Remote       *bool    `json:"remote,omitzero"`
 	OpenMS       *float64 `json:"open_ms,omitzero"`
 	CloseMS      *float64 `json:"close_ms,omitzero"`
+
+	RecloseS   []float64 `json:"reclose_s,omitempty"`
+	ResetS     float64   `json:"reset_s,omitzero" input:"positive"`
+	FuseSaving bool      `json:"fuse_saving,omitzero"`
+	Indicator  string    `json:"indicator,omitzero"`
+	Interlock  string    `json:"interlock,omitzero"`
+	BatteryS   float64   `json:"battery_s,omitzero" input:"positive"`
 }
 
-var kindNames = []string{Sectionalizer: "sectionalizer", Recloser: "recloser", Breaker: "breaker"}
+var kindNames = []string{Sectionalizer: "sectionalizer", Recloser: "recloser", Breaker: "breaker", Fuse: "fuse"}
 
 // String returns the kind as the network file spells it.
 func (k SwitchKind) String() string { return kindNames[k] }
@@ -133,6 +144,7 @@ func (n *Network) Marshal() []byte {
 // Network returns a new file representation that builds an equal model.
 func (m *Model) Network() *Network {
 	n := &Network{Format: Format, Name: m.Name, MinVoltagePU: new(m.MinVoltagePU)}
+	n.MaxVoltagePU = omitDefault(m.MaxVoltagePU, DefaultMaxVoltagePU)
 	for _, s := range m.Sources {
 		n.Sources = append(n.Sources, SourceRecord{
 			ID: s.ID, Bus: m.Buses[s.Bus].ID, Substation: m.Substations[s.Substation].ID, KV: s.KV,
@@ -162,11 +174,14 @@ func (m *Model) Network() *Network {
 		})
 	}
 	for _, s := range m.Switches {
-		n.Switches = append(n.Switches, SwitchRecord{
+		record := SwitchRecord{
 			ID: s.ID, Kind: s.Kind.String(), From: m.Buses[s.Buses[From]].ID, To: m.Buses[s.Buses[To]].ID,
 			NormallyOpen: s.NormallyOpen, RatingA: encodeRating(s.RatingA),
-			LineTest: omitDefault(s.LineTest, true), Remote: omitDefault(s.Remote, true), OpenMS: s.OpenMS, CloseMS: s.CloseMS,
-		})
+			LineTest: omitDefault(s.LineTest, true), Remote: omitDefault(s.Remote, s.Kind != Fuse),
+			OpenMS: s.OpenMS, CloseMS: s.CloseMS,
+		}
+		s.encodeInto(&record)
+		n.Switches = append(n.Switches, record)
 	}
 	return n
 }

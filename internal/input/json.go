@@ -171,8 +171,9 @@ func (d *decoder) decodeChild(step pathStep, target reflect.Value, positive bool
 	problemCount := len(d.pending)
 	isPresent := d.tokens.PeekKind() != 'n'
 	err := d.decodeValue(target)
-	if positive && isPresent && err == nil && problemCount == len(d.pending) && target.CanFloat() && target.Float() <= 0 {
-		d.reportProblem("must be greater than 0, found %g", target.Float())
+	isNotPositive := target.CanFloat() && target.Float() <= 0 || target.CanInt() && target.Int() <= 0
+	if positive && isPresent && err == nil && problemCount == len(d.pending) && isNotPositive {
+		d.reportProblem("must be greater than 0, found %v", target)
 		target.SetZero()
 	}
 	if step.name == "" {

@@ -13,8 +13,6 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-var switchKindNames = map[grid.SwitchKind]string{grid.Sectionalizer: "sectionalizer", grid.Recloser: "recloser", grid.Breaker: "breaker"}
-
 // ConditionNames holds the API's keyword for each fault condition but CONDITION_NONE.
 var ConditionNames = map[statepb.Condition]string{
 	statepb.Condition_CONDITION_SUSPECT:  "suspect",
@@ -135,7 +133,7 @@ func (s *Supervisor) describeSwitchDetail(now time.Duration, sw grid.SwitchIndex
 	model := s.Committed.Model
 	device, record, link := &model.Switches[sw], s.Committed.Switch(sw), s.Links.Link(sw)
 	described := &fenmarkv1.SwitchDetail{
-		State: s.DescribeSwitch(now, sw), Kind: switchKindNames[device.Kind], Remote: device.Remote,
+		State: s.DescribeSwitch(now, sw), Kind: device.Kind.String(), Remote: device.Remote,
 		FromSegment: model.SegmentID(device.Segments[grid.From]), ToSegment: model.SegmentID(device.Segments[grid.To]),
 		InDoubt: s.Committed.IsInDoubt(sw), Tripped: record.Tripped, Held: record.Held, StatusAgeMs: -1,
 	}

@@ -34,6 +34,8 @@ const (
 	ModelEdit        = "model_edit"
 	LoadChange       = "load_change"
 	Tag              = "tag"
+	SourceLoss       = "source_loss"
+	ProtectionFail   = "protection_fail"
 	Operator         = "operator"
 )
 
@@ -59,6 +61,12 @@ const (
 const (
 	ModeMiss  = "miss"
 	ModeFalse = "false"
+)
+
+// The values of Event.Kind for Tag. An empty Kind means TagDoNotEnergize.
+const (
+	TagDoNotEnergize = "do_not_energize"
+	TagLiveLine      = "live_line"
 )
 
 // The values of Event.Position and Trigger.Position.
@@ -96,11 +104,13 @@ type Event struct {
 	Bus        string            `json:"bus,omitzero"`
 	Feeder     string            `json:"feeder,omitzero"`
 	Switches   []string          `json:"switches,omitempty"`
+	Sources    []string          `json:"sources,omitempty"`
 	Substation string            `json:"substation,omitzero"`
 	Replicas   []ReplicaSelector `json:"replicas,omitempty"`
 	Direction  string            `json:"direction,omitzero"`
 	Disk       string            `json:"disk,omitzero"`
 	Mode       string            `json:"mode,omitzero"`
+	Kind       string            `json:"kind,omitzero"`
 	Position   string            `json:"position,omitzero"`
 	DelayS     float64           `json:"delay_s,omitzero"`
 	Factor     float64           `json:"factor,omitzero"`
@@ -108,6 +118,8 @@ type Event struct {
 	JumpS      float64           `json:"jump_s,omitzero"`
 	SyncMS     float64           `json:"sync_ms,omitzero"`
 
+	// ClearsAfter, unless 0, is the number of trips and failed reclose tests after which a Fault vanishes.
+	ClearsAfter int `json:"clears_after,omitzero" input:"positive"`
 	// Loss is nil unless the file gives it. GetLoss applies the default.
 	Loss *float64 `json:"loss,omitzero"`
 	// ClockStopped makes a ReplicaPause a suspend: the monotonic clock does not advance during it.
@@ -123,13 +135,15 @@ type Trigger struct {
 	Position string `json:"position"`
 }
 
-// ReplicaSelector is a replica's index from 0, Leader or Follower.
+// ReplicaSelector is a replica's index from 0, Leader, Follower or LeaderSite.
 type ReplicaSelector int
 
 // The selectors that are resolved when the event starts.
 const (
 	Leader   ReplicaSelector = -1
 	Follower ReplicaSelector = -2
+	// LeaderSite selects every replica of the leader's site.
+	LeaderSite ReplicaSelector = -3
 )
 
 // DecodeScalar implements input.Scalar.
@@ -139,10 +153,12 @@ func (r *ReplicaSelector) DecodeScalar(text string) error {
 		*r = Leader
 	case strings.EqualFold(text, "follower"):
 		*r = Follower
+	case strings.EqualFold(text, "leader_site"):
+		*r = LeaderSite
 	case err == nil && index >= 0 && index == float64(int32(index)):
 		*r = ReplicaSelector(index)
 	default:
-		return errors.New(`expected an index from 0, "leader" or "follower"`)
+		return errors.New(`expected an index from 0, "leader", "follower" or "leader_site"`)
 	}
 	return nil
 }
@@ -154,6 +170,8 @@ func (r ReplicaSelector) MarshalJSON() ([]byte, error) {
 		return []byte(`"leader"`), nil
 	case Follower:
 		return []byte(`"follower"`), nil
+	case LeaderSite:
+		return []byte(`"leader_site"`), nil
 	}
 	return strconv.AppendInt(nil, int64(r), 10), nil
 }
@@ -177,6 +195,19 @@ func (e *Event) ResolveSwitches(model *grid.Model) []grid.SwitchIndex {
 		switches[index] = model.SwitchByID[id]
 	}
 	return switches
+}
+
+// ResolveSources returns the sources that a validated event lists, or else
+// those of its substation. The caller must not modify the result.
+func (e *Event) ResolveSources(model *grid.Model) []grid.SourceIndex {
+	if e.Substation != "" {
+		return model.Substations[model.SubstationByID[e.Substation]].Sources
+	}
+	sources := make([]grid.SourceIndex, len(e.Sources))
+	for index, id := range e.Sources {
+		sources[index] = model.SourceByID[id]
+	}
+	return sources
 }
 
 // The modes of a ModelEdit event.

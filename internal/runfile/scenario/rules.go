@@ -19,9 +19,11 @@ var (
 )
 
 var eventRules = map[string]eventRule{
-	Fault:            {required: []string{"bus"}, optional: []string{"for_s"}},
+	Fault:            {required: []string{"bus"}, optional: []string{"clears_after", "for_s"}},
 	Repair:           {required: []string{"bus"}},
-	Tag:              {required: []string{"bus"}, optional: []string{"for_s"}},
+	Tag:              {required: []string{"bus"}, optional: []string{"kind", "for_s"}},
+	SourceLoss:       {required: []string{"sources|substation"}, optional: []string{"for_s"}},
+	ProtectionFail:   {required: []string{"switches"}, optional: []string{"for_s"}},
 	RadioDown:        {required: []string{controllerTargets}, optional: []string{"for_s"}},
 	UplinkDown:       {[]string{controllerTargets}, []string{"direction", "for_s"}, uplinkDirections},
 	RadioDelay:       {[]string{controllerTargets, "delay_s"}, []string{"direction", "for_s"}, uplinkDirections},

@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,14 @@ import (
 
 // Format is the value of a scenario file's `format` field.
 const Format = "fenmark-scenario/1"
+
+// The defaults and the limits of optional settings.
+const (
+	DefaultSourceLossDelayS = 5
+	DefaultCommandLifetimeS = 2
+	MaxCommandLifetimeS     = 10
+	DefaultRestoreLimitS    = 60
+)
 
 // Scenario is the scenario file. Start from Default to build one in code.
 type Scenario struct {
@@ -29,25 +38,16 @@ type Scenario struct {
 	SnapshotEntries uint32 `json:"snapshot_entries,omitzero"`
 	// LineTestMismatch lists the switches whose line test in the plant is the opposite of the network file's.
 	LineTestMismatch []string `json:"line_test_mismatch,omitempty"`
+	// ReplicaSites holds each replica's site number, or is empty for one site.
+	ReplicaSites []int `json:"replica_sites,omitempty"`
+	// SiteRoundTripMS is the round trip between replicas of different sites.
+	SiteRoundTripMS float64 `json:"site_round_trip_ms,omitzero"`
+	// RestoreLimitS is 0 unless the file gives it. GetRestoreLimit applies the default.
+	RestoreLimitS float64 `json:"restore_limit_s,omitzero" input:"positive"`
+	// MeasureFromS is the time before which an outage that begins gives no samples.
+	MeasureFromS float64 `json:"measure_from_s,omitzero"`
 	// Events keep the order of the file, which need not be by time.
 	Events []Event `json:"events"`
-}
-
-// Delay is a log-normal distribution, in milliseconds.
-type Delay struct {
-	Median float64 `json:"median"`
-	P99    float64 `json:"p99"`
-}
-
-// Radio describes the field network.
-type Radio struct {
-	UplinkMS  Delay   `json:"uplink_ms"`
-	PeerMS    Delay   `json:"peer_ms"`
-	Loss      float64 `json:"loss"`
-	Duplicate float64 `json:"duplicate"`
-	// CoherenceMS is how long one draw of a link's delay and loss holds. With 0, each datagram draws its own.
-	CoherenceMS    float64 `json:"coherence_ms"`
-	CollectorKbitS float64 `json:"collector_kbit_s"`
 }
 
 // Switching gives the operating times of the switches. A switch's own open_ms and close_ms replace these.
@@ -61,6 +61,15 @@ type Switching struct {
 	MinTripMS float64 `json:"min_trip_ms,omitzero"`
 	// TravelSpread shortens each travel by a uniform draw from 0 to this share of its nominal time.
 	TravelSpread float64 `json:"travel_spread,omitzero"`
+	// SourceLossDelayS is nil unless the file gives it. GetSourceLossDelay applies the default.
+	SourceLossDelayS *float64 `json:"source_loss_delay_s,omitzero"`
+	// CommandLifetimeS is 0 unless the file gives it. Scenario.GetCommandLifetime applies the default.
+	CommandLifetimeS float64 `json:"command_lifetime_s,omitzero" input:"positive"`
+}
+
+// GetSourceLossDelay returns how long a source must be dead before automation acts on it.
+func (s *Switching) GetSourceLossDelay() time.Duration {
+	return Seconds(applyDefault(s.SourceLossDelayS, DefaultSourceLossDelayS))
 }
 
 // LoadSettings describes how load varies.
@@ -134,6 +143,27 @@ func (s *Scenario) Marshal() []byte { return input.EncodeJSON(s) }
 
 // Duration returns `duration_s`.
 func (s *Scenario) Duration() time.Duration { return Seconds(s.DurationS) }
+
+// GetRestoreLimit returns `restore_limit_s`.
+func (s *Scenario) GetRestoreLimit() time.Duration {
+	return Seconds(cmp.Or(s.RestoreLimitS, DefaultRestoreLimitS))
+}
+
+// GetSite returns the site number of the replica with that index.
+func (s *Scenario) GetSite(replica int) int {
+	if len(s.ReplicaSites) == 0 {
+		return 0
+	}
+	return s.ReplicaSites[replica]
+}
+
+// GetSiteDelay returns the one-way delay that their sites put between the replicas with indexes a and b.
+func (s *Scenario) GetSiteDelay(a, b int) time.Duration {
+	if s.GetSite(a) == s.GetSite(b) {
+		return 0
+	}
+	return Milliseconds(s.SiteRoundTripMS / 2)
+}
 
 // ResolveLineTests returns, by switch index, whether the switch has a line test in the plant.
 func (s *Scenario) ResolveLineTests(model *grid.Model) []bool {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -35,7 +36,7 @@ func TestParseAppliesDefaultsFieldByField(t *testing.T) {
 	}
 	expectedRadio := Default().Radio
 	expectedRadio.Loss, expectedRadio.UplinkMS.P99 = 0, 900
-	if s.Radio != expectedRadio || s.Load.ColdLoad != Default().Load.ColdLoad {
+	if !reflect.DeepEqual(s.Radio, expectedRadio) || s.Load.ColdLoad != Default().Load.ColdLoad {
 		t.Errorf("radio is %+v and load %+v", s.Radio, s.Load)
 	}
 	fault, kill, outage := s.Events[0], s.Events[1], s.Events[2]
@@ -72,10 +73,40 @@ func TestParseNamesEventAndCause(t *testing.T) {
 		{`, "substation": "north"`, ``, `switches or substation is missing`},
 		{`"north"`, `"north", "switches": ["s1"]`, `switches and substation are both given`},
 		{`"north"`, `"north", "direction": "in"`, `direction is "in", expected one of: both, up, down`},
+		{`"loss": 0`, `"substations": {"west": {}}`, `substation "west" is not in the network`},
+		{`"loss": 0`, `"substations": {"north": {"uplink_ms": {"median": 1000}}}`, `"north".uplink_ms.p99 is 900`},
+		{`"loss": 0`, `"substations": {"north": {"command_lifetime_s": 11}}`, `command_lifetime_s is 11, expected 2 to 10`},
+		{`"radio"`, `"replica_sites": [0, 1], "radio"`, `replica_sites has 2 elements`},
+		{`"bus": "b2"`, `"bus": "b2", "clears_after": 0`, `clears_after: must be greater than 0, found 0`},
+		{`"Fault"`, `"tag", "kind": "hot"`, `kind is "hot", expected one of: do_not_energize, live_line`},
+		{`"Fault", "bus": "b2"`, `"source_loss", "sources": ["t9"]`, `source "t9" is not in the network`},
+		{`"Fault", "bus": "b2"`, `"protection_fail", "switches": ["cb1"]`, `"cb1" is a breaker, expected a recloser`},
 	} {
 		_, err := Parse("sample", []byte(strings.Replace(sample, c.old, c.replacement, 1)), model)
 		if !errors.As(err, new(*input.Error)) || !strings.Contains(err.Error(), c.expected) {
 			t.Errorf("with %s: error is %v, expected it to contain %s", c.replacement, err, c.expected)
+		}
+	}
+}
+
+func TestSubstationRadioReplacesFieldByField(t *testing.T) {
+	s, err := Parse("sample", []byte(`{"format": "fenmark-scenario/1", "switching": {"command_lifetime_s": 3},
+	 "radio": {"substations": {"north": {"loss": 0, "uplink_ms": {"p99": 3000}, "peers": false, "command_lifetime_s": 8}}},
+	 "events": [{"at_s": 1, "type": "replica_kill", "replicas": ["leader_site"]}]}`), loadModel(t))
+	if err == nil {
+		s, err = Parse("again", s.Marshal(), nil)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	north := Default().Radio
+	north.Loss, north.UplinkMS.P99 = 0, 3000
+	for id, expected := range map[string][]any{
+		"north": {north, false, 8 * time.Second}, "t2": {Default().Radio, true, 3 * time.Second},
+	} {
+		actual := []any{s.Radio.ResolveSubstation(id), s.Radio.HasPeers(id), s.GetCommandLifetime(id)}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("substation %s has %+v, expected %+v", id, actual, expected)
 		}
 	}
 }

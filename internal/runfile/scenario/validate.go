@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -57,18 +58,18 @@ func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
 	v.checkRange("duration_s", s.DurationS, 0.001, maxSeconds)
 	v.checkRange("replicas", float64(s.Replicas), 1, maxReplicaCount)
 	v.checkRange("queries_per_s", s.QueriesPerS, 0, 1e5)
-	v.checkDelay("radio.uplink_ms", s.Radio.UplinkMS)
-	v.checkDelay("radio.peer_ms", s.Radio.PeerMS)
-	v.checkRange("radio.loss", s.Radio.Loss, 0, 1)
-	v.checkRange("radio.duplicate", s.Radio.Duplicate, 0, 1)
-	v.checkRange("radio.coherence_ms", s.Radio.CoherenceMS, 0, maxMilliseconds)
-	v.checkRange("radio.collector_kbit_s", s.Radio.CollectorKbitS, 1, 1e9)
+	v.checkRadio(&s.Radio)
 	v.checkRange("switching.trip_ms", s.Switching.TripMS, 0, maxMilliseconds)
 	v.checkRange("switching.open_ms", s.Switching.OpenMS, 0, maxMilliseconds)
 	v.checkRange("switching.close_ms", s.Switching.CloseMS, 0, maxMilliseconds)
 	v.checkRange("switching.sense_ms", s.Switching.SenseMS, 0, maxMilliseconds)
 	v.checkRange("switching.min_trip_ms", s.Switching.MinTripMS, 0, max(s.Switching.TripMS, 0))
 	v.checkRange("switching.travel_spread", s.Switching.TravelSpread, 0, 1)
+	v.checkRange("switching.source_loss_delay_s", applyDefault(s.Switching.SourceLossDelayS, 0), 0, maxSeconds)
+	v.checkCommandLifetime("switching", s.Switching.CommandLifetimeS)
+	v.checkRange("restore_limit_s", s.RestoreLimitS, 0, maxSeconds)
+	v.checkRange("measure_from_s", s.MeasureFromS, 0, maxSeconds)
+	v.checkSites(s)
 	if model != nil {
 		for _, id := range s.LineTestMismatch {
 			checkReference(v, model.SwitchByID, "line_test_mismatch: switch", id)
@@ -81,12 +82,14 @@ func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
 	}
 }
 
-func (v validator) checkDelay(field string, delay Delay) {
-	v.checkRange(field+".median", delay.Median, 0, maxMilliseconds)
-	v.checkRange(field+".p99", delay.P99, 0, maxMilliseconds)
-	if delay.P99 < delay.Median {
-		v.reportProblem("%s.p99 is %g, expected at least the median, %g", field, delay.P99, delay.Median)
+func (v validator) checkSites(s *Scenario) {
+	if count := len(s.ReplicaSites); count != 0 && count != s.Replicas {
+		v.reportProblem("replica_sites has %d elements, expected one for each of the %d replicas", count, s.Replicas)
 	}
+	for index, site := range s.ReplicaSites {
+		v.checkRange(fmt.Sprintf("replica_sites[%d]", index), float64(site), 0, math.MaxInt32)
+	}
+	v.checkRange("site_round_trip_ms", s.SiteRoundTripMS, 0, maxMilliseconds)
 }
 
 func (v validator) checkLoad(load *LoadSettings) {
@@ -123,11 +126,15 @@ func (v validator) checkEvent(e *Event, replicaCount int) {
 	v.checkRange("jump_s", e.JumpS, -maxSeconds, maxSeconds)
 	v.checkRange("loss", e.GetLoss(), 0, 1)
 	v.checkRange("sync_ms", e.SyncMS, 0, maxMilliseconds)
+	v.checkRange("clears_after", float64(e.ClearsAfter), 0, math.MaxInt32)
+	if e.Kind != "" {
+		v.checkKeyword("kind", &e.Kind, []string{TagDoNotEnergize, TagLiveLine})
+	}
 	if e.After != nil {
 		v.checkKeyword("after.position", &e.After.Position, positions)
 	}
 	for _, replica := range e.Replicas {
-		if int(replica) >= replicaCount || replica < Follower {
+		if int(replica) >= replicaCount || replica < LeaderSite {
 			v.reportProblem("replicas holds index %d, expected 0 to %d", replica, replicaCount-1)
 		}
 	}
@@ -150,6 +157,7 @@ func (v validator) checkFields(e *Event, rule eventRule) {
 		"direction": e.Direction != "", "disk": e.Disk != "", "mode": e.Mode != "", "position": e.Position != "",
 		"delay_s": e.DelayS != 0, "factor": e.Factor != 0, "drift_ppm": e.DriftPPM != 0, "jump_s": e.JumpS != 0,
 		"for_s": e.ForS != 0, "loss": e.Loss != nil, "sync_ms": e.SyncMS != 0, "clock_stopped": e.ClockStopped,
+		"sources": len(e.Sources) > 0, "kind": e.Kind != "", "clears_after": e.ClearsAfter != 0,
 	}
 	allowed := slices.Clone(rule.optional)
 	for _, requirement := range rule.required {
@@ -182,6 +190,14 @@ func (v validator) checkReferences(e *Event) {
 	}
 	for _, id := range e.Switches {
 		checkReference(v, v.model.SwitchByID, "switch", id)
+		if index, exists := v.model.SwitchByID[id]; exists && input.NormalizeKeyword(e.Type) == ProtectionFail {
+			if kind := v.model.Switches[index].Kind; kind != grid.Recloser && kind != grid.Fuse {
+				v.reportProblem("switch %q is a %v, expected a recloser or a fuse", id, kind)
+			}
+		}
+	}
+	for _, id := range e.Sources {
+		checkReference(v, v.model.SourceByID, "source", id)
 	}
 	if e.Bus != "" {
 		checkReference(v, v.model.BusByID, "bus", e.Bus)

@@ -22,6 +22,12 @@ const (
 	maxSeconds      = 1e9
 )
 
+// The values of the `kind` field of a tag's record.
+const (
+	kindDoNotEnergize = "do_not_energize"
+	kindLiveLine      = "live_line"
+)
+
 // FormatError lists the malformed lines of a trace.
 type FormatError struct {
 	Problems []string
@@ -72,7 +78,7 @@ func Read(input io.Reader) ([]Record, error) {
 	return records, nil
 }
 
-// wireRecord is the JSON form of Record. A pointer marks a required number.
+// wireRecord is the JSON form of Record. A pointer marks a required number or boolean.
 type wireRecord struct {
 	T        *float64            `json:"t"`
 	Type     Type                `json:"type"`
@@ -98,6 +104,12 @@ type wireRecord struct {
 	Steps    []SwitchPosition    `json:"steps"`
 	Purpose  string              `json:"purpose"`
 	Count    int                 `json:"count"`
+	Kind     string              `json:"kind"`
+	Reclose  bool                `json:"reclose"`
+	Source   string              `json:"source"`
+	Live     *bool               `json:"live"`
+	Blocked  *bool               `json:"blocked"`
+	Empty    *bool               `json:"empty"`
 }
 
 // planID accepts a JSON string or number.
@@ -130,6 +142,8 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 		Switch: w.Switch, Position: w.Position, Cause: w.Cause, Plan: string(w.Plan), CommandT: convertSeconds(w.CommandT), Probe: w.Probe,
 		Replicas: w.Replicas, SentT: convertSeconds(w.SentT), Replica: w.Replica, Refused: w.Refused, Version: w.Version,
 		Dead: w.Dead, Reason: w.Reason, ID: string(w.ID), State: w.State, Purpose: w.Purpose, Count: w.Count,
+		LiveLine: w.Kind == kindLiveLine, Reclose: w.Reclose, Source: w.Source,
+		Live: isTrue(w.Live), Blocked: isTrue(w.Blocked), Empty: isTrue(w.Empty),
 	}
 	if w.Epoch != nil {
 		r.Epoch = *w.Epoch
@@ -151,6 +165,8 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
+func isTrue(value *bool) bool { return value != nil && *value }
+
 func convertSeconds(seconds *float64) time.Duration {
 	if seconds == nil {
 		return 0
@@ -169,14 +185,23 @@ func (w *wireRecord) validate() error {
 	}
 	switch w.Type {
 	case TypeFault, TypeFaultCleared, TypeTagConfirmed, TypeTagReleased, TypeTagLost, TypeRepairReported:
-		return requireField("bus", w.Bus != "")
+		return cmp.Or(requireField("bus", w.Bus != ""),
+			requireOneOf("kind", cmp.Or(w.Kind, kindDoNotEnergize), kindDoNotEnergize, kindLiveLine))
+	case TypeLockout:
+		return requireField("switch", w.Switch != "")
+	case TypeRecloseBlock:
+		return cmp.Or(requireField("switch", w.Switch != ""), requireField("blocked", w.Blocked != nil))
+	case TypeBattery:
+		return cmp.Or(requireField("switch", w.Switch != ""), requireField("empty", w.Empty != nil))
+	case TypeSource:
+		return cmp.Or(requireField("source", w.Source != ""), requireField("live", w.Live != nil))
 	case TypeSwitch:
 		return cmp.Or(requireField("switch", w.Switch != ""),
 			requireOneOf("position", w.Position, Open, Closed),
-			requireOneOf("cause", w.Cause, CauseProtection, CauseGrant, CauseCommand, CauseManual),
+			requireOneOf("cause", w.Cause, CauseProtection, CauseGrant, CauseCommand, CauseManual, CauseReclose),
 			requireField("epoch", w.Cause != CauseCommand || w.Epoch != nil))
 	case TypeLineTestFailed:
-		return cmp.Or(requireField("switch", w.Switch != ""), requireField("epoch", w.Epoch != nil))
+		return cmp.Or(requireField("switch", w.Switch != ""), requireField("epoch", w.Reclose || w.Epoch != nil))
 	case TypeCloseRefused:
 		return cmp.Or(requireField("switch", w.Switch != ""), requireField("epoch", w.Epoch != nil),
 			requireOneOf("reason", w.Reason, ReasonLive, ReasonDead))

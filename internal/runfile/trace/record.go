@@ -20,14 +20,18 @@ const (
 	TypeFault          Type = "fault"            // Bus
 	TypeFaultCleared   Type = "fault_cleared"    // Bus
 	TypeSwitch         Type = "switch"           // Switch, Position, Cause; with CauseCommand: Epoch, Plan, CommandT, Probe, Dead
-	TypeLineTestFailed Type = "line_test_failed" // Switch, Epoch, Plan, CommandT (0 if the line has none), Probe
+	TypeLineTestFailed Type = "line_test_failed" // Switch, Epoch, Plan, CommandT (0 if the line has none), Probe; or Switch, Reclose
 	TypeCloseRefused   Type = "close_refused"    // Switch, Epoch, Plan, Reason, Dead
+	TypeLockout        Type = "lockout"          // Switch: a device with reclose_s will not reclose
+	TypeRecloseBlock   Type = "reclose_block"    // Switch, Blocked
+	TypeSource         Type = "source"           // Source, Live
+	TypeBattery        Type = "battery"          // Switch, Empty
 	TypeFailureStart   Type = "failure_start"    // Event, Replicas
 	TypeFailureEnd     Type = "failure_end"      // Event, Replicas
 	TypeQuery          Type = "query"            // SentT, Replica, Refused, Version, Switches
 	TypePlan           Type = "plan"             // ID, State, Steps, Purpose
-	TypeTagConfirmed   Type = "tag_confirmed"    // Bus
-	TypeTagReleased    Type = "tag_released"     // Bus
+	TypeTagConfirmed   Type = "tag_confirmed"    // Bus, LiveLine
+	TypeTagReleased    Type = "tag_released"     // Bus, LiveLine
 	TypeRepairReported Type = "repair_reported"  // Bus: the API accepted the report of a repair, or with SentT, of a patrol at that time
 	TypeTagLost        Type = "tag_lost"         // Bus: the API no longer knows a confirmed tag that nobody released
 	TypeOperator       Type = "operator"         // Event, SentT, Refused, Version, ID of its plan: the final answer to an operator event's API write
@@ -57,12 +61,13 @@ func PositionOf(closed bool) Position {
 // Cause is what moved a switch.
 type Cause string
 
-// The causes. CauseGrant is a controller acting alone.
+// The causes. CauseGrant is a controller acting alone, and CauseReclose protection's own close.
 const (
 	CauseProtection Cause = "protection"
 	CauseGrant      Cause = "grant"
 	CauseCommand    Cause = "command"
 	CauseManual     Cause = "manual"
+	CauseReclose    Cause = "reclose"
 )
 
 // RefusalReason is why an interlock stopped a close.
@@ -105,7 +110,11 @@ type Record struct {
 	T    time.Duration
 	Type Type
 
-	Bus string
+	Bus      string
+	LiveLine bool // the tag's kind is live_line
+
+	Source string
+	Live   bool
 
 	Switch   string
 	Position Position
@@ -116,6 +125,9 @@ type Record struct {
 	Probe    bool          // a deliberate test for a temporary fault
 	Dead     bool          // a close commanded as a dead close
 	Reason   RefusalReason
+	Reclose  bool // the line test was that of a reclose, so it has no command
+	Blocked  bool
+	Empty    bool
 
 	Event    int   // index in the scenario's events
 	Replicas []int // resolved indexes, for replica events

@@ -60,6 +60,20 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		if r.Type == TypeRepairReported && r.SentT != 0 {
 			e.putSeconds("sent_t", r.SentT)
 		}
+		if r.LiveLine {
+			e.putString("kind", kindLiveLine)
+		}
+	case TypeLockout:
+		e.putString("switch", r.Switch)
+	case TypeRecloseBlock:
+		e.putString("switch", r.Switch)
+		e.putBool("blocked", r.Blocked)
+	case TypeBattery:
+		e.putString("switch", r.Switch)
+		e.putBool("empty", r.Empty)
+	case TypeSource:
+		e.putString("source", r.Source)
+		e.putBool("live", r.Live)
 	case TypeSwitch:
 		e.putString("switch", r.Switch)
 		e.putString("position", string(r.Position))
@@ -70,6 +84,10 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		}
 	case TypeLineTestFailed:
 		e.putString("switch", r.Switch)
+		if r.Reclose {
+			e.putBool("reclose", true)
+			break
+		}
 		e.putCommand(r)
 		e.putSeconds("command_t", r.CommandT)
 	case TypeCloseRefused:

@@ -84,7 +84,7 @@ function renderSwitch(cell, device, route, tags) {
   node("rect.target", { x: -30, y: -28, width: 56, height: 68, rx: 3 }),
   kind === "sectionalizer" ? node("circle.body", { r }) : node("rect.body", { x: -r, y: -r, width: 2 * r, height: 2 * r }),
   position === "doubt" && node("path.half", { d: "M-6 6L6 -6V6z" }),
-  node("text.letter", { y: 4 }, position === "unknown" ? "?" : { breaker: "B", recloser: "R" }[kind]),
+  node("text.letter", { y: 4 }, position === "unknown" ? "?" : { breaker: "B", recloser: "R", fuse: "F" }[kind]),
   node("text", { y: 23 }, shortenLabel(state.id)), node("text.state", { y: 35 }, notes[0], notes.indexOf("held") > 0 && ", held"),
   device.passageToward && node("path.passage", { d: device.passageToward === cell.segment.id ? "M-11 -20h12v-4l10 6-10 6v-4h-12z" : "M11 -20h-12v-4l-10 6 10 6v-4h12z" }),
   renderTagSymbol(tags.filter((tag) => tag.switch === state.id), 0, device.passageToward ? -33 : -20));
