@@ -196,7 +196,7 @@ func (r *Report) decodeState(d *decoder) {
 }
 
 func (d *decoder) unpackCause(packed uint64) switchio.Cause {
-	return switchio.Cause(d.checkLimit(packed&causeMask, uint64(switchio.CauseManual)))
+	return switchio.Cause(d.checkLimit(packed&causeMask, uint64(switchio.CauseReclose)))
 }
 
 const passageBits = 2
@@ -229,7 +229,7 @@ func (r *Report) decodeEvents(d *decoder) {
 		packed := uint64(d.readFixed(1))
 		event := switchio.Event{
 			Sequence: later.Sequence - 1, Time: later.Time - time.Duration(d.readVarint())*time.Millisecond, Cause: later.Cause, LossCounts: later.LossCounts,
-			Passage: switchio.Direction(d.checkLimit(packed%(1<<passageBits), uint64(switchio.Reverse))),
+			Passage: switchio.Direction(packed % (1 << passageBits)),
 		}
 		unpackBits(packed>>passageBits, &event.Closed, &event.Live[0], &event.Live[1], &event.HasSag, &hasDetail)
 		if hasDetail {

@@ -20,6 +20,7 @@ type Event struct {
 	// Time is the cabinet clock at the sensing. The field link truncates it to milliseconds.
 	Time time.Duration
 	// Epoch is that of the command that moved the contacts or failed its line test in this event, or 0.
+	// It is 0 for a reclose and for its failed test.
 	Epoch uint64
 	// LossCounts rises by 1, modulo 2^32, in each event in which Live becomes false. Its initial value is arbitrary.
 	LossCounts [2]uint32

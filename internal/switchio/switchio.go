@@ -25,6 +25,7 @@ const (
 	NoPassage Direction = iota
 	Forward             // from the `from` terminal to the `to` terminal
 	Reverse
+	Undirected // the indicator cannot tell the direction
 )
 
 // Cause tells what last moved the contacts.
@@ -37,6 +38,20 @@ const (
 	CauseGrant
 	CauseCommand
 	CauseManual
+	CauseReclose // protection closed the switch after a dead time
+)
+
+// RecloseState is the state of a switch's own reclosing. It is always RecloseIdle in a switch that does not reclose.
+type RecloseState uint8
+
+// The reclosing states. A change that comes with a move is sensed in the same reading as the contacts.
+const (
+	RecloseIdle RecloseState = iota
+	// RecloseInSequence lasts from a trip until the lockout, or until the switch has stayed closed for reset_s.
+	// While such a switch is open, it may close by itself.
+	RecloseInSequence
+	// RecloseLockedOut lasts until a command or a person closes the switch.
+	RecloseLockedOut
 )
 
 // Outcome is the result of a Request.
@@ -83,9 +98,23 @@ type Reading struct {
 	// InhibitVersion is a retained register that only the controller writes: the
 	// version of the grant that forbids isolation, or 0.
 	InhibitVersion uint64
+
+	Reclose RecloseState
+	// RecloseBlocked means that the switch will not close by itself. The switch keeps
+	// it through every failure, a change of Cabinet included.
+	RecloseBlocked bool
+	// BlockRequestID and BlockOutcome describe the latest answered request with WritesBlock. The outcome
+	// is OutcomeDone, in the reading that holds the new RecloseBlocked, or OutcomeExpired or OutcomeLocal.
+	BlockRequestID uint64
+	BlockOutcome   Outcome
+
+	// OnBattery means that the cabinet has no supply from either side, and a battery that can run out.
+	OnBattery bool
+	// BatteryEmptyAt is the cabinet time at which that battery will be empty, or 0 if it is unknown or not in use.
+	BatteryEmptyAt time.Duration
 }
 
-// Request asks the mechanism to move.
+// Request asks the mechanism to move. An open also locks out a switch that recloses, even if it is already open.
 type Request struct {
 	// ID is unique across controller boots.
 	ID    uint64
@@ -93,6 +122,7 @@ type Request struct {
 	// DeadClose makes a close start only with both sides dead. It tests nothing,
 	// and completes whatever happens meanwhile. Any other close starts only with
 	// SupplySide live and the other side dead, and fails if either changes during its travel.
+	// A switch with a `start` interlock makes all its voltage checks at the start, OnlyIfDead included, and then completes.
 	DeadClose bool
 	// SupplySide is 0 for `from` and 1 for `to`.
 	SupplySide uint8
@@ -114,4 +144,9 @@ type Request struct {
 	// the switch never refuses, and which ignores the other fields.
 	WritesInhibit  bool
 	InhibitVersion uint64
+	// WritesBlock makes this a write of Reading.RecloseBlocked instead, which uses ID, Deadline and Epoch. The
+	// controller fences it like a move. It needs no mechanism, so a moving or stuck switch takes it.
+	// Blocking a switch that is open in a sequence locks it out.
+	WritesBlock    bool
+	RecloseBlocked bool
 }
