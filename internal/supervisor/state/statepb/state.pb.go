@@ -1544,8 +1544,8 @@ type Segment struct {
 	// The interruptions of live customers for this segment's outage, by transfers and by retests.
 	Transfers *Backoff `protobuf:"bytes,100,opt,name=transfers,proto3" json:"transfers,omitempty"`
 	Retests   *Backoff `protobuf:"bytes,101,opt,name=retests,proto3" json:"retests,omitempty"`
-	// For each incident with an outage, the number of retests that have interrupted this segment.
-	RetestInterruptions []*Backoff `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
+	// The latest searches whose retests have interrupted this segment, oldest first.
+	RetestInterruptions []*RetestInterruptions `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -1743,11 +1743,47 @@ func (x *Segment) GetRetests() *Backoff {
 	return nil
 }
 
-func (x *Segment) GetRetestInterruptions() []*Backoff {
+func (x *Segment) GetRetestInterruptions() []*RetestInterruptions {
 	if x != nil {
 		return x.RetestInterruptions
 	}
 	return nil
+}
+
+// RetestInterruptions counts the interruptions of one segment for the suspects of one incident.
+type RetestInterruptions struct {
+	unknownFields []byte
+	Incident      uint64 `protobuf:"varint,1,opt,name=incident,proto3" json:"incident,omitempty"`
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The log time at which the open of the latest one was released.
+	ReleasedMs uint64 `protobuf:"varint,3,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
+}
+
+func (x *RetestInterruptions) Reset() {
+	*x = RetestInterruptions{}
+}
+
+func (*RetestInterruptions) ProtoMessage() {}
+
+func (x *RetestInterruptions) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *RetestInterruptions) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RetestInterruptions) GetReleasedMs() uint64 {
+	if x != nil {
+		return x.ReleasedMs
+	}
+	return 0
 }
 
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
@@ -3351,6 +3387,24 @@ func (m *Segment) CloneVT() *Segment {
 }
 
 func (m *Segment) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RetestInterruptions) CloneVT() *RetestInterruptions {
+	if m == nil {
+		return (*RetestInterruptions)(nil)
+	}
+	r := new(RetestInterruptions)
+	r.Incident = m.Incident
+	r.Count = m.Count
+	r.ReleasedMs = m.ReleasedMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RetestInterruptions) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -5235,6 +5289,53 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RetestInterruptions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RetestInterruptions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RetestInterruptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ReleasedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReleasedMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Count != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Incident != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Incident))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Feeder) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6905,6 +7006,19 @@ func (m *Segment) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RetestInterruptions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -9550,11 +9664,80 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-			m.RetestInterruptions = append(m.RetestInterruptions, &Backoff{})
+			m.RetestInterruptions = append(m.RetestInterruptions, &RetestInterruptions{})
 			if err := m.RetestInterruptions[len(m.RetestInterruptions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RetestInterruptions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RetestInterruptions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RetestInterruptions: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incident", wireType)
+			}
+			m.Incident = 0
+			m.Incident, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			}
+			m.Count = 0
+			m.Count, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
+			}
+			m.ReleasedMs = 0
+			m.ReleasedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
