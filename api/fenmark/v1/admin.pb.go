@@ -80,8 +80,10 @@ type GetCredentialsResponse struct {
 	ManifestSecured bool `protobuf:"varint,6,opt,name=manifest_secured,json=manifestSecured,proto3" json:"manifest_secured,omitempty"`
 	// The digest of the manifest that this replica's log names, or "".
 	LoggedManifestDigest string `protobuf:"bytes,7,opt,name=logged_manifest_digest,json=loggedManifestDigest,proto3" json:"logged_manifest_digest,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The start of the certificate's validity period.
+	CertificateStartUnixMs int64 `protobuf:"varint,8,opt,name=certificate_start_unix_ms,json=certificateStartUnixMs,proto3" json:"certificate_start_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetCredentialsResponse) Reset() {
@@ -161,6 +163,13 @@ func (x *GetCredentialsResponse) GetLoggedManifestDigest() string {
 		return x.LoggedManifestDigest
 	}
 	return ""
+}
+
+func (x *GetCredentialsResponse) GetCertificateStartUnixMs() int64 {
+	if x != nil {
+		return x.CertificateStartUnixMs
+	}
+	return 0
 }
 
 type InstallManifestRequest struct {
@@ -412,7 +421,7 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\x16fenmark/v1/admin.proto\x12\n" +
 	"fenmark.v1\"@\n" +
 	"\x15GetCredentialsRequest\x12'\n" +
-	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\xd5\x02\n" +
+	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\x90\x03\n" +
 	"\x16GetCredentialsResponse\x12)\n" +
 	"\x10manifest_version\x18\x01 \x01(\x04R\x0fmanifestVersion\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12;\n" +
@@ -420,7 +429,8 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\x0fkey_generations\x18\x04 \x03(\rR\x0ekeyGenerations\x12\x1a\n" +
 	"\bmanifest\x18\x05 \x01(\fR\bmanifest\x12)\n" +
 	"\x10manifest_secured\x18\x06 \x01(\bR\x0fmanifestSecured\x124\n" +
-	"\x16logged_manifest_digest\x18\a \x01(\tR\x14loggedManifestDigest\"4\n" +
+	"\x16logged_manifest_digest\x18\a \x01(\tR\x14loggedManifestDigest\x129\n" +
+	"\x19certificate_start_unix_ms\x18\b \x01(\x03R\x16certificateStartUnixMs\"4\n" +
 	"\x16InstallManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x19\n" +
 	"\x17InstallManifestResponse\"7\n" +

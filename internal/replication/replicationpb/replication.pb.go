@@ -56,6 +56,10 @@ type Envelope struct {
 	Receiving bool `protobuf:"varint,32,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// With a heartbeat: it rises after witnesses have saved an entry. A heartbeat response echoes it.
 	SecuringRound uint64 `protobuf:"varint,34,opt,name=securing_round,json=securingRound,proto3" json:"securingRound,omitempty"`
+	// With a snapshot: it is followed by the leader's later entries, and replaces the receiver's diverged log.
+	ReplacesLog bool `protobuf:"varint,35,opt,name=replaces_log,json=replacesLog,proto3" json:"replacesLog,omitempty"`
+	// The last irreplaceable entry of each log that the sender has set aside, until the group has logged its loss.
+	LostEntries []*Position `protobuf:"bytes,36,rep,name=lost_entries,json=lostEntries,proto3" json:"lostEntries,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -204,6 +208,47 @@ func (x *Envelope) GetSecuringRound() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetReplacesLog() bool {
+	if x != nil {
+		return x.ReplacesLog
+	}
+	return false
+}
+
+func (x *Envelope) GetLostEntries() []*Position {
+	if x != nil {
+		return x.LostEntries
+	}
+	return nil
+}
+
+// Position identifies a log entry.
+type Position struct {
+	unknownFields []byte
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Position) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Skip states that the entry with last_term and last_index is followed by one of next_term.
 type Skip struct {
 	unknownFields []byte
@@ -244,7 +289,7 @@ type Divergence struct {
 	unknownFields []byte
 	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// The sender's commit index, which the snapshot must exceed.
+	// The sender's commit index, past which the leader fills its log.
 	Commit uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 }
 
@@ -404,6 +449,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.ClockGap = m.ClockGap
 	r.Receiving = m.Receiving
 	r.SecuringRound = m.SecuringRound
+	r.ReplacesLog = m.ReplacesLog
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
@@ -414,6 +460,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.ClocksSince = protobuf_go_lite.CloneSlice(m.ClocksSince)
 	r.Skips = protobuf_go_lite.CloneVTSlice(m.Skips)
 	r.Witnesses = protobuf_go_lite.CloneSlice(m.Witnesses)
+	r.LostEntries = protobuf_go_lite.CloneVTSlice(m.LostEntries)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -421,6 +468,23 @@ func (m *Envelope) CloneVT() *Envelope {
 }
 
 func (m *Envelope) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Position) CloneVT() *Position {
+	if m == nil {
+		return (*Position)(nil)
+	}
+	r := new(Position)
+	r.Term = m.Term
+	r.Index = m.Index
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Position) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -529,6 +593,27 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.LostEntries) > 0 {
+		for iNdEx := len(m.LostEntries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostEntries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if m.ReplacesLog {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReplacesLog)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.SecuringRound != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SecuringRound))
@@ -664,6 +749,48 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Incarnations)*8))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Position) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Position) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Index != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Term != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -919,6 +1046,23 @@ func (m *Envelope) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Witnesses)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Receiving)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuringRound)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ReplacesLog)
+	for _, e := range m.LostEntries {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Position) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1312,6 +1456,89 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SecuringRound = 0
 			m.SecuringRound, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesLog", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ReplacesLog = bool(v)
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEntries", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LostEntries = append(m.LostEntries, &Position{})
+			if err := m.LostEntries[len(m.LostEntries)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Position) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Position: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Position: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			m.Index, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
