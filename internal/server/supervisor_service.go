@@ -35,6 +35,14 @@ func (s *Server) mountSupervisorService() {
 	mountMethod[fenmarkv1.ProbeSegmentRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceProbeSegmentProcedure)
 	mountMethod[fenmarkv1.ReleaseHoldRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReleaseHoldProcedure)
 	mountMethod[fenmarkv1.MarkSwitchRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceMarkSwitchProcedure)
+	mountMethod[fenmarkv1.ListOrdersRequest, fenmarkv1.ListOrdersResponse](s,
+		fenmarkv1connect.SupervisorServiceListOrdersProcedure)
+	mountMethod[fenmarkv1.OpenOrderRequest, fenmarkv1.WriteResponse](s,
+		fenmarkv1connect.SupervisorServiceOpenOrderProcedure)
+	mountMethod[fenmarkv1.CompleteOrderRequest, fenmarkv1.WriteResponse](s,
+		fenmarkv1connect.SupervisorServiceCompleteOrderProcedure)
+	mountMethod[fenmarkv1.CancelOrderRequest, fenmarkv1.WriteResponse](s,
+		fenmarkv1connect.SupervisorServiceCancelOrderProcedure)
 }
 
 // mountMethod serves one unary method from the core.

@@ -141,8 +141,12 @@ type ChangeModelRequest struct {
 	// New switches get no address below this, since keys for those may exist. It may not exceed
 	// both address_count and 100,000 plus four for each switch.
 	FirstFreeAddress uint32 `protobuf:"varint,5,opt,name=first_free_address,json=firstFreeAddress,proto3" json:"first_free_address,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The new id of each switch that is renamed, by its id in force. It keeps its state and its controller.
+	RenamedSwitches map[string]string `protobuf:"bytes,6,rep,name=renamed_switches,json=renamedSwitches,proto3" json:"renamed_switches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Switches that network lacks, and that are not renamed. One must be listed if a switch takes its position.
+	RemovedSwitches []string `protobuf:"bytes,7,rep,name=removed_switches,json=removedSwitches,proto3" json:"removed_switches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeModelRequest) Reset() {
@@ -208,6 +212,20 @@ func (x *ChangeModelRequest) GetFirstFreeAddress() uint32 {
 		return x.FirstFreeAddress
 	}
 	return 0
+}
+
+func (x *ChangeModelRequest) GetRenamedSwitches() map[string]string {
+	if x != nil {
+		return x.RenamedSwitches
+	}
+	return nil
+}
+
+func (x *ChangeModelRequest) GetRemovedSwitches() []string {
+	if x != nil {
+		return x.RemovedSwitches
+	}
+	return nil
 }
 
 type ModelDifference struct {
@@ -397,14 +415,19 @@ const file_fenmark_v1_model_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\rR\taddresses\x12#\n" +
-	"\raddress_count\x18\x04 \x01(\rR\faddressCount\"\xc0\x02\n" +
+	"\raddress_count\x18\x04 \x01(\rR\faddressCount\"\x8f\x04\n" +
 	"\x12ChangeModelRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12'\n" +
 	"\x0fexpected_digest\x18\x03 \x01(\tR\x0eexpectedDigest\x12H\n" +
 	"\bgateways\x18\x04 \x03(\v2,.fenmark.v1.ChangeModelRequest.GatewaysEntryR\bgateways\x12,\n" +
-	"\x12first_free_address\x18\x05 \x01(\rR\x10firstFreeAddress\x1a;\n" +
+	"\x12first_free_address\x18\x05 \x01(\rR\x10firstFreeAddress\x12^\n" +
+	"\x10renamed_switches\x18\x06 \x03(\v23.fenmark.v1.ChangeModelRequest.RenamedSwitchesEntryR\x0frenamedSwitches\x12)\n" +
+	"\x10removed_switches\x18\a \x03(\tR\x0fremovedSwitches\x1a;\n" +
 	"\rGatewaysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14RenamedSwitchesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
 	"\x0fModelDifference\x12\x16\n" +
@@ -438,7 +461,7 @@ func file_fenmark_v1_model_proto_rawDescGZIP() []byte {
 	return file_fenmark_v1_model_proto_rawDescData
 }
 
-var file_fenmark_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fenmark_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fenmark_v1_model_proto_goTypes = []any{
 	(*GetModelRequest)(nil),     // 0: fenmark.v1.GetModelRequest
 	(*GetModelResponse)(nil),    // 1: fenmark.v1.GetModelResponse
@@ -446,21 +469,23 @@ var file_fenmark_v1_model_proto_goTypes = []any{
 	(*ModelDifference)(nil),     // 3: fenmark.v1.ModelDifference
 	(*ChangeModelResponse)(nil), // 4: fenmark.v1.ChangeModelResponse
 	nil,                         // 5: fenmark.v1.ChangeModelRequest.GatewaysEntry
-	(*WriteOptions)(nil),        // 6: fenmark.v1.WriteOptions
+	nil,                         // 6: fenmark.v1.ChangeModelRequest.RenamedSwitchesEntry
+	(*WriteOptions)(nil),        // 7: fenmark.v1.WriteOptions
 }
 var file_fenmark_v1_model_proto_depIdxs = []int32{
-	6, // 0: fenmark.v1.ChangeModelRequest.options:type_name -> fenmark.v1.WriteOptions
+	7, // 0: fenmark.v1.ChangeModelRequest.options:type_name -> fenmark.v1.WriteOptions
 	5, // 1: fenmark.v1.ChangeModelRequest.gateways:type_name -> fenmark.v1.ChangeModelRequest.GatewaysEntry
-	3, // 2: fenmark.v1.ChangeModelResponse.differences:type_name -> fenmark.v1.ModelDifference
-	0, // 3: fenmark.v1.ModelService.GetModel:input_type -> fenmark.v1.GetModelRequest
-	2, // 4: fenmark.v1.ModelService.ChangeModel:input_type -> fenmark.v1.ChangeModelRequest
-	1, // 5: fenmark.v1.ModelService.GetModel:output_type -> fenmark.v1.GetModelResponse
-	4, // 6: fenmark.v1.ModelService.ChangeModel:output_type -> fenmark.v1.ChangeModelResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: fenmark.v1.ChangeModelRequest.renamed_switches:type_name -> fenmark.v1.ChangeModelRequest.RenamedSwitchesEntry
+	3, // 3: fenmark.v1.ChangeModelResponse.differences:type_name -> fenmark.v1.ModelDifference
+	0, // 4: fenmark.v1.ModelService.GetModel:input_type -> fenmark.v1.GetModelRequest
+	2, // 5: fenmark.v1.ModelService.ChangeModel:input_type -> fenmark.v1.ChangeModelRequest
+	1, // 6: fenmark.v1.ModelService.GetModel:output_type -> fenmark.v1.GetModelResponse
+	4, // 7: fenmark.v1.ModelService.ChangeModel:output_type -> fenmark.v1.ChangeModelResponse
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_model_proto_init() }
@@ -475,7 +500,7 @@ func file_fenmark_v1_model_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_model_proto_rawDesc), len(file_fenmark_v1_model_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

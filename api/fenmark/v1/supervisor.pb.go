@@ -21,6 +21,111 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReportRepairRequest_Finding int32
+
+const (
+	// It counts as FINDING_NOTHING_FOUND.
+	ReportRepairRequest_FINDING_UNSPECIFIED ReportRepairRequest_Finding = 0
+	// The crew found a fault in the segment of bus, and repaired it.
+	ReportRepairRequest_FINDING_FOUND ReportRepairRequest_Finding = 1
+	// If the segments were suspects, those behind the fuses of their zone stay suspect until their own reports.
+	ReportRepairRequest_FINDING_NOTHING_FOUND ReportRepairRequest_Finding = 2
+)
+
+// Enum value maps for ReportRepairRequest_Finding.
+var (
+	ReportRepairRequest_Finding_name = map[int32]string{
+		0: "FINDING_UNSPECIFIED",
+		1: "FINDING_FOUND",
+		2: "FINDING_NOTHING_FOUND",
+	}
+	ReportRepairRequest_Finding_value = map[string]int32{
+		"FINDING_UNSPECIFIED":   0,
+		"FINDING_FOUND":         1,
+		"FINDING_NOTHING_FOUND": 2,
+	}
+)
+
+func (x ReportRepairRequest_Finding) Enum() *ReportRepairRequest_Finding {
+	p := new(ReportRepairRequest_Finding)
+	*p = x
+	return p
+}
+
+func (x ReportRepairRequest_Finding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReportRepairRequest_Finding) Descriptor() protoreflect.EnumDescriptor {
+	return file_fenmark_v1_supervisor_proto_enumTypes[0].Descriptor()
+}
+
+func (ReportRepairRequest_Finding) Type() protoreflect.EnumType {
+	return &file_fenmark_v1_supervisor_proto_enumTypes[0]
+}
+
+func (x ReportRepairRequest_Finding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReportRepairRequest_Finding.Descriptor instead.
+func (ReportRepairRequest_Finding) EnumDescriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{19, 0}
+}
+
+// Extent is what the crew has patrolled around each bus. A zone is what closed switches with no controller join.
+type ReportRepairRequest_Extent int32
+
+const (
+	// Its segment.
+	ReportRepairRequest_EXTENT_UNSPECIFIED ReportRepairRequest_Extent = 0
+	// Its zone up to the fuses: the trunk or, for a bus behind a fuse, that lateral.
+	ReportRepairRequest_EXTENT_TO_FUSES ReportRepairRequest_Extent = 1
+	// Its zone with every lateral.
+	ReportRepairRequest_EXTENT_ZONE ReportRepairRequest_Extent = 2
+)
+
+// Enum value maps for ReportRepairRequest_Extent.
+var (
+	ReportRepairRequest_Extent_name = map[int32]string{
+		0: "EXTENT_UNSPECIFIED",
+		1: "EXTENT_TO_FUSES",
+		2: "EXTENT_ZONE",
+	}
+	ReportRepairRequest_Extent_value = map[string]int32{
+		"EXTENT_UNSPECIFIED": 0,
+		"EXTENT_TO_FUSES":    1,
+		"EXTENT_ZONE":        2,
+	}
+)
+
+func (x ReportRepairRequest_Extent) Enum() *ReportRepairRequest_Extent {
+	p := new(ReportRepairRequest_Extent)
+	*p = x
+	return p
+}
+
+func (x ReportRepairRequest_Extent) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReportRepairRequest_Extent) Descriptor() protoreflect.EnumDescriptor {
+	return file_fenmark_v1_supervisor_proto_enumTypes[1].Descriptor()
+}
+
+func (ReportRepairRequest_Extent) Type() protoreflect.EnumType {
+	return &file_fenmark_v1_supervisor_proto_enumTypes[1]
+}
+
+func (x ReportRepairRequest_Extent) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReportRepairRequest_Extent.Descriptor instead.
+func (ReportRepairRequest_Extent) EnumDescriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{19, 1}
+}
+
 type DecidePlanRequest_Decision int32
 
 const (
@@ -57,11 +162,11 @@ func (x DecidePlanRequest_Decision) String() string {
 }
 
 func (DecidePlanRequest_Decision) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_supervisor_proto_enumTypes[0].Descriptor()
+	return file_fenmark_v1_supervisor_proto_enumTypes[2].Descriptor()
 }
 
 func (DecidePlanRequest_Decision) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_supervisor_proto_enumTypes[0]
+	return &file_fenmark_v1_supervisor_proto_enumTypes[2]
 }
 
 func (x DecidePlanRequest_Decision) Number() protoreflect.EnumNumber {
@@ -120,11 +225,11 @@ func (x MarkSwitchRequest_Mark) String() string {
 }
 
 func (MarkSwitchRequest_Mark) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_supervisor_proto_enumTypes[1].Descriptor()
+	return file_fenmark_v1_supervisor_proto_enumTypes[3].Descriptor()
 }
 
 func (MarkSwitchRequest_Mark) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_supervisor_proto_enumTypes[1]
+	return &file_fenmark_v1_supervisor_proto_enumTypes[3]
 }
 
 func (x MarkSwitchRequest_Mark) Number() protoreflect.EnumNumber {
@@ -215,7 +320,7 @@ type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the log entry; 0 for a dry run.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The tag or plan that the write created.
+	// The tag, plan or order that the write created.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// What the write does to customers and crews, as of its log entry. From a dry run, this is a prediction.
 	Effects []*Effect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
@@ -1421,9 +1526,13 @@ type ReportRepairRequest struct {
 	MoreBuses []string `protobuf:"bytes,4,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
 	// The incident that the crew worked on, or 0. The report is refused if a segment is dead in another one,
 	// so that a late report cannot clear a later fault.
-	Incident      uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incident uint64                      `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
+	Finding  ReportRepairRequest_Finding `protobuf:"varint,6,opt,name=finding,proto3,enum=fenmark.v1.ReportRepairRequest_Finding" json:"finding,omitempty"`
+	Extent   ReportRepairRequest_Extent  `protobuf:"varint,7,opt,name=extent,proto3,enum=fenmark.v1.ReportRepairRequest_Extent" json:"extent,omitempty"`
+	// When the crew finished, or 0. Only the history uses it.
+	OccurredUnixMs int64 `protobuf:"varint,8,opt,name=occurred_unix_ms,json=occurredUnixMs,proto3" json:"occurred_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportRepairRequest) Reset() {
@@ -1487,6 +1596,27 @@ func (x *ReportRepairRequest) GetMoreBuses() []string {
 func (x *ReportRepairRequest) GetIncident() uint64 {
 	if x != nil {
 		return x.Incident
+	}
+	return 0
+}
+
+func (x *ReportRepairRequest) GetFinding() ReportRepairRequest_Finding {
+	if x != nil {
+		return x.Finding
+	}
+	return ReportRepairRequest_FINDING_UNSPECIFIED
+}
+
+func (x *ReportRepairRequest) GetExtent() ReportRepairRequest_Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return ReportRepairRequest_EXTENT_UNSPECIFIED
+}
+
+func (x *ReportRepairRequest) GetOccurredUnixMs() int64 {
+	if x != nil {
+		return x.OccurredUnixMs
 	}
 	return 0
 }
@@ -1962,12 +2092,14 @@ func (x *ReleaseHoldRequest) GetBus() string {
 }
 
 type MarkSwitchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
-	Switch        string                 `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
-	Mark          MarkSwitchRequest_Mark `protobuf:"varint,3,opt,name=mark,proto3,enum=fenmark.v1.MarkSwitchRequest_Mark" json:"mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	Switch  string                 `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
+	Mark    MarkSwitchRequest_Mark `protobuf:"varint,3,opt,name=mark,proto3,enum=fenmark.v1.MarkSwitchRequest_Mark" json:"mark,omitempty"`
+	// When the crew did the work, or 0. Only the history uses it.
+	OccurredUnixMs int64 `protobuf:"varint,4,opt,name=occurred_unix_ms,json=occurredUnixMs,proto3" json:"occurred_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MarkSwitchRequest) Reset() {
@@ -2021,6 +2153,459 @@ func (x *MarkSwitchRequest) GetMark() MarkSwitchRequest_Mark {
 	return MarkSwitchRequest_MARK_UNSPECIFIED
 }
 
+func (x *MarkSwitchRequest) GetOccurredUnixMs() int64 {
+	if x != nil {
+		return x.OccurredUnixMs
+	}
+	return 0
+}
+
+// Order is an open switching order.
+type Order struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Holder       string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Reason       string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	OpenedUnixMs int64                  `protobuf:"varint,4,opt,name=opened_unix_ms,json=openedUnixMs,proto3" json:"opened_unix_ms,omitempty"`
+	DueUnixMs    int64                  `protobuf:"varint,5,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"`
+	// It has been open for longer than its duration, and has an alarm.
+	Overdue bool          `protobuf:"varint,6,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Steps   []*Order_Step `protobuf:"bytes,7,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The segments of its zones, and the feeders that normally supply them.
+	Segments      []string `protobuf:"bytes,8,rep,name=segments,proto3" json:"segments,omitempty"`
+	Feeders       []string `protobuf:"bytes,9,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Order) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Order) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Order) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Order) GetOpenedUnixMs() int64 {
+	if x != nil {
+		return x.OpenedUnixMs
+	}
+	return 0
+}
+
+func (x *Order) GetDueUnixMs() int64 {
+	if x != nil {
+		return x.DueUnixMs
+	}
+	return 0
+}
+
+func (x *Order) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
+func (x *Order) GetSteps() []*Order_Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Order) GetSegments() []string {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *Order) GetFeeders() []string {
+	if x != nil {
+		return x.Feeders
+	}
+	return nil
+}
+
+type SwitchPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Switch        string                 `protobuf:"bytes,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	Position      Position               `protobuf:"varint,2,opt,name=position,proto3,enum=fenmark.v1.Position" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchPosition) Reset() {
+	*x = SwitchPosition{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchPosition) ProtoMessage() {}
+
+func (x *SwitchPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchPosition.ProtoReflect.Descriptor instead.
+func (*SwitchPosition) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SwitchPosition) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *SwitchPosition) GetPosition() Position {
+	if x != nil {
+		return x.Position
+	}
+	return Position_POSITION_UNKNOWN
+}
+
+type ListOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersRequest) Reset() {
+	*x = ListOrdersRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersRequest) ProtoMessage() {}
+
+func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
+func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{31}
+}
+
+type ListOrdersResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Ascending by id.
+	Orders        []*Order `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersResponse) Reset() {
+	*x = ListOrdersResponse{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersResponse) ProtoMessage() {}
+
+func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
+func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListOrdersResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ListOrdersResponse) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// The order covers the zones on both sides of each step's switch, and the zone of each bus. It needs a step or a bus.
+type OpenOrderRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	// Up to 100, in the planned sequence. A switch can have several.
+	Steps []*SwitchPosition `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Up to 100.
+	Buses []string `protobuf:"bytes,3,rep,name=buses,proto3" json:"buses,omitempty"`
+	// The time after which the open order raises an alarm. 0 stands for 4 hours.
+	DurationS     float64 `protobuf:"fixed64,4,opt,name=duration_s,json=durationS,proto3" json:"duration_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenOrderRequest) Reset() {
+	*x = OpenOrderRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenOrderRequest) ProtoMessage() {}
+
+func (x *OpenOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenOrderRequest.ProtoReflect.Descriptor instead.
+func (*OpenOrderRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *OpenOrderRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *OpenOrderRequest) GetSteps() []*SwitchPosition {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *OpenOrderRequest) GetBuses() []string {
+	if x != nil {
+		return x.Buses
+	}
+	return nil
+}
+
+func (x *OpenOrderRequest) GetDurationS() float64 {
+	if x != nil {
+		return x.DurationS
+	}
+	return 0
+}
+
+type CompleteOrderRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	Id      uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The switches that the crew did not leave in the position of their last step.
+	Positions []*SwitchPosition `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// When the crew finished, or 0. Only the history uses it.
+	OccurredUnixMs int64 `protobuf:"varint,4,opt,name=occurred_unix_ms,json=occurredUnixMs,proto3" json:"occurred_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CompleteOrderRequest) Reset() {
+	*x = CompleteOrderRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteOrderRequest) ProtoMessage() {}
+
+func (x *CompleteOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteOrderRequest.ProtoReflect.Descriptor instead.
+func (*CompleteOrderRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CompleteOrderRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *CompleteOrderRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CompleteOrderRequest) GetPositions() []*SwitchPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *CompleteOrderRequest) GetOccurredUnixMs() int64 {
+	if x != nil {
+		return x.OccurredUnixMs
+	}
+	return 0
+}
+
+type CancelOrderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelOrderRequest) Reset() {
+	*x = CancelOrderRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelOrderRequest) ProtoMessage() {}
+
+func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
+func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *CancelOrderRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *CancelOrderRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // AreaMode is the own setting of a feeder or of a substation.
 type GetSettingsResponse_AreaMode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2033,7 +2618,7 @@ type GetSettingsResponse_AreaMode struct {
 
 func (x *GetSettingsResponse_AreaMode) Reset() {
 	*x = GetSettingsResponse_AreaMode{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2630,7 @@ func (x *GetSettingsResponse_AreaMode) String() string {
 func (*GetSettingsResponse_AreaMode) ProtoMessage() {}
 
 func (x *GetSettingsResponse_AreaMode) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2678,7 @@ type SetForecastRequest_Step struct {
 
 func (x *SetForecastRequest_Step) Reset() {
 	*x = SetForecastRequest_Step{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2690,7 @@ func (x *SetForecastRequest_Step) String() string {
 func (*SetForecastRequest_Step) ProtoMessage() {}
 
 func (x *SetForecastRequest_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,6 +2718,76 @@ func (x *SetForecastRequest_Step) GetScale() float64 {
 		return x.Scale
 	}
 	return 0
+}
+
+type Order_Step struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Switch   string                 `protobuf:"bytes,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	Position Position               `protobuf:"varint,2,opt,name=position,proto3,enum=fenmark.v1.Position" json:"position,omitempty"`
+	// The switch has no controller. It counts as in either position while one of its steps is not marked.
+	Manual bool `protobuf:"varint,3,opt,name=manual,proto3" json:"manual,omitempty"`
+	// A person has marked the switch in this position.
+	Marked        bool `protobuf:"varint,4,opt,name=marked,proto3" json:"marked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order_Step) Reset() {
+	*x = Order_Step{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order_Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order_Step) ProtoMessage() {}
+
+func (x *Order_Step) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order_Step.ProtoReflect.Descriptor instead.
+func (*Order_Step) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29, 0}
+}
+
+func (x *Order_Step) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *Order_Step) GetPosition() Position {
+	if x != nil {
+		return x.Position
+	}
+	return Position_POSITION_UNKNOWN
+}
+
+func (x *Order_Step) GetManual() bool {
+	if x != nil {
+		return x.Manual
+	}
+	return false
+}
+
+func (x *Order_Step) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
 }
 
 var File_fenmark_v1_supervisor_proto protoreflect.FileDescriptor
@@ -2244,14 +2899,25 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x11ReleaseTagRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
-	"\boverride\x18\x03 \x01(\bR\boverride\"\xc0\x01\n" +
+	"\boverride\x18\x03 \x01(\bR\boverride\"\x87\x04\n" +
 	"\x13ReportRepairRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12(\n" +
 	"\x10return_to_normal\x18\x03 \x01(\bR\x0ereturnToNormal\x12\x1d\n" +
 	"\n" +
 	"more_buses\x18\x04 \x03(\tR\tmoreBuses\x12\x1a\n" +
-	"\bincident\x18\x05 \x01(\x04R\bincident\"\x7f\n" +
+	"\bincident\x18\x05 \x01(\x04R\bincident\x12A\n" +
+	"\afinding\x18\x06 \x01(\x0e2'.fenmark.v1.ReportRepairRequest.FindingR\afinding\x12>\n" +
+	"\x06extent\x18\a \x01(\x0e2&.fenmark.v1.ReportRepairRequest.ExtentR\x06extent\x12(\n" +
+	"\x10occurred_unix_ms\x18\b \x01(\x03R\x0eoccurredUnixMs\"P\n" +
+	"\aFinding\x12\x17\n" +
+	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rFINDING_FOUND\x10\x01\x12\x19\n" +
+	"\x15FINDING_NOTHING_FOUND\x10\x02\"F\n" +
+	"\x06Extent\x12\x16\n" +
+	"\x12EXTENT_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fEXTENT_TO_FUSES\x10\x01\x12\x0f\n" +
+	"\vEXTENT_ZONE\x10\x02\"\x7f\n" +
 	"\x15ReturnToNormalRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
@@ -2291,11 +2957,12 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\"Z\n" +
 	"\x12ReleaseHoldRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
-	"\x03bus\x18\x02 \x01(\tR\x03bus\"\xb9\x02\n" +
+	"\x03bus\x18\x02 \x01(\tR\x03bus\"\xe3\x02\n" +
 	"\x11MarkSwitchRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x126\n" +
-	"\x04mark\x18\x03 \x01(\x0e2\".fenmark.v1.MarkSwitchRequest.MarkR\x04mark\"\x9f\x01\n" +
+	"\x04mark\x18\x03 \x01(\x0e2\".fenmark.v1.MarkSwitchRequest.MarkR\x04mark\x12(\n" +
+	"\x10occurred_unix_ms\x18\x04 \x01(\x03R\x0eoccurredUnixMs\"\x9f\x01\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x10MARK_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARK_INDICATOR_BAD\x10\x01\x12\x17\n" +
@@ -2304,14 +2971,52 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"MARK_FIXED\x10\x03\x12\r\n" +
 	"\tMARK_OPEN\x10\x04\x12\x0f\n" +
 	"\vMARK_CLOSED\x10\x05\x12 \n" +
-	"\x1cMARK_CONTROLLER_DISCONNECTED\x10\x062\xb2\v\n" +
+	"\x1cMARK_CONTROLLER_DISCONNECTED\x10\x06\"\x8e\x03\n" +
+	"\x05Order\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
+	"\x0eopened_unix_ms\x18\x04 \x01(\x03R\fopenedUnixMs\x12\x1e\n" +
+	"\vdue_unix_ms\x18\x05 \x01(\x03R\tdueUnixMs\x12\x18\n" +
+	"\aoverdue\x18\x06 \x01(\bR\aoverdue\x12,\n" +
+	"\x05steps\x18\a \x03(\v2\x16.fenmark.v1.Order.StepR\x05steps\x12\x1a\n" +
+	"\bsegments\x18\b \x03(\tR\bsegments\x12\x18\n" +
+	"\afeeders\x18\t \x03(\tR\afeeders\x1a\x80\x01\n" +
+	"\x04Step\x12\x16\n" +
+	"\x06switch\x18\x01 \x01(\tR\x06switch\x120\n" +
+	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12\x16\n" +
+	"\x06manual\x18\x03 \x01(\bR\x06manual\x12\x16\n" +
+	"\x06marked\x18\x04 \x01(\bR\x06marked\"Z\n" +
+	"\x0eSwitchPosition\x12\x16\n" +
+	"\x06switch\x18\x01 \x01(\tR\x06switch\x120\n" +
+	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\"\x13\n" +
+	"\x11ListOrdersRequest\"Y\n" +
+	"\x12ListOrdersResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
+	"\x06orders\x18\x02 \x03(\v2\x11.fenmark.v1.OrderR\x06orders\"\xad\x01\n" +
+	"\x10OpenOrderRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x120\n" +
+	"\x05steps\x18\x02 \x03(\v2\x1a.fenmark.v1.SwitchPositionR\x05steps\x12\x14\n" +
+	"\x05buses\x18\x03 \x03(\tR\x05buses\x12\x1d\n" +
+	"\n" +
+	"duration_s\x18\x04 \x01(\x01R\tdurationS\"\xbe\x01\n" +
+	"\x14CompleteOrderRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x128\n" +
+	"\tpositions\x18\x03 \x03(\v2\x1a.fenmark.v1.SwitchPositionR\tpositions\x12(\n" +
+	"\x10occurred_unix_ms\x18\x04 \x01(\x03R\x0eoccurredUnixMs\"X\n" +
+	"\x12CancelOrderRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id2\xdd\r\n" +
 	"\x11SupervisorService\x12H\n" +
 	"\tGetStatus\x12\x1c.fenmark.v1.GetStatusRequest\x1a\x1d.fenmark.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetSwitchStates\x12\".fenmark.v1.GetSwitchStatesRequest\x1a#.fenmark.v1.GetSwitchStatesResponse\x12H\n" +
 	"\tListPlans\x12\x1c.fenmark.v1.ListPlansRequest\x1a\x1d.fenmark.v1.ListPlansResponse\x12E\n" +
 	"\bListTags\x12\x1b.fenmark.v1.ListTagsRequest\x1a\x1c.fenmark.v1.ListTagsResponse\x12N\n" +
 	"\vListOutages\x12\x1e.fenmark.v1.ListOutagesRequest\x1a\x1f.fenmark.v1.ListOutagesResponse\x12N\n" +
-	"\vGetSettings\x12\x1e.fenmark.v1.GetSettingsRequest\x1a\x1f.fenmark.v1.GetSettingsResponse\x12B\n" +
+	"\vGetSettings\x12\x1e.fenmark.v1.GetSettingsRequest\x1a\x1f.fenmark.v1.GetSettingsResponse\x12K\n" +
+	"\n" +
+	"ListOrders\x12\x1d.fenmark.v1.ListOrdersRequest\x1a\x1e.fenmark.v1.ListOrdersResponse\x12B\n" +
 	"\bPlaceTag\x12\x1b.fenmark.v1.PlaceTagRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
 	"\n" +
 	"ReleaseTag\x12\x1d.fenmark.v1.ReleaseTagRequest\x1a\x19.fenmark.v1.WriteResponse\x12J\n" +
@@ -2326,7 +3031,10 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\fProbeSegment\x12\x1f.fenmark.v1.ProbeSegmentRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
 	"\vReleaseHold\x12\x1e.fenmark.v1.ReleaseHoldRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
 	"\n" +
-	"MarkSwitch\x12\x1d.fenmark.v1.MarkSwitchRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
+	"MarkSwitch\x12\x1d.fenmark.v1.MarkSwitchRequest\x1a\x19.fenmark.v1.WriteResponse\x12D\n" +
+	"\tOpenOrder\x12\x1c.fenmark.v1.OpenOrderRequest\x1a\x19.fenmark.v1.WriteResponse\x12L\n" +
+	"\rCompleteOrder\x12 .fenmark.v1.CompleteOrderRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
+	"\vCancelOrder\x12\x1e.fenmark.v1.CancelOrderRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
 	"\vCancelWrite\x12\x1e.fenmark.v1.CancelWriteRequest\x1a\x19.fenmark.v1.WriteResponseB2Z0fenmark.example/fenmark/api/fenmark/v1;fenmarkv1b\x06proto3"
 
 var (
@@ -2341,128 +3049,157 @@ func file_fenmark_v1_supervisor_proto_rawDescGZIP() []byte {
 	return file_fenmark_v1_supervisor_proto_rawDescData
 }
 
-var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_fenmark_v1_supervisor_proto_goTypes = []any{
-	(DecidePlanRequest_Decision)(0),      // 0: fenmark.v1.DecidePlanRequest.Decision
-	(MarkSwitchRequest_Mark)(0),          // 1: fenmark.v1.MarkSwitchRequest.Mark
-	(*WriteOptions)(nil),                 // 2: fenmark.v1.WriteOptions
-	(*WriteResponse)(nil),                // 3: fenmark.v1.WriteResponse
-	(*Effect)(nil),                       // 4: fenmark.v1.Effect
-	(*GetStatusRequest)(nil),             // 5: fenmark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),            // 6: fenmark.v1.GetStatusResponse
-	(*GetSwitchStatesRequest)(nil),       // 7: fenmark.v1.GetSwitchStatesRequest
-	(*GetSwitchStatesResponse)(nil),      // 8: fenmark.v1.GetSwitchStatesResponse
-	(*ListPlansRequest)(nil),             // 9: fenmark.v1.ListPlansRequest
-	(*ListPlansResponse)(nil),            // 10: fenmark.v1.ListPlansResponse
-	(*PendingReturn)(nil),                // 11: fenmark.v1.PendingReturn
-	(*ListTagsRequest)(nil),              // 12: fenmark.v1.ListTagsRequest
-	(*ListTagsResponse)(nil),             // 13: fenmark.v1.ListTagsResponse
-	(*ListOutagesRequest)(nil),           // 14: fenmark.v1.ListOutagesRequest
-	(*ListOutagesResponse)(nil),          // 15: fenmark.v1.ListOutagesResponse
-	(*GetSettingsRequest)(nil),           // 16: fenmark.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),          // 17: fenmark.v1.GetSettingsResponse
-	(*CancelWriteRequest)(nil),           // 18: fenmark.v1.CancelWriteRequest
-	(*PlaceTagRequest)(nil),              // 19: fenmark.v1.PlaceTagRequest
-	(*ReleaseTagRequest)(nil),            // 20: fenmark.v1.ReleaseTagRequest
-	(*ReportRepairRequest)(nil),          // 21: fenmark.v1.ReportRepairRequest
-	(*ReturnToNormalRequest)(nil),        // 22: fenmark.v1.ReturnToNormalRequest
-	(*SetForecastRequest)(nil),           // 23: fenmark.v1.SetForecastRequest
-	(*SetModeRequest)(nil),               // 24: fenmark.v1.SetModeRequest
-	(*SetClosingStoppedRequest)(nil),     // 25: fenmark.v1.SetClosingStoppedRequest
-	(*OperateSwitchRequest)(nil),         // 26: fenmark.v1.OperateSwitchRequest
-	(*DecidePlanRequest)(nil),            // 27: fenmark.v1.DecidePlanRequest
-	(*ProbeSegmentRequest)(nil),          // 28: fenmark.v1.ProbeSegmentRequest
-	(*ReleaseHoldRequest)(nil),           // 29: fenmark.v1.ReleaseHoldRequest
-	(*MarkSwitchRequest)(nil),            // 30: fenmark.v1.MarkSwitchRequest
-	nil,                                  // 31: fenmark.v1.GetStatusResponse.CountersEntry
-	(*GetSettingsResponse_AreaMode)(nil), // 32: fenmark.v1.GetSettingsResponse.AreaMode
-	(*SetForecastRequest_Step)(nil),      // 33: fenmark.v1.SetForecastRequest.Step
-	(Mode)(0),                            // 34: fenmark.v1.Mode
-	(*ReplicaHealth)(nil),                // 35: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),                   // 36: fenmark.v1.HistoryGap
-	(*SwitchState)(nil),                  // 37: fenmark.v1.SwitchState
-	(*Plan)(nil),                         // 38: fenmark.v1.Plan
-	(*Tag)(nil),                          // 39: fenmark.v1.Tag
-	(*DeadSegment)(nil),                  // 40: fenmark.v1.DeadSegment
-	(Position)(0),                        // 41: fenmark.v1.Position
+	(ReportRepairRequest_Finding)(0),     // 0: fenmark.v1.ReportRepairRequest.Finding
+	(ReportRepairRequest_Extent)(0),      // 1: fenmark.v1.ReportRepairRequest.Extent
+	(DecidePlanRequest_Decision)(0),      // 2: fenmark.v1.DecidePlanRequest.Decision
+	(MarkSwitchRequest_Mark)(0),          // 3: fenmark.v1.MarkSwitchRequest.Mark
+	(*WriteOptions)(nil),                 // 4: fenmark.v1.WriteOptions
+	(*WriteResponse)(nil),                // 5: fenmark.v1.WriteResponse
+	(*Effect)(nil),                       // 6: fenmark.v1.Effect
+	(*GetStatusRequest)(nil),             // 7: fenmark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),            // 8: fenmark.v1.GetStatusResponse
+	(*GetSwitchStatesRequest)(nil),       // 9: fenmark.v1.GetSwitchStatesRequest
+	(*GetSwitchStatesResponse)(nil),      // 10: fenmark.v1.GetSwitchStatesResponse
+	(*ListPlansRequest)(nil),             // 11: fenmark.v1.ListPlansRequest
+	(*ListPlansResponse)(nil),            // 12: fenmark.v1.ListPlansResponse
+	(*PendingReturn)(nil),                // 13: fenmark.v1.PendingReturn
+	(*ListTagsRequest)(nil),              // 14: fenmark.v1.ListTagsRequest
+	(*ListTagsResponse)(nil),             // 15: fenmark.v1.ListTagsResponse
+	(*ListOutagesRequest)(nil),           // 16: fenmark.v1.ListOutagesRequest
+	(*ListOutagesResponse)(nil),          // 17: fenmark.v1.ListOutagesResponse
+	(*GetSettingsRequest)(nil),           // 18: fenmark.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),          // 19: fenmark.v1.GetSettingsResponse
+	(*CancelWriteRequest)(nil),           // 20: fenmark.v1.CancelWriteRequest
+	(*PlaceTagRequest)(nil),              // 21: fenmark.v1.PlaceTagRequest
+	(*ReleaseTagRequest)(nil),            // 22: fenmark.v1.ReleaseTagRequest
+	(*ReportRepairRequest)(nil),          // 23: fenmark.v1.ReportRepairRequest
+	(*ReturnToNormalRequest)(nil),        // 24: fenmark.v1.ReturnToNormalRequest
+	(*SetForecastRequest)(nil),           // 25: fenmark.v1.SetForecastRequest
+	(*SetModeRequest)(nil),               // 26: fenmark.v1.SetModeRequest
+	(*SetClosingStoppedRequest)(nil),     // 27: fenmark.v1.SetClosingStoppedRequest
+	(*OperateSwitchRequest)(nil),         // 28: fenmark.v1.OperateSwitchRequest
+	(*DecidePlanRequest)(nil),            // 29: fenmark.v1.DecidePlanRequest
+	(*ProbeSegmentRequest)(nil),          // 30: fenmark.v1.ProbeSegmentRequest
+	(*ReleaseHoldRequest)(nil),           // 31: fenmark.v1.ReleaseHoldRequest
+	(*MarkSwitchRequest)(nil),            // 32: fenmark.v1.MarkSwitchRequest
+	(*Order)(nil),                        // 33: fenmark.v1.Order
+	(*SwitchPosition)(nil),               // 34: fenmark.v1.SwitchPosition
+	(*ListOrdersRequest)(nil),            // 35: fenmark.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),           // 36: fenmark.v1.ListOrdersResponse
+	(*OpenOrderRequest)(nil),             // 37: fenmark.v1.OpenOrderRequest
+	(*CompleteOrderRequest)(nil),         // 38: fenmark.v1.CompleteOrderRequest
+	(*CancelOrderRequest)(nil),           // 39: fenmark.v1.CancelOrderRequest
+	nil,                                  // 40: fenmark.v1.GetStatusResponse.CountersEntry
+	(*GetSettingsResponse_AreaMode)(nil), // 41: fenmark.v1.GetSettingsResponse.AreaMode
+	(*SetForecastRequest_Step)(nil),      // 42: fenmark.v1.SetForecastRequest.Step
+	(*Order_Step)(nil),                   // 43: fenmark.v1.Order.Step
+	(Mode)(0),                            // 44: fenmark.v1.Mode
+	(*ReplicaHealth)(nil),                // 45: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                   // 46: fenmark.v1.HistoryGap
+	(*SwitchState)(nil),                  // 47: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 48: fenmark.v1.Plan
+	(*Tag)(nil),                          // 49: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 50: fenmark.v1.DeadSegment
+	(Position)(0),                        // 51: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
-	4,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
-	31, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
-	34, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
-	35, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
-	36, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	37, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	38, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
-	11, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
-	39, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	40, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	34, // 10: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	32, // 11: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	33, // 12: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 13: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 14: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 15: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 16: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 17: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 18: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	33, // 19: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 20: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	34, // 21: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	2,  // 22: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 23: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	41, // 24: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	2,  // 25: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 26: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	2,  // 27: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 28: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 29: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	1,  // 30: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	34, // 31: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	5,  // 32: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	7,  // 33: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	9,  // 34: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	12, // 35: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	14, // 36: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	16, // 37: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	19, // 38: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	20, // 39: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	21, // 40: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	22, // 41: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	23, // 42: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	24, // 43: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	25, // 44: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	26, // 45: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	27, // 46: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	28, // 47: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	29, // 48: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	30, // 49: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	18, // 50: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	6,  // 51: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	8,  // 52: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	10, // 53: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	13, // 54: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	15, // 55: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	17, // 56: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	3,  // 57: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 58: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 59: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	3,  // 60: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	3,  // 61: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	3,  // 62: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	3,  // 63: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	3,  // 64: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 65: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	3,  // 66: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	3,  // 67: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	3,  // 68: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 69: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	51, // [51:70] is the sub-list for method output_type
-	32, // [32:51] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
+	40, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
+	44, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
+	45, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
+	46, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	47, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	48, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	13, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
+	49, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	50, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	44, // 10: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	41, // 11: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	42, // 12: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	4,  // 13: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 14: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 15: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 16: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 17: fenmark.v1.ReportRepairRequest.finding:type_name -> fenmark.v1.ReportRepairRequest.Finding
+	1,  // 18: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
+	4,  // 19: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 20: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	42, // 21: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	4,  // 22: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	44, // 23: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	4,  // 24: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 25: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	51, // 26: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	4,  // 27: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 28: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	4,  // 29: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 30: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 31: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	3,  // 32: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	43, // 33: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
+	51, // 34: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
+	33, // 35: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
+	4,  // 36: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	34, // 37: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
+	4,  // 38: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	34, // 39: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
+	4,  // 40: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	44, // 41: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	51, // 42: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
+	7,  // 43: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	9,  // 44: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	11, // 45: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	14, // 46: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	16, // 47: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	18, // 48: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	35, // 49: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
+	21, // 50: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	22, // 51: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	23, // 52: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	24, // 53: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	25, // 54: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	26, // 55: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	27, // 56: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	28, // 57: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	29, // 58: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	30, // 59: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	31, // 60: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	32, // 61: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	37, // 62: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
+	38, // 63: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
+	39, // 64: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
+	20, // 65: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	8,  // 66: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	10, // 67: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	12, // 68: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	15, // 69: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	17, // 70: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	19, // 71: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	36, // 72: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
+	5,  // 73: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	5,  // 74: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	5,  // 75: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	5,  // 76: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	5,  // 77: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	5,  // 78: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	5,  // 79: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	5,  // 80: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	5,  // 81: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	5,  // 82: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	5,  // 83: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	5,  // 84: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	5,  // 85: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
+	5,  // 86: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
+	5,  // 87: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
+	5,  // 88: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	66, // [66:89] is the sub-list for method output_type
+	43, // [43:66] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }
@@ -2476,8 +3213,8 @@ func file_fenmark_v1_supervisor_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_supervisor_proto_rawDesc), len(file_fenmark_v1_supervisor_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   32,
+			NumEnums:      4,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

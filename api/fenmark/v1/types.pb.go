@@ -271,11 +271,13 @@ const (
 	NextAction_KIND_RESUME_CLOSING NextAction_Kind = 7
 	// feeder, substation, or neither for the system
 	NextAction_KIND_SET_AUTOMATIC NextAction_Kind = 8
-	// switch, as do all the following kinds
+	// switch, as do the next three kinds
 	NextAction_KIND_OPEN_SWITCH NextAction_Kind = 9
 	NextAction_KIND_MARK_FIXED  NextAction_Kind = 10
 	NextAction_KIND_MARK_OPEN   NextAction_Kind = 11
 	NextAction_KIND_MARK_CLOSED NextAction_Kind = 12
+	// id
+	NextAction_KIND_COMPLETE_ORDER NextAction_Kind = 20
 )
 
 // Enum value maps for NextAction_Kind.
@@ -294,6 +296,7 @@ var (
 		10: "KIND_MARK_FIXED",
 		11: "KIND_MARK_OPEN",
 		12: "KIND_MARK_CLOSED",
+		20: "KIND_COMPLETE_ORDER",
 	}
 	NextAction_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -309,6 +312,7 @@ var (
 		"KIND_MARK_FIXED":     10,
 		"KIND_MARK_OPEN":      11,
 		"KIND_MARK_CLOSED":    12,
+		"KIND_COMPLETE_ORDER": 20,
 	}
 )
 
@@ -1555,7 +1559,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\fCODE_INVALID\x10\x04\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x05\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x06\x12\x0f\n" +
-	"\vCODE_UNSAFE\x10\a\"\xe9\x04\n" +
+	"\vCODE_UNSAFE\x10\a\"\x82\x05\n" +
 	"\n" +
 	"NextAction\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fenmark.v1.NextAction.KindR\x04kind\x12\x12\n" +
@@ -1572,7 +1576,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"more_buses\x18\n" +
 	" \x03(\tR\tmoreBuses\x12)\n" +
-	"\x10needs_inspection\x18\v \x01(\bR\x0fneedsInspection\"\xa7\x02\n" +
+	"\x10needs_inspection\x18\v \x01(\bR\x0fneedsInspection\"\xc0\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_PLACE_TAG\x10\x01\x12\x14\n" +
@@ -1587,7 +1591,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x0fKIND_MARK_FIXED\x10\n" +
 	"\x12\x12\n" +
 	"\x0eKIND_MARK_OPEN\x10\v\x12\x14\n" +
-	"\x10KIND_MARK_CLOSED\x10\f\"\xb7\x03\n" +
+	"\x10KIND_MARK_CLOSED\x10\f\x12\x17\n" +
+	"\x13KIND_COMPLETE_ORDER\x10\x14\"\xb7\x03\n" +
 	"\vSwitchState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12D\n" +

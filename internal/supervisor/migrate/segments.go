@@ -38,6 +38,8 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 			merged.Origin = other.Origin
 		}
 		merged.Held, merged.Probed = merged.Held || other.Held, merged.Probed || other.Probed
+		merged.Unpatrolled = merged.Unpatrolled || other.Unpatrolled
+		merged.FaultFound = merged.FaultFound && other.FaultFound
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
 		merged.AssumedSupplyMs = max(merged.AssumedSupplyMs, other.AssumedSupplyMs)

@@ -51,6 +51,9 @@ const (
 	// SupervisorServiceGetSettingsProcedure is the fully-qualified name of the SupervisorService's
 	// GetSettings RPC.
 	SupervisorServiceGetSettingsProcedure = "/fenmark.v1.SupervisorService/GetSettings"
+	// SupervisorServiceListOrdersProcedure is the fully-qualified name of the SupervisorService's
+	// ListOrders RPC.
+	SupervisorServiceListOrdersProcedure = "/fenmark.v1.SupervisorService/ListOrders"
 	// SupervisorServicePlaceTagProcedure is the fully-qualified name of the SupervisorService's
 	// PlaceTag RPC.
 	SupervisorServicePlaceTagProcedure = "/fenmark.v1.SupervisorService/PlaceTag"
@@ -87,6 +90,15 @@ const (
 	// SupervisorServiceMarkSwitchProcedure is the fully-qualified name of the SupervisorService's
 	// MarkSwitch RPC.
 	SupervisorServiceMarkSwitchProcedure = "/fenmark.v1.SupervisorService/MarkSwitch"
+	// SupervisorServiceOpenOrderProcedure is the fully-qualified name of the SupervisorService's
+	// OpenOrder RPC.
+	SupervisorServiceOpenOrderProcedure = "/fenmark.v1.SupervisorService/OpenOrder"
+	// SupervisorServiceCompleteOrderProcedure is the fully-qualified name of the SupervisorService's
+	// CompleteOrder RPC.
+	SupervisorServiceCompleteOrderProcedure = "/fenmark.v1.SupervisorService/CompleteOrder"
+	// SupervisorServiceCancelOrderProcedure is the fully-qualified name of the SupervisorService's
+	// CancelOrder RPC.
+	SupervisorServiceCancelOrderProcedure = "/fenmark.v1.SupervisorService/CancelOrder"
 	// SupervisorServiceCancelWriteProcedure is the fully-qualified name of the SupervisorService's
 	// CancelWrite RPC.
 	SupervisorServiceCancelWriteProcedure = "/fenmark.v1.SupervisorService/CancelWrite"
@@ -105,6 +117,8 @@ type SupervisorServiceClient interface {
 	ListOutages(context.Context, *v1.ListOutagesRequest) (*v1.ListOutagesResponse, error)
 	// Returns the modes and the forecast in force.
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
+	// Returns the open switching orders.
+	ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error)
 	// Blocks closes from its commit. The tag protects a crew once it is confirmed.
 	PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error)
 	ReleaseTag(context.Context, *v1.ReleaseTagRequest) (*v1.WriteResponse, error)
@@ -125,6 +139,12 @@ type SupervisorServiceClient interface {
 	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.WriteResponse, error)
 	// Marks an indicator as bad or good, or a stuck switch as fixed.
 	MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error)
+	// Declares manual work. Automation stays out of its zones until the order ends. It does not replace a tag.
+	OpenOrder(context.Context, *v1.OpenOrderRequest) (*v1.WriteResponse, error)
+	// Ends an order, and records the final positions of its switches that have no controller.
+	CompleteOrder(context.Context, *v1.CompleteOrderRequest) (*v1.WriteResponse, error)
+	// Ends an order, and states that each of its switches is in its recorded position.
+	CancelOrder(context.Context, *v1.CancelOrderRequest) (*v1.WriteResponse, error)
 	// Settles a write whose outcome is unknown. If it has committed, this returns its
 	// response. Otherwise the response is cancelled, and the write can no longer take effect.
 	// It is refused as unsafe if the write may have committed before the last 10,000, whose responses are kept.
@@ -176,6 +196,12 @@ func NewSupervisorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+SupervisorServiceGetSettingsProcedure,
 			connect.WithSchema(supervisorServiceMethods.ByName("GetSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		listOrders: connect.NewClient[v1.ListOrdersRequest, v1.ListOrdersResponse](
+			httpClient,
+			baseURL+SupervisorServiceListOrdersProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("ListOrders")),
 			connect.WithClientOptions(opts...),
 		),
 		placeTag: connect.NewClient[v1.PlaceTagRequest, v1.WriteResponse](
@@ -250,6 +276,24 @@ func NewSupervisorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(supervisorServiceMethods.ByName("MarkSwitch")),
 			connect.WithClientOptions(opts...),
 		),
+		openOrder: connect.NewClient[v1.OpenOrderRequest, v1.WriteResponse](
+			httpClient,
+			baseURL+SupervisorServiceOpenOrderProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("OpenOrder")),
+			connect.WithClientOptions(opts...),
+		),
+		completeOrder: connect.NewClient[v1.CompleteOrderRequest, v1.WriteResponse](
+			httpClient,
+			baseURL+SupervisorServiceCompleteOrderProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("CompleteOrder")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelOrder: connect.NewClient[v1.CancelOrderRequest, v1.WriteResponse](
+			httpClient,
+			baseURL+SupervisorServiceCancelOrderProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("CancelOrder")),
+			connect.WithClientOptions(opts...),
+		),
 		cancelWrite: connect.NewClient[v1.CancelWriteRequest, v1.WriteResponse](
 			httpClient,
 			baseURL+SupervisorServiceCancelWriteProcedure,
@@ -267,6 +311,7 @@ type supervisorServiceClient struct {
 	listTags          *connect.Client[v1.ListTagsRequest, v1.ListTagsResponse]
 	listOutages       *connect.Client[v1.ListOutagesRequest, v1.ListOutagesResponse]
 	getSettings       *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
+	listOrders        *connect.Client[v1.ListOrdersRequest, v1.ListOrdersResponse]
 	placeTag          *connect.Client[v1.PlaceTagRequest, v1.WriteResponse]
 	releaseTag        *connect.Client[v1.ReleaseTagRequest, v1.WriteResponse]
 	reportRepair      *connect.Client[v1.ReportRepairRequest, v1.WriteResponse]
@@ -279,6 +324,9 @@ type supervisorServiceClient struct {
 	probeSegment      *connect.Client[v1.ProbeSegmentRequest, v1.WriteResponse]
 	releaseHold       *connect.Client[v1.ReleaseHoldRequest, v1.WriteResponse]
 	markSwitch        *connect.Client[v1.MarkSwitchRequest, v1.WriteResponse]
+	openOrder         *connect.Client[v1.OpenOrderRequest, v1.WriteResponse]
+	completeOrder     *connect.Client[v1.CompleteOrderRequest, v1.WriteResponse]
+	cancelOrder       *connect.Client[v1.CancelOrderRequest, v1.WriteResponse]
 	cancelWrite       *connect.Client[v1.CancelWriteRequest, v1.WriteResponse]
 }
 
@@ -330,6 +378,15 @@ func (c *supervisorServiceClient) ListOutages(ctx context.Context, req *v1.ListO
 // GetSettings calls fenmark.v1.SupervisorService.GetSettings.
 func (c *supervisorServiceClient) GetSettings(ctx context.Context, req *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
 	response, err := c.getSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOrders calls fenmark.v1.SupervisorService.ListOrders.
+func (c *supervisorServiceClient) ListOrders(ctx context.Context, req *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error) {
+	response, err := c.listOrders.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -444,6 +501,33 @@ func (c *supervisorServiceClient) MarkSwitch(ctx context.Context, req *v1.MarkSw
 	return nil, err
 }
 
+// OpenOrder calls fenmark.v1.SupervisorService.OpenOrder.
+func (c *supervisorServiceClient) OpenOrder(ctx context.Context, req *v1.OpenOrderRequest) (*v1.WriteResponse, error) {
+	response, err := c.openOrder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CompleteOrder calls fenmark.v1.SupervisorService.CompleteOrder.
+func (c *supervisorServiceClient) CompleteOrder(ctx context.Context, req *v1.CompleteOrderRequest) (*v1.WriteResponse, error) {
+	response, err := c.completeOrder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelOrder calls fenmark.v1.SupervisorService.CancelOrder.
+func (c *supervisorServiceClient) CancelOrder(ctx context.Context, req *v1.CancelOrderRequest) (*v1.WriteResponse, error) {
+	response, err := c.cancelOrder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CancelWrite calls fenmark.v1.SupervisorService.CancelWrite.
 func (c *supervisorServiceClient) CancelWrite(ctx context.Context, req *v1.CancelWriteRequest) (*v1.WriteResponse, error) {
 	response, err := c.cancelWrite.CallUnary(ctx, connect.NewRequest(req))
@@ -466,6 +550,8 @@ type SupervisorServiceHandler interface {
 	ListOutages(context.Context, *v1.ListOutagesRequest) (*v1.ListOutagesResponse, error)
 	// Returns the modes and the forecast in force.
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
+	// Returns the open switching orders.
+	ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error)
 	// Blocks closes from its commit. The tag protects a crew once it is confirmed.
 	PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error)
 	ReleaseTag(context.Context, *v1.ReleaseTagRequest) (*v1.WriteResponse, error)
@@ -486,6 +572,12 @@ type SupervisorServiceHandler interface {
 	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.WriteResponse, error)
 	// Marks an indicator as bad or good, or a stuck switch as fixed.
 	MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error)
+	// Declares manual work. Automation stays out of its zones until the order ends. It does not replace a tag.
+	OpenOrder(context.Context, *v1.OpenOrderRequest) (*v1.WriteResponse, error)
+	// Ends an order, and records the final positions of its switches that have no controller.
+	CompleteOrder(context.Context, *v1.CompleteOrderRequest) (*v1.WriteResponse, error)
+	// Ends an order, and states that each of its switches is in its recorded position.
+	CancelOrder(context.Context, *v1.CancelOrderRequest) (*v1.WriteResponse, error)
 	// Settles a write whose outcome is unknown. If it has committed, this returns its
 	// response. Otherwise the response is cancelled, and the write can no longer take effect.
 	// It is refused as unsafe if the write may have committed before the last 10,000, whose responses are kept.
@@ -533,6 +625,12 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 		SupervisorServiceGetSettingsProcedure,
 		svc.GetSettings,
 		connect.WithSchema(supervisorServiceMethods.ByName("GetSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	supervisorServiceListOrdersHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceListOrdersProcedure,
+		svc.ListOrders,
+		connect.WithSchema(supervisorServiceMethods.ByName("ListOrders")),
 		connect.WithHandlerOptions(opts...),
 	)
 	supervisorServicePlaceTagHandler := connect.NewUnaryHandlerSimple(
@@ -607,6 +705,24 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 		connect.WithSchema(supervisorServiceMethods.ByName("MarkSwitch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	supervisorServiceOpenOrderHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceOpenOrderProcedure,
+		svc.OpenOrder,
+		connect.WithSchema(supervisorServiceMethods.ByName("OpenOrder")),
+		connect.WithHandlerOptions(opts...),
+	)
+	supervisorServiceCompleteOrderHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceCompleteOrderProcedure,
+		svc.CompleteOrder,
+		connect.WithSchema(supervisorServiceMethods.ByName("CompleteOrder")),
+		connect.WithHandlerOptions(opts...),
+	)
+	supervisorServiceCancelOrderHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceCancelOrderProcedure,
+		svc.CancelOrder,
+		connect.WithSchema(supervisorServiceMethods.ByName("CancelOrder")),
+		connect.WithHandlerOptions(opts...),
+	)
 	supervisorServiceCancelWriteHandler := connect.NewUnaryHandlerSimple(
 		SupervisorServiceCancelWriteProcedure,
 		svc.CancelWrite,
@@ -627,6 +743,8 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 			supervisorServiceListOutagesHandler.ServeHTTP(w, r)
 		case SupervisorServiceGetSettingsProcedure:
 			supervisorServiceGetSettingsHandler.ServeHTTP(w, r)
+		case SupervisorServiceListOrdersProcedure:
+			supervisorServiceListOrdersHandler.ServeHTTP(w, r)
 		case SupervisorServicePlaceTagProcedure:
 			supervisorServicePlaceTagHandler.ServeHTTP(w, r)
 		case SupervisorServiceReleaseTagProcedure:
@@ -651,6 +769,12 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 			supervisorServiceReleaseHoldHandler.ServeHTTP(w, r)
 		case SupervisorServiceMarkSwitchProcedure:
 			supervisorServiceMarkSwitchHandler.ServeHTTP(w, r)
+		case SupervisorServiceOpenOrderProcedure:
+			supervisorServiceOpenOrderHandler.ServeHTTP(w, r)
+		case SupervisorServiceCompleteOrderProcedure:
+			supervisorServiceCompleteOrderHandler.ServeHTTP(w, r)
+		case SupervisorServiceCancelOrderProcedure:
+			supervisorServiceCancelOrderHandler.ServeHTTP(w, r)
 		case SupervisorServiceCancelWriteProcedure:
 			supervisorServiceCancelWriteHandler.ServeHTTP(w, r)
 		default:
@@ -684,6 +808,10 @@ func (UnimplementedSupervisorServiceHandler) ListOutages(context.Context, *v1.Li
 
 func (UnimplementedSupervisorServiceHandler) GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.GetSettings is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.ListOrders is not implemented"))
 }
 
 func (UnimplementedSupervisorServiceHandler) PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error) {
@@ -732,6 +860,18 @@ func (UnimplementedSupervisorServiceHandler) ReleaseHold(context.Context, *v1.Re
 
 func (UnimplementedSupervisorServiceHandler) MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.MarkSwitch is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) OpenOrder(context.Context, *v1.OpenOrderRequest) (*v1.WriteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.OpenOrder is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) CompleteOrder(context.Context, *v1.CompleteOrderRequest) (*v1.WriteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.CompleteOrder is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) CancelOrder(context.Context, *v1.CancelOrderRequest) (*v1.WriteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.CancelOrder is not implemented"))
 }
 
 func (UnimplementedSupervisorServiceHandler) CancelWrite(context.Context, *v1.CancelWriteRequest) (*v1.WriteResponse, error) {

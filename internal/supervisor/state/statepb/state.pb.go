@@ -324,7 +324,8 @@ type Entry struct {
 	FailedTests  []*FailedTest  `protobuf:"bytes,10,rep,name=failed_tests,json=failedTests,proto3" json:"failedTests,omitempty"`
 	Policy       *Policy        `protobuf:"bytes,11,opt,name=policy,proto3" json:"policy,omitempty"`
 	Receipts     []*Receipt     `protobuf:"bytes,12,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// Tags and failed tests to delete.
+	Orders       []*Order       `protobuf:"bytes,30,rep,name=orders,proto3" json:"orders,omitempty"`
+	// Tags, failed tests and orders to delete.
 	RemovedIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removedIds,omitempty"`
 	// In a snapshot: the highest version among pruned plans.
 	PrunedVersion uint64 `protobuf:"varint,14,opt,name=pruned_version,json=prunedVersion,proto3" json:"prunedVersion,omitempty"`
@@ -441,6 +442,13 @@ func (x *Entry) GetPolicy() *Policy {
 func (x *Entry) GetReceipts() []*Receipt {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *Entry) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
 	}
 	return nil
 }
@@ -1544,6 +1552,10 @@ type Segment struct {
 	// The interruptions of live customers for this segment's outage, by transfers and by retests.
 	Transfers *Backoff `protobuf:"bytes,100,opt,name=transfers,proto3" json:"transfers,omitempty"`
 	Retests   *Backoff `protobuf:"bytes,101,opt,name=retests,proto3" json:"retests,omitempty"`
+	// The last repair report said that the crew found a fault here.
+	FaultFound bool `protobuf:"varint,180,opt,name=fault_found,json=faultFound,proto3" json:"faultFound,omitempty"`
+	// It lies behind a fuse in a zone whose trunk was reported with no fault found, so it may hold that zone's fault.
+	Unpatrolled bool `protobuf:"varint,181,opt,name=unpatrolled,proto3" json:"unpatrolled,omitempty"`
 	// The latest searches whose retests have interrupted this segment, oldest first.
 	RetestInterruptions []*RetestInterruptions `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
 }
@@ -1741,6 +1753,20 @@ func (x *Segment) GetRetests() *Backoff {
 		return x.Retests
 	}
 	return nil
+}
+
+func (x *Segment) GetFaultFound() bool {
+	if x != nil {
+		return x.FaultFound
+	}
+	return false
+}
+
+func (x *Segment) GetUnpatrolled() bool {
+	if x != nil {
+		return x.Unpatrolled
+	}
+	return false
 }
 
 func (x *Segment) GetRetestInterruptions() []*RetestInterruptions {
@@ -2073,6 +2099,8 @@ type Plan struct {
 	// With needs_approval: the segments that its unfinished closes would energize, and those that an operator has approved. Both are sorted.
 	Pickups         []int32 `protobuf:"varint,71,rep,packed,name=pickups,proto3" json:"pickups,omitempty"`
 	ApprovedPickups []int32 `protobuf:"varint,72,rep,packed,name=approved_pickups,json=approvedPickups,proto3" json:"approvedPickups,omitempty"`
+	// The steps whose switches a change of the model has removed. Only a finished plan has any.
+	RemovedSteps []*RemovedStep `protobuf:"bytes,180,rep,name=removed_steps,json=removedSteps,proto3" json:"removedSteps,omitempty"`
 }
 
 func (x *Plan) Reset() {
@@ -2184,6 +2212,160 @@ func (x *Plan) GetApprovedPickups() []int32 {
 		return x.ApprovedPickups
 	}
 	return nil
+}
+
+func (x *Plan) GetRemovedSteps() []*RemovedStep {
+	if x != nil {
+		return x.RemovedSteps
+	}
+	return nil
+}
+
+type RemovedStep struct {
+	unknownFields []byte
+	SwitchId      string `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switchId,omitempty"`
+	// The index that it had in Plan.steps. Inserting the last RemovedStep first restores the original order.
+	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Step  *Step  `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+}
+
+func (x *RemovedStep) Reset() {
+	*x = RemovedStep{}
+}
+
+func (*RemovedStep) ProtoMessage() {}
+
+func (x *RemovedStep) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *RemovedStep) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RemovedStep) GetStep() *Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+// Order is an open switching order: manual work that people have declared.
+type Order struct {
+	unknownFields []byte
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Holder        string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	OpenedWallMs  int64  `protobuf:"varint,4,opt,name=opened_wall_ms,json=openedWallMs,proto3" json:"openedWallMs,omitempty"`
+	// The log time at which it was opened, and the time after that at which it is overdue.
+	OpenedMs   uint64       `protobuf:"varint,5,opt,name=opened_ms,json=openedMs,proto3" json:"openedMs,omitempty"`
+	DurationMs uint64       `protobuf:"varint,6,opt,name=duration_ms,json=durationMs,proto3" json:"durationMs,omitempty"`
+	Steps      []*OrderStep `protobuf:"bytes,7,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The segments of its zones, ascending.
+	Segments []int32 `protobuf:"varint,8,rep,packed,name=segments,proto3" json:"segments,omitempty"`
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Order) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Order) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Order) GetOpenedWallMs() int64 {
+	if x != nil {
+		return x.OpenedWallMs
+	}
+	return 0
+}
+
+func (x *Order) GetOpenedMs() uint64 {
+	if x != nil {
+		return x.OpenedMs
+	}
+	return 0
+}
+
+func (x *Order) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Order) GetSteps() []*OrderStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Order) GetSegments() []int32 {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+type OrderStep struct {
+	unknownFields []byte
+	Switch        int32 `protobuf:"varint,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	Close         bool  `protobuf:"varint,2,opt,name=close,proto3" json:"close,omitempty"`
+	// A person has marked the switch in this position.
+	Marked bool `protobuf:"varint,3,opt,name=marked,proto3" json:"marked,omitempty"`
+}
+
+func (x *OrderStep) Reset() {
+	*x = OrderStep{}
+}
+
+func (*OrderStep) ProtoMessage() {}
+
+func (x *OrderStep) GetSwitch() int32 {
+	if x != nil {
+		return x.Switch
+	}
+	return 0
+}
+
+func (x *OrderStep) GetClose() bool {
+	if x != nil {
+		return x.Close
+	}
+	return false
+}
+
+func (x *OrderStep) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
 }
 
 type Tag struct {
@@ -3037,6 +3219,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.FailedTests = protobuf_go_lite.CloneVTSlice(m.FailedTests)
 	r.Policy = protobuf_go_lite.CloneVTValue(m.Policy)
 	r.Receipts = protobuf_go_lite.CloneVTSlice(m.Receipts)
+	r.Orders = protobuf_go_lite.CloneVTSlice(m.Orders)
 	r.RemovedIds = protobuf_go_lite.CloneSlice(m.RemovedIds)
 	r.ExpiredKeys = protobuf_go_lite.CloneBytes(m.ExpiredKeys)
 	r.OutageCorrections = protobuf_go_lite.CloneVTSlice(m.OutageCorrections)
@@ -3373,6 +3556,8 @@ func (m *Segment) CloneVT() *Segment {
 	r.RepairedMs = m.RepairedMs
 	r.AssumedSupplyMs = m.AssumedSupplyMs
 	r.Probed = m.Probed
+	r.FaultFound = m.FaultFound
+	r.Unpatrolled = m.Unpatrolled
 	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
 	r.LossClocks = protobuf_go_lite.CloneVTSlice(m.LossClocks)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
@@ -3514,6 +3699,7 @@ func (m *Plan) CloneVT() *Plan {
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Pickups = protobuf_go_lite.CloneSlice(m.Pickups)
 	r.ApprovedPickups = protobuf_go_lite.CloneSlice(m.ApprovedPickups)
+	r.RemovedSteps = protobuf_go_lite.CloneVTSlice(m.RemovedSteps)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3521,6 +3707,65 @@ func (m *Plan) CloneVT() *Plan {
 }
 
 func (m *Plan) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RemovedStep) CloneVT() *RemovedStep {
+	if m == nil {
+		return (*RemovedStep)(nil)
+	}
+	r := new(RemovedStep)
+	r.SwitchId = m.SwitchId
+	r.Index = m.Index
+	r.Step = protobuf_go_lite.CloneVTValue(m.Step)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RemovedStep) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Order) CloneVT() *Order {
+	if m == nil {
+		return (*Order)(nil)
+	}
+	r := new(Order)
+	r.Id = m.Id
+	r.Holder = m.Holder
+	r.Reason = m.Reason
+	r.OpenedWallMs = m.OpenedWallMs
+	r.OpenedMs = m.OpenedMs
+	r.DurationMs = m.DurationMs
+	r.Steps = protobuf_go_lite.CloneVTSlice(m.Steps)
+	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Order) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *OrderStep) CloneVT() *OrderStep {
+	if m == nil {
+		return (*OrderStep)(nil)
+	}
+	r := new(OrderStep)
+	r.Switch = m.Switch
+	r.Close = m.Close
+	r.Marked = m.Marked
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *OrderStep) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -3840,6 +4085,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.Orders) > 0 {
+		for iNdEx := len(m.Orders) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Orders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.Observations) > 0 {
 		for iNdEx := len(m.Observations) - 1; iNdEx >= 0; iNdEx-- {
@@ -5083,6 +5342,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.Unpatrolled {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Unpatrolled)
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.FaultFound {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.FaultFound)
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LowLoad != nil {
 		size, err := m.LowLoad.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5647,6 +5920,20 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.RemovedSteps) > 0 {
+		for iNdEx := len(m.RemovedSteps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RemovedSteps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.Incident != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Incident))
 		i--
@@ -5736,6 +6023,184 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Id != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RemovedStep) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RemovedStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RemovedStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Step != nil {
+		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Index != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.SwitchId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SwitchId)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Order) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Order) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Segments) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Segments)
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.Steps) > 0 {
+		for iNdEx := len(m.Steps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Steps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if m.DurationMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DurationMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.OpenedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenedMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.OpenedWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenedWallMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Reason) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Reason)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Holder) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Holder)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Id != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OrderStep) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OrderStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OrderStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Marked {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Marked)
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Close {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Close)
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Switch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Switch))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -6687,6 +7152,10 @@ func (m *Entry) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	for _, e := range m.Orders {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuredVersion)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
 	for _, e := range m.OutageCorrections {
@@ -7002,6 +7471,8 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.LowLoad.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.FaultFound)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Unpatrolled)
 	for _, e := range m.RetestInterruptions {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -7119,6 +7590,60 @@ func (m *Plan) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(2, m.ApprovedPickups)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.FeederId)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Incident)
+	for _, e := range m.RemovedSteps {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RemovedStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SwitchId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
+	if m.Step != nil {
+		l = m.Step.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Order) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Holder)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Reason)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenedWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DurationMs)
+	for _, e := range m.Steps {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Segments)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OrderStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Close)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Marked)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7605,6 +8130,19 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Observations = append(m.Observations, &Observation{})
 			if err := m.Observations[len(m.Observations)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Orders", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Orders = append(m.Orders, &Order{})
+			if err := m.Orders[len(m.Orders)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9656,6 +10194,26 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FaultFound", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FaultFound = bool(v)
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unpatrolled", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Unpatrolled = bool(v)
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetestInterruptions", wireType)
@@ -10423,6 +10981,307 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSteps", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RemovedSteps = append(m.RemovedSteps, &RemovedStep{})
+			if err := m.RemovedSteps[len(m.RemovedSteps)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RemovedStep) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RemovedStep: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RemovedStep: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SwitchId = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			m.Index, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Step", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Step == nil {
+				m.Step = &Step{}
+			}
+			if err := m.Step.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Order) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Order: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Order: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			m.Id, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Holder = v
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Reason = v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedWallMs", wireType)
+			}
+			m.OpenedWallMs = 0
+			m.OpenedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedMs", wireType)
+			}
+			m.OpenedMs = 0
+			m.OpenedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurationMs", wireType)
+			}
+			m.DurationMs = 0
+			m.DurationMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steps", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Steps = append(m.Steps, &OrderStep{})
+			if err := m.Steps[len(m.Steps)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Segments = append(m.Segments, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Segments) == 0 {
+					m.Segments = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Segments = append(m.Segments, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Segments", wireType)
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OrderStep) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OrderStep: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OrderStep: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Switch", wireType)
+			}
+			m.Switch = 0
+			m.Switch, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Close", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Close = bool(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marked", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Marked = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
