@@ -59,6 +59,8 @@ func (s *pathSearch) describeBlocking(g *group) string {
 		return g.obstacle
 	case result.path != nil, s.isAbandoned():
 		return ""
+	case result.rejection == nil && s.hasTaggedSupply:
+		return "no path of healthy segments and operable switches exists, or each draws its supply through a tag"
 	case result.rejection == nil:
 		return "no path of healthy segments and operable switches is within the limits, or none exists"
 	case result.rejection.err != nil:
@@ -93,7 +95,7 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 	switch {
 	case len(state.faults) > 0:
 		return fmt.Sprintf("segment %q is not healthy", id)
-	case state.confirmedTags > 0 || operations.tags[segment].contains(r.now):
+	case r.isTagged(segment):
 		return fmt.Sprintf("segment %q is tagged", id)
 	case o.hold != nil:
 		return fmt.Sprintf("segment %q is held by an operator or a crew", id)

@@ -101,10 +101,10 @@ const (
 )
 
 // wasForecastWrong reports that a forecast with an error in direction may have been in force at time t, or up to maxAge before it.
-// Where less load can mean more current, an error in either direction counts.
+// Where less load can break a limit, an error in either direction counts.
 func (r *replay) wasForecastWrong(direction forecastError, t, maxAge time.Duration) bool {
 	periods := r.timeline.operations.wrongForecast[direction]
-	if r.canReverseFlow {
+	if r.isLightLoadLimiting {
 		periods = slices.Concat(r.timeline.operations.wrongForecast[:]...)
 	}
 	return slices.ContainsFunc(periods, func(period interval) bool { return period.start <= t && t-maxAge < period.end })

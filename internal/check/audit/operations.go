@@ -51,7 +51,7 @@ type operations struct {
 	// notRestored and notSupplying list, for each feeder, when its mode forbids
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
-	// tags lists each segment's tag events, by schedule.
+	// tags lists each segment's tag events, by schedule. It has a key for each segment that is ever tagged.
 	tags map[grid.SegmentIndex]intervalSet
 
 	// closePlannedAt is when a plan with a close of the switch was last seen.
@@ -123,6 +123,8 @@ func (t *timeline) collectWrites(d *runData) {
 			if record.SentT == 0 { // Only the record of a patrol, which requests no return, has SentT.
 				o.repairAnswers[record.Bus] = append(o.repairAnswers[record.Bus], record.T)
 			}
+		case trace.TypeTagConfirmed:
+			o.tags[d.model.GetSegmentOfBus(record.Bus)] = nil
 		case trace.TypePlan:
 			o.addSighting(d.model, record)
 		}

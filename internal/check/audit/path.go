@@ -24,6 +24,8 @@ type pathSearch struct {
 	results        []searchResult
 	unreachedCount int
 	loadFlowCount  int
+	// hasTaggedSupply: a live segment beside the region began no path, because its supply passes through a tag.
+	hasTaggedSupply bool
 
 	// The present path begins on feeder, and enters pathGroups[i] through pathSwitches[i].
 	feeder       grid.FeederIndex
@@ -66,7 +68,9 @@ func (s *pathSearch) findPaths() {
 			if s.feeder = s.segments[e.beyond].supplier; s.feeder == grid.None {
 				s.feeder = s.model.Switches[e.index].Heads
 			}
-			if !s.timeline.operations.notSupplying[s.feeder].contains(s.now) {
+			if s.isSuppliedThroughTag(e.beyond) {
+				s.hasTaggedSupply = true
+			} else if !s.timeline.operations.notSupplying[s.feeder].contains(s.now) {
 				s.extendPath(e.index, g)
 			}
 		}
@@ -193,7 +197,7 @@ func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejecti
 		}
 	}
 	// Load above the forecast can offset reverse flow, but promise 3 applies at the forecast.
-	if c.withUnforecast && s.canReverseFlow {
+	if c.withUnforecast && s.isLightLoadLimiting {
 		c.withUnforecast = false
 		return s.checkLoadCase(source, c)
 	}

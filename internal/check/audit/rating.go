@@ -30,6 +30,8 @@ const (
 	kindLine
 	kindSwitch
 	kindBus
+	// kindBusMaximum is a bus's voltage against max_voltage_pu, and kindBus against min_voltage_pu.
+	kindBusMaximum
 	// kindCollapse stands for a source whose load flow has no solution.
 	kindCollapse
 )
@@ -49,8 +51,11 @@ type loading struct {
 }
 
 func (l loading) breaksLimit(m margin) bool {
-	if l.kind == kindBus {
+	switch l.kind {
+	case kindBus:
 		return l.value < l.limit+m.voltagePU
+	case kindBusMaximum:
+		return l.value > l.limit-m.voltagePU
 	}
 	return l.value > l.limit*(1-m.rating)
 }
@@ -65,6 +70,9 @@ func (r *replay) describeLoading(l loading) (id, text string) {
 	case kindBus:
 		id = m.Buses[l.index].ID
 		return id, fmt.Sprintf("bus %q at %.4f pu, against a minimum of %.4f pu", id, l.value, l.limit)
+	case kindBusMaximum:
+		id = m.Buses[l.index].ID
+		return id, fmt.Sprintf("bus %q at %.4f pu, against a maximum of %.4f pu", id, l.value, l.limit)
 	case kindSource:
 		id = m.Sources[l.index].ID
 	case kindFeeder:
@@ -123,6 +131,7 @@ func (r *replay) solveLoadings(source grid.SourceIndex, feeder grid.FeederIndex,
 			add(kindSwitch, int32(node.Switch), node.Amps, m.Switches[node.Switch].RatingA, normalSource)
 		}
 		add(kindBus, int32(node.Bus), node.VoltagePU, m.MinVoltagePU, normalSource)
+		add(kindBusMaximum, int32(node.Bus), node.VoltagePU, m.MaxVoltagePU, normalSource)
 	}
 	return kept, nil
 }
@@ -190,6 +199,9 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 	// before has no closed switch that after lacks, so it has no loop either.
 	brokenBefore, _ := r.findBrokenLimits(source, feeder, before, noMargin)
 	for _, l := range broken {
+		if l.kind == kindBusMaximum {
+			continue
+		}
 		i := slices.IndexFunc(brokenBefore, func(earlier loading) bool { return earlier.element == l.element })
 		if i < 0 || (loading{element: l.element, value: l.value, limit: brokenBefore[i].value}).breaksLimit(noMargin) {
 			return l, true
@@ -250,7 +262,7 @@ func (r *replay) checkForecastStep(previousScale, scale float64) {
 
 // checkColdLoadEnd checks promise 3 on the island of a segment whose cold load ends now.
 func (r *replay) checkColdLoadEnd(segment grid.SegmentIndex) {
-	if !r.canReverseFlow || !r.segments[segment].live {
+	if !r.isLightLoadLimiting || !r.segments[segment].live {
 		return
 	}
 	if source := r.getSupplyingSource(segment); r.coldLoadCheckedAt[source] != r.now {
@@ -284,6 +296,19 @@ func (r *replay) checkLoadChange(source grid.SourceIndex, before loadCase, chang
 	r.summary.addViolation(Ratings, r.now, []string{id}, "%s left %s", change, text)
 }
 
+// canApproachMaxVoltage reports whether a source's voltage and the lines' ratios can leave a bus without its margin
+// to max_voltage_pu. The voltage is then highest at the lightest load.
+func canApproachMaxVoltage(model *grid.Model) bool {
+	highestPU := 0.0
+	for _, source := range model.Sources {
+		highestPU = max(highestPU, source.VoltagePU)
+	}
+	for _, line := range model.Lines {
+		highestPU *= max(line.Ratio, 1/line.Ratio)
+	}
+	return highestPU > model.MaxVoltagePU-restorationMargin.voltagePU
+}
+
 // canReverseFlow reports charging or negative load, with which less load can mean more current.
 func canReverseFlow(model *grid.Model) bool {
 	return slices.ContainsFunc(model.Lines, func(line grid.Line) bool { return line.BMicroS != 0 }) ||
@@ -296,7 +321,7 @@ func (r *replay) getPresentLevel() loadLevel { return loadLevel{scale: r.scenari
 func (r *replay) listLoadLevels() (levels []loadLevel) {
 	for _, scale := range slices.Backward(r.scenario.Load.ListScalesFrom(r.now)) {
 		levels = append(levels, loadLevel{scale: scale})
-		if r.canReverseFlow {
+		if r.isLightLoadLimiting {
 			levels = append(levels, loadLevel{scale, true})
 		}
 	}

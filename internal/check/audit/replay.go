@@ -43,7 +43,8 @@ type replay struct {
 	switchedFeeders []bool
 	// coldLoadCheckedAt holds, by source, the last time at which a cold load ended on its island.
 	coldLoadCheckedAt []time.Duration
-	canReverseFlow    bool
+	// isLightLoadLimiting: less load can break a limit.
+	isLightLoadLimiting bool
 
 	watchers      watchers
 	solver        *powerflow.Solver
@@ -114,18 +115,18 @@ type switchState struct {
 
 func newReplay(d *runData) *replay {
 	r := &replay{
-		runData:           d,
-		segments:          make([]segmentState, len(d.model.Segments)),
-		switches:          make([]switchState, len(d.model.Switches)),
-		operatorRequests:  map[grid.SwitchIndex][]int{},
-		personMoves:       map[*trace.Record]bool{},
-		coldLoadCheckedAt: make([]time.Duration, len(d.model.Sources)),
-		canReverseFlow:    canReverseFlow(d.model),
-		switchedFeeders:   make([]bool, len(d.model.Feeders)),
-		inDoubtBySource:   make([][]grid.SwitchIndex, len(d.model.Sources)),
-		watchers:          newWatchers(d.model),
-		solver:            powerflow.NewSolver(d.model),
-		normalExcess:      map[normalKey]map[element]float64{},
+		runData:             d,
+		segments:            make([]segmentState, len(d.model.Segments)),
+		switches:            make([]switchState, len(d.model.Switches)),
+		operatorRequests:    map[grid.SwitchIndex][]int{},
+		personMoves:         map[*trace.Record]bool{},
+		coldLoadCheckedAt:   make([]time.Duration, len(d.model.Sources)),
+		isLightLoadLimiting: canReverseFlow(d.model) || canApproachMaxVoltage(d.model),
+		switchedFeeders:     make([]bool, len(d.model.Feeders)),
+		inDoubtBySource:     make([][]grid.SwitchIndex, len(d.model.Sources)),
+		watchers:            newWatchers(d.model),
+		solver:              powerflow.NewSolver(d.model),
+		normalExcess:        map[normalKey]map[element]float64{},
 	}
 	for index := range r.switches {
 		r.switches[index] = switchState{closed: !d.model.Switches[index].NormallyOpen, movedAt: -forever, isOperable: d.model.Switches[index].Remote}
