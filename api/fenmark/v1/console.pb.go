@@ -903,9 +903,11 @@ type Alarm struct {
 	// For dead segments: as in DeadSegment.
 	Cause string `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`
 	// For a fault, once it has been ranked.
-	Repair        *Repair `protobuf:"bytes,15,opt,name=repair,proto3" json:"repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Repair *Repair `protobuf:"bytes,15,opt,name=repair,proto3" json:"repair,omitempty"`
+	// For the kind possible_trip.
+	LateralIncident *LateralIncident `protobuf:"bytes,30,opt,name=lateral_incident,json=lateralIncident,proto3" json:"lateral_incident,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Alarm) Reset() {
@@ -1039,6 +1041,13 @@ func (x *Alarm) GetCause() string {
 func (x *Alarm) GetRepair() *Repair {
 	if x != nil {
 		return x.Repair
+	}
+	return nil
+}
+
+func (x *Alarm) GetLateralIncident() *LateralIncident {
+	if x != nil {
+		return x.LateralIncident
 	}
 	return nil
 }
@@ -1582,6 +1591,7 @@ type SegmentDetail struct {
 	NextAction   *NextAction `protobuf:"bytes,16,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
 	// For a faulted segment: all the segments, itself included, in which that fault may lie.
 	FaultSegments []string `protobuf:"bytes,17,rep,name=fault_segments,json=faultSegments,proto3" json:"fault_segments,omitempty"`
+	Supply        Supply   `protobuf:"varint,30,opt,name=supply,proto3,enum=fenmark.v1.Supply" json:"supply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1743,13 @@ func (x *SegmentDetail) GetFaultSegments() []string {
 		return x.FaultSegments
 	}
 	return nil
+}
+
+func (x *SegmentDetail) GetSupply() Supply {
+	if x != nil {
+		return x.Supply
+	}
+	return Supply_SUPPLY_UNSPECIFIED
 }
 
 type SwitchDetail struct {
@@ -3175,7 +3192,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x05R\n" +
 	"intervalMs\x12#\n" +
-	"\rcustomers_out\x18\x03 \x03(\x05R\fcustomersOut\"\xb2\x04\n" +
+	"\rcustomers_out\x18\x03 \x03(\x05R\fcustomersOut\"\xfa\x04\n" +
 	"\x05Alarm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x1a.fenmark.v1.Alarm.PriorityR\bpriority\x12\x12\n" +
@@ -3195,7 +3212,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\asegment\x18\f \x01(\tR\asegment\x12\x16\n" +
 	"\x06switch\x18\r \x01(\tR\x06switch\x12\x14\n" +
 	"\x05cause\x18\x0e \x01(\tR\x05cause\x12*\n" +
-	"\x06repair\x18\x0f \x01(\v2\x12.fenmark.v1.RepairR\x06repair\"^\n" +
+	"\x06repair\x18\x0f \x01(\v2\x12.fenmark.v1.RepairR\x06repair\x12F\n" +
+	"\x10lateral_incident\x18\x1e \x01(\v2\x1b.fenmark.v1.LateralIncidentR\x0flateralIncident\"^\n" +
 	"\bPriority\x12\x18\n" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPRIORITY_HIGH\x10\x01\x12\x13\n" +
@@ -3245,7 +3263,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vfrom_leader\x18\f \x01(\bR\n" +
 	"fromLeader\x121\n" +
 	"\asummary\x18\r \x01(\v2\x17.fenmark.v1.AreaSummaryR\asummary\x12)\n" +
-	"\x06alarms\x18\x0e \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\"\xf5\x03\n" +
+	"\x06alarms\x18\x0e \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\"\xa1\x04\n" +
 	"\rSegmentDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
@@ -3265,7 +3283,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\rrejected_ties\x18\x0f \x03(\tR\frejectedTies\x127\n" +
 	"\vnext_action\x18\x10 \x01(\v2\x16.fenmark.v1.NextActionR\n" +
 	"nextAction\x12%\n" +
-	"\x0efault_segments\x18\x11 \x03(\tR\rfaultSegments\"\x92\x03\n" +
+	"\x0efault_segments\x18\x11 \x03(\tR\rfaultSegments\x12*\n" +
+	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\x92\x03\n" +
 	"\fSwitchDetail\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.fenmark.v1.SwitchStateR\x05state\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12!\n" +
@@ -3482,10 +3501,12 @@ var file_fenmark_v1_console_proto_goTypes = []any{
 	(*ReplicaHealth)(nil),         // 36: fenmark.v1.ReplicaHealth
 	(Mode)(0),                     // 37: fenmark.v1.Mode
 	(*NextAction)(nil),            // 38: fenmark.v1.NextAction
-	(*Plan)(nil),                  // 39: fenmark.v1.Plan
-	(*Tag)(nil),                   // 40: fenmark.v1.Tag
-	(*SwitchState)(nil),           // 41: fenmark.v1.SwitchState
-	(*HistoryGap)(nil),            // 42: fenmark.v1.HistoryGap
+	(*LateralIncident)(nil),       // 39: fenmark.v1.LateralIncident
+	(*Plan)(nil),                  // 40: fenmark.v1.Plan
+	(*Tag)(nil),                   // 41: fenmark.v1.Tag
+	(Supply)(0),                   // 42: fenmark.v1.Supply
+	(*SwitchState)(nil),           // 43: fenmark.v1.SwitchState
+	(*HistoryGap)(nil),            // 44: fenmark.v1.HistoryGap
 }
 var file_fenmark_v1_console_proto_depIdxs = []int32{
 	35, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
@@ -3500,59 +3521,61 @@ var file_fenmark_v1_console_proto_depIdxs = []int32{
 	0,  // 9: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
 	38, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
 	13, // 11: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
-	13, // 12: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
-	8,  // 13: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
-	8,  // 14: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
-	37, // 15: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
-	37, // 16: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
-	18, // 17: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
-	19, // 18: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
-	20, // 19: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
-	39, // 20: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
-	40, // 21: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
-	8,  // 22: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
-	10, // 23: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
-	38, // 24: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
-	41, // 25: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
-	5,  // 26: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
-	23, // 27: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
-	24, // 28: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	42, // 29: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	34, // 30: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
-	1,  // 31: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
-	27, // 32: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	42, // 33: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	27, // 34: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	42, // 35: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	2,  // 36: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	42, // 37: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 38: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 39: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 40: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	14, // 41: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	16, // 42: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	11, // 43: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
-	21, // 44: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	25, // 45: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	28, // 46: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	30, // 47: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	32, // 48: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 49: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 50: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 51: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	15, // 52: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	17, // 53: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	12, // 54: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
-	22, // 55: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	26, // 56: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	29, // 57: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	31, // 58: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	33, // 59: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	49, // [49:60] is the sub-list for method output_type
-	38, // [38:49] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	39, // 12: fenmark.v1.Alarm.lateral_incident:type_name -> fenmark.v1.LateralIncident
+	13, // 13: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
+	8,  // 14: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
+	8,  // 15: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
+	37, // 16: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
+	37, // 17: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
+	18, // 18: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
+	19, // 19: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
+	20, // 20: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
+	40, // 21: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
+	41, // 22: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
+	8,  // 23: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
+	10, // 24: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
+	38, // 25: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
+	42, // 26: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
+	43, // 27: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
+	5,  // 28: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
+	23, // 29: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
+	24, // 30: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
+	44, // 31: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	34, // 32: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	1,  // 33: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
+	27, // 34: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
+	44, // 35: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	27, // 36: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
+	44, // 37: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	2,  // 38: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	44, // 39: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 40: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 41: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 42: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	14, // 43: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	16, // 44: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	11, // 45: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	21, // 46: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	25, // 47: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	28, // 48: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	30, // 49: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	32, // 50: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 51: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 52: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 53: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	15, // 54: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	17, // 55: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	12, // 56: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	22, // 57: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	26, // 58: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	29, // 59: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	31, // 60: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	33, // 61: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	51, // [51:62] is the sub-list for method output_type
+	40, // [40:51] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }

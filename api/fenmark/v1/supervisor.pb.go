@@ -1158,11 +1158,13 @@ func (x *ListOutagesRequest) GetBuses() []string {
 }
 
 type ListOutagesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Segments      []*DeadSegment         `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Every segment that may be dead.
+	Segments         []*DeadSegment     `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	LateralIncidents []*LateralIncident `protobuf:"bytes,30,rep,name=lateral_incidents,json=lateralIncidents,proto3" json:"lateral_incidents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListOutagesResponse) Reset() {
@@ -1205,6 +1207,13 @@ func (x *ListOutagesResponse) GetVersion() uint64 {
 func (x *ListOutagesResponse) GetSegments() []*DeadSegment {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *ListOutagesResponse) GetLateralIncidents() []*LateralIncident {
+	if x != nil {
+		return x.LateralIncidents
 	}
 	return nil
 }
@@ -2866,10 +2875,11 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x0eunacknowledged\x18\n" +
 	" \x01(\bR\x0eunacknowledged\"*\n" +
 	"\x12ListOutagesRequest\x12\x14\n" +
-	"\x05buses\x18\x01 \x03(\tR\x05buses\"d\n" +
+	"\x05buses\x18\x01 \x03(\tR\x05buses\"\xae\x01\n" +
 	"\x13ListOutagesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
-	"\bsegments\x18\x02 \x03(\v2\x17.fenmark.v1.DeadSegmentR\bsegments\"\x14\n" +
+	"\bsegments\x18\x02 \x03(\v2\x17.fenmark.v1.DeadSegmentR\bsegments\x12H\n" +
+	"\x11lateral_incidents\x18\x1e \x03(\v2\x1b.fenmark.v1.LateralIncidentR\x10lateralIncidents\"\x14\n" +
 	"\x12GetSettingsRequest\"\xe9\x03\n" +
 	"\x13GetSettingsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
@@ -3103,7 +3113,8 @@ var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(*Plan)(nil),                         // 48: fenmark.v1.Plan
 	(*Tag)(nil),                          // 49: fenmark.v1.Tag
 	(*DeadSegment)(nil),                  // 50: fenmark.v1.DeadSegment
-	(Position)(0),                        // 51: fenmark.v1.Position
+	(*LateralIncident)(nil),              // 51: fenmark.v1.LateralIncident
+	(Position)(0),                        // 52: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	6,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
@@ -3116,90 +3127,91 @@ var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	13, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
 	49, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
 	50, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	44, // 10: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	41, // 11: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	42, // 12: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	4,  // 13: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 14: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 15: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 16: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 17: fenmark.v1.ReportRepairRequest.finding:type_name -> fenmark.v1.ReportRepairRequest.Finding
-	1,  // 18: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
-	4,  // 19: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 20: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	42, // 21: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	4,  // 22: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	44, // 23: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	4,  // 24: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 25: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	51, // 26: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	4,  // 27: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 28: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	4,  // 29: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 30: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 31: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	3,  // 32: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	43, // 33: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
-	51, // 34: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
-	33, // 35: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
-	4,  // 36: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	34, // 37: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
-	4,  // 38: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	34, // 39: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
-	4,  // 40: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	44, // 41: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	51, // 42: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
-	7,  // 43: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	9,  // 44: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	11, // 45: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	14, // 46: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	16, // 47: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	18, // 48: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	35, // 49: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
-	21, // 50: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	22, // 51: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	23, // 52: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	24, // 53: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	25, // 54: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	26, // 55: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	27, // 56: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	28, // 57: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	29, // 58: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	30, // 59: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	31, // 60: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	32, // 61: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	37, // 62: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
-	38, // 63: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
-	39, // 64: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
-	20, // 65: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	8,  // 66: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	10, // 67: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	12, // 68: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	15, // 69: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	17, // 70: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	19, // 71: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	36, // 72: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
-	5,  // 73: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	5,  // 74: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	5,  // 75: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	5,  // 76: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	5,  // 77: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	5,  // 78: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	5,  // 79: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	5,  // 80: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	5,  // 81: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	5,  // 82: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	5,  // 83: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	5,  // 84: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	5,  // 85: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
-	5,  // 86: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
-	5,  // 87: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
-	5,  // 88: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	66, // [66:89] is the sub-list for method output_type
-	43, // [43:66] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	51, // 10: fenmark.v1.ListOutagesResponse.lateral_incidents:type_name -> fenmark.v1.LateralIncident
+	44, // 11: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	41, // 12: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	42, // 13: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	4,  // 14: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 15: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 16: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 17: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 18: fenmark.v1.ReportRepairRequest.finding:type_name -> fenmark.v1.ReportRepairRequest.Finding
+	1,  // 19: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
+	4,  // 20: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 21: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	42, // 22: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	4,  // 23: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	44, // 24: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	4,  // 25: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 26: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	52, // 27: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	4,  // 28: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 29: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	4,  // 30: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 31: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 32: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	3,  // 33: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	43, // 34: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
+	52, // 35: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
+	33, // 36: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
+	4,  // 37: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	34, // 38: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
+	4,  // 39: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	34, // 40: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
+	4,  // 41: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	44, // 42: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	52, // 43: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
+	7,  // 44: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	9,  // 45: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	11, // 46: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	14, // 47: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	16, // 48: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	18, // 49: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	35, // 50: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
+	21, // 51: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	22, // 52: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	23, // 53: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	24, // 54: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	25, // 55: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	26, // 56: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	27, // 57: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	28, // 58: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	29, // 59: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	30, // 60: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	31, // 61: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	32, // 62: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	37, // 63: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
+	38, // 64: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
+	39, // 65: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
+	20, // 66: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	8,  // 67: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	10, // 68: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	12, // 69: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	15, // 70: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	17, // 71: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	19, // 72: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	36, // 73: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
+	5,  // 74: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	5,  // 75: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	5,  // 76: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	5,  // 77: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	5,  // 78: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	5,  // 79: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	5,  // 80: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	5,  // 81: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	5,  // 82: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	5,  // 83: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	5,  // 84: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	5,  // 85: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	5,  // 86: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
+	5,  // 87: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
+	5,  // 88: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
+	5,  // 89: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	67, // [67:90] is the sub-list for method output_type
+	44, // [44:67] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }

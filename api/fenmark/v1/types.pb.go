@@ -181,6 +181,60 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
+// Supply is what is known about the voltage of a segment. Treat a segment as live unless it has a confirmed tag.
+type Supply int32
+
+const (
+	Supply_SUPPLY_UNSPECIFIED Supply = 0
+	Supply_SUPPLY_LIVE        Supply = 1
+	Supply_SUPPLY_DEAD        Supply = 2
+	// It may be either.
+	Supply_SUPPLY_UNKNOWN Supply = 3
+)
+
+// Enum value maps for Supply.
+var (
+	Supply_name = map[int32]string{
+		0: "SUPPLY_UNSPECIFIED",
+		1: "SUPPLY_LIVE",
+		2: "SUPPLY_DEAD",
+		3: "SUPPLY_UNKNOWN",
+	}
+	Supply_value = map[string]int32{
+		"SUPPLY_UNSPECIFIED": 0,
+		"SUPPLY_LIVE":        1,
+		"SUPPLY_DEAD":        2,
+		"SUPPLY_UNKNOWN":     3,
+	}
+)
+
+func (x Supply) Enum() *Supply {
+	p := new(Supply)
+	*p = x
+	return p
+}
+
+func (x Supply) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Supply) Descriptor() protoreflect.EnumDescriptor {
+	return file_fenmark_v1_types_proto_enumTypes[3].Descriptor()
+}
+
+func (Supply) Type() protoreflect.EnumType {
+	return &file_fenmark_v1_types_proto_enumTypes[3]
+}
+
+func (x Supply) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Supply.Descriptor instead.
+func (Supply) EnumDescriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
 type Refusal_Code int32
 
 const (
@@ -234,11 +288,11 @@ func (x Refusal_Code) String() string {
 }
 
 func (Refusal_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[3].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (Refusal_Code) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[3]
+	return &file_fenmark_v1_types_proto_enumTypes[4]
 }
 
 func (x Refusal_Code) Number() protoreflect.EnumNumber {
@@ -327,11 +381,11 @@ func (x NextAction_Kind) String() string {
 }
 
 func (NextAction_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[4].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (NextAction_Kind) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[4]
+	return &file_fenmark_v1_types_proto_enumTypes[5]
 }
 
 func (x NextAction_Kind) Number() protoreflect.EnumNumber {
@@ -389,11 +443,11 @@ func (x Plan_State) String() string {
 }
 
 func (Plan_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[5].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (Plan_State) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[5]
+	return &file_fenmark_v1_types_proto_enumTypes[6]
 }
 
 func (x Plan_State) Number() protoreflect.EnumNumber {
@@ -455,11 +509,11 @@ func (x Plan_Purpose) String() string {
 }
 
 func (Plan_Purpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[6].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[7].Descriptor()
 }
 
 func (Plan_Purpose) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[6]
+	return &file_fenmark_v1_types_proto_enumTypes[7]
 }
 
 func (x Plan_Purpose) Number() protoreflect.EnumNumber {
@@ -510,11 +564,11 @@ func (x Step_State) String() string {
 }
 
 func (Step_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[7].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[8].Descriptor()
 }
 
 func (Step_State) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[7]
+	return &file_fenmark_v1_types_proto_enumTypes[8]
 }
 
 func (x Step_State) Number() protoreflect.EnumNumber {
@@ -1224,6 +1278,118 @@ func (x *Tag) GetSupplyUnknown() bool {
 	return false
 }
 
+// LateralIncident is fault current into a zone that stayed live: a fuse there has blown.
+type LateralIncident struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Feeder      string                 `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	SinceUnixMs int64                  `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// Those that remain to be inspected, the likeliest first.
+	Candidates []*LateralIncident_Candidate `protobuf:"bytes,4,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The fewest and the most customers that it leaves without supply, apart from those of segments that count as dead.
+	MinCustomers int32 `protobuf:"varint,5,opt,name=min_customers,json=minCustomers,proto3" json:"min_customers,omitempty"`
+	MaxCustomers int32 `protobuf:"varint,6,opt,name=max_customers,json=maxCustomers,proto3" json:"max_customers,omitempty"`
+	// The drop in load at the fault, if it was measured.
+	LoadDropKw    *float64    `protobuf:"fixed64,7,opt,name=load_drop_kw,json=loadDropKw,proto3,oneof" json:"load_drop_kw,omitempty"`
+	Text          string      `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
+	NextAction    *NextAction `protobuf:"bytes,9,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateralIncident) Reset() {
+	*x = LateralIncident{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateralIncident) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateralIncident) ProtoMessage() {}
+
+func (x *LateralIncident) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateralIncident.ProtoReflect.Descriptor instead.
+func (*LateralIncident) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LateralIncident) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *LateralIncident) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetCandidates() []*LateralIncident_Candidate {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *LateralIncident) GetMinCustomers() int32 {
+	if x != nil {
+		return x.MinCustomers
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetMaxCustomers() int32 {
+	if x != nil {
+		return x.MaxCustomers
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetLoadDropKw() float64 {
+	if x != nil && x.LoadDropKw != nil {
+		return *x.LoadDropKw
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *LateralIncident) GetNextAction() *NextAction {
+	if x != nil {
+		return x.NextAction
+	}
+	return nil
+}
+
 type DeadSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the segment's first bus.
@@ -1244,14 +1410,16 @@ type DeadSegment struct {
 	// No controller has reported it dead in the last 5 s, so it is only last known, or inferred, to be dead.
 	Unknown bool `protobuf:"varint,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// Switches that count as closed join it to a source, and it has no controller that could show whether the supply has lasted.
-	MayBeLive     bool `protobuf:"varint,13,opt,name=may_be_live,json=mayBeLive,proto3" json:"may_be_live,omitempty"`
+	MayBeLive bool `protobuf:"varint,13,opt,name=may_be_live,json=mayBeLive,proto3" json:"may_be_live,omitempty"`
+	// SUPPLY_DEAD or SUPPLY_UNKNOWN.
+	Supply        Supply `protobuf:"varint,30,opt,name=supply,proto3,enum=fenmark.v1.Supply" json:"supply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeadSegment) Reset() {
 	*x = DeadSegment{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[7]
+	mi := &file_fenmark_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1431,7 @@ func (x *DeadSegment) String() string {
 func (*DeadSegment) ProtoMessage() {}
 
 func (x *DeadSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[7]
+	mi := &file_fenmark_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1444,7 @@ func (x *DeadSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadSegment.ProtoReflect.Descriptor instead.
 func (*DeadSegment) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeadSegment) GetId() string {
@@ -1370,6 +1538,13 @@ func (x *DeadSegment) GetMayBeLive() bool {
 	return false
 }
 
+func (x *DeadSegment) GetSupply() Supply {
+	if x != nil {
+		return x.Supply
+	}
+	return Supply_SUPPLY_UNSPECIFIED
+}
+
 // ReplicaHealth is the condition of one replica. All else is unset if it is not reachable.
 type ReplicaHealth struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1388,7 +1563,7 @@ type ReplicaHealth struct {
 
 func (x *ReplicaHealth) Reset() {
 	*x = ReplicaHealth{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	mi := &file_fenmark_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1575,7 @@ func (x *ReplicaHealth) String() string {
 func (*ReplicaHealth) ProtoMessage() {}
 
 func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	mi := &file_fenmark_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1588,7 @@ func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
 func (*ReplicaHealth) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaHealth) GetReachable() bool {
@@ -1474,7 +1649,7 @@ type HistoryGap struct {
 
 func (x *HistoryGap) Reset() {
 	*x = HistoryGap{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	mi := &file_fenmark_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1661,7 @@ func (x *HistoryGap) String() string {
 func (*HistoryGap) ProtoMessage() {}
 
 func (x *HistoryGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	mi := &file_fenmark_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1674,7 @@ func (x *HistoryGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryGap.ProtoReflect.Descriptor instead.
 func (*HistoryGap) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryGap) GetFirstVersion() uint64 {
@@ -1535,6 +1710,68 @@ func (x *HistoryGap) GetOpenEnded() bool {
 		return x.OpenEnded
 	}
 	return false
+}
+
+type LateralIncident_Candidate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A fuse, or a protective switch whose controller is silent.
+	Switch string `protobuf:"bytes,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	// The customers and the nominal load that it supplies.
+	Customers     int32   `protobuf:"varint,2,opt,name=customers,proto3" json:"customers,omitempty"`
+	Kw            float64 `protobuf:"fixed64,3,opt,name=kw,proto3" json:"kw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateralIncident_Candidate) Reset() {
+	*x = LateralIncident_Candidate{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateralIncident_Candidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateralIncident_Candidate) ProtoMessage() {}
+
+func (x *LateralIncident_Candidate) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateralIncident_Candidate.ProtoReflect.Descriptor instead.
+func (*LateralIncident_Candidate) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *LateralIncident_Candidate) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *LateralIncident_Candidate) GetCustomers() int32 {
+	if x != nil {
+		return x.Customers
+	}
+	return 0
+}
+
+func (x *LateralIncident_Candidate) GetKw() float64 {
+	if x != nil {
+		return x.Kw
+	}
+	return 0
 }
 
 var File_fenmark_v1_types_proto protoreflect.FileDescriptor
@@ -1661,7 +1898,26 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x06feeder\x18\t \x01(\tR\x06feeder\x12\x12\n" +
 	"\x04live\x18\n" +
 	" \x01(\bR\x04live\x12%\n" +
-	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\"\x86\x03\n" +
+	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\"\xc6\x03\n" +
+	"\x0fLateralIncident\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\"\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12E\n" +
+	"\n" +
+	"candidates\x18\x04 \x03(\v2%.fenmark.v1.LateralIncident.CandidateR\n" +
+	"candidates\x12#\n" +
+	"\rmin_customers\x18\x05 \x01(\x05R\fminCustomers\x12#\n" +
+	"\rmax_customers\x18\x06 \x01(\x05R\fmaxCustomers\x12%\n" +
+	"\fload_drop_kw\x18\a \x01(\x01H\x00R\n" +
+	"loadDropKw\x88\x01\x01\x12\x12\n" +
+	"\x04text\x18\b \x01(\tR\x04text\x127\n" +
+	"\vnext_action\x18\t \x01(\v2\x16.fenmark.v1.NextActionR\n" +
+	"nextAction\x1aQ\n" +
+	"\tCandidate\x12\x16\n" +
+	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x1c\n" +
+	"\tcustomers\x18\x02 \x01(\x05R\tcustomers\x12\x0e\n" +
+	"\x02kw\x18\x03 \x01(\x01R\x02kwB\x0f\n" +
+	"\r_load_drop_kw\"\xb2\x03\n" +
 	"\vDeadSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x0e\n" +
@@ -1677,7 +1933,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"nextAction\x12\x12\n" +
 	"\x04held\x18\v \x01(\bR\x04held\x12\x18\n" +
 	"\aunknown\x18\f \x01(\bR\aunknown\x12\x1e\n" +
-	"\vmay_be_live\x18\r \x01(\bR\tmayBeLive\"\xc3\x01\n" +
+	"\vmay_be_live\x18\r \x01(\bR\tmayBeLive\x12*\n" +
+	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\xc3\x01\n" +
 	"\rReplicaHealth\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12%\n" +
 	"\x0efield_impaired\x18\x02 \x01(\bR\rfieldImpaired\x12\x17\n" +
@@ -1709,7 +1966,12 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_VIEWER\x10\x01\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12ROLE_ADMINISTRATOR\x10\x03B2Z0fenmark.example/fenmark/api/fenmark/v1;fenmarkv1b\x06proto3"
+	"\x12ROLE_ADMINISTRATOR\x10\x03*V\n" +
+	"\x06Supply\x12\x16\n" +
+	"\x12SUPPLY_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vSUPPLY_LIVE\x10\x01\x12\x0f\n" +
+	"\vSUPPLY_DEAD\x10\x02\x12\x12\n" +
+	"\x0eSUPPLY_UNKNOWN\x10\x03B2Z0fenmark.example/fenmark/api/fenmark/v1;fenmarkv1b\x06proto3"
 
 var (
 	file_fenmark_v1_types_proto_rawDescOnce sync.Once
@@ -1723,48 +1985,54 @@ func file_fenmark_v1_types_proto_rawDescGZIP() []byte {
 	return file_fenmark_v1_types_proto_rawDescData
 }
 
-var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fenmark_v1_types_proto_goTypes = []any{
-	(Position)(0),           // 0: fenmark.v1.Position
-	(Mode)(0),               // 1: fenmark.v1.Mode
-	(Role)(0),               // 2: fenmark.v1.Role
-	(Refusal_Code)(0),       // 3: fenmark.v1.Refusal.Code
-	(NextAction_Kind)(0),    // 4: fenmark.v1.NextAction.Kind
-	(Plan_State)(0),         // 5: fenmark.v1.Plan.State
-	(Plan_Purpose)(0),       // 6: fenmark.v1.Plan.Purpose
-	(Step_State)(0),         // 7: fenmark.v1.Step.State
-	(*Refusal)(nil),         // 8: fenmark.v1.Refusal
-	(*NextAction)(nil),      // 9: fenmark.v1.NextAction
-	(*SwitchState)(nil),     // 10: fenmark.v1.SwitchState
-	(*Plan)(nil),            // 11: fenmark.v1.Plan
-	(*FeederCustomers)(nil), // 12: fenmark.v1.FeederCustomers
-	(*Step)(nil),            // 13: fenmark.v1.Step
-	(*Tag)(nil),             // 14: fenmark.v1.Tag
-	(*DeadSegment)(nil),     // 15: fenmark.v1.DeadSegment
-	(*ReplicaHealth)(nil),   // 16: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),      // 17: fenmark.v1.HistoryGap
+	(Position)(0),                     // 0: fenmark.v1.Position
+	(Mode)(0),                         // 1: fenmark.v1.Mode
+	(Role)(0),                         // 2: fenmark.v1.Role
+	(Supply)(0),                       // 3: fenmark.v1.Supply
+	(Refusal_Code)(0),                 // 4: fenmark.v1.Refusal.Code
+	(NextAction_Kind)(0),              // 5: fenmark.v1.NextAction.Kind
+	(Plan_State)(0),                   // 6: fenmark.v1.Plan.State
+	(Plan_Purpose)(0),                 // 7: fenmark.v1.Plan.Purpose
+	(Step_State)(0),                   // 8: fenmark.v1.Step.State
+	(*Refusal)(nil),                   // 9: fenmark.v1.Refusal
+	(*NextAction)(nil),                // 10: fenmark.v1.NextAction
+	(*SwitchState)(nil),               // 11: fenmark.v1.SwitchState
+	(*Plan)(nil),                      // 12: fenmark.v1.Plan
+	(*FeederCustomers)(nil),           // 13: fenmark.v1.FeederCustomers
+	(*Step)(nil),                      // 14: fenmark.v1.Step
+	(*Tag)(nil),                       // 15: fenmark.v1.Tag
+	(*LateralIncident)(nil),           // 16: fenmark.v1.LateralIncident
+	(*DeadSegment)(nil),               // 17: fenmark.v1.DeadSegment
+	(*ReplicaHealth)(nil),             // 18: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                // 19: fenmark.v1.HistoryGap
+	(*LateralIncident_Candidate)(nil), // 20: fenmark.v1.LateralIncident.Candidate
 }
 var file_fenmark_v1_types_proto_depIdxs = []int32{
-	3,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
-	9,  // 1: fenmark.v1.Refusal.next_action:type_name -> fenmark.v1.NextAction
-	4,  // 2: fenmark.v1.NextAction.kind:type_name -> fenmark.v1.NextAction.Kind
+	4,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
+	10, // 1: fenmark.v1.Refusal.next_action:type_name -> fenmark.v1.NextAction
+	5,  // 2: fenmark.v1.NextAction.kind:type_name -> fenmark.v1.NextAction.Kind
 	0,  // 3: fenmark.v1.SwitchState.position:type_name -> fenmark.v1.Position
 	0,  // 4: fenmark.v1.SwitchState.last_known_position:type_name -> fenmark.v1.Position
 	0,  // 5: fenmark.v1.SwitchState.normal_position:type_name -> fenmark.v1.Position
 	0,  // 6: fenmark.v1.SwitchState.commanded_position:type_name -> fenmark.v1.Position
-	5,  // 7: fenmark.v1.Plan.state:type_name -> fenmark.v1.Plan.State
-	6,  // 8: fenmark.v1.Plan.purpose:type_name -> fenmark.v1.Plan.Purpose
-	13, // 9: fenmark.v1.Plan.steps:type_name -> fenmark.v1.Step
-	12, // 10: fenmark.v1.Plan.restores:type_name -> fenmark.v1.FeederCustomers
+	6,  // 7: fenmark.v1.Plan.state:type_name -> fenmark.v1.Plan.State
+	7,  // 8: fenmark.v1.Plan.purpose:type_name -> fenmark.v1.Plan.Purpose
+	14, // 9: fenmark.v1.Plan.steps:type_name -> fenmark.v1.Step
+	13, // 10: fenmark.v1.Plan.restores:type_name -> fenmark.v1.FeederCustomers
 	0,  // 11: fenmark.v1.Step.position:type_name -> fenmark.v1.Position
-	7,  // 12: fenmark.v1.Step.state:type_name -> fenmark.v1.Step.State
-	9,  // 13: fenmark.v1.DeadSegment.next_action:type_name -> fenmark.v1.NextAction
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 12: fenmark.v1.Step.state:type_name -> fenmark.v1.Step.State
+	20, // 13: fenmark.v1.LateralIncident.candidates:type_name -> fenmark.v1.LateralIncident.Candidate
+	10, // 14: fenmark.v1.LateralIncident.next_action:type_name -> fenmark.v1.NextAction
+	10, // 15: fenmark.v1.DeadSegment.next_action:type_name -> fenmark.v1.NextAction
+	3,  // 16: fenmark.v1.DeadSegment.supply:type_name -> fenmark.v1.Supply
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_types_proto_init() }
@@ -1772,13 +2040,14 @@ func file_fenmark_v1_types_proto_init() {
 	if File_fenmark_v1_types_proto != nil {
 		return
 	}
+	file_fenmark_v1_types_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_types_proto_rawDesc), len(file_fenmark_v1_types_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   10,
+			NumEnums:      9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -304,6 +304,49 @@ func (x Finding_Verdict) String() string {
 	return strconv.Itoa(int(x))
 }
 
+type LateralIncident_Candidate_State int32
+
+const (
+	// It may have opened.
+	LateralIncident_Candidate_STATE_UNINSPECTED LateralIncident_Candidate_State = 0
+	// It has blown: it is the only candidate, or a crew has found a fault behind it. No mark has followed.
+	LateralIncident_Candidate_STATE_BLOWN LateralIncident_Candidate_State = 1
+	// A person has marked it open since the passage. It may have been closed again.
+	LateralIncident_Candidate_STATE_OPENED LateralIncident_Candidate_State = 2
+	// A person has marked it closed since the passage, or a sensor behind it has shown supply.
+	LateralIncident_Candidate_STATE_CLOSED LateralIncident_Candidate_State = 3
+)
+
+// Enum value maps for LateralIncident_Candidate_State.
+var (
+	LateralIncident_Candidate_State_name = map[int32]string{
+		0: "STATE_UNINSPECTED",
+		1: "STATE_BLOWN",
+		2: "STATE_OPENED",
+		3: "STATE_CLOSED",
+	}
+	LateralIncident_Candidate_State_value = map[string]int32{
+		"STATE_UNINSPECTED": 0,
+		"STATE_BLOWN":       1,
+		"STATE_OPENED":      2,
+		"STATE_CLOSED":      3,
+	}
+)
+
+func (x LateralIncident_Candidate_State) Enum() *LateralIncident_Candidate_State {
+	p := new(LateralIncident_Candidate_State)
+	*p = x
+	return p
+}
+
+func (x LateralIncident_Candidate_State) String() string {
+	name, valid := LateralIncident_Candidate_State_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 type Entry struct {
 	unknownFields []byte
 	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -314,18 +357,19 @@ type Entry struct {
 	// The leader's wall clock.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wallMs,omitempty"`
 	// The last id given to an incident, plan, tag or failed test.
-	LastId       uint64         `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"lastId,omitempty"`
-	Switches     []*Switch      `protobuf:"bytes,5,rep,name=switches,proto3" json:"switches,omitempty"`
-	Observations []*Observation `protobuf:"bytes,23,rep,name=observations,proto3" json:"observations,omitempty"`
-	Segments     []*Segment     `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
-	Feeders      []*Feeder      `protobuf:"bytes,7,rep,name=feeders,proto3" json:"feeders,omitempty"`
-	Plans        []*Plan        `protobuf:"bytes,8,rep,name=plans,proto3" json:"plans,omitempty"`
-	Tags         []*Tag         `protobuf:"bytes,9,rep,name=tags,proto3" json:"tags,omitempty"`
-	FailedTests  []*FailedTest  `protobuf:"bytes,10,rep,name=failed_tests,json=failedTests,proto3" json:"failedTests,omitempty"`
-	Policy       *Policy        `protobuf:"bytes,11,opt,name=policy,proto3" json:"policy,omitempty"`
-	Receipts     []*Receipt     `protobuf:"bytes,12,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Orders       []*Order       `protobuf:"bytes,30,rep,name=orders,proto3" json:"orders,omitempty"`
-	// Tags, failed tests and orders to delete.
+	LastId           uint64             `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"lastId,omitempty"`
+	Switches         []*Switch          `protobuf:"bytes,5,rep,name=switches,proto3" json:"switches,omitempty"`
+	Observations     []*Observation     `protobuf:"bytes,23,rep,name=observations,proto3" json:"observations,omitempty"`
+	Segments         []*Segment         `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
+	Feeders          []*Feeder          `protobuf:"bytes,7,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	Plans            []*Plan            `protobuf:"bytes,8,rep,name=plans,proto3" json:"plans,omitempty"`
+	Tags             []*Tag             `protobuf:"bytes,9,rep,name=tags,proto3" json:"tags,omitempty"`
+	FailedTests      []*FailedTest      `protobuf:"bytes,10,rep,name=failed_tests,json=failedTests,proto3" json:"failedTests,omitempty"`
+	LateralIncidents []*LateralIncident `protobuf:"bytes,31,rep,name=lateral_incidents,json=lateralIncidents,proto3" json:"lateralIncidents,omitempty"`
+	Policy           *Policy            `protobuf:"bytes,11,opt,name=policy,proto3" json:"policy,omitempty"`
+	Receipts         []*Receipt         `protobuf:"bytes,12,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Orders           []*Order           `protobuf:"bytes,30,rep,name=orders,proto3" json:"orders,omitempty"`
+	// Tags, failed tests, lateral incidents and orders to delete.
 	RemovedIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removedIds,omitempty"`
 	// In a snapshot: the highest version among pruned plans.
 	PrunedVersion uint64 `protobuf:"varint,14,opt,name=pruned_version,json=prunedVersion,proto3" json:"prunedVersion,omitempty"`
@@ -428,6 +472,13 @@ func (x *Entry) GetTags() []*Tag {
 func (x *Entry) GetFailedTests() []*FailedTest {
 	if x != nil {
 		return x.FailedTests
+	}
+	return nil
+}
+
+func (x *Entry) GetLateralIncidents() []*LateralIncident {
+	if x != nil {
+		return x.LateralIncidents
 	}
 	return nil
 }
@@ -613,11 +664,12 @@ type Switch struct {
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
 	// around it had been checked, so its own witness excludes no lost tag.
 	WitnessInDoubt bool `protobuf:"varint,31,opt,name=witness_in_doubt,json=witnessInDoubt,proto3" json:"witnessInDoubt,omitempty"`
-	// Fault current that no reported trip explains may have opened this switch, which cannot report.
-	MayHaveTripped bool `protobuf:"varint,60,opt,name=may_have_tripped,json=mayHaveTripped,proto3" json:"mayHaveTripped,omitempty"`
-	// With may_have_tripped: the segments in which the fault then lies, and a log time after that current.
-	TripZone     []int32 `protobuf:"varint,61,rep,packed,name=trip_zone,json=tripZone,proto3" json:"tripZone,omitempty"`
-	TripBeforeMs uint64  `protobuf:"varint,62,opt,name=trip_before_ms,json=tripBeforeMs,proto3" json:"tripBeforeMs,omitempty"`
+	// The passages in the events up to this sequence number have been examined for lateral incidents.
+	ExaminedSequence uint64 `protobuf:"varint,64,opt,name=examined_sequence,json=examinedSequence,proto3" json:"examinedSequence,omitempty"`
+	// Only in format 3, where these three stand for a LateralIncident.Candidate. The first leader converts them.
+	MayHaveTripped bool    `protobuf:"varint,60,opt,name=may_have_tripped,json=mayHaveTripped,proto3" json:"mayHaveTripped,omitempty"`
+	TripZone       []int32 `protobuf:"varint,61,rep,packed,name=trip_zone,json=tripZone,proto3" json:"tripZone,omitempty"`
+	TripBeforeMs   uint64  `protobuf:"varint,62,opt,name=trip_before_ms,json=tripBeforeMs,proto3" json:"tripBeforeMs,omitempty"`
 	// Present until that controller reports an empty grant, or an operator marks it as disconnected.
 	RemovedController *RemovedController `protobuf:"bytes,170,opt,name=removed_controller,json=removedController,proto3" json:"removedController,omitempty"`
 }
@@ -808,6 +860,13 @@ func (x *Switch) GetWitnessInDoubt() bool {
 		return x.WitnessInDoubt
 	}
 	return false
+}
+
+func (x *Switch) GetExaminedSequence() uint64 {
+	if x != nil {
+		return x.ExaminedSequence
+	}
+	return 0
 }
 
 func (x *Switch) GetMayHaveTripped() bool {
@@ -2559,6 +2618,69 @@ func (x *FailedTest) GetLaterEpochs() []uint64 {
 	return nil
 }
 
+// LateralIncident is one passage of fault current into a zone that stayed live. One of its candidates has cleared it.
+type LateralIncident struct {
+	unknownFields []byte
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A log time after the passage, and the best estimate of its wall time.
+	BeforeMs uint64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"beforeMs,omitempty"`
+	WallMs   int64  `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wallMs,omitempty"`
+	// The likeliest comes first.
+	Candidates []*LateralIncident_Candidate `protobuf:"bytes,4,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The drop in the current of the nearest controller, as nominal load, if it was measured.
+	LoadDropKw *float64 `protobuf:"fixed64,5,opt,name=load_drop_kw,json=loadDropKw,proto3,oneof" json:"loadDropKw,omitempty"`
+	// A candidate is known, or reported, to have been open since the passage.
+	Explained bool `protobuf:"varint,6,opt,name=explained,proto3" json:"explained,omitempty"`
+}
+
+func (x *LateralIncident) Reset() {
+	*x = LateralIncident{}
+}
+
+func (*LateralIncident) ProtoMessage() {}
+
+func (x *LateralIncident) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetBeforeMs() uint64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetCandidates() []*LateralIncident_Candidate {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *LateralIncident) GetLoadDropKw() float64 {
+	if x != nil && x.LoadDropKw != nil {
+		return *x.LoadDropKw
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetExplained() bool {
+	if x != nil {
+		return x.Explained
+	}
+	return false
+}
+
 type ForecastStep struct {
 	unknownFields []byte
 	FromMs        uint64  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"fromMs,omitempty"`
@@ -2589,11 +2711,13 @@ type Policy struct {
 	unknownFields []byte
 	Mode          int32 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
 	// Indexed by substation; may be shorter than the list of substations.
-	SubstationModes []int32         `protobuf:"varint,2,rep,packed,name=substation_modes,json=substationModes,proto3" json:"substationModes,omitempty"`
-	ClosingStopped  bool            `protobuf:"varint,3,opt,name=closing_stopped,json=closingStopped,proto3" json:"closingStopped,omitempty"`
-	StopReason      string          `protobuf:"bytes,4,opt,name=stop_reason,json=stopReason,proto3" json:"stopReason,omitempty"`
-	GrantVersion    uint64          `protobuf:"varint,5,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	Forecast        []*ForecastStep `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
+	SubstationModes []int32 `protobuf:"varint,2,rep,packed,name=substation_modes,json=substationModes,proto3" json:"substationModes,omitempty"`
+	ClosingStopped  bool    `protobuf:"varint,3,opt,name=closing_stopped,json=closingStopped,proto3" json:"closingStopped,omitempty"`
+	StopReason      string  `protobuf:"bytes,4,opt,name=stop_reason,json=stopReason,proto3" json:"stopReason,omitempty"`
+	GrantVersion    uint64  `protobuf:"varint,5,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	// grant_version has risen since the last grant that covered one segment instead of its zone.
+	GrantsCoverZones bool            `protobuf:"varint,10,opt,name=grants_cover_zones,json=grantsCoverZones,proto3" json:"grantsCoverZones,omitempty"`
+	Forecast         []*ForecastStep `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
 	// The wall time of the first step of forecast, or 0 if an earlier release logged it.
 	ForecastWallMs int64 `protobuf:"varint,160,opt,name=forecast_wall_ms,json=forecastWallMs,proto3" json:"forecastWallMs,omitempty"`
 	// The latest term whose election needed a replica that may have lost entries.
@@ -2674,6 +2798,13 @@ func (x *Policy) GetGrantVersion() uint64 {
 		return x.GrantVersion
 	}
 	return 0
+}
+
+func (x *Policy) GetGrantsCoverZones() bool {
+	if x != nil {
+		return x.GrantsCoverZones
+	}
+	return false
 }
 
 func (x *Policy) GetForecast() []*ForecastStep {
@@ -3197,6 +3328,60 @@ func (x *Model_GatewaysEntry) GetValue() string {
 	return ""
 }
 
+type LateralIncident_Candidate struct {
+	unknownFields []byte
+	// A fuse, or a protective switch whose controller was silent.
+	Switch int32                           `protobuf:"varint,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	State  LateralIncident_Candidate_State `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The segments whose nearest protection it was. Each may hold the fault until its own repair report.
+	Segments []int32 `protobuf:"varint,3,rep,packed,name=segments,proto3" json:"segments,omitempty"`
+	// With STATE_CLOSED: the wall time of that close.
+	ClosedWallMs int64 `protobuf:"varint,4,opt,name=closed_wall_ms,json=closedWallMs,proto3" json:"closedWallMs,omitempty"`
+	// The nominal load that it supplied. Only the ranking for crews uses it.
+	Kw float64 `protobuf:"fixed64,5,opt,name=kw,proto3" json:"kw,omitempty"`
+}
+
+func (x *LateralIncident_Candidate) Reset() {
+	*x = LateralIncident_Candidate{}
+}
+
+func (*LateralIncident_Candidate) ProtoMessage() {}
+
+func (x *LateralIncident_Candidate) GetSwitch() int32 {
+	if x != nil {
+		return x.Switch
+	}
+	return 0
+}
+
+func (x *LateralIncident_Candidate) GetState() LateralIncident_Candidate_State {
+	if x != nil {
+		return x.State
+	}
+	return LateralIncident_Candidate_STATE_UNINSPECTED
+}
+
+func (x *LateralIncident_Candidate) GetSegments() []int32 {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *LateralIncident_Candidate) GetClosedWallMs() int64 {
+	if x != nil {
+		return x.ClosedWallMs
+	}
+	return 0
+}
+
+func (x *LateralIncident_Candidate) GetKw() float64 {
+	if x != nil {
+		return x.Kw
+	}
+	return 0
+}
+
 func (m *Entry) CloneVT() *Entry {
 	if m == nil {
 		return (*Entry)(nil)
@@ -3217,6 +3402,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Plans = protobuf_go_lite.CloneVTSlice(m.Plans)
 	r.Tags = protobuf_go_lite.CloneVTSlice(m.Tags)
 	r.FailedTests = protobuf_go_lite.CloneVTSlice(m.FailedTests)
+	r.LateralIncidents = protobuf_go_lite.CloneVTSlice(m.LateralIncidents)
 	r.Policy = protobuf_go_lite.CloneVTValue(m.Policy)
 	r.Receipts = protobuf_go_lite.CloneVTSlice(m.Receipts)
 	r.Orders = protobuf_go_lite.CloneVTSlice(m.Orders)
@@ -3284,6 +3470,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.ClosedSinceMs = m.ClosedSinceMs
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
+	r.ExaminedSequence = m.ExaminedSequence
 	r.MayHaveTripped = m.MayHaveTripped
 	r.TripBeforeMs = m.TripBeforeMs
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
@@ -3819,6 +4006,47 @@ func (m *FailedTest) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *LateralIncident_Candidate) CloneVT() *LateralIncident_Candidate {
+	if m == nil {
+		return (*LateralIncident_Candidate)(nil)
+	}
+	r := new(LateralIncident_Candidate)
+	r.Switch = m.Switch
+	r.State = m.State
+	r.ClosedWallMs = m.ClosedWallMs
+	r.Kw = m.Kw
+	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *LateralIncident_Candidate) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *LateralIncident) CloneVT() *LateralIncident {
+	if m == nil {
+		return (*LateralIncident)(nil)
+	}
+	r := new(LateralIncident)
+	r.Id = m.Id
+	r.BeforeMs = m.BeforeMs
+	r.WallMs = m.WallMs
+	r.Explained = m.Explained
+	r.Candidates = protobuf_go_lite.CloneVTSlice(m.Candidates)
+	r.LoadDropKw = protobuf_go_lite.ClonePtr(m.LoadDropKw)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *LateralIncident) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *ForecastStep) CloneVT() *ForecastStep {
 	if m == nil {
 		return (*ForecastStep)(nil)
@@ -3845,6 +4073,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.ClosingStopped = m.ClosingStopped
 	r.StopReason = m.StopReason
 	r.GrantVersion = m.GrantVersion
+	r.GrantsCoverZones = m.GrantsCoverZones
 	r.ForecastWallMs = m.ForecastWallMs
 	r.UnprovedTerm = m.UnprovedTerm
 	r.EntriesLost = m.EntriesLost
@@ -4085,6 +4314,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.LateralIncidents) > 0 {
+		for iNdEx := len(m.LateralIncidents) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LateralIncidents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.Orders) > 0 {
 		for iNdEx := len(m.Orders) - 1; iNdEx >= 0; iNdEx-- {
@@ -4433,6 +4676,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ExaminedSequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ExaminedSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SightingDroppedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SightingDroppedMs))
@@ -6380,6 +6630,132 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *LateralIncident_Candidate) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LateralIncident_Candidate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LateralIncident_Candidate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Kw != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.Kw))))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.ClosedWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedWallMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Segments) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Segments)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.State != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.State))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Switch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Switch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *LateralIncident) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LateralIncident) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LateralIncident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Explained {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Explained)
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.LoadDropKw != nil {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(*m.LoadDropKw))))
+		i--
+		dAtA[i] = 0x29
+	}
+	if len(m.Candidates) > 0 {
+		for iNdEx := len(m.Candidates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Candidates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.WallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.WallMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.BeforeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.BeforeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Id != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ForecastStep) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6605,6 +6981,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.GrantsCoverZones {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.GrantsCoverZones)
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.UnprovedVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedVersion))
@@ -7156,6 +7537,10 @@ func (m *Entry) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	for _, e := range m.LateralIncidents {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuredVersion)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
 	for _, e := range m.OutageCorrections {
@@ -7221,6 +7606,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(2, m.TripZone)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.TripBeforeMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SightingDroppedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ExaminedSequence)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MovedByAutomation)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldUnderLoad)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OperatorOpenEpoch)
@@ -7691,6 +8077,40 @@ func (m *FailedTest) SizeVT() (n int) {
 	return n
 }
 
+func (m *LateralIncident_Candidate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.State)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Segments)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClosedWallMs)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Kw)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LateralIncident) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.BeforeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.WallMs)
+	for _, e := range m.Candidates {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeFixed64Ptr(1, m.LoadDropKw)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Explained)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ForecastStep) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7721,6 +8141,7 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedTerm)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedVersion)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.GrantsCoverZones)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnprovedFrom)
 	if m.Witnesses != nil {
 		l = m.Witnesses.SizeVT()
@@ -8143,6 +8564,19 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Orders = append(m.Orders, &Order{})
 			if err := m.Orders[len(m.Orders)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateralIncidents", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LateralIncidents = append(m.LateralIncidents, &LateralIncident{})
+			if err := m.LateralIncidents[len(m.LateralIncidents)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8617,6 +9051,15 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SightingDroppedMs = 0
 			m.SightingDroppedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExaminedSequence", wireType)
+			}
+			m.ExaminedSequence = 0
+			m.ExaminedSequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -11662,6 +12105,224 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *LateralIncident_Candidate) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: LateralIncident_Candidate: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: LateralIncident_Candidate: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Switch", wireType)
+			}
+			m.Switch = 0
+			m.Switch, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			m.State = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.State = LateralIncident_Candidate_State(_v)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Segments = append(m.Segments, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Segments) == 0 {
+					m.Segments = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Segments = append(m.Segments, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Segments", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedWallMs", wireType)
+			}
+			m.ClosedWallMs = 0
+			m.ClosedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kw", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.Kw = float64(math.Float64frombits(v))
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *LateralIncident) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: LateralIncident: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: LateralIncident: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			m.Id, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeMs", wireType)
+			}
+			m.BeforeMs = 0
+			m.BeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallMs", wireType)
+			}
+			m.WallMs = 0
+			m.WallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Candidates", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Candidates = append(m.Candidates, &LateralIncident_Candidate{})
+			if err := m.Candidates[len(m.Candidates)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadDropKw", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			v2 := float64(math.Float64frombits(v))
+			m.LoadDropKw = &v2
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Explained", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Explained = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *ForecastStep) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -11854,6 +12515,16 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantsCoverZones", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.GrantsCoverZones = bool(v)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnprovedFrom", wireType)
