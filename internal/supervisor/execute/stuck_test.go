@@ -1,7 +1,9 @@
 package execute_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -61,5 +63,55 @@ func TestProbePrefersASwitchThatIsNotStuck(t *testing.T) {
 		f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "")
 		f.advanceTime(settleTime)
 		f.expectDead(expectedDead)
+	}
+}
+
+func TestRetriesOfStuckSwitchesBackOffAndEndInRestoration(t *testing.T) {
+	f := startFixture(t)
+	freeSwitches := f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}})
+	f.playFault("a2")
+	f.advanceTime(90 * time.Second)
+	version := f.getTerm().Committed.Version
+	f.advanceTime(time.Minute)
+	if planCount := len(f.getTerm().Committed.FinishedPlans(version)); planCount < 3 || planCount > 4 {
+		t.Errorf("%d plans ended in a minute, expected 3 or 4", planCount)
+	}
+	freeSwitches()
+	f.advanceTime(20 * time.Second)
+	f.expectDead("a2")
+}
+
+func TestEachStuckTieIsRetriedWithinTheLongestInterval(t *testing.T) {
+	for _, freed := range []string{"ab", "ac"} {
+		t.Run(freed, func(t *testing.T) {
+			f := startFixture(t)
+			freeTie := map[string]func(){}
+			for _, tie := range []string{"ab", "ac"} {
+				freeTie[tie] = f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{tie}})
+			}
+			f.playFault("a2")
+			f.advanceTime(90 * time.Second)
+			freeTie[freed]()
+			f.advanceTime(22 * time.Second)
+			f.expectDead("a2")
+		})
+	}
+}
+
+func TestBackupOpenNeverMakesRestorationLate(t *testing.T) {
+	for travelMS, expectedMoveCount := range map[float64]int{4000: 2, 12000: 0} {
+		t.Run(fmt.Sprint(travelMS), func(t *testing.T) {
+			f := startFixture(t, func(network *grid.Network) {
+				for i := range network.Switches {
+					if record := &network.Switches[i]; record.Kind != "breaker" {
+						record.OpenMS, record.CloseMS = &travelMS, &travelMS
+					}
+				}
+			})
+			f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+			f.advanceTime(30 * time.Second)
+			f.expectDead("a2")
+			expectEqual(t, "the number of moves of a34", f.countMovesOf("a34"), expectedMoveCount)
+		})
 	}
 }

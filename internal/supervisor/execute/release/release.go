@@ -12,9 +12,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// retryInterval is how long a switch that failed a command is left out of plans.
-const retryInterval = 2 * time.Second
-
 // Releaser carries out the plans.
 type Releaser struct {
 	*term.Term
@@ -30,8 +27,7 @@ type Releaser struct {
 
 // stepFailure is the latest failure of a switch's step.
 type stepFailure struct {
-	// avoidUntil keeps the switch out of plans.
-	avoidUntil time.Duration
+	failureSeries
 	// refusal is why admission last refused its close.
 	refusal   error
 	refusedAt time.Duration
@@ -56,11 +52,6 @@ func (r *Releaser) IsOperable(sw grid.SwitchIndex) bool {
 	return !r.Contacts.IsSilent(sw) && !r.Draft.Switch(sw).Local && !r.Draft.IsSwitchTagged(sw) && !r.MayHaveLostTag(sw) && r.Now >= r.GetRetryTime(sw)
 }
 
-// GetRetryTime returns when a switch that failed a command may be planned with again.
-func (r *Releaser) GetRetryTime(sw grid.SwitchIndex) time.Duration {
-	return r.stepFailures[sw].avoidUntil
-}
-
 // ClearStepFailure lets sw be planned with at once.
 func (r *Releaser) ClearStepFailure(sw grid.SwitchIndex) { delete(r.stepFailures, sw) }
 
@@ -70,13 +61,6 @@ func (r *Releaser) GetRefusal(sw grid.SwitchIndex) error {
 		return s.refusal
 	}
 	return nil
-}
-
-func (r *Releaser) avoidSwitch(sw grid.SwitchIndex) {
-	s := r.stepFailures[sw]
-	s.avoidUntil = r.Now + retryInterval
-	r.stepFailures[sw] = s
-	r.WakeSwitch(sw)
 }
 
 // failureReasons names the results after which a step fails. After any other, it is tried again.
@@ -102,6 +86,7 @@ func (r *Releaser) HandleOutcome(outcome observe.Outcome) {
 	failure, hasFailed := failureReasons[outcome.Result]
 	switch {
 	case outcome.IsReached:
+		r.endFailureSeries(sw)
 		r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 	case outcome.IsInferred:
 		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch is open")

@@ -11,6 +11,7 @@ import (
 
 // A stuck mechanism shows only at the end of its travel, and a slow commit delays the answer to it. If the read-back of a
 // boundary switch could come too late for the isolation limit, the dead switches behind it open as a backup.
+// A working boundary is far likelier than a stuck one, so no backup opens that would make restoration miss its limit.
 // journal/backup-isolation.md has the measurements.
 
 const (
@@ -21,6 +22,10 @@ const (
 	includedOpenTime  = time.Second
 	// backupMargin covers the trip, and the delivery of a command with retransmissions.
 	backupMargin = 900 * time.Millisecond
+	// restorationLimit is the time in which the load of a single fault must have supply. restorationMargin
+	// covers the reports and the commands of an open and two closes in series.
+	restorationLimit  = 30 * time.Second
+	restorationMargin = 1500 * time.Millisecond
 )
 
 // faultHistory holds the two latest incidents in which a fault was found, the later one first.
@@ -62,13 +67,30 @@ func (v *planView) openBackups(zone []grid.SegmentIndex) {
 			readBackAt := max(v.Now, v.getLossTime(segment)+v.getOpenTime(sw)+v.Links.RoundTrip(sw))
 			_, ring := v.findEnclosure([]grid.SegmentIndex{v.Model.Switches[sw].Across(segment)})
 			for _, open := range ring {
-				if v.scheduleBackup(segment, open.Switch, readBackAt) {
+				if v.canUndoBackup(sw, open.Switch, segment) && v.scheduleBackup(segment, open.Switch, readBackAt) {
 					opens = append(opens, open)
 				}
 			}
 		}
 	}
 	v.addSteps(opens...)
+}
+
+// canUndoBackup reports that restoration stays within restorationLimit if boundary, a switch of the faulted segment,
+// does open. The close that undoes the open of backup then follows the close that brings the supply.
+func (v *planView) canUndoBackup(boundary, backup grid.SwitchIndex, faulted grid.SegmentIndex) bool {
+	getCloseTime := func(sw grid.SwitchIndex) time.Duration { return v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime) }
+	between := v.Model.Switches[boundary].Across(faulted)
+	var supplyCloseTimes []time.Duration
+	v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !v.Draft.IsDead(far) && v.Model.Switches[sw].Remote {
+			supplyCloseTimes = append(supplyCloseTimes, getCloseTime(sw))
+		}
+		return sw != boundary && v.Draft.IsDead(far) && v.Draft.IsClosed(sw)
+	}, between)
+	openTime := max(v.getOpenTime(boundary), v.getOpenTime(backup))
+	return len(supplyCloseTimes) == 0 ||
+		openTime+slices.Min(supplyCloseTimes)+getCloseTime(backup)+restorationMargin <= restorationLimit
 }
 
 // maxOverdueReports is the most controllers whose missing reports suggest their own failure. More suggest a slow collector, which needless opens would slow further.

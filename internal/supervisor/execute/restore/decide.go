@@ -41,10 +41,10 @@ func (d *decision) chooseSteps() {
 	d.reopenJoints()
 	// What can be restored without an approval does not wait for one.
 	mayNeedApproval := slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder)
-	d.isAutomaticOnly, d.keepsStuckClosed = true, mayNeedApproval
+	d.isAutomaticOnly, d.keepsStuckClosed = true, true
 	result := d.addPickups(d.planWithinHorizon)
 	d.cutUnsettled()
-	d.isAutomaticOnly, d.allowsApproval, d.keepsStuckClosed, d.approvalFrom = false, true, true, len(d.steps)
+	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if mayNeedApproval {
 		d.addPickups(d.planForApproval)
 	}

@@ -26,6 +26,7 @@ func (v *planView) isolateFaults() {
 	for _, segment := range zone {
 		v.getSegment(segment).isExcluded = true
 	}
+	v.retryStuckOpens(zone)
 	v.openBackups(append(zone, v.encloseSegments(doubtful)...))
 	v.encloseOverdueZones()
 }

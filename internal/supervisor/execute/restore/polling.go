@@ -42,6 +42,7 @@ func (d *decision) choosePolls() time.Duration {
 			d.addPoll(sw, 0, false)
 		}
 		for _, sw := range d.Model.Segments[segment].Switches {
+			wakeIfLater(d.releaser.GetRetryPauseEnd(sw))
 			wakeIfLater(d.releaser.GetRetryTime(sw))
 			switch isNeeded := d.Draft.MayBeClosed(sw) || !d.segments[index].holdsFault; {
 			case !d.Model.Switches[sw].Remote || !isNeeded:

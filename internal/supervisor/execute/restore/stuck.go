@@ -17,7 +17,9 @@ import (
 func (v *planView) planPickups(options plan.Options) plan.Result {
 	v.postponed = v.listStuckSwitches()
 	result := v.planAdmittedPickups(options)
-	isPausing := slices.ContainsFunc(v.postponed, func(sw grid.SwitchIndex) bool { return !v.Draft.IsClosed(sw) && v.Now < v.releaser.GetRetryTime(sw) })
+	isPausing := slices.ContainsFunc(v.postponed, func(sw grid.SwitchIndex) bool {
+		return !v.Draft.IsClosed(sw) && v.Now < v.releaser.GetRetryPauseEnd(sw)
+	})
 	for !isPausing && !v.avoidsTies && len(result.Steps) == 0 && len(v.postponed) > 0 {
 		v.postponed = v.postponed[1:]
 		if retry := v.planAdmittedPickups(options); !v.isAutomaticOnly || !v.displacesProposal(retry.Steps) {
@@ -55,7 +57,24 @@ func (v *planView) listStuckSwitches() (stuck []grid.SwitchIndex) {
 		}
 	}
 	slices.SortStableFunc(stuck, func(a, b grid.SwitchIndex) int {
-		return cmp.Compare(v.releaser.GetRetryTime(a), v.releaser.GetRetryTime(b))
+		return cmp.Compare(v.releaser.GetRetryPauseEnd(a), v.releaser.GetRetryPauseEnd(b))
 	})
 	return stuck
+}
+
+// retryStuckOpens opens the stuck switches that only other stuck or inoperable ones separate from zone. Each would
+// otherwise get a plan of its own, after the retry of the one before it has failed.
+func (v *planView) retryStuckOpens(zone []grid.SegmentIndex) {
+	v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !v.Draft.IsDead(far) || !v.Draft.IsClosed(sw) {
+			return false
+		}
+		if !v.Draft.Switch(sw).Stuck {
+			return v.IsClosed(sw) && !v.CanOpen(sw)
+		}
+		if v.IsClosed(sw) && v.CanOpen(sw) {
+			v.addSteps(plan.Step{Switch: sw})
+		}
+		return true
+	}, zone...)
 }
