@@ -121,7 +121,7 @@ type Record struct {
 	Cause    Cause
 	Epoch    uint64
 	Plan     string        // the plan's id
-	CommandT time.Duration // when the mechanism started
+	CommandT time.Duration // when the mechanism started; with CauseGrant, set only for a `start` interlock
 	Probe    bool          // a deliberate test for a temporary fault
 	Dead     bool          // a close commanded as a dead close
 	Reason   RefusalReason

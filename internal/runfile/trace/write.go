@@ -80,6 +80,8 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		e.putString("cause", string(r.Cause))
 		if r.Cause == CauseCommand {
 			e.putCommand(r)
+		}
+		if r.Cause == CauseCommand || r.CommandT != 0 {
 			e.putSeconds("command_t", r.CommandT)
 		}
 	case TypeLineTestFailed:

@@ -53,6 +53,7 @@ type Driver struct {
 	queries  queries
 	plans    plans
 	repairs  repairs
+	fuses    fuses
 	tags     map[int][]*tag // by event index
 }
 
@@ -65,7 +66,10 @@ func New(config Config) *Driver {
 		client:   client{calls: map[uint64]func(result){}},
 		plans:    plans{byID: map[uint64]*seenPlan{}},
 		repairs:  repairs{faulted: map[grid.BusIndex]bool{}, positions: map[grid.SwitchIndex]trace.Position{}},
-		tags:     map[int][]*tag{},
+		fuses: fuses{
+			blown: map[grid.SwitchIndex]bool{}, unreported: map[grid.SwitchIndex]bool{}, tagCounts: map[grid.SegmentIndex]int{},
+		},
+		tags: map[int][]*tag{},
 	}
 	d.scheduleEvents()
 	if !config.Passive && !config.KeepsForecast {
@@ -91,11 +95,14 @@ func (d *Driver) ObserveRecord(now time.Duration, record trace.Record) {
 	d.now = now
 	switch record.Type {
 	case trace.TypeSwitch:
-		d.repairs.positions[d.Model.SwitchByID[record.Switch]] = record.Position
+		d.observeMove(d.Model.SwitchByID[record.Switch], record.Position, record.Cause)
 		d.fireTriggers(record)
 		d.noteActivity(d.Model.Switches[d.Model.SwitchByID[record.Switch]].Feeder)
 	case trace.TypeFault, trace.TypeFaultCleared:
 		d.observeFault(d.Model.BusByID[record.Bus], record.Type == trace.TypeFault)
+	case trace.TypeBattery:
+		kill := &scenario.Event{Type: scenario.ControllerKill, Switches: []string{record.Switch}, Disk: scenario.DiskKept}
+		d.emitImpliedEvent(kill, !record.Empty)
 	case trace.TypeFailureStart:
 		d.observeResolution(record)
 	}

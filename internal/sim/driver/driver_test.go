@@ -35,7 +35,12 @@ type harness struct {
 
 func createHarness(t *testing.T, events string, passive bool) *harness {
 	t.Helper()
-	model, err := grid.Parse("network", []byte(testNetwork))
+	return createNetworkHarness(t, testNetwork, events, passive)
+}
+
+func createNetworkHarness(t *testing.T, network, events string, passive bool) *harness {
+	t.Helper()
+	model, err := grid.Parse("network", []byte(network))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,10 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
+// ImpliedIndex is the Action.Index of an event that the scenario does not list: a
+// crew's close of a fuse, or the stop of a controller whose battery is empty.
+const ImpliedIndex = -1
+
 // Action is the start or the end of an event, for the runtime to carry out.
 // Tag and operator events have none.
 //
@@ -17,7 +21,7 @@ import (
 // whose state changes, because overlapping events each hold. For every other
 // type they hold all targets.
 type Action struct {
-	Index int // in the scenario's events
+	Index int // in the scenario's events, or ImpliedIndex
 	Event *scenario.Event
 	End   bool
 	// Due is the scheduled time.
@@ -88,11 +92,13 @@ func (d *Driver) startEvent(index int, due time.Duration, replicas []int) {
 	if !d.Passive {
 		d.startClientWork(index, event)
 	}
+	d.followFuseEvent(action)
 	if event.ForS > 0 {
 		action.End, action.Due = true, due+scenario.Seconds(event.ForS)
 		d.timers.Push(action.Due, func() {
 			d.emitAction(action)
 			d.endTags(index)
+			d.followFuseEvent(action)
 		})
 	}
 }
@@ -112,12 +118,27 @@ func (d *Driver) emitAction(action Action) {
 	d.output.Actions = append(d.output.Actions, d.failures.applyAction(action))
 }
 
+// emitImpliedEvent starts or ends event now. The plant's records tell of it, so it has none of its own.
+func (d *Driver) emitImpliedEvent(event *scenario.Event, end bool) {
+	action := Action{Index: ImpliedIndex, Event: event, End: end, Due: d.now, Switches: event.ResolveSwitches(d.Model)}
+	d.output.Actions = append(d.output.Actions, d.failures.applyAction(action))
+}
+
 func (d *Driver) startClientWork(index int, event *scenario.Event) {
 	switch event.Type {
 	case scenario.Fault:
-		d.observeFault(d.Model.BusByID[event.Bus], true)
+		if event.ClearsAfter == 0 { // Only the plant knows whether a temporary fault arises.
+			d.observeFault(d.Model.BusByID[event.Bus], true)
+		}
 	case scenario.Repair:
-		d.reportRepair(&fenmarkv1.ReportRepairRequest{Options: d.makeOptions("repair"), Bus: event.Bus, ReturnToNormal: true})
+		request := &fenmarkv1.ReportRepairRequest{
+			Options: d.makeOptions("repair"), Bus: event.Bus, ReturnToNormal: true,
+			Finding: fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND,
+		}
+		if d.repairs.faulted[d.Model.BusByID[event.Bus]] {
+			request.Finding = fenmarkv1.ReportRepairRequest_FINDING_FOUND
+		}
+		d.reportRepair(request)
 		for _, segment := range d.listManualZone(d.Model.GetSegmentOfBus(event.Bus))[1:] {
 			d.reportPatrol(segment)
 		}

@@ -113,12 +113,10 @@ func (d *Driver) IsClockStopped(replica int) bool {
 func (d *Driver) resolveReplicas(selectors []scenario.ReplicaSelector) []int {
 	var replicas []int
 	for _, selector := range selectors {
-		replica := int(selector)
-		if selector == scenario.Leader {
-			replica = d.failures.leader
-		}
-		if selector != scenario.Follower && !slices.Contains(replicas, replica) {
-			replicas = append(replicas, replica)
+		for replica := range d.Scenario.Replicas {
+			if d.isSelected(selector, replica) && !slices.Contains(replicas, replica) {
+				replicas = append(replicas, replica)
+			}
 		}
 	}
 	for _, selector := range selectors {
@@ -131,6 +129,17 @@ func (d *Driver) resolveReplicas(selectors []scenario.ReplicaSelector) []int {
 		}
 	}
 	return replicas
+}
+
+// isSelected reports whether selector names replica. It is false for scenario.Follower.
+func (d *Driver) isSelected(selector scenario.ReplicaSelector, replica int) bool {
+	switch selector {
+	case scenario.Leader:
+		return replica == d.failures.leader
+	case scenario.LeaderSite:
+		return d.Scenario.GetSite(replica) == d.Scenario.GetSite(d.failures.leader)
+	}
+	return replica == int(selector)
 }
 
 func (f *failures) isRunning(replica int) bool {

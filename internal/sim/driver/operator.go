@@ -42,7 +42,7 @@ func (d *Driver) startOperation(index int, event *scenario.Event) {
 		}
 		request := d.buildOperation(event, switchID, d.makeOptions("operator"))
 		d.callLeader(func() proto.Message {
-			if request == nil || event.Action == scenario.ActionReportRepair && d.holdsFault(d.Model.BusByID[event.Bus]) {
+			if request == nil || event.Action == scenario.ActionReportRepair && d.holdsFault(d.Model.GetSegmentOfBus(event.Bus)) {
 				handle(result{})
 				return nil
 			}

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -32,13 +31,14 @@ func (d *Driver) observeFault(bus grid.BusIndex, present bool) {
 	for _, request := range waiting {
 		d.reportRepair(request)
 	}
+	d.replaceFuses()
 }
 
 // reportRepair tells the supervisor that a segment holds no fault. A crew would
 // not say so while it held another, so each attempt checks that first.
 func (d *Driver) reportRepair(request *fenmarkv1.ReportRepairRequest) {
 	d.callLeader(func() proto.Message {
-		if d.holdsFault(d.Model.BusByID[request.Bus]) {
+		if d.holdsFault(d.Model.GetSegmentOfBus(request.Bus)) {
 			d.repairs.waiting = append(d.repairs.waiting, request)
 			return nil
 		}
@@ -61,17 +61,8 @@ func (d *Driver) repeatUncleared(answer result) {
 // listManualZone returns start and the segments that closed switches with no controller
 // join to it. No indicator divides that zone, so a crew patrols all of it to find a fault.
 func (d *Driver) listManualZone(start grid.SegmentIndex) []grid.SegmentIndex {
-	zone := []grid.SegmentIndex{start}
-	for i := 0; i < len(zone); i++ {
-		for _, index := range d.Model.Segments[zone[i]].Switches {
-			s := &d.Model.Switches[index]
-			far, isClosed := s.Across(zone[i]), cmp.Or(d.repairs.positions[index], trace.PositionOf(!s.NormallyOpen)) == trace.Closed
-			if !s.Remote && isClosed && d.Model.Segments[far].Source == grid.None && !slices.Contains(zone, far) {
-				zone = append(zone, far)
-			}
-		}
-	}
-	return zone
+	zone, _ := d.searchSegments(start, func(s grid.SwitchIndex) bool { return !d.Model.Switches[s].Remote && d.isClosed(s) })
+	return append(zone[:1], slices.DeleteFunc(zone[1:], d.isSource)...)
 }
 
 // reportPatrol reports a segment that needed no repair as free of faults, unless it holds one.
@@ -82,8 +73,9 @@ func (d *Driver) reportPatrol(segment grid.SegmentIndex) {
 func (d *Driver) sendPatrolReport(segment grid.SegmentIndex, handleAccepted func(result)) {
 	record := trace.Record{Type: trace.TypeRepairReported, Bus: d.Model.SegmentID(segment), SentT: d.now}
 	request := &fenmarkv1.ReportRepairRequest{Options: d.makeOptions("repair"), Bus: record.Bus}
+	request.Finding = fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
 	d.callLeader(func() proto.Message {
-		if d.holdsFault(d.Model.BusByID[record.Bus]) {
+		if d.holdsFault(segment) {
 			return nil
 		}
 		return request
@@ -95,10 +87,8 @@ func (d *Driver) sendPatrolReport(segment grid.SegmentIndex, handleAccepted func
 	})
 }
 
-// holdsFault reports whether the segment of bus holds a fault.
-func (d *Driver) holdsFault(bus grid.BusIndex) bool {
-	segment := &d.Model.Segments[d.Model.Buses[bus].Segment]
-	return slices.ContainsFunc(segment.Buses, func(b grid.BusIndex) bool { return d.repairs.faulted[b] })
+func (d *Driver) holdsFault(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(d.Model.Segments[segment].Buses, func(b grid.BusIndex) bool { return d.repairs.faulted[b] })
 }
 
 func (d *Driver) getBusFeeder(bus grid.BusIndex) grid.FeederIndex {

@@ -31,7 +31,7 @@ const (
 // snapshot is the part of the plant that outlives a persistent fleet.
 type snapshot struct {
 	Format string `json:"format"`
-	// Switches holds, by id, those that have moved or had their register set.
+	// Switches holds, by id, those that have moved or had a register set.
 	Switches map[string]savedSwitch `json:"switches"`
 	// Faults is a set of bus ids.
 	Faults map[string]bool `json:"faults"`
@@ -48,11 +48,12 @@ type savedCabinet struct {
 	Events  []switchio.Event `json:",omitempty"`
 }
 
-// savedSwitch is a switch's position, the cause of its last move, and its retained register.
+// savedSwitch is a switch's position, the cause of its last move, and its retained registers.
 type savedSwitch struct {
 	Closed         bool
 	Cause          switchio.Cause
 	InhibitVersion uint64 `json:",omitzero"`
+	RecloseBlocked bool   `json:",omitzero"`
 }
 
 func (s *snapshot) getPositions(model *grid.Model) func(grid.SwitchIndex) bool {
@@ -61,6 +62,15 @@ func (s *snapshot) getPositions(model *grid.Model) func(grid.SwitchIndex) bool {
 			return reading.Closed
 		}
 		return !model.Switches[index].NormallyOpen
+	}
+}
+
+// restoreBlocks sets the reclosing blocks of feeders.
+func (s *snapshot) restoreBlocks(feeders []plant.Feeder) {
+	for _, feeder := range feeders {
+		for index := range feeder.Layout.Switches {
+			feeder.State.Switches[index].Reclosing.IsBlocked = s.Switches[feeder.Layout.Switches[index].ID].RecloseBlocked
+		}
 	}
 }
 
@@ -82,6 +92,7 @@ func (s *snapshot) listFaults(model *grid.Model, translator *plant.Translator) m
 func (s *snapshot) restoreSwitch(id string, setup *plant.SwitchSetup) {
 	reading := &setup.Reading
 	if saved, ok := s.Cabinets[id]; ok && saved.Reading.Event.Closed == reading.Event.Closed && saved.Reading.Event.Live == reading.Event.Live {
+		saved.Reading.Reclose = reading.Reclose // A sequence does not outlive the fleet.
 		setup.Reading, setup.Events, setup.IsResumed = saved.Reading, saved.Events, true
 		return
 	}
@@ -132,8 +143,10 @@ func (w *snapshotWriter) applyReport(report *device.Report) {
 	defer w.mutex.Unlock()
 	for _, update := range report.Readings {
 		r, id := &update.Reading, w.model.Switches[update.Switch].ID
-		if !r.IsReplay && (r.Event.Cause != switchio.CauseNone || r.InhibitVersion != w.current.Switches[id].InhibitVersion) {
-			w.current.Switches[id] = savedSwitch{r.Event.Closed, r.Event.Cause, r.InhibitVersion}
+		saved := w.current.Switches[id]
+		hasNewRegister := r.InhibitVersion != saved.InhibitVersion || r.RecloseBlocked != saved.RecloseBlocked
+		if !r.IsReplay && (r.Event.Cause != switchio.CauseNone || hasNewRegister) {
+			w.current.Switches[id] = savedSwitch{r.Event.Closed, r.Event.Cause, r.InhibitVersion, r.RecloseBlocked}
 		}
 	}
 	for _, setup := range report.Switches {

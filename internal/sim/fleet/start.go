@@ -143,6 +143,7 @@ func (f *Fleet) startPlant(ctx context.Context) error {
 	index := plant.NewIndex(model, f.config.Scenario)
 	f.translator = plant.NewTranslator(index)
 	feeders := index.BuildFeeders(f.saved.getPositions(model))
+	f.saved.restoreBlocks(feeders)
 	faults := f.saved.listFaults(model, f.translator)
 	setup := device.FeederSetup{
 		Settings: plant.NewSettings(f.config.Scenario, f.config.Seed), Processes: f.layout.groupOfFeeder, Token: sha256.Sum256([]byte(f.config.Token)),

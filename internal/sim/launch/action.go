@@ -26,7 +26,7 @@ func (p *player) dispatchAction(action driver.Action) {
 		p.finishAction(action, nil, p.getTime())
 	case scenario.ReplicaDelay:
 		for _, r := range p.relays {
-			r.delay.Store(int64(p.driver.GetPeerDelay(r.from, r.to)))
+			r.delay.Store(int64(p.Scenario.GetSiteDelay(r.from, r.to) + p.driver.GetPeerDelay(r.from, r.to)))
 		}
 		p.finishAction(action, nil, p.getTime())
 	case scenario.ReplicaDiskSlow:
@@ -85,7 +85,9 @@ func (p *player) finishAction(action driver.Action, err error, finishedAt time.D
 			err = fmt.Errorf("it started %.2f s late, and the limit is %v; the machine may be overloaded", lateness.Seconds(), maxLateness)
 		}
 	}
-	if err != nil {
+	if err != nil && action.Index == driver.ImpliedIndex {
+		p.reportFailure(fmt.Errorf("%s of switch %q: %w", action.Event.Type, action.Event.Switches[0], err))
+	} else if err != nil {
 		p.reportFailure(fmt.Errorf("events[%d] (%s): %w", action.Index, action.Event.Type, err))
 	}
 }

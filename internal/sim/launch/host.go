@@ -170,11 +170,13 @@ func (h *host) configureReplica(index int) (*replicaProcess, error) {
 		config.Gateways[h.Model.Substations[substation].ID] = gateways
 	}
 	for peer, member := range members {
-		if peer != index && (h.hasEvent(scenario.ReplicaPartition) || h.hasEvent(scenario.ReplicaDelay)) {
+		siteDelay := h.Scenario.GetSiteDelay(index, peer)
+		if peer != index && (siteDelay > 0 || h.hasEvent(scenario.ReplicaPartition) || h.hasEvent(scenario.ReplicaDelay)) {
 			r, err := startRelay(index, peer, member.Endpoints.Peer)
 			if err != nil {
 				return nil, err
 			}
+			r.delay.Store(int64(siteDelay))
 			h.relays = append(h.relays, r)
 			config.Peers[peer] = r.listener.Addr().String()
 		}

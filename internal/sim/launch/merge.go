@@ -135,7 +135,7 @@ func (b *Bundle) addExternalFailures(parts *runParts, path string) error {
 		record := trace.Record{T: scenario.Seconds(event.AtS), Type: trace.TypeFailureStart, Event: len(b.Scenario.Events)}
 		for _, replica := range failure.Replicas {
 			if replica < 0 {
-				problems.Addf(`failures[%d]: replicas holds "leader" or "follower", expected indexes`, position)
+				problems.Addf(`failures[%d]: replicas holds a selector such as "leader", expected indexes`, position)
 			}
 			record.Replicas = append(record.Replicas, int(replica))
 		}

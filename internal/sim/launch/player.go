@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 )
 
 var errInterrupted = errors.New("interrupted")
+
+// sharedRecordTypes are those that the client host passes on to the drivers of the other hosts.
+var sharedRecordTypes = []trace.Type{trace.TypeSwitch, trace.TypeFault, trace.TypeFaultCleared, trace.TypeFailureStart}
 
 // player is the state of a host's loop, which connects the driver to the processes.
 type player struct {
@@ -42,6 +46,9 @@ func (h *host) playScenario(ctx context.Context) error {
 	}
 	for _, bus := range h.fleet.ListResumedFaults() {
 		p.driver.AddFault(bus)
+	}
+	for _, move := range h.fleet.ListResumedMoves() {
+		p.driver.AddMove(move)
 	}
 	if h.placement != nil {
 		p.followHosts(ctx)
@@ -183,7 +190,7 @@ func (p *player) announceRecord(record trace.Record) {
 			p.counts.appliedPlans++
 		}
 	}
-	if p.exchange != nil && p.share.Client && (record.Type == trace.TypeSwitch || record.Type == trace.TypeFailureStart) {
+	if p.exchange != nil && p.share.Client && slices.Contains(sharedRecordTypes, record.Type) {
 		p.exchange.publishRecord(record)
 	}
 	if p.OnRecord != nil {

@@ -41,12 +41,15 @@ func (s *Switches) recordEvent(now time.Duration, c change) {
 		event.Closed, event.Cause = sense.State.Closed, sense.Moved
 	}
 	hasMoved := event.Closed != previous.Closed
-	if !hasMoved && event.Live == previous.Live && event.Passage == switchio.NoPassage && !event.TestFailed {
+	hasFailedRecloseTest := c.quantities[quantityContacts] && sense.HasFailedRecloseTest
+	hasFailedTest := event.TestFailed || hasFailedRecloseTest
+	if !hasMoved && event.Live == previous.Live && event.Passage == switchio.NoPassage && !hasFailedTest {
 		return
 	}
 	if event.TestFailed || hasMoved && event.Cause == switchio.CauseCommand {
 		event.Epoch = h.request.Epoch
 	}
+	event.TestFailed = hasFailedTest
 	if h.Events == nil {
 		h.Events = []switchio.Event{previous}
 	}
@@ -56,6 +59,10 @@ func (s *Switches) recordEvent(now time.Duration, c change) {
 // Attach connects a controller that has just booted. It cancels a close that waits for supply, and replays the retained events.
 func (s *Switches) Attach(index grid.SwitchIndex) {
 	h := s.hosted[index]
+	if h.actual.Battery.IsEmpty {
+		h.isAttachDeferred = true
+		return
+	}
 	if h.isWaiting() {
 		h.Reading.Outcome, h.Reading.Moving = switchio.OutcomeCancelled, false
 	}
@@ -73,7 +80,13 @@ func (p *Plant) ReplaceCabinet(now time.Duration, index grid.SwitchIndex, sequen
 	if r.Moving || slices.Max(h.sensedAt[:]) >= now || last.Sequence != sequence || last.Time > idleSince {
 		return false
 	}
-	r.Cabinet, r.Event, h.Events = 0, switchio.Event{Time: now, Closed: last.Closed, Live: last.Live}, nil
-	startEventLog(r, p.switches.settings.Seed+uint64(now), index)
+	p.switches.restartEventLog(now, h)
 	return true
+}
+
+// restartEventLog makes h a new cabinet, whose initial state is what it has sensed.
+func (s *Switches) restartEventLog(now time.Duration, h *hostedSwitch) {
+	r := &h.Reading
+	r.Cabinet, r.Event, h.Events = 0, switchio.Event{Time: now, Closed: r.Event.Closed, Live: r.Event.Live}, nil
+	startEventLog(r, s.settings.Seed+uint64(now), h.Index)
 }

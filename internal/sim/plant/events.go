@@ -36,7 +36,7 @@ func (t *Translator) Translate(e *scenario.Event, begin bool) Effects {
 		if begin {
 			kind = OperationFault
 		}
-		return t.translateBusEvent(e.Bus, Operation{Kind: kind, Event: t.getEventNumber(e, begin)})
+		return t.translateBusEvent(e.Bus, Operation{Kind: kind, Event: t.getEventNumber(e, begin), ClearsAfter: e.ClearsAfter})
 	case scenario.Repair:
 		if begin {
 			return t.translateBusEvent(e.Bus, Operation{Kind: OperationRepair})
@@ -55,6 +55,18 @@ func (t *Translator) Translate(e *scenario.Event, begin bool) Effects {
 		if begin {
 			return t.translateManualMoves(e.ResolveSwitches(m), e.Position == scenario.PositionClosed)
 		}
+	case scenario.SourceLoss:
+		var buses []Ref
+		for _, source := range e.ResolveSources(m) {
+			buses = append(buses, t.index.segments[m.Sources[source].Segment])
+		}
+		return translateHold(OperationSourceLoss, buses, begin)
+	case scenario.ProtectionFail:
+		var switches []Ref
+		for _, index := range e.ResolveSwitches(m) {
+			switches = append(switches, t.index.switches[index])
+		}
+		return translateHold(OperationProtectionFail, switches, begin)
 	case scenario.SwitchStuck:
 		return translateCondition(e.ResolveSwitches(m), ConditionStuck, begin)
 	case scenario.SwitchLocal:
@@ -79,8 +91,7 @@ func (t *Translator) getEventNumber(e *scenario.Event, begin bool) int {
 	return number
 }
 
-// translateBusEvent targets the bus's segment. A source's bus is on no feeder,
-// and an event there has no effect.
+// translateBusEvent targets the bus's segment. An event on a source's bus has no effect.
 func (t *Translator) translateBusEvent(bus string, operation Operation) Effects {
 	m := t.index.model
 	operation.Bus, operation.Target = bus, t.index.segments[m.GetSegmentOfBus(bus)]
@@ -95,6 +106,20 @@ func (t *Translator) translateManualMoves(switches []grid.SwitchIndex, closed bo
 		effects.Operations = append(effects.Operations, Operation{
 			Kind: OperationMove, Target: t.index.switches[index], Request: switchio.Request{Close: closed, Cause: switchio.CauseManual},
 		})
+	}
+	return effects
+}
+
+// translateHold begins or ends one hold of a failure on each of the targets that belongs to a feeder.
+func translateHold(kind OperationKind, targets []Ref, begin bool) (effects Effects) {
+	change := -1
+	if begin {
+		change = 1
+	}
+	for _, target := range targets {
+		if target.Feeder != grid.None {
+			effects.Operations = append(effects.Operations, Operation{Kind: kind, Target: target, HoldChange: change})
+		}
 	}
 	return effects
 }

@@ -58,6 +58,11 @@ func NewFeeders(settings Settings, feeders []Feeder) *Feeders {
 		f.hosted[feeder.Layout.Index] = &hostedFeeder{Feeder: feeder}
 		f.Submit(0, newFeederRefresh(feeder.Layout))
 		f.scheduleProfileStep(feeder.Layout, 0)
+		for index, s := range feeder.State.Switches {
+			if s.Battery.IsDraining {
+				f.timers.Push(s.Battery.getDeadline(), Operation{Kind: OperationBattery, Target: Ref{feeder.Layout.Index, int32(index)}})
+			}
+		}
 	}
 	return f
 }

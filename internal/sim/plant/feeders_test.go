@@ -167,7 +167,7 @@ func TestConcurrentTransactionsGiveSerialTrace(t *testing.T) {
 				requestCount++
 				c.isMoving[moved], operation.TravelNumber = true, uint64(requestCount)
 				if start := operation; start.Request.Close {
-					start.Kind = OperationStartClose
+					start.Kind = OperationStartMove
 					c.machines[start.Target.Feeder].Submit(c.now, start)
 				}
 			}

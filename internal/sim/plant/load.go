@@ -48,6 +48,7 @@ func (t *transaction) appendLoads(buses []grid.BusRecord, segment *regionSegment
 func (t *transaction) updateCurrents(tree []*regionSegment) {
 	breaker := tree[0].supply
 	source := breaker.feeder.Layout.Source
+	source.Bus = breaker.layout.Buses[slices.Index(breaker.sides[:], nil)]
 	network := grid.Network{
 		Sources: []grid.SourceRecord{source},
 		Feeders: []grid.FeederRecord{{ID: breaker.layout.ID, Breaker: breaker.layout.ID}},

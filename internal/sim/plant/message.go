@@ -12,16 +12,23 @@ type OperationKind uint8
 
 // The operations, with the Operation fields that each uses.
 const (
-	OperationRefresh       OperationKind = iota // Target: a segment whose currents are recomputed
-	OperationRefreshFeeder                      // Target: the breaker of a feeder whose currents are recomputed
-	OperationStartClose                         // Target: a switch; Request, TravelNumber
-	OperationMove                               // Target: a switch; Request, TravelNumber, Elapsed
-	OperationFault                              // Target: a segment; Bus, Event
-	OperationEndFault                           // Target: a segment; Bus, Event
-	OperationRepair                             // Target: a segment; Bus
-	OperationTrip                               // Target: a segment; Bus
-	OperationLoadChange                         // Target: a segment; Bus (empty for the whole feeder), Event, Factor
-	OperationEndLoadChange                      // Target: a segment; Event
+	OperationRefresh        OperationKind = iota // Target: a segment whose currents are recomputed
+	OperationRefreshFeeder                       // Target: the breaker of a feeder whose currents are recomputed
+	OperationStartMove                           // Target: a switch; Request, TravelNumber
+	OperationMove                                // Target: a switch; Request, TravelNumber, Elapsed
+	OperationFault                               // Target: a segment; Bus, Event, ClearsAfter
+	OperationEndFault                            // Target: a segment; Bus, Event
+	OperationRepair                              // Target: a segment; Bus
+	OperationTrip                                // Target: a segment; Bus
+	OperationLoadChange                          // Target: a segment; Bus (empty for the whole feeder), Event, Factor
+	OperationEndLoadChange                       // Target: a segment; Event
+	OperationStartReclose                        // Target: a switch whose dead time ends; TimerNumber
+	OperationReclose                             // Target: a switch; TimerNumber
+	OperationEndSequence                         // Target: a switch that has stayed closed; TimerNumber
+	OperationBlock                               // Target: a switch; Request
+	OperationBattery                             // Target: a switch whose battery may be empty or full
+	OperationProtectionFail                      // Target: a switch; HoldChange
+	OperationSourceLoss                          // Target: a source's bus; HoldChange
 )
 
 // Operation is one atomic change to the plant.
@@ -31,6 +38,12 @@ type Operation struct {
 	Bus    string
 	Event  int
 	Factor float64
+	// ClearsAfter is that of the scenario's event.
+	ClearsAfter int
+	// HoldChange is 1 at the start of a failure, and -1 at its end.
+	HoldChange int
+	// TimerNumber must equal Reclosing.TimerNumber for the operation to have an effect.
+	TimerNumber uint64
 	// Request describes a move. Its Cause is CauseManual for a move by hand.
 	Request switchio.Request
 	// TravelNumber counts the travels of the switch's mechanism.
@@ -79,4 +92,9 @@ type Sense struct {
 	// Outcome ends the switch's travel with that TravelNumber.
 	Outcome      switchio.Outcome
 	TravelNumber uint64
+
+	HasFailedRecloseTest bool
+	// IsBlockWritten answers the request with BlockRequestID.
+	IsBlockWritten bool
+	BlockRequestID uint64
 }

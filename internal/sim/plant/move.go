@@ -10,48 +10,57 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-var traceCauses = map[switchio.Cause]trace.Cause{
+// TraceCauses names each cause of a move as the trace does.
+var TraceCauses = map[switchio.Cause]trace.Cause{
 	switchio.CauseProtection: trace.CauseProtection,
 	switchio.CauseGrant:      trace.CauseGrant,
 	switchio.CauseCommand:    trace.CauseCommand,
 	switchio.CauseManual:     trace.CauseManual,
+	switchio.CauseReclose:    trace.CauseReclose,
 }
 
-// startClose decides the interlock at the start of a close. A close that it refuses has no travel.
-func (t *transaction) startClose(s *regionSwitch) {
-	s.removeClose()
-	isDeadClose, isDead := t.operation.Request.DeadClose, s.Live == [2]bool{}
+// startMove decides the interlock at the start of a close, or of an open that isCheckedAtStart.
+// A move that it refuses has no travel.
+func (t *transaction) startMove(s *regionSwitch) {
+	s.removeTravel()
+	request := &t.operation.Request
+	needsDeadSides := !request.Close || request.DeadClose
 	switch {
-	case s.Closed:
+	case s.Closed == request.Close:
 		t.endTravel(s, switchio.OutcomeDone, t.time)
-	case s.Live == [2]bool{true, true}, isDeadClose && !isDead:
+	case s.Live == [2]bool{true, true}, needsDeadSides && s.Live != [2]bool{}:
 		t.endTravel(s, switchio.OutcomeLive, t.time)
-	case !isDeadClose && !s.Live[getSupplySide(&t.operation.Request)]:
+	case !needsDeadSides && !s.Live[getSupplySide(request)]:
 		t.endTravel(s, switchio.OutcomeDead, t.time)
 	default:
 		state := s.feeder.State
-		state.Closes = append(state.Closes, Close{Switch: s.ref.Index, TravelNumber: t.operation.TravelNumber, StartedAt: t.time, Live: s.Live})
+		state.Travels = append(state.Travels, Travel{Switch: s.ref.Index, TravelNumber: t.operation.TravelNumber, StartedAt: t.time, Live: s.Live})
 	}
 }
 
-// findClose returns the switch's close in progress, or nil.
-func (s *regionSwitch) findClose() *Close {
-	for index := range s.feeder.State.Closes {
-		if started := &s.feeder.State.Closes[index]; started.Switch == s.ref.Index {
+// isCheckedAtStart reports whether a switch with that interlock checks its voltages as request starts.
+func isCheckedAtStart(request *switchio.Request, hasStartInterlock bool) bool {
+	return request.Close || request.OnlyIfDead && hasStartInterlock
+}
+
+// findTravel returns the switch's travel in progress, or nil.
+func (s *regionSwitch) findTravel() *Travel {
+	for index := range s.feeder.State.Travels {
+		if started := &s.feeder.State.Travels[index]; started.Switch == s.ref.Index {
 			return started
 		}
 	}
 	return nil
 }
 
-func (s *regionSwitch) removeClose() {
-	s.feeder.State.Closes = slices.DeleteFunc(s.feeder.State.Closes, func(c Close) bool { return c.Switch == s.ref.Index })
+func (s *regionSwitch) removeTravel() {
+	s.feeder.State.Travels = slices.DeleteFunc(s.feeder.State.Travels, func(c Travel) bool { return c.Switch == s.ref.Index })
 }
 
 // checkCloseSupply latches the first change of either voltage during a close.
 func (s *regionSwitch) checkCloseSupply() {
-	switch started := s.findClose(); {
-	case started == nil, started.Live == s.Live, started.Refusal != switchio.OutcomeNone:
+	switch started := s.findTravel(); {
+	case started == nil, s.layout.HasStartInterlock, started.Live == s.Live, started.Refusal != switchio.OutcomeNone:
 	case s.Live == [2]bool{true, true}:
 		started.Refusal = switchio.OutcomeLive
 	default:
@@ -67,9 +76,13 @@ func (t *transaction) moveSwitch(s *regionSwitch) {
 	case request.Cause == switchio.CauseManual:
 		if s.Closed != request.Close {
 			t.moveContacts(s, request.Cause, trace.Record{Switch: s.layout.ID})
+			t.followRequestedMove(s)
+		} else {
+			t.cancelShot(s)
 		}
-	case request.Close:
-		t.finishClose(s, startedAt)
+	case s.Battery.IsEmpty: // The switch cancels its travel when it learns of that.
+	case isCheckedAtStart(request, s.layout.HasStartInterlock):
+		t.finishTravel(s, startedAt)
 	case request.OnlyIfDead && s.Closed && s.Live != [2]bool{}:
 		t.endTravel(s, switchio.OutcomeLive, startedAt)
 	default:
@@ -77,10 +90,10 @@ func (t *transaction) moveSwitch(s *regionSwitch) {
 	}
 }
 
-// finishClose decides the end of a close's travel, unless startClose has already ended that travel. startedBy
+// finishTravel decides the end of a travel that startMove has checked, unless that has ended it. startedBy
 // is the start as this operation dates it. Both operations arrive late, so the earlier date is the closer one.
-func (t *transaction) finishClose(s *regionSwitch, startedBy time.Duration) {
-	started := s.findClose()
+func (t *transaction) finishTravel(s *regionSwitch, startedBy time.Duration) {
+	started := s.findTravel()
 	if started == nil || started.TravelNumber != t.operation.TravelNumber {
 		return
 	}
@@ -90,14 +103,14 @@ func (t *transaction) finishClose(s *regionSwitch, startedBy time.Duration) {
 	}
 	outcome := switchio.OutcomeDone
 	switch {
-	case s.Closed, t.operation.Request.DeadClose:
+	case s.Closed, !t.operation.Request.Close, t.operation.Request.DeadClose:
 	case started.Refusal != switchio.OutcomeNone:
 		outcome = started.Refusal
-	case s.layout.LineTest && reachesFault(s.sides[testedSide]):
+	case len(s.testLine(testedSide)) > 0:
 		outcome = switchio.OutcomeLineTestFailed
 	}
 	t.endTravel(s, outcome, min(started.StartedAt, startedBy))
-	s.removeClose()
+	s.removeTravel()
 }
 
 // endTravel answers the switch's request with outcome, moves the contacts if it is OutcomeDone, and writes the record.
@@ -108,11 +121,15 @@ func (t *transaction) endTravel(s *regionSwitch, outcome switchio.Outcome, start
 	if request.Cause == switchio.CauseCommand {
 		record.Epoch, record.Plan, record.CommandT = request.Epoch, strconv.FormatUint(request.Plan, 10), max(startedAt, 0)
 		record.Probe, record.Dead = request.Probe, request.Close && request.DeadClose
+	} else if s.layout.HasStartInterlock {
+		record.CommandT = max(startedAt, 0)
 	}
 	switch {
 	case s.Closed == request.Close:
+		t.cancelShot(s)
 	case outcome == switchio.OutcomeDone:
 		t.moveContacts(s, request.Cause, record)
+		t.followRequestedMove(s)
 	case outcome == switchio.OutcomeLineTestFailed:
 		record.Type = trace.TypeLineTestFailed
 		t.addRecord(record)
@@ -127,22 +144,25 @@ func (t *transaction) endTravel(s *regionSwitch, outcome switchio.Outcome, start
 
 func (t *transaction) moveContacts(s *regionSwitch, cause switchio.Cause, record trace.Record) {
 	s.Closed, s.sense.Moved = !s.Closed, cause
-	record.Type, record.Position, record.Cause = trace.TypeSwitch, trace.PositionOf(s.Closed), traceCauses[cause]
+	record.Type, record.Position, record.Cause = trace.TypeSwitch, trace.PositionOf(s.Closed), TraceCauses[cause]
 	t.addRecord(record)
 }
 
-// reachesFault reports whether closed switches join the dead segment start to a fault.
-func reachesFault(start *regionSegment) bool {
-	reached := []*regionSegment{start}
+// testLine returns the segments with a fault that closed switches join to a dead side of s, or none if s has no line test.
+func (s *regionSwitch) testLine(side grid.Side) (faulted []*regionSegment) {
+	if !s.layout.LineTest || s.Live[side] {
+		return nil
+	}
+	reached := []*regionSegment{s.sides[side]}
 	for next := 0; next < len(reached); next++ {
 		if len(reached[next].listFaults()) > 0 {
-			return true
+			faulted = append(faulted, reached[next])
 		}
-		for _, s := range reached[next].boundary {
-			if across := s.getAcross(reached[next]); s.Closed && !slices.Contains(reached, across) {
+		for _, boundary := range reached[next].boundary {
+			if across := boundary.getAcross(reached[next]); boundary.Closed && !slices.Contains(reached, across) {
 				reached = append(reached, across)
 			}
 		}
 	}
-	return false
+	return faulted
 }

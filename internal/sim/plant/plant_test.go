@@ -36,6 +36,7 @@ type fixture struct {
 	readings   map[string][]switchio.Reading
 	records    []string
 	lastRecord trace.Record
+	trace      []trace.Record
 }
 
 // newFixture returns a plant that senses at once.
@@ -68,7 +69,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		}
 		for _, r := range output.Records {
 			f.records = append(f.records, fmt.Sprint(r.T.Round(time.Millisecond), " ", r.Type, " ", r.Bus+r.Switch, r.Position, r.Cause, r.Reason))
-			f.lastRecord = r
+			f.lastRecord, f.trace = r, append(f.trace, r)
 		}
 		if f.now == end {
 			return

@@ -14,7 +14,7 @@ const clockStep = time.Microsecond
 
 // transaction applies one operation to a region: every segment that closed
 // switches join to the operation's target, with all their boundary switches.
-// The sources' buses bound the region and are not part of it.
+// The buses of sources that are not lost bound the region, and are not part of it.
 type transaction struct {
 	settings  *Settings
 	operation Operation
@@ -57,7 +57,7 @@ type regionSwitch struct {
 	ref    Ref
 	feeder Feeder
 	layout *SwitchLayout
-	// sides holds nil for a source's bus and for a segment outside the region.
+	// sides holds nil for a bus or a segment outside the region.
 	sides  [2]*regionSegment
 	before SwitchState
 	sense  Sense
@@ -70,7 +70,8 @@ func newTransaction(settings *Settings, acquire *Acquire, plantTime time.Duratio
 		t.time = max(t.time, feeder.State.Clock+clockStep)
 	}
 	switch t.operation.Kind {
-	case OperationStartClose, OperationFault, OperationEndFault, OperationRepair:
+	case OperationStartMove, OperationFault, OperationEndFault, OperationRepair,
+		OperationStartReclose, OperationEndSequence, OperationBlock, OperationBattery, OperationProtectionFail:
 		t.isLocal = true
 	case OperationTrip:
 		t.isLocal = t.findDueFault() == nil
@@ -96,13 +97,11 @@ func (t *transaction) findFeeder(index grid.FeederIndex) (Feeder, bool) {
 func (t *transaction) collectRegion() []grid.FeederIndex {
 	segments, switches := map[Ref]*regionSegment{}, map[Ref]*regionSwitch{}
 	addSegment := func(ref Ref) {
-		if ref.isSource() || segments[ref] != nil {
+		if segments[ref] != nil {
 			return
 		}
 		if feeder, ok := t.findFeeder(ref.Feeder); ok {
-			segments[ref] = &regionSegment{
-				SegmentState: &feeder.State.Segments[ref.Index], ref: ref, feeder: feeder, layout: &feeder.Layout.Segments[ref.Index],
-			}
+			segments[ref] = newRegionSegment(feeder, ref)
 			t.segments = append(t.segments, segments[ref])
 		}
 	}
@@ -114,15 +113,17 @@ func (t *transaction) collectRegion() []grid.FeederIndex {
 		state := &feeder.State.Switches[ref.Index]
 		s := &regionSwitch{SwitchState: state, ref: ref, feeder: feeder, layout: &feeder.Layout.Switches[ref.Index], before: *state}
 		switches[ref], t.switches = s, append(t.switches, s)
-		if (s.Closed || isTarget) && !t.isLocal {
-			addSegment(s.layout.Segments[grid.From])
-			addSegment(s.layout.Segments[grid.To])
+		for side, segment := range s.layout.Segments {
+			if (s.Closed || isTarget) && !t.isLocal && (!segment.isSource() || s.IsSourceLost[side]) {
+				addSegment(segment)
+			}
 		}
 		return s
 	}
 
 	switch target := t.operation.Target; t.operation.Kind {
-	case OperationStartClose, OperationMove, OperationRefreshFeeder:
+	case OperationStartMove, OperationMove, OperationRefreshFeeder, OperationStartReclose, OperationReclose,
+		OperationEndSequence, OperationBlock, OperationBattery, OperationProtectionFail:
 		addSwitch(target, true)
 	case OperationLoadChange, OperationEndLoadChange:
 		feeder, _ := t.findFeeder(target.Feeder)
@@ -142,6 +143,17 @@ func (t *transaction) collectRegion() []grid.FeederIndex {
 		s.sides = [2]*regionSegment{segments[s.layout.Segments[grid.From]], segments[s.layout.Segments[grid.To]]}
 	}
 	return t.missing
+}
+
+func newRegionSegment(feeder Feeder, ref Ref) *regionSegment {
+	segment := &regionSegment{ref: ref, feeder: feeder}
+	if index := ref.getSourceIndex(); ref.isSource() {
+		segment.SegmentState = &feeder.State.SourceBuses[index].Segment
+		segment.layout = &feeder.Layout.SourceBuses[index].Segment
+	} else {
+		segment.SegmentState, segment.layout = &feeder.State.Segments[ref.Index], &feeder.Layout.Segments[ref.Index]
+	}
+	return segment
 }
 
 // getAcross returns the region's segment on the other side of s from segment, or nil.
@@ -168,9 +180,9 @@ func (t *transaction) traceSupply() (trees [][]*regionSegment) {
 		segment.supply, segment.parent = nil, nil
 	}
 	for _, breaker := range t.switches {
-		ends := breaker.layout.Segments
+		// Of the two sides of a closed switch, only a source's bus can be outside the region.
 		root := breaker.getAcross(nil)
-		if !breaker.Closed || ends[grid.From].isSource() == ends[grid.To].isSource() || root.supply != nil {
+		if !breaker.Closed || root == nil || breaker.getAcross(root) != nil || root.supply != nil {
 			continue
 		}
 		root.supply = breaker

@@ -16,7 +16,7 @@ const (
 	quantityIndicators quantity = iota // passage and sag
 	quantityFromVoltage
 	quantityToVoltage
-	quantityContacts // with the outcome of a travel
+	quantityContacts // with the outcome of a travel, and the state of reclosing
 	quantityCurrent
 	quantityCount
 )
@@ -38,6 +38,9 @@ type change struct {
 // for each quantity that it changes. With a SenseTime of 0 they share one reading.
 func (s *Switches) HandleSense(now time.Duration, sense Sense) {
 	h := s.hosted[sense.Switch]
+	if sense.State != nil {
+		s.followBattery(now, h, sense.State.Battery)
+	}
 	changed := h.applySense(&sense)
 	if s.settings.SenseTime == 0 {
 		s.changes.Push(now, change{h, &sense, changed})
@@ -54,7 +57,7 @@ func (s *Switches) HandleSense(now time.Duration, sense Sense) {
 }
 
 // applySense updates the switch's actual state, and returns the quantities that changed.
-// It applies the indicator's defects to sense, and drops the outcome of a travel that has ended.
+// It applies the indicator's kind and defects to sense, and drops the outcome of a travel that has ended.
 func (h *hostedSwitch) applySense(sense *Sense) (changed quantitySet) {
 	if sense.Outcome != switchio.OutcomeNone && h.isTravelling(sense.TravelNumber) {
 		h.isDecided = true
@@ -71,10 +74,20 @@ func (h *hostedSwitch) applySense(sense *Sense) (changed quantitySet) {
 				sense.Passage = h.getFalsePassage(grid.Side(side))
 			}
 		}
+		reclosing, previous := &sense.State.Reclosing, &h.actual.Reclosing
+		changed[quantityContacts] = reclosing.State != previous.State || sense.IsBlockWritten || sense.HasFailedRecloseTest
 		changed[quantityCurrent], h.actual = sense.State.CurrentA != h.actual.CurrentA, *sense.State
 	}
+	switch {
+	case h.Indicator == grid.IndicatorNone:
+		sense.Passage = switchio.NoPassage
+	case h.Indicator == grid.IndicatorUndirected && sense.Passage != switchio.NoPassage:
+		sense.Passage = switchio.Undirected
+	}
 	changed[quantityIndicators] = sense.Sag || sense.Passage != switchio.NoPassage
-	changed[quantityContacts] = sense.Moved != switchio.CauseNone || sense.Outcome != switchio.OutcomeNone
+	if sense.Moved != switchio.CauseNone || sense.Outcome != switchio.OutcomeNone {
+		changed[quantityContacts] = true
+	}
 	return changed
 }
 
@@ -142,5 +155,12 @@ func (s *Switches) updateReading(now time.Duration, c change) {
 	if c.quantities[quantityContacts] && c.sense.Outcome != switchio.OutcomeNone {
 		r.Outcome, r.Moving = c.sense.Outcome, false
 	}
+	if c.quantities[quantityContacts] {
+		r.Reclose, r.RecloseBlocked = c.sense.State.Reclosing.State, c.sense.State.Reclosing.IsBlocked
+		if c.sense.IsBlockWritten {
+			r.BlockRequestID, r.BlockOutcome = c.sense.BlockRequestID, switchio.OutcomeDone
+		}
+	}
 	s.recordEvent(now, c)
+	c.hosted.senseBattery()
 }

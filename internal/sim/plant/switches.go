@@ -30,10 +30,12 @@ type ConditionChange struct {
 
 // SwitchSetup is the initial state of one switch.
 type SwitchSetup struct {
-	Index               grid.SwitchIndex
-	Ref                 Ref
-	OpenTime, CloseTime time.Duration
-	Reading             switchio.Reading
+	Index                         grid.SwitchIndex
+	Ref                           Ref
+	OpenTime, CloseTime           time.Duration
+	Indicator                     grid.Indicator
+	HasStartInterlock, HasBattery bool
+	Reading                       switchio.Reading
 	// Events holds the retained events, once there is one after the initial state.
 	Events []switchio.Event
 	// IsResumed means that Reading and Events continue those of an earlier process.
@@ -74,6 +76,10 @@ type hostedSwitch struct {
 	sensedAt [quantityCount]time.Duration
 	// saggedAt is when the latest sag was sensed.
 	saggedAt time.Duration
+	// batteryEmptyAt is when the battery runs out, if it is draining.
+	batteryEmptyAt time.Duration
+	// isAttachDeferred means that a controller attached while the battery was empty, and gets no reading yet.
+	isAttachDeferred bool
 
 	// The latest travel.
 	travelNumber uint64
@@ -99,7 +105,11 @@ func NewSwitches(settings Settings, setups []SwitchSetup) *Switches {
 			startEventLog(r, settings.Seed, setup.Index)
 		}
 		actual := SwitchState{Closed: r.Event.Closed, Live: r.Event.Live}
-		s.hosted[setup.Index] = &hostedSwitch{SwitchSetup: setup, actual: actual, random: *rand.NewPCG(settings.Seed, 0x7365_6e73<<32|uint64(setup.Index))}
+		actual.Reclosing = Reclosing{State: r.Reclose, IsBlocked: r.RecloseBlocked}
+		actual.Battery.IsDraining = setup.HasBattery && actual.Live == [2]bool{}
+		random := rand.NewPCG(settings.Seed, 0x7365_6e73<<32|uint64(setup.Index))
+		s.hosted[setup.Index] = &hostedSwitch{SwitchSetup: setup, actual: actual, random: *random}
+		s.hosted[setup.Index].senseBattery()
 	}
 	return s
 }
@@ -121,7 +131,9 @@ func (s *Switches) ListSetups() (setups []SwitchSetup) {
 }
 
 func (s *Switches) emitReading(h *hostedSwitch) {
-	s.output.Readings = append(s.output.Readings, SwitchReading{h.Index, h.Reading})
+	if !h.isAttachDeferred {
+		s.output.Readings = append(s.output.Readings, SwitchReading{h.Index, h.Reading})
+	}
 }
 
 func (s *Switches) advanceReading(h *hostedSwitch) {
@@ -134,6 +146,13 @@ func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, requ
 	s.senseChanges(now)
 	h := s.hosted[index]
 	r := &h.Reading
+	if h.actual.Battery.IsEmpty {
+		return
+	}
+	if request.WritesBlock {
+		s.requestBlock(now, h, request)
+		return
+	}
 	if request.WritesInhibit {
 		r.InhibitVersion = request.InhibitVersion
 	}
@@ -148,16 +167,25 @@ func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, requ
 	s.startRequest(now, h, request)
 }
 
+// checkRequest returns the outcome that refuses request, or OutcomeNone.
+func (h *hostedSwitch) checkRequest(now time.Duration, request *switchio.Request) switchio.Outcome {
+	switch {
+	case h.Reading.Local:
+		return switchio.OutcomeLocal
+	case now > request.Deadline:
+		return switchio.OutcomeExpired
+	}
+	return switchio.OutcomeNone
+}
+
 // startRequest applies the switch's own checks to request, and starts its travel or its wait for supply.
 func (s *Switches) startRequest(now time.Duration, h *hostedSwitch, request switchio.Request) {
 	r := &h.Reading
 	r.RequestID, r.Moving = request.ID, false
-	switch {
-	case r.Local:
-		r.Outcome = switchio.OutcomeLocal
-	case now > request.Deadline:
-		r.Outcome = switchio.OutcomeExpired
-	case r.Event.Closed == request.Close:
+	switch refusal := h.checkRequest(now, &request); {
+	case refusal != switchio.OutcomeNone:
+		r.Outcome = refusal
+	case r.Event.Closed == request.Close && (request.Close || r.Reclose != switchio.RecloseInSequence):
 		r.Outcome = switchio.OutcomeDone
 	case request.Close && request.AwaitSupply && !request.DeadClose && !r.Event.Live[getSupplySide(&request)]:
 		r.Outcome, r.Moving, h.request = switchio.OutcomeWaiting, true, request
@@ -178,8 +206,8 @@ func (s *Switches) startTravel(now time.Duration, h *hostedSwitch, request switc
 	}
 	travelTime -= h.drawDelay(time.Duration(float64(travelTime) * s.settings.TravelSpread))
 	s.travels.Push(now+travelTime, travel{h, h.travelNumber})
-	if request.Close && !h.jammed {
-		s.submitOperation(now, h, OperationStartClose)
+	if isCheckedAtStart(&request, h.HasStartInterlock) && !h.jammed {
+		s.submitOperation(now, h, OperationStartMove)
 	}
 }
 

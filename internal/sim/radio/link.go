@@ -38,14 +38,14 @@ func (c *controller) getPeerLink(to fieldlink.Address) *link {
 }
 
 // crossLink returns when a datagram that l is given at time now arrives, or false if it is lost.
-func (r *Radio) crossLink(now time.Duration, l *link, delay scenario.Delay) (time.Duration, bool) {
-	if now >= l.drawExpiry || r.coherence == 0 {
-		l.drawExpiry = now + r.coherence
-		if l.isLosing = r.random.Float64() < r.config.Settings.Loss; !l.isLosing {
+func (r *Radio) crossLink(now time.Duration, l *link, s *substation, delay scenario.Delay) (time.Duration, bool) {
+	if now >= l.drawExpiry || s.coherence == 0 {
+		l.drawExpiry = now + s.coherence
+		if l.isLosing = r.random.Float64() < s.Loss; !l.isLosing {
 			l.delay = r.drawDelay(delay)
 		}
 	}
-	if l.isLosing || r.coherence == 0 {
+	if l.isLosing || s.coherence == 0 {
 		return now + l.delay, !l.isLosing
 	}
 	l.lastArrival = max(l.lastArrival, now+l.delay)

@@ -31,15 +31,28 @@ const (
 // Config describes the field network.
 type Config struct {
 	Settings scenario.Radio
+	// Overrides replaces Settings for the controllers of some substations.
+	Overrides map[grid.SubstationIndex]SubstationSettings
 	// Substations gives the collector of each switch's controller.
 	Substations     []grid.SubstationIndex
 	SubstationCount int
 	Seed            uint64
 }
 
+// SubstationSettings describes the uplinks of one substation's controllers, and the links from them to their peers.
+type SubstationSettings struct {
+	scenario.Radio
+	// HasPeers is false if the controllers have no peer link in either direction.
+	HasPeers bool
+}
+
 // NewConfig returns the field network of a model under a scenario.
 func NewConfig(model *grid.Model, s *scenario.Scenario, seed uint64) Config {
 	config := Config{Settings: s.Radio, SubstationCount: len(model.Substations), Seed: seed}
+	config.Settings.Substations, config.Overrides = nil, map[grid.SubstationIndex]SubstationSettings{}
+	for id := range s.Radio.Substations {
+		config.Overrides[model.SubstationByID[id]] = SubstationSettings{s.Radio.ResolveSubstation(id), s.Radio.HasPeers(id)}
+	}
 	for index := range model.Switches {
 		config.Substations = append(config.Substations, model.Switches[index].Substation)
 	}
@@ -69,17 +82,26 @@ func (c *Counters) Add(other Counters) {
 // if each substation's traffic enters only one of them.
 type Radio struct {
 	config          Config
-	coherence       time.Duration
 	random          *rand.Rand
 	controllerPages []*controllerPage
-	hasFailures     []bool           // by controller; dense, so it stays in the cache
-	collectors      [][2]transmitter // by substation, then direction
+	hasFailures     []bool // by controller; dense, so it stays in the cache
+	substations     []substation
 	inFlight        schedule.Queue[*packet]
 	freePackets     []*packet
 	delivered       []fieldlink.Datagram
 	replicaLosses   []ReplicaLoss
 	reportCount     int
 	counters        Counters
+}
+
+type substation struct {
+	SubstationSettings
+	coherence time.Duration
+	collector [2]transmitter // by direction
+}
+
+func (r *Radio) getSubstation(controller fieldlink.Address) *substation {
+	return &r.substations[r.config.Substations[controller.Index()]]
 }
 
 type controller struct {
@@ -127,13 +149,20 @@ func (t *transmitter) enqueuePacket(now time.Duration, p *packet, kbitS float64)
 
 // New returns an idle radio.
 func New(config Config) *Radio {
+	substations := make([]substation, config.SubstationCount)
+	for index := range substations {
+		settings, isOverridden := config.Overrides[grid.SubstationIndex(index)]
+		if !isOverridden {
+			settings = SubstationSettings{config.Settings, true}
+		}
+		substations[index] = substation{SubstationSettings: settings, coherence: scenario.Milliseconds(settings.CoherenceMS)}
+	}
 	return &Radio{
 		config:          config,
-		coherence:       scenario.Milliseconds(config.Settings.CoherenceMS),
 		random:          rand.New(rand.NewPCG(config.Seed, 0x7261_6469_6f)),
 		controllerPages: make([]*controllerPage, 1+len(config.Substations)/controllersPerPage),
 		hasFailures:     make([]bool, len(config.Substations)),
-		collectors:      make([][2]transmitter, config.SubstationCount),
+		substations:     substations,
 	}
 }
 
@@ -161,7 +190,8 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 		r.countReport(r.getController(from.Index()), data)
 	}
 	p := &packet{from: from, to: to, data: data}
-	if !r.applyFailures(p) {
+	isPeerLink := classifyLink(from, to) == LinkPeers
+	if isPeerLink && (!r.getSubstation(from).HasPeers || !r.getSubstation(to).HasPeers) || !r.applyFailures(p) {
 		r.counters.Outage++
 		return
 	}
@@ -177,16 +207,16 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 // transmitPacket passes an uplink packet through its collector, then draws the
 // fate of any packet. A packet that is lost has used its bandwidth.
 func (r *Radio) transmitPacket(now time.Duration, p *packet) {
-	settings := &r.config.Settings
+	end, direction := p.from, Up
+	if p.from.IsReplica() {
+		end, direction = p.to, Down
+	}
+	settings := r.getSubstation(end)
 	delay := settings.PeerMS
 	var l *link
 	if p.from.IsReplica() || p.to.IsReplica() {
-		end, direction := p.from, Up
-		if p.from.IsReplica() {
-			end, direction = p.to, Down
-		}
 		var ok bool
-		if now, ok = r.collectors[r.config.Substations[end.Index()]][direction].enqueuePacket(now, p, settings.CollectorKbitS); !ok {
+		if now, ok = settings.collector[direction].enqueuePacket(now, p, settings.CollectorKbitS); !ok {
 			r.counters.CollectorOverflow++
 			return
 		}
@@ -195,7 +225,7 @@ func (r *Radio) transmitPacket(now time.Duration, p *packet) {
 	} else {
 		l = r.getController(p.from.Index()).getPeerLink(p.to)
 	}
-	arrival, isDelivered := r.crossLink(now, l, delay)
+	arrival, isDelivered := r.crossLink(now, l, settings, delay)
 	if !isDelivered {
 		r.counters.Lost++
 		return
@@ -205,7 +235,7 @@ func (r *Radio) transmitPacket(now time.Duration, p *packet) {
 	r.schedulePacket(arrival, p)
 	if r.random.Float64() < settings.Duplicate {
 		duplicateArrival := now + p.extraDelay + r.drawDelay(delay)
-		if r.coherence > 0 {
+		if settings.coherence > 0 {
 			duplicateArrival = max(duplicateArrival, arrival) // a duplicate does not escape the link's delay
 		}
 		r.schedulePacket(duplicateArrival, p)

@@ -169,3 +169,26 @@ func TestReportsCountOncePerEvent(t *testing.T) {
 		t.Fatalf("report count is %d, expected 2", r.ReportCount())
 	}
 }
+
+func TestSubstationHasItsOwnRadio(t *testing.T) {
+	slow := scenario.Radio{UplinkMS: scenario.Delay{Median: 500, P99: 500}, CollectorKbitS: 16}
+	for _, c := range []struct {
+		from, to fieldlink.Address
+		expected []time.Duration
+	}{
+		{first, replica, []time.Duration{20 * time.Millisecond}},
+		{remote, replica, []time.Duration{580 * time.Millisecond}},
+		{replica, remote, []time.Duration{564 * time.Millisecond}},
+		{first, second, []time.Duration{16 * time.Millisecond}},
+		{first, remote, nil},
+		{remote, first, nil},
+	} {
+		config := newRadio(idealRadio).config
+		config.Overrides = map[grid.SubstationIndex]SubstationSettings{1: {Radio: slow}}
+		r := New(config)
+		r.Send(0, newDatagram(c.from, c.to))
+		if actual := listArrivals(r, 0); !slices.Equal(actual, c.expected) {
+			t.Errorf("from %v to %v: arrivals are %v, expected %v", c.from, c.to, actual, c.expected)
+		}
+	}
+}

@@ -112,6 +112,9 @@ func (s *simulation) deliverReading(index grid.SwitchIndex, reading switchio.Rea
 		node.readings = append(node.readings, reading)
 	default:
 		node.cabinet, reading.Event.Time = reading.Cabinet, node.clock.convertToLocal(reading.Event.Time)
+		if reading.OnBattery {
+			reading.BatteryEmptyAt = node.clock.convertToLocal(reading.BatteryEmptyAt)
+		}
 		node.core.HandleReading(node.clock.convertToLocal(s.now), reading)
 	}
 }

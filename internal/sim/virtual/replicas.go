@@ -136,7 +136,7 @@ func (s *simulation) sendPeerMessage(from *replicaNode, message replication.Mess
 	if receiver == nil || !s.canReach(from, to) {
 		return
 	}
-	delay := s.tuning.peerDelay + s.drawDelay(s.tuning.peerJitter)
+	delay := s.tuning.peerDelay + s.drawDelay(s.tuning.peerJitter) + s.scenario.GetSiteDelay(from.index, to.index)
 	if s.driver != nil {
 		delay += s.driver.GetPeerDelay(from.index, to.index)
 	}
