@@ -65,6 +65,8 @@ type Controller struct {
 	forwardReceivers []fieldlink.Address
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
+	// isSilent means that the last Flush had no current reading, so that only another reading can give it work.
+	isSilent bool
 
 	sensor    sensor
 	uplink    uplink
@@ -146,7 +148,7 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 
 // HandleDatagram takes a datagram from the radio. It does not retain data.
 func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
-	if c.sensor.isAttached {
+	if c.sensor.isCurrent(now) {
 		echo := c.uplink.echo
 		c.handleSealedDatagram(now, data)
 		if c.uplink.echo != echo {
@@ -195,7 +197,7 @@ func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
 // Flush runs the timers that are due, persists, and returns what to send and actuate.
 func (c *Controller) Flush(now time.Duration) *Output {
 	c.output.Datagrams, c.output.Requests = c.output.Datagrams[:0], c.output.Requests[:0]
-	if !c.sensor.isAttached {
+	if c.isSilent = !c.sensor.isCurrent(now); c.isSilent {
 		return &c.output
 	}
 	c.advanceCommand(now)
@@ -216,7 +218,7 @@ func (c *Controller) Flush(now time.Duration) *Output {
 
 // NextDeadline returns when Flush must next be called, or Never. It is valid after a Flush.
 func (c *Controller) NextDeadline() time.Duration {
-	if !c.sensor.isAttached {
+	if c.isSilent || !c.sensor.isAttached {
 		return Never
 	}
 	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)

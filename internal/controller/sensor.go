@@ -26,6 +26,11 @@ type sensor struct {
 	events []switchio.Event
 }
 
+// isCurrent reports whether a status or a move may rest on the reading.
+func (s *sensor) isCurrent(now time.Duration) bool {
+	return s.isAttached && (s.ValidUntil == 0 || now < s.ValidUntil)
+}
+
 // retainEvent adds event unless it is already the last.
 func (s *sensor) retainEvent(event switchio.Event) {
 	if count := len(s.events); count > 0 && event.Sequence == s.events[count-1].Sequence {

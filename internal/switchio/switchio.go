@@ -112,6 +112,10 @@ type Reading struct {
 	OnBattery bool
 	// BatteryEmptyAt is the cabinet time at which that battery will be empty, or 0 if it is unknown or not in use.
 	BatteryEmptyAt time.Duration
+
+	// ValidUntil is the cabinet time from which the switch's state is unknown, unless another reading has come.
+	// It is 0 if the link delivers every change. Number does not cover it.
+	ValidUntil time.Duration
 }
 
 // Request asks the mechanism to move. An open also locks out a switch that recloses, even if it is already open.
