@@ -30,18 +30,37 @@ var valueCases = map[string]struct {
 		{Point: Point{DoubleBit, 256}, Number: DoubleBitOff, Quality: Online},
 		{Point: Point{DoubleBit, 257}, Number: DoubleBitOn, Quality: Online},
 	}},
-	"binary with flags": {"01 02 00 00 00 84", []Value{{Point: Point{Binary, 0}, Number: 1, Quality: CommunicationLost}}},
-	"absolute time": {"04 02 17 01 09 81 010203040506", []Value{{
-		Point: Point{DoubleBit, 9}, Number: DoubleBitOn, Quality: Online, IsEvent: true, TimeMS: 0x060504030201, HasTime: true,
-	}}},
+	"binary with flags": {
+		"01 02 00 00 00 84",
+		[]Value{{Point: Point{Binary, 0}, Number: 1, Quality: CommunicationLost}},
+	},
+	"absolute time": {
+		"04 02 17 01 09 81 010203040506",
+		[]Value{
+			{
+				Point: Point{
+					DoubleBit,
+					9,
+				},
+				Number:  DoubleBitOn,
+				Quality: Online,
+				IsEvent: true,
+				TimeMS:  0x060504030201,
+				HasTime: true,
+			},
+		},
+	},
 	"relative time": {"33 01 07 01 e80300000000  02 03 28 0100 0200 01 0500", []Value{
 		{Point: Point{Binary, 2}, Quality: Online, IsEvent: true, TimeMS: 1005, HasTime: true},
 	}},
 	"relative time with no common time": {"02 03 17 01 02 01 0500", []Value{
 		{Point: Point{Binary, 2}, Quality: Online, IsEvent: true, TimeMS: 5},
 	}},
-	"signed analog":    {"1e 04 00 00 00 feff", []Value{{Point: Point{Analog, 0}, Number: -2, Quality: Online}}},
-	"floating point":   {"1e 05 00 01 01 01 0000c03f", []Value{{Point: Point{Analog, 1}, Number: 1.5, Quality: Online}}},
+	"signed analog": {"1e 04 00 00 00 feff", []Value{{Point: Point{Analog, 0}, Number: -2, Quality: Online}}},
+	"floating point": {
+		"1e 05 00 01 01 01 0000c03f",
+		[]Value{{Point: Point{Analog, 1}, Number: 1.5, Quality: Online}},
+	},
 	"unsigned counter": {"14 02 00 00 00 01 feff", []Value{{Point: Point{Counter, 0}, Number: 65534, Quality: Online}}},
 	"dropped objects": {"6e 03 00 00 00 616263  28 02 00 00 00 01 0000  01 01 00 00 00 00", []Value{
 		{Point: Point{Binary, 0}, Quality: Online},
@@ -67,7 +86,8 @@ func TestMalformedObjectsGiveNoValue(t *testing.T) {
 		"02 01 07 01 81":             "no index",
 	} {
 		f := Fragment{Function: Response, Objects: decodeHex(t, objects)}
-		if parsed, err := f.ParseObjects(); err == nil || !strings.Contains(err.Error(), expected) || parsed.Values != nil {
+		if parsed, err := f.ParseObjects(); err == nil || !strings.Contains(err.Error(), expected) ||
+			parsed.Values != nil {
 			t.Errorf("%s: got %+v and error %v, expected %q", objects, parsed.Values, err, expected)
 		}
 	}
@@ -75,11 +95,21 @@ func TestMalformedObjectsGiveNoValue(t *testing.T) {
 
 func TestEncodedObjectsParseToThemselves(t *testing.T) {
 	expected := Objects{Controls: []Control{{3, PulseClose, 1, 100, 0, 0}, {300, LatchOff, 1, 0, 5, StatusLocal}}}
-	f := Fragment{Function: Response, Objects: append(EncodeControl(expected.Controls[0]), EncodeControl(expected.Controls[1])...)}
+	f := Fragment{
+		Function: Response,
+		Objects:  append(EncodeControl(expected.Controls[0]), EncodeControl(expected.Controls[1])...),
+	}
 	for kind, number := range map[Kind]float64{Binary: 1, DoubleBit: 2, BinaryOutput: 1, Counter: math.MaxUint32, Analog: -7} {
 		static := Value{Point: Point{kind, 700}, Number: number, Quality: Online | LocalForced}
 		event := Value{static.Point, number, Restart, true, 1 << 40, true}
-		f.Objects, expected.Values = AppendValue(AppendValue(f.Objects, static), event), append(expected.Values, static, event)
+		f.Objects, expected.Values = AppendValue(
+			AppendValue(f.Objects, static),
+			event,
+		), append(
+			expected.Values,
+			static,
+			event,
+		)
 	}
 	parsed, err := f.ParseObjects()
 	if parsed.Types = nil; err != nil || !reflect.DeepEqual(parsed, expected) {

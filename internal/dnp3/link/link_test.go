@@ -9,7 +9,14 @@ import (
 )
 
 func newStations() (master, outstation *Station) {
-	return &Station{IsMaster: true, LocalAddress: 1024, RemoteAddress: 1}, &Station{LocalAddress: 1, RemoteAddress: 1024}
+	return &Station{
+			IsMaster:      true,
+			LocalAddress:  1024,
+			RemoteAddress: 1,
+		}, &Station{
+			LocalAddress:  1,
+			RemoteAddress: 1024,
+		}
 }
 
 func TestCRCHasTheCatalogueCheckValue(t *testing.T) {
@@ -91,7 +98,13 @@ func TestSecondaryStationAnswers(t *testing.T) {
 		fragments := master.Receive(outstation.TakeOutput())
 		answer, _, _ := parseFrame(master.TakeOutput())
 		if len(fragments) != step.expectedFragmentCount || answer.control != bitFromMaster|step.expectedAnswer {
-			t.Errorf("step %d: %d fragments and the answer %#x, expected %+v", index, len(fragments), answer.control, step)
+			t.Errorf(
+				"step %d: %d fragments and the answer %#x, expected %+v",
+				index,
+				len(fragments),
+				answer.control,
+				step,
+			)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/dnp3/application"
@@ -22,6 +23,8 @@ type Config struct {
 	MasterAddress, OutstationAddress uint16
 	// ResponseTimeout applies to each fragment of a response.
 	ResponseTimeout time.Duration
+	// KeepsEvents confirms no fragment that has an event, so that the outstation keeps it for another master.
+	KeepsEvents bool
 }
 
 // Response is one fragment from the outstation.
@@ -41,6 +44,7 @@ type Response struct {
 type Master struct {
 	station         link.Station
 	responseTimeout time.Duration
+	keepsEvents     bool
 
 	// The latest request.
 	function         application.Function
@@ -59,7 +63,7 @@ type Master struct {
 // New returns a master with no request outstanding.
 func New(config Config) *Master {
 	station := link.Station{IsMaster: true, LocalAddress: config.MasterAddress, RemoteAddress: config.OutstationAddress}
-	return &Master{station: station, responseTimeout: config.ResponseTimeout}
+	return &Master{station: station, responseTimeout: config.ResponseTimeout, keepsEvents: config.KeepsEvents}
 }
 
 // IsIdle reports whether a request may be sent.
@@ -118,7 +122,7 @@ func (m *Master) Receive(now time.Duration, data []byte) (responses []Response) 
 		case err != nil:
 		case f.Function == application.UnsolicitedResponse && f.IsUnsolicited:
 			if bytes.Equal(encoded, m.lastUnsolicited) {
-				m.confirmFragment(&f)
+				m.acceptFragment(&f, application.UnsolicitedResponse)
 				continue
 			}
 			response := m.acceptFragment(&f, application.UnsolicitedResponse)
@@ -139,16 +143,11 @@ func (m *Master) Receive(now time.Duration, data []byte) (responses []Response) 
 
 func (m *Master) acceptFragment(f *application.Fragment, request application.Function) Response {
 	objects, err := f.ParseObjects()
-	if err == nil {
-		m.confirmFragment(f)
-	}
-	return Response{Request: request, IsFinal: f.IsFinal, Indications: f.Indications, Objects: objects, Err: err}
-}
-
-func (m *Master) confirmFragment(f *application.Fragment) {
-	if f.NeedsConfirm {
+	isKept := m.keepsEvents && slices.ContainsFunc(objects.Values, func(v application.Value) bool { return v.IsEvent })
+	if f.NeedsConfirm && err == nil && !isKept {
 		m.sendFragment(application.Fragment{
 			Function: application.Confirm, Sequence: f.Sequence, IsUnsolicited: f.IsUnsolicited,
 		})
 	}
+	return Response{Request: request, IsFinal: f.IsFinal, Indications: f.Indications, Objects: objects, Err: err}
 }

@@ -21,7 +21,7 @@ type pair struct {
 }
 
 func newPair() *pair {
-	p := &pair{Master: New(Config{1, 10, timeout})}
+	p := &pair{Master: New(Config{MasterAddress: 1, OutstationAddress: 10, ResponseTimeout: timeout})}
 	p.device = outstation.New(outstation.Config{
 		Address: 10, MasterAddress: 1, SelectTimeout: time.Second, ConfirmTimeout: time.Second, MaxEventCount: 500,
 		HandleControl: func(_ time.Duration, _ application.Control, isOperate bool) application.ControlStatus {
@@ -69,7 +69,12 @@ func TestEventsOfSeveralFragmentsArriveOnceAndInOrder(t *testing.T) {
 		}
 	}
 	if len(responses) < 2 || expected != 511 || responses[0].Indications&application.EventOverflow == 0 || !p.IsIdle() {
-		t.Fatalf("%d fragments ended before event %v, with indications %#x", len(responses), expected, responses[0].Indications)
+		t.Fatalf(
+			"%d fragments ended before event %v, with indications %#x",
+			len(responses),
+			expected,
+			responses[0].Indications,
+		)
 	}
 	if again := p.exchangeRequest(application.Read, allClasses)[0]; len(again.Values) != 1 ||
 		again.Indications != application.DeviceRestart {

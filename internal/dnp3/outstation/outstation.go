@@ -109,7 +109,10 @@ func (o *Outstation) Flush(now time.Duration) []byte {
 	case o.isUnsolicitedEnabled && len(o.events) > 0:
 		o.unsolicitedSequence = o.unsolicitedSequence.Next()
 		o.sendValues(now, application.Fragment{
-			Function: application.UnsolicitedResponse, IsFirst: true, IsUnsolicited: true, Sequence: o.unsolicitedSequence,
+			Function:      application.UnsolicitedResponse,
+			IsFirst:       true,
+			IsUnsolicited: true,
+			Sequence:      o.unsolicitedSequence,
 		}, slices.Clone(o.events), o.discardedCount)
 	}
 	return o.station.TakeOutput()

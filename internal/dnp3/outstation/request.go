@@ -50,7 +50,10 @@ func (o *Outstation) handleRequest(now time.Duration, request *application.Fragm
 	case function == application.Read:
 		values, response.Indications = o.readClasses(objects.Types)
 	case function == application.Write:
-		if slices.Contains(objects.Values, application.Value{Point: application.RestartPoint, Quality: application.Online}) {
+		if slices.Contains(
+			objects.Values,
+			application.Value{Point: application.RestartPoint, Quality: application.Online},
+		) {
 			o.indications &^= application.DeviceRestart
 		}
 	case function == application.EnableUnsolicited, function == application.DisableUnsolicited:
