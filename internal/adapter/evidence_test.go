@@ -1,0 +1,249 @@
+package adapter
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/adapter/adaptertest"
+	"fenmark.example/fenmark/internal/adapter/pointmap"
+	"fenmark.example/fenmark/internal/dnp3/application"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+func (f *fixture) groupLastLoss(side int) switchio.Loss {
+	f.t.Helper()
+	for index := len(f.events) - 1; index > 0; index-- {
+		if switchio.IsLoss(f.events, index, side) {
+			return switchio.GroupLoss(f.events, index, side, testSenseTime)
+		}
+	}
+	f.t.Fatalf("no loss in %+v", f.events)
+	return switchio.Loss{}
+}
+
+func TestFlagsThatFollowATripAreOrderedBeforeIt(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	for range 2 { // The second trip needs the first one's flags reset.
+		f.closeAndSupply()
+		f.device.SetPosition(f.now, pointmap.Off)
+		f.setSignal(pointmap.ToVoltage, pointmap.Off)
+		f.advanceTime(f.points.ReportTime)
+		f.setSignal(pointmap.FaultForward, pointmap.On)
+		f.setSignal(pointmap.Tripped, pointmap.On)
+		f.advanceTime(time.Second)
+		if loss := f.groupLastLoss(1); loss.Passage != switchio.Forward || !loss.HasTripped || !loss.HasSag {
+			t.Fatalf("the loss is %+v, expected a trip with forward passage", loss)
+		}
+	}
+	f.expectCabinetCount(1)
+}
+
+func TestFlagWithNoDirectionIsUndirected(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.closeAndSupply()
+	f.setSignal(pointmap.Fault, pointmap.On)
+	f.advanceTime(80 * ms)
+	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.setSignal(pointmap.ToVoltage, pointmap.Off)
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(1); f.groupLastLoss(0).Passage != switchio.Undirected || f.reading.CurrentA != 100 {
+		t.Fatalf("got %+v and %g A", f.events, f.reading.CurrentA)
+	}
+}
+
+func TestMoveBySecondMasterIsAPersons(t *testing.T) {
+	runOnEachMap(t, func(f *fixture) {
+		f.closeAndSupply()
+		f.device.SetPosition(f.now, pointmap.Off)
+		f.advanceTime(time.Second)
+		if f.expectCabinetCount(1); f.reading.Event.Closed || f.reading.Event.Cause != switchio.CauseManual {
+			f.t.Fatalf("the event is %+v, expected an open by hand", f.reading.Event)
+		}
+	})
+}
+
+func TestUnknownStateEndsTheLease(t *testing.T) {
+	for name, c := range map[string]struct {
+		begin, end           func(*fixture)
+		expectedCabinetCount int
+	}{
+		"paused adapter": {func(f *fixture) { f.isPaused = true }, func(f *fixture) { f.isPaused = false }, 1},
+		"lost link":      {func(f *fixture) { f.isLinkDown = true }, func(f *fixture) { f.isLinkDown = false }, 1},
+		"slow link":      {func(f *fixture) { f.delay = 100 * ms }, func(f *fixture) { f.delay = ms }, 1},
+		"bad current": {
+			func(f *fixture) { f.device.SetQuality(f.now, pointmap.Current, 0) },
+			func(f *fixture) { f.device.SetQuality(f.now, pointmap.Current, application.Online) }, 1,
+		},
+		"forced position": {
+			func(f *fixture) {
+				f.device.SetQuality(f.now, pointmap.Closed, application.Online|application.LocalForced)
+			},
+			func(f *fixture) { f.device.SetQuality(f.now, pointmap.Closed, application.Online) }, 2,
+		},
+		"contacts between positions": {
+			func(f *fixture) { f.device.SetPosition(f.now, pointmap.Undetermined) },
+			func(f *fixture) { f.device.SetPosition(f.now, pointmap.On) }, 2,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnEachMap(t, func(f *fixture) {
+				c.begin(f)
+				for range 10 {
+					if f.advanceTime(testSenseTime); f.isKnown() || f.GetProblem(f.now) == "" {
+						f.t.Fatalf("the reading is still valid: %+v", f.reading)
+					}
+				}
+				c.end(f)
+				f.advanceTime(3 * time.Second)
+				f.expectCabinetCount(c.expectedCabinetCount)
+			})
+		})
+	}
+}
+
+func (f *fixture) interruptBriefly() {
+	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.setSignal(pointmap.FromVoltage, pointmap.On)
+}
+
+func TestPossibleGapInTheHistoryBeginsANewCabinet(t *testing.T) {
+	loseBothSides := func(f *fixture) {
+		f.setSignal(pointmap.FromVoltage, pointmap.Off)
+		f.setSignal(pointmap.ToVoltage, pointmap.Off)
+	}
+	for name, causeGap := range map[string]func(*fixture){
+		"device restart": func(f *fixture) { f.device.Restart() },
+		"event overflow": func(f *fixture) {
+			for index := range adaptertest.MaxEventCount + 1 {
+				f.setSignal(pointmap.OnBattery, pointmap.On-pointmap.State(index%2))
+			}
+		},
+		"change during a pause": func(f *fixture) {
+			f.isPaused = true
+			f.interruptBriefly()
+			f.advanceTime(time.Second)
+			f.isPaused = false
+		},
+		"kill after the confirmation of a held change": func(f *fixture) {
+			f.interruptBriefly()
+			f.advanceTime(10 * ms)
+			f.restartAdapter()
+		},
+		"host reboot": func(f *fixture) {
+			f.config.ClockID = "second boot"
+			f.restartAdapter()
+		},
+		"change with no event": func(f *fixture) {
+			point := f.points.Signals[pointmap.FaultReverse].Points[0]
+			f.device.SetValue(f.now, application.Value{Point: point, Number: 1, Quality: application.Online})
+		},
+		"flag long after the loss": func(f *fixture) {
+			loseBothSides(f)
+			f.advanceTime(100 * ms)
+			f.setSignal(pointmap.FaultForward, pointmap.On)
+		},
+		"flag long before the loss": func(f *fixture) {
+			f.setSignal(pointmap.FaultForward, pointmap.On)
+			f.advanceTime(time.Second)
+			loseBothSides(f)
+		},
+		"flag that is never reset": func(f *fixture) {
+			delete(f.points.Controls, pointmap.ResetFault)
+			f.setSignal(pointmap.FaultForward, pointmap.On)
+			f.advanceTime(time.Minute)
+			loseBothSides(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := createFixture(t, "recloser", false)
+			f.closeAndSupply()
+			f.HandleRequest(f.now, switchio.Request{WritesInhibit: true, InhibitVersion: 7})
+			f.advanceTime(ms)
+			causeGap(f)
+			f.advanceTime(3 * time.Second)
+			if f.expectCabinetCount(2); f.reading.InhibitVersion != 7 {
+				t.Fatalf("InhibitVersion is %d, expected 7", f.reading.InhibitVersion)
+			}
+		})
+	}
+}
+
+func TestEventsOutliveTheProcess(t *testing.T) {
+	runOnEachMap(t, func(f *fixture) {
+		f.closeAndSupply()
+		f.interruptBriefly()
+		f.advanceTime(time.Second)
+		expected := f.events
+		f.events = nil
+		f.restartAdapter()
+		f.advanceTime(time.Second)
+		if f.expectCabinetCount(1); len(expected) != 5 || !slices.Equal(f.events, expected) {
+			f.t.Fatalf("replayed %+v, expected the 5 events %+v", f.events, expected)
+		}
+	})
+}
+
+func TestDamagedStateIsRefused(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.config.SavedState[20] ^= 1
+	if _, err := New(f.config, f.now); err == nil {
+		t.Fatal("expected an error")
+	}
+}
+
+// TestRandomFailures relies on the fixture's checks at every step.
+func TestRandomFailures(t *testing.T) {
+	operationCount := 0
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runOnEachMap(t, func(f *fixture) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				for range 150 {
+					f.drawAction(random)
+					f.advanceTime(time.Duration(random.ExpFloat64()*150) * ms)
+				}
+				f.isPaused, f.isLinkDown, f.delay = false, false, ms
+				if f.advanceTime(25 * time.Second); !f.isKnown() || f.reading.Moving {
+					f.t.Fatalf("no recovery: %q, %+v", f.GetProblem(f.now), f.reading)
+				}
+				operationCount += len(f.device.Operations)
+			})
+		})
+	}
+	if operationCount < 200 {
+		t.Fatalf("only %d controls were operated", operationCount)
+	}
+}
+
+func (f *fixture) drawAction(random *rand.Rand) {
+	state := pointmap.Off + pointmap.State(random.IntN(2))
+	switch draw := random.IntN(100); {
+	case draw < 25:
+		if !f.isPaused && f.isKnown() && !f.reading.Moving {
+			f.sendRequest(switchio.Request{Close: !f.reading.Event.Closed, SupplySide: uint8(random.IntN(2))})
+		}
+	case draw < 50:
+		f.setSignal(levelSignals[1+random.IntN(2)], state)
+	case draw < 55:
+		if !f.device.IsMoving() {
+			f.device.SetPosition(f.now, state)
+		}
+	case draw < 60:
+		f.setSignal(flagSignals[random.IntN(len(flagSignals))], pointmap.On)
+	case draw < 62:
+		f.device.Restart()
+	case draw < 65:
+		f.restartAdapter()
+	case draw < 67:
+		f.isPaused = true
+	case draw < 69:
+		f.isLinkDown = true
+	case draw < 73:
+		f.delay = time.Duration(random.ExpFloat64()*300) * ms
+	default:
+		f.isPaused, f.isLinkDown, f.delay = false, false, 2*ms
+	}
+}

@@ -1,0 +1,166 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"fenmark.example/fenmark/internal/adapter"
+	"fenmark.example/fenmark/internal/adapter/pointmap"
+	"fenmark.example/fenmark/internal/dnp3/application"
+	"fenmark.example/fenmark/internal/dnp3/master"
+	"fenmark.example/fenmark/internal/posix"
+)
+
+const checkPollCount = 20
+
+// ErrUnfit means that CheckDevice has listed a problem.
+var ErrUnfit = errors.New("the adapter would report this device as unknown")
+
+// survey is what the polls of CheckDevice returned.
+type survey struct {
+	values     pointmap.Values
+	roundTrips []time.Duration
+	// indications is the union over all responses.
+	indications application.Indications
+}
+
+// CheckDevice reads a device's static values, and prints each mapped point, the delay and what is missing.
+// It sends no control, and leaves the device's events in its buffer.
+func CheckDevice(output io.Writer, dial Dialer, points *pointmap.Map, senseTime time.Duration) error {
+	connection, err := dial()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	s, err := surveyDevice(connection, points)
+	if err != nil {
+		return err
+	}
+	problems := printPoints(output, points, s.values)
+	if points.GetPosition(s.values) == pointmap.Undetermined {
+		problems = append(problems, "the inputs show no definite position")
+	}
+	for _, name := range []pointmap.SignalName{pointmap.FromVoltage, pointmap.ToVoltage} {
+		if points.GetCommonState(name, s.values) == pointmap.Undetermined {
+			problems = append(problems, fmt.Sprintf("%s is neither on nor off in all phases", name))
+		}
+	}
+	if s.indications&application.ConfigurationCorrupt != 0 {
+		problems = append(problems, "the device reports a corrupt configuration")
+	}
+	slices.Sort(s.roundTrips)
+	median, longest := s.roundTrips[checkPollCount/2], s.roundTrips[checkPollCount-1]
+	leastMS := (adapter.GetMinSenseTime(points, longest) + time.Millisecond - 1).Milliseconds()
+	fmt.Fprintf(output, "\nround trip of %d polls: median %v, longest %v\nsense_ms must be at least %d\n",
+		checkPollCount, median.Round(time.Microsecond), longest.Round(time.Microsecond), leastMS)
+	if senseTime.Milliseconds() < leastMS {
+		problems = append(
+			problems,
+			fmt.Sprintf("--sense-ms is %d, expected at least %d", senseTime.Milliseconds(), leastMS),
+		)
+	}
+	if s.indications&application.DeviceTrouble != 0 {
+		fmt.Fprintln(output, "the device reports trouble; see its manual")
+	}
+	if gaps := points.ListControlGaps(); gaps != nil {
+		fmt.Fprintf(output, "monitored only, since the map lacks: %s\n", strings.Join(gaps, ", "))
+	}
+	for _, problem := range problems {
+		fmt.Fprintln(output, "PROBLEM", problem)
+	}
+	if problems != nil {
+		return ErrUnfit
+	}
+	return nil
+}
+
+func printPoints(output io.Writer, points *pointmap.Map, values pointmap.Values) (problems []string) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "INPUT\tPOINT\tVALUE\tMEANING\tQUALITY")
+	for _, name := range pointmap.SignalNames {
+		signal := points.Signals[name]
+		for _, point := range signal.Points {
+			value, isPresent := values[point]
+			if !isPresent {
+				fmt.Fprintf(table, "%s\t%v\t-\t-\tmissing\n", name, point)
+				problems = append(problems, fmt.Sprintf("%s: class 0 lacks %v", name, point))
+				continue
+			}
+			meaning, defects := signal.ClassifyValue(value).String(), strings.Join(value.ListDefects(), ", ")
+			if name == pointmap.Current {
+				meaning = fmt.Sprintf("%.1f A", signal.GetMagnitude(value))
+			}
+			fmt.Fprintf(table, "%s\t%v\t%.7g\t%s\t%s\n", name, point, value.Number, meaning, cmp.Or(defects, "good"))
+			if defects != "" {
+				problems = append(problems, fmt.Sprintf("%s: %v is %s", name, point, defects))
+			}
+		}
+	}
+	return problems
+}
+
+func surveyDevice(connection io.ReadWriter, points *pointmap.Map) (*survey, error) {
+	chunks, failed, done := make(chan []byte), make(chan error, 1), make(chan struct{})
+	defer close(done)
+	go func() {
+		failed <- readStream(connection, func(data []byte) {
+			select {
+			case chunks <- data:
+			case <-done:
+			}
+		})
+	}()
+	m := master.New(master.Config{
+		MasterAddress: points.MasterAddress, OutstationAddress: points.OutstationAddress,
+		ResponseTimeout: adapter.ResponseTimeout, KeepsEvents: true,
+	})
+	s := &survey{values: pointmap.Values{}}
+	// A device answers no read while it waits for the confirmation of an unsolicited response.
+	m.SendRequest(posix.ReadClock(), application.DisableUnsolicited, application.EncodeClasses(1, 2, 3))
+	for timer := time.NewTimer(0); len(s.roundTrips) < checkPollCount; {
+		if m.IsIdle() {
+			m.SendRequest(posix.ReadClock(), application.Read, application.EncodeClasses(0))
+		}
+		if _, err := connection.Write(m.TakeOutput()); err != nil {
+			return nil, err
+		}
+		posix.ResetTimer(timer, m.NextDeadline())
+		select {
+		case err := <-failed:
+			return nil, fmt.Errorf("the link to the device ended: %w", err)
+		case <-timer.C:
+			if err := m.CheckTimeout(posix.ReadClock()); err != nil {
+				return nil, fmt.Errorf("%w; check master_address (%d) and outstation_address (%d)",
+					err, points.MasterAddress, points.OutstationAddress)
+			}
+		case data := <-chunks:
+			if err := s.addResponses(m.Receive(posix.ReadClock(), data)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s, nil
+}
+
+func (s *survey) addResponses(responses []master.Response) error {
+	for _, response := range responses {
+		if response.Err != nil {
+			return fmt.Errorf("unreadable response: %w", response.Err)
+		}
+		s.indications |= response.Indications
+		for _, value := range response.Values {
+			s.values[value.Point] = value
+		}
+		if response.Request == application.Read && response.IsFinal {
+			s.roundTrips = append(s.roundTrips, posix.ReadClock()-response.SentAt)
+		}
+	}
+	return nil
+}
