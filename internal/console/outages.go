@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -34,7 +35,7 @@ func (s surveyor) surveyOutages() {
 	hasAlarm := map[uint64]bool{} // by plan id
 	for _, row := range s.groupDeadSegments() {
 		first := row.segments[0]
-		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: s.current.Segment(first).Incident, SinceUnixMs: s.current.Segment(first).DeadSinceWallMs}
+		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)), SinceUnixMs: s.current.Segment(first).DeadSinceWallMs}
 		for _, segment := range row.segments {
 			alarm.Customers += int32(s.model.Segments[segment].Customers)
 			s.overview.KwOut += s.model.Segments[segment].KW
@@ -189,7 +190,10 @@ func (s surveyor) countIncidents() {
 		}
 	}
 	for _, segment := range s.current.DeadSegments() {
-		incident := s.current.Segment(segment).Incident
+		incident := state.GetIncident(s.current.Segment(segment))
+		if incident == 0 {
+			continue
+		}
 		countOnce(areaIncident{nil, incident}, &s.overview.IncidentCount)
 		s.updateSummaries(s.model.Segments[segment].Feeder, func(summary *fenmarkv1.AreaSummary) {
 			countOnce(areaIncident{summary, incident}, &summary.IncidentCount)

@@ -30,8 +30,8 @@ type derivation struct {
 func newDerivation(before *state.State, version uint64, entry *statepb.Entry) *derivation {
 	d := &derivation{before: before, model: before.Model, version: version, entry: entry, incidents: map[grid.SegmentIndex]uint64{}}
 	for _, record := range entry.Segments {
-		if record.Incident != 0 {
-			d.incidents[grid.SegmentIndex(record.Index)] = record.Incident
+		if record.Dead {
+			d.incidents[grid.SegmentIndex(record.Index)] = state.GetIncident(record)
 		}
 	}
 	return d
@@ -86,9 +86,17 @@ func (d *derivation) addEvent(kind fenmarkv1.Event_Kind, at location, format str
 	return event
 }
 
+// getIncident returns the incident of the last outage of segment that the entry begins, changes or ends.
+func (d *derivation) getIncident(segment grid.SegmentIndex) uint64 {
+	if incident, isChanged := d.incidents[segment]; isChanged {
+		return incident
+	}
+	return state.GetIncident(d.before.Segment(segment))
+}
+
 func (d *derivation) locateSegment(segment grid.SegmentIndex) location {
 	return location{
-		incident: cmp.Or(d.incidents[segment], d.before.Segment(segment).Incident),
+		incident: d.getIncident(segment),
 		feeder:   supervisor.GetFeederID(d.model, d.model.Segments[segment].Feeder), element: d.model.SegmentID(segment),
 	}
 }
@@ -175,7 +183,7 @@ var conditionTexts = map[statepb.Condition]string{
 func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	index := grid.SegmentIndex(record.Index)
 	at := d.locateSegment(index)
-	at.incident = cmp.Or(record.Incident, previous.Incident)
+	at.incident = cmp.Or(state.GetIncident(record), state.GetIncident(previous))
 	d.compareSupply(previous, record)
 	if previous.Dead && !record.Dead && d.isStillTagged(index) {
 		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "DANGER: %s was energized under a do-not-energize tag", at.element)

@@ -113,17 +113,23 @@ func TestReportOfAStormEqualsThePlantsTrace(t *testing.T) {
 	for seed := uint64(1); seed <= *stormCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			network, err := generate.Network(generate.NetworkOptions{FeederCount: 24, SwitchCount: 192, Seed: seed})
-			check(t, err)
-			model, err := network.Build()
-			check(t, err)
-			options := generate.DefaultStormOptions()
-			options.Seed, options.FaultCount, options.BurstFaultCount, options.Duration, options.RepairShare, options.QueriesPerS = seed, 30, 0, time.Minute, 1, 1
-			played, err := generate.Storm(model, options)
-			check(t, err)
-			f, actual, expected := playScenario(t, model, played, seed)
+			f, actual, expected := playStorm(t, seed)
 			f.expectPlansInOneTimeline()
 			expectSameInterruptions(t, actual, expected, 2*time.Second)
+			expectSimilarIncidents(t, actual, expected)
 		})
 	}
+}
+
+// playStorm is playScenario for 30 faults in a minute on 24 feeders.
+func playStorm(t *testing.T, seed uint64) (f fixture, actual, expected *report.Report) {
+	network, err := generate.Network(generate.NetworkOptions{FeederCount: 24, SwitchCount: 192, Seed: seed})
+	check(t, err)
+	model, err := network.Build()
+	check(t, err)
+	options := generate.DefaultStormOptions()
+	options.Seed, options.FaultCount, options.BurstFaultCount, options.Duration, options.RepairShare, options.QueriesPerS = seed, 30, 0, time.Minute, 1, 1
+	played, err := generate.Storm(model, options)
+	check(t, err)
+	return playScenario(t, model, played, seed)
 }

@@ -26,7 +26,7 @@ func (d *derivation) addSupplyEvent(kind fenmarkv1.Event_Kind, index grid.Segmen
 
 // addOutageEnd adds an event that describes the outage of the dead segment's record up to the entry.
 func (d *derivation) addOutageEnd(kind fenmarkv1.Event_Kind, dead *statepb.Segment, predicate string) *fenmarkv1.Event {
-	event := d.addSupplyEvent(kind, grid.SegmentIndex(dead.Index), dead.Incident, predicate)
+	event := d.addSupplyEvent(kind, grid.SegmentIndex(dead.Index), state.GetIncident(dead), predicate)
 	event.DeadSinceUnixMs, event.HeldFault = state.GetOutageStartMS(dead), hasHeldFault(dead)
 	return event
 }
@@ -35,7 +35,9 @@ func (d *derivation) compareSupply(previous, record *statepb.Segment) {
 	switch {
 	case record.Dead == previous.Dead:
 	case record.Dead:
-		d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, grid.SegmentIndex(record.Index), record.Incident, "lost supply")
+		// A later record of the entry has the origin, which tells a transfer from an incident.
+		index := grid.SegmentIndex(record.Index)
+		d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, index, d.getIncident(index), "lost supply")
 	default:
 		d.addOutageEnd(fenmarkv1.Event_KIND_SUPPLY_RESTORED, previous, "has supply again after "+formatSeconds(d.entry.WallMs-state.GetOutageStartMS(previous)))
 	}

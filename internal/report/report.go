@@ -22,6 +22,7 @@ const (
 
 // Interruption is one segment's time without supply.
 type Interruption struct {
+	// Incident is 0 for a transfer: an interruption by a command, with no fault.
 	Incident        uint64
 	Feeder, Segment string
 	Customers       int
@@ -107,13 +108,13 @@ func (t *Totals) addTotals(other Totals) {
 	t.CarriedCustomers += other.CarriedCustomers
 }
 
-// Incident totals the interruptions that began together.
+// Incident totals the interruptions that one fault, or one open by a person, caused.
 type Incident struct {
 	ID         uint64
 	Feeder     string
 	Start, End time.Duration
 	IsOpen     bool
-	// FaultedSegments is empty for switching alone, and for a fault that was not located.
+	// FaultedSegments is empty for an open by a person, and for a fault that was not located.
 	FaultedSegments []string
 	Totals
 }
@@ -146,13 +147,16 @@ func Build(input Input) *Report {
 	// repairEnds holds, by incident, when the last faulted segment had supply again.
 	repairEnds := map[uint64]time.Duration{}
 	for _, interruption := range input.Interruptions {
-		if earlier, exists := repairEnds[interruption.Incident]; interruption.HeldFault && (!exists || r.getWhole(interruption).End > earlier) {
+		if earlier, exists := repairEnds[interruption.Incident]; interruption.HeldFault && interruption.Incident != 0 &&
+			(!exists || r.getWhole(interruption).End > earlier) {
 			repairEnds[interruption.Incident] = r.getWhole(interruption).End
 		}
 	}
 	sorted := slices.SortedStableFunc(slices.Values(input.Interruptions), compareSegmentAndStart)
 	// baselineEnds holds, by segment, until when its interruptions so far would have lasted without automation.
 	baselineEnds := map[string]time.Duration{}
+	// creditedRows holds, by segment, the index of the row whose incident set that end.
+	creditedRows := map[string]int{}
 	for _, interruption := range sorted {
 		// A period of the history excludes its end, which belongs to the next.
 		if interruption.Start > r.Duration || interruption.Start == r.Duration && !r.Origin.IsZero() {
@@ -161,22 +165,29 @@ func Build(input Input) *Report {
 		baselineEnd := baselineEnds[interruption.Segment]
 		if repairEnd, hasFault := repairEnds[interruption.Incident]; hasFault && !interruption.HeldFault {
 			baselineEnd = max(baselineEnd, min(repairEnd, interruption.Start-interruption.EarlierTime+ManualSwitchingTime))
-			baselineEnds[interruption.Segment] = baselineEnd
+			baselineEnds[interruption.Segment], creditedRows[interruption.Segment] = baselineEnd, len(r.Rows)
 		}
 		// The segment's next interruption counts the time from its own start on.
 		after := Interruption{Segment: interruption.Segment, Start: max(interruption.End, interruption.Start+1)}
 		if next, _ := slices.BinarySearchFunc(sorted, after, compareSegmentAndStart); next < len(sorted) && sorted[next].Segment == interruption.Segment {
 			baselineEnd = min(baselineEnd, sorted[next].Start)
 		}
-		if row := r.buildRow(interruption, baselineEnd); !row.hasEndedBefore() || row.AvoidedMinutes > 0 {
-			r.Rows = append(r.Rows, row)
+		row := r.buildRow(interruption, baselineEnd)
+		if index, exists := creditedRows[row.Segment]; exists && index < len(r.Rows) {
+			r.Rows[index].AvoidedMinutes, row.AvoidedMinutes = r.Rows[index].AvoidedMinutes+row.AvoidedMinutes, 0
 		}
+		r.Rows = append(r.Rows, row)
 	}
+	r.Rows = slices.DeleteFunc(r.Rows, func(row Row) bool {
+		return row.hasEndedBefore() && row.AvoidedMinutes == 0 && (row.BaselineEnd <= 0 || row.Customers == 0)
+	})
 	slices.SortStableFunc(r.Rows, func(a, b Row) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Segment, b.Segment)) })
 	incidents, sustainedCustomers := r.groupIncidents(), 0
 	for i := range r.Rows {
 		row := &r.Rows[i]
-		incidents[row.Incident].addTotals(row.Totals)
+		if incident := incidents[row.Incident]; incident != nil {
+			incident.addTotals(row.Totals)
+		}
 		r.addTotals(row.Totals)
 		saidi, saifi, maifi := row.computeIndices()
 		r.SAIDI, r.SAIFI, r.MAIFI = r.SAIDI+saidi, r.SAIFI+saifi, r.MAIFI+maifi
@@ -203,6 +214,9 @@ func divideOrZero(dividend, divisor float64) float64 {
 func (r *Report) groupIncidents() map[uint64]*Incident {
 	incidents := map[uint64]*Incident{}
 	for _, row := range r.Rows {
+		if row.Incident == 0 {
+			continue
+		}
 		incident := incidents[row.Incident]
 		if incident == nil {
 			incident = &Incident{ID: row.Incident, Feeder: row.Feeder, Start: row.Start}

@@ -41,14 +41,17 @@ type traceReplay struct {
 	open          map[grid.SegmentIndex]int
 	faultCounts   map[grid.SegmentIndex]int
 	incidentCount uint64
+	// faultIncidents holds the incident of each segment whose present fault has tripped protection.
+	faultIncidents map[grid.SegmentIndex]uint64
 }
 
-// Build returns the report of a run. Each open that de-energizes
-// segments is one incident. Records that name no element of model are ignored.
+// Build returns the report of a run. Each fault that trips protection is one incident, and so is each open by hand
+// that de-energizes segments. Records that name no element of model are ignored.
 func Build(model *grid.Model, records []trace.Record) *report.Report {
 	r := &traceReplay{
 		Input: report.Input{Network: model.Name, CustomerCount: report.CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
 		closed: make([]bool, len(model.Switches)), open: map[grid.SegmentIndex]int{}, faultCounts: map[grid.SegmentIndex]int{},
+		faultIncidents: map[grid.SegmentIndex]uint64{},
 	}
 	for i := range r.closed {
 		r.closed[i] = !model.Switches[i].NormallyOpen
@@ -56,7 +59,11 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 	for _, record := range records {
 		r.Duration = max(r.Duration, record.T)
 		if sw, ok := model.SwitchByID[record.Switch]; ok && record.Type == trace.TypeSwitch {
+			firstIndex := len(r.Interruptions)
 			r.moveSwitch(record.T, sw, record.Position == trace.Closed)
+			if begun := r.Interruptions[firstIndex:]; len(begun) > 0 && record.Cause != trace.CauseCommand {
+				r.assignIncident(begun)
+			}
 		}
 		bus, ok := model.BusByID[record.Bus]
 		if !ok {
@@ -69,15 +76,33 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 				r.Interruptions[index].HeldFault = true
 			}
 		case trace.TypeFaultCleared:
-			r.faultCounts[segment]--
+			if r.faultCounts[segment]--; r.faultCounts[segment] == 0 {
+				delete(r.faultIncidents, segment)
+			}
 		}
 	}
 	return report.Build(r.Input)
 }
 
+// assignIncident files the interruptions that one move began under the incident of their fault, or under a new one.
+func (r *traceReplay) assignIncident(begun []report.Interruption) {
+	var incident uint64
+	for _, interruption := range begun {
+		incident = max(incident, r.faultIncidents[r.model.GetSegmentOfBus(interruption.Segment)])
+	}
+	if incident == 0 {
+		r.incidentCount++
+		incident = r.incidentCount
+	}
+	for index := range begun {
+		if begun[index].Incident = incident; begun[index].HeldFault {
+			r.faultIncidents[r.model.GetSegmentOfBus(begun[index].Segment)] = incident
+		}
+	}
+}
+
 func (r *traceReplay) moveSwitch(now time.Duration, sw grid.SwitchIndex, closed bool) {
 	r.closed[sw] = closed
-	incident := r.incidentCount + 1
 	for _, side := range r.model.Switches[sw].Segments {
 		component := r.walker.WalkClosed(func(other grid.SwitchIndex) bool { return r.closed[other] }, side)
 		for _, member := range component.Segments {
@@ -87,9 +112,9 @@ func (r *traceReplay) moveSwitch(now time.Duration, sw grid.SwitchIndex, closed 
 				delete(r.open, member)
 			case !wasDead && !component.IsSupplied():
 				segment := &r.model.Segments[member]
-				r.open[member], r.incidentCount = len(r.Interruptions), incident
+				r.open[member] = len(r.Interruptions)
 				r.Interruptions = append(r.Interruptions, report.Interruption{
-					Incident: incident, Feeder: r.model.Feeders[segment.Feeder].ID, Segment: r.model.SegmentID(member),
+					Feeder: r.model.Feeders[segment.Feeder].ID, Segment: r.model.SegmentID(member),
 					Customers: segment.Customers, KW: segment.KW, Start: now, IsOpen: true, HeldFault: r.faultCounts[member] > 0,
 				})
 			}

@@ -143,7 +143,8 @@ func (d *Draft) setPlanLocation(plan *statepb.Plan) {
 	segments = slices.DeleteFunc(append(segments, tieSides...), func(segment grid.SegmentIndex) bool { return d.Model.Segments[segment].Feeder == grid.None })
 	if len(segments) > 0 {
 		segment := segments[max(0, slices.IndexFunc(segments, d.IsDead))]
-		plan.Incident, plan.FeederId = d.Segment(segment).Incident, cmp.Or(plan.FeederId, d.Model.Feeders[d.Model.Segments[segment].Feeder].ID)
+		plan.Incident = GetIncident(d.Segment(segment))
+		plan.FeederId = cmp.Or(plan.FeederId, d.Model.Feeders[d.Model.Segments[segment].Feeder].ID)
 	}
 }
 

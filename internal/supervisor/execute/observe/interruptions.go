@@ -36,6 +36,9 @@ func (o *Observer) listChangingRecords(s *sectionSupply) (records []statepb.Segm
 func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segment) {
 	segment := grid.SegmentIndex(before.Index)
 	record, ended := o.Draft.Segment(segment), e.ListOutages(segment, before.OutageCount)
+	if before.Dead {
+		o.noteLoggedOutage(before)
+	}
 	unconfirmedCount, startMS, isSettling := int(before.UnconfirmedOutageCount), state.GetOutageStartMS(record), before.Settling && record.Dead
 	if before.Dead && unconfirmedCount == 0 && !before.Settling { // See keepOutages.
 		unconfirmedCount = min(len(ended), 1)
@@ -50,7 +53,9 @@ func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segmen
 		unconfirmedCount, isSettling = 1, false
 		if record.Dead && len(ended) == 0 {
 			lostMS := o.dateLoss(e, segment)
-			o.addCorrection(e, segment, statepb.OutageCorrection{Incident: before.Incident, StartWallMs: startMS, EndWallMs: lostMS})
+			o.addCorrection(e, segment, statepb.OutageCorrection{
+				Incident: state.GetIncident(before), StartWallMs: startMS, EndWallMs: lostMS,
+			})
 			startMS = lostMS
 		}
 	}
@@ -129,11 +134,14 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	}
 	for index, outage := range ended {
 		startMS, endMS := o.dateOutage(outage)
-		incident := before.Incident
-		if index == previousIndex && before.PreviousIncident != 0 {
+		incident, isLogged := o.findLoggedIncident(segment, startMS)
+		switch {
+		case isLogged:
+		case index == previousIndex:
 			incident = before.PreviousIncident
-		}
-		if incident == 0 {
+		case before.Dead:
+			incident = state.GetIncident(before)
+		default:
 			incident = o.findIncident(o.Model.Segments[segment].Feeder, startMS)
 		}
 		o.addCorrection(e, segment, statepb.OutageCorrection{Incident: incident, StartWallMs: startMS, EndWallMs: endMS})

@@ -56,13 +56,16 @@ type Observer struct {
 	revocableLostTests map[grid.SegmentIndex]bool
 	// lastOutages gives an outage that is reported late the incident of its feeder's other segments.
 	lastOutages map[grid.FeederIndex]outageStart
+	// loggedOutages holds the last outages that this term has logged for each segment.
+	loggedOutages map[grid.SegmentIndex][]outageStart
 }
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
 	return &Observer{
 		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
-		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
+		loggedOutages: map[grid.SegmentIndex][]outageStart{},
+		lastOutages:   map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
 }
 

@@ -114,7 +114,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 		o.recordColdLoads(s.estimate, segment, s.segments)
 	}
 	for index, segment := range s.stillDead {
-		o.SetLossTime(segment, s.lossTimes[index])
+		if o.SetLossTime(segment, s.lossTimes[index]); slices.Contains(s.ended, segment) {
+			o.reassignIncident(s.estimate, segment)
+		}
 	}
 	for _, segment := range s.unconfirmed {
 		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
@@ -182,13 +184,7 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 }
 
 func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
-	var incident uint64
-	for _, member := range e.ListTripSegments(segment) {
-		incident = max(incident, o.Draft.Segment(member).Incident)
-	}
-	if incident == 0 {
-		incident = o.Draft.AllocateID()
-	}
+	incident := o.assignIncident(e, segment)
 	load := o.BuildOutageSample(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs, record.LossClocks = true, incident, o.Draft.WallMS(), nil
@@ -228,7 +224,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	}
 	load := o.EndOutageSample(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident
+		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
 		record.LostTestBeforeMs, record.LowLoad = 0, load
 		if record.Held {
 			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED

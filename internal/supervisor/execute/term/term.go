@@ -137,6 +137,8 @@ type SegmentTimes struct {
 	boundedAt time.Duration
 	// ChangedBefore follows every change of the segment's voltage and of its switches.
 	ChangedBefore time.Duration
+	// AssignedAt is when the present outage got its incident, or 0 if that was in an earlier term.
+	AssignedAt time.Duration
 }
 
 // New starts a term. config.Committed must include an entry of that term.

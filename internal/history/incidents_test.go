@@ -1,0 +1,95 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/report"
+)
+
+// Feeders f and g, of the segments f1 to f3 and g1 to g3, are in different substations and back each other up.
+const twoFeedersText = `{"format": "fenmark-network/1",
+	"sources": [{"id": "t", "bus": "north", "kv": 12.47}, {"id": "u", "bus": "south", "kv": 12.47}],
+	"feeders": [{"id": "f", "breaker": "fb"}, {"id": "g", "breaker": "gb"}],
+	"buses": [{"id": "north"}, {"id": "south"},
+		{"id": "f1", "kw": 9, "customers": 1}, {"id": "f2", "kw": 9, "customers": 2}, {"id": "f3", "kw": 9, "customers": 3},
+		{"id": "g1", "kw": 9, "customers": 4}, {"id": "g2", "kw": 9, "customers": 5}, {"id": "g3", "kw": 9, "customers": 6}],
+	"switches": [{"id": "fb", "kind": "breaker", "from": "north", "to": "f1"},
+		{"id": "f12", "from": "f1", "to": "f2"}, {"id": "f23", "from": "f2", "to": "f3"},
+		{"id": "gb", "kind": "breaker", "from": "south", "to": "g1"},
+		{"id": "g12", "from": "g1", "to": "g2"}, {"id": "g23", "from": "g2", "to": "g3"},
+		{"id": "tie", "from": "f3", "to": "g3", "normally_open": true}]}`
+
+// expectSimilarIncidents requires that the incident counts differ by at most 2, and that both reports have transfers.
+// TestIncidentsOfDenseStormsAreExact has the storms in which the counts differ.
+func expectSimilarIncidents(t *testing.T, actual, expected *report.Report) {
+	t.Helper()
+	isTransfer := func(row report.Row) bool { return row.Incident == 0 }
+	if difference := len(actual.Incidents) - len(expected.Incidents); max(difference, -difference) > 2 ||
+		!slices.ContainsFunc(actual.Rows, isTransfer) || !slices.ContainsFunc(expected.Rows, isTransfer) {
+		t.Errorf("the report has %d incidents, expected %d and some transfers", len(actual.Incidents), len(expected.Incidents))
+	}
+}
+
+func TestFaultOnTheBackupDuringAPickupHasItsOwnIncident(t *testing.T) {
+	for _, hasLineTest := range []bool{true, false} {
+		network := strings.Replace(twoFeedersText, `"normally_open"`,
+			fmt.Sprintf(`"line_test": %t, "normally_open"`, hasLineTest), 1)
+		for delayMS := 300; delayMS <= 1200; delayMS += 50 {
+			_, built := playEvents(t, network, fmt.Sprintf(
+				`{"at_s": 1, "type": "fault", "bus": "f1"}, {"at_s": %g, "type": "fault", "bus": "g1"}`,
+				1+float64(delayMS)/1000))
+			incidents := map[string]uint64{}
+			for _, row := range built.Rows {
+				incidents[row.Segment] = row.Incident
+			}
+			if len(built.Incidents) != 2 || incidents["f1"] == incidents["g1"] || incidents["g1"] != incidents["g3"] {
+				t.Errorf("with line_test %t and a delay of %d ms, the incidents are %v, expected one for each feeder",
+					hasLineTest, delayMS, incidents)
+			}
+		}
+	}
+}
+
+func TestReturnToNormalIsNoIncident(t *testing.T) {
+	f, built := playEvents(t, twoFeedersText,
+		`{"at_s": 1, "type": "fault", "bus": "f1"}, {"at_s": 10, "type": "repair", "bus": "f1"}`)
+	transferCount := 0
+	for _, row := range built.Rows {
+		if row.Start.Seconds() < 10 {
+			continue
+		}
+		if transferCount++; row.Incident != 0 || row.AvoidedMinutes != 0 {
+			t.Errorf("the transfer of %s has the incident %d and %v avoided minutes, expected neither",
+				row.Segment, row.Incident, row.AvoidedMinutes)
+		}
+	}
+	if len(built.Incidents) != 1 || transferCount == 0 || built.Incidents[0].AvoidedMinutes != built.AvoidedMinutes {
+		t.Errorf("the report has %d incidents and %d transfer rows, expected 1 with all avoided minutes, and a transfer",
+			len(built.Incidents), transferCount)
+	}
+	for _, event := range f.listAllEvents() {
+		if event.Incident != 0 && event.Incident != built.Incidents[0].ID {
+			t.Errorf("the event {%v} has an incident other than %d", event, built.Incidents[0].ID)
+		}
+	}
+}
+
+// A close by hand onto the isolated fault trips the backup.
+func TestSecondTripOfOneFaultStaysInItsIncident(t *testing.T) {
+	network := strings.ReplaceAll(twoFeedersText, `"from"`, `"line_test": false, "from"`)
+	_, built := playEvents(t, network, `{"at_s": 1, "type": "fault", "bus": "f2"},
+		{"at_s": 10, "type": "manual_switch", "switches": ["f23"], "position": "closed"}`)
+	isOnBackup := func(row report.Row) bool { return row.Segment == "g1" }
+	if len(built.Incidents) != 1 || !slices.ContainsFunc(built.Rows, isOnBackup) {
+		t.Errorf("the report has %d incidents and the rows %+v, expected 1, and a row of g1", len(built.Incidents), built.Rows)
+	}
+}
+
+func (f fixture) listAllEvents() (events []*fenmarkv1.Event) {
+	check(f, f.scanBackward("", func(event *fenmarkv1.Event) bool { events = append(events, event); return true }))
+	return events
+}

@@ -1,0 +1,127 @@
+package observe
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// assignIncident returns the incident of the loss of voltage with which the present outage of segment began.
+// The loss time of segment must be set.
+//
+// The segments that lost voltage with it may include some that are still logged as dead from an earlier outage, since a
+// close was picking them up. Their incident applies only if that close may have energized its fault again.
+func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentIndex) uint64 {
+	trip := e.ListTripSegments(segment)
+	slices.Sort(trip)
+	listJoined := func(conducts func(grid.SwitchIndex) bool) []grid.SegmentIndex {
+		return o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			_, isInTrip := slices.BinarySearch(trip, far)
+			// A switch may report the loss together with its own isolating open.
+			return isInTrip && (conducts(sw) || slices.Contains(o.MovedSwitches, sw))
+		}, segment).Segments
+	}
+	var incident uint64
+	for _, member := range listJoined(o.Draft.IsClosed) {
+		if o.wasAssignedBeforeLoss(member, segment) {
+			continue
+		}
+		incident = max(incident, o.Draft.Segment(member).Incident)
+		// The loss of segment may be reported after the restoration of member.
+		if record := o.Draft.Segment(member); !record.Dead && !e.IsDead(member) && o.Times[segment].LostAfter != state.Never {
+			incident = max(incident, record.PreviousIncident)
+		}
+	}
+	if incident == 0 {
+		incident = o.findIncidentAcrossCloses(listJoined(o.Draft.MayBeClosed), segment)
+	}
+	if incident == 0 {
+		mayEnergizeFault := func(sw grid.SwitchIndex) bool {
+			record := o.Draft.Switch(sw)
+			return o.Draft.MayBeClosed(sw) && !(record.Pending.GetClose() && o.Links.HasLineTest(sw))
+		}
+		for _, member := range listJoined(mayEnergizeFault) {
+			if o.mayHoldIncidentFault(member) {
+				incident = max(incident, o.Draft.Segment(member).Incident)
+			}
+		}
+	}
+	if incident == 0 {
+		incident = o.Draft.AllocateID()
+	}
+	o.Times[segment].AssignedAt = o.Now
+	return incident
+}
+
+// findIncidentAcrossCloses returns the incident, or 0, of the members of a trip that got it after the release of every
+// pending close among them. Those closes may have joined them to segment before the trip.
+func (o *Observer) findIncidentAcrossCloses(members []grid.SegmentIndex, segment grid.SegmentIndex) (incident uint64) {
+	var releasedAt time.Duration
+	for _, member := range members {
+		for _, sw := range o.Model.Segments[member].Switches {
+			if command := o.Draft.Switch(sw).Pending; command.GetClose() {
+				releasedAt = max(releasedAt, o.ToLocalTime(command.ReleasedMs))
+			}
+		}
+	}
+	for _, member := range members {
+		if o.Times[member].AssignedAt > releasedAt && !o.wasAssignedBeforeLoss(member, segment) {
+			incident = max(incident, o.Draft.Segment(member).Incident)
+		}
+	}
+	return incident
+}
+
+// reassignIncident follows a trip that ended a supply of segment before that supply was logged.
+func (o *Observer) reassignIncident(e *estimate.Estimate, segment grid.SegmentIndex) {
+	if !e.IsDead(segment) || o.mayHoldIncidentFault(segment) || !o.wasAssignedBeforeLoss(segment, segment) ||
+		e.ListOrigins([]grid.SegmentIndex{segment})[0] != estimate.OriginTrip {
+		return
+	}
+	if incident := o.assignIncident(e, segment); incident != o.Draft.Segment(segment).Incident {
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Incident = incident })
+	}
+}
+
+func (o *Observer) mayHoldIncidentFault(segment grid.SegmentIndex) bool {
+	condition := o.Draft.Segment(segment).Condition
+	return condition != statepb.Condition_CONDITION_REPAIRED &&
+		(condition != statepb.Condition_CONDITION_NONE || len(o.Draft.FailedTestsOf(segment)) > 0)
+}
+
+// wasAssignedBeforeLoss reports that member got its last incident while segment provably had supply.
+func (o *Observer) wasAssignedBeforeLoss(member, segment grid.SegmentIndex) bool {
+	assignedAt := o.Now - o.Draft.GetOutageAge(o.Draft.Segment(member))
+	if at := o.Times[member].AssignedAt; at != 0 {
+		assignedAt = at
+	}
+	lostAfter := o.Times[segment].LostAfter
+	return lostAfter != state.Never && assignedAt+o.Settings.SenseTime < lostAfter
+}
+
+// maxLoggedOutages is the number of a segment's last outages whose incidents a correction can look up.
+const maxLoggedOutages = 4
+
+// noteLoggedOutage remembers the start and the incident of the outage of a dead segment's record.
+func (o *Observer) noteLoggedOutage(record *statepb.Segment) {
+	segment, noted := grid.SegmentIndex(record.Index), outageStart{state.GetIncident(record), state.GetOutageStartMS(record)}
+	logged := slices.DeleteFunc(o.loggedOutages[segment], func(other outageStart) bool { return other.startMS == noted.startMS })
+	o.loggedOutages[segment] = append(logged[max(0, len(logged)-maxLoggedOutages+1):], noted)
+}
+
+// findLoggedIncident returns the incident of the logged outage of segment that began nearest to startMS, if that is close.
+func (o *Observer) findLoggedIncident(segment grid.SegmentIndex, startMS int64) (incident uint64, isFound bool) {
+	if len(o.loggedOutages[segment]) == 0 {
+		return 0, false
+	}
+	getDistance := func(logged outageStart) int64 { return max(logged.startMS-startMS, startMS-logged.startMS) }
+	nearest := slices.MinFunc(o.loggedOutages[segment], func(a, b outageStart) int {
+		return cmp.Compare(getDistance(a), getDistance(b))
+	})
+	return nearest.incident, areClose(nearest.startMS, startMS)
+}
