@@ -37,7 +37,7 @@ export function renderHeader(context, cluster, ageMs, isStale) {
     renderStatus("data-age", "Data age", age, isStale && "high"),
     renderStatus("mode", "System mode", hasData ? formatEnum(overview.mode) : "?", overview.mode !== "MODE_AUTOMATIC" && "notice"),
     renderStatus("customers-out", "Customers out", hasData ? `${qualifier}${formatCount(overview.customersOut)}` : "?",
-      overview.incidentCount + overview.customersUnknown > 0 && "medium"),
+      overview.incidentCount + overview.customersOut + overview.customersUnknown > 0 && "medium"),
     renderControl(context, buildClosingStop(!overview.closingStopped), overview.closingStopped ? "stop high" : "stop"),
     node("div", { id: "caller", title: `${session.caller}, ${formatEnum(session.role)}` }, node("b", null, session.caller), node("button", { onclick: signOut }, "Sign out")),
   ];

@@ -92,7 +92,8 @@ export function renderFeederLink(feeder, selection) {
 /** @param {AreaSummary} summary */
 export function describeArea({ customersOut, incidentCount, faultCount, customersUnknown }) {
   return [
-    incidentCount > 0 && `${formatQuantity(customersOut, "customer")} out in ${formatQuantity(incidentCount, "incident")}`,
+    incidentCount + customersOut > 0 &&
+      `${formatQuantity(customersOut, "customer")} out in ${incidentCount > 0 ? formatQuantity(incidentCount, "incident") : "a transfer"}`,
     faultCount > 0 && `${formatQuantity(faultCount, "fault")} to repair`, customersUnknown > 0 && `supply unknown for ${formatQuantity(customersUnknown, "customer")}`,
   ].filter(Boolean).join(", ") || "no outage is reported";
 }
