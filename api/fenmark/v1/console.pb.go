@@ -94,6 +94,8 @@ const (
 	Event_KIND_OUTAGE_REVISED Event_Kind = 9
 	// This withdraws the segment's last KIND_SUPPLY_RESTORED that still stands, since the controllers' own records differ.
 	Event_KIND_OUTAGE_REFUTED Event_Kind = 10
+	// The leader's wall clock has changed by clock_step_ms. Add that to the times of all earlier events to compare them with later ones.
+	Event_KIND_CLOCK_STEP Event_Kind = 20
 )
 
 // Enum value maps for Event_Kind.
@@ -110,6 +112,7 @@ var (
 		8:  "KIND_POLICY",
 		9:  "KIND_OUTAGE_REVISED",
 		10: "KIND_OUTAGE_REFUTED",
+		20: "KIND_CLOCK_STEP",
 	}
 	Event_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -123,6 +126,7 @@ var (
 		"KIND_POLICY":          8,
 		"KIND_OUTAGE_REVISED":  9,
 		"KIND_OUTAGE_REFUTED":  10,
+		"KIND_CLOCK_STEP":      20,
 	}
 )
 
@@ -1157,6 +1161,10 @@ type Repair struct {
 	RestoredCustomers int32   `protobuf:"varint,8,opt,name=restored_customers,json=restoredCustomers,proto3" json:"restored_customers,omitempty"`
 	// If set, the figures are those of a pair: this fault and the one in that segment.
 	PairedSegment string `protobuf:"bytes,9,opt,name=paired_segment,json=pairedSegment,proto3" json:"paired_segment,omitempty"`
+	// The customers whom this fault cut off, and whose supply needs something other than a listed repair.
+	WaitingCustomers int32 `protobuf:"varint,10,opt,name=waiting_customers,json=waitingCustomers,proto3" json:"waiting_customers,omitempty"`
+	// What those customers, or the restoration after this repair, also wait for.
+	Obstacles     []*Repair_Obstacle `protobuf:"bytes,11,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1260,20 @@ func (x *Repair) GetPairedSegment() string {
 		return x.PairedSegment
 	}
 	return ""
+}
+
+func (x *Repair) GetWaitingCustomers() int32 {
+	if x != nil {
+		return x.WaitingCustomers
+	}
+	return 0
+}
+
+func (x *Repair) GetObstacles() []*Repair_Obstacle {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
 }
 
 type GetSubstationRequest struct {
@@ -2397,8 +2419,10 @@ type Event struct {
 	Successor string `protobuf:"bytes,18,opt,name=successor,proto3" json:"successor,omitempty"`
 	// For a write that changed the model: the number of customers served before it.
 	EarlierCustomersServed *int64 `protobuf:"varint,19,opt,name=earlier_customers_served,json=earlierCustomersServed,proto3,oneof" json:"earlier_customers_served,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// For KIND_CLOCK_STEP. It is negative for a step back.
+	ClockStepMs   int64 `protobuf:"zigzag64,30,opt,name=clock_step_ms,json=clockStepMs,proto3" json:"clock_step_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -2560,6 +2584,13 @@ func (x *Event) GetSuccessor() string {
 func (x *Event) GetEarlierCustomersServed() int64 {
 	if x != nil && x.EarlierCustomersServed != nil {
 		return *x.EarlierCustomersServed
+	}
+	return 0
+}
+
+func (x *Event) GetClockStepMs() int64 {
+	if x != nil {
+		return x.ClockStepMs
 	}
 	return 0
 }
@@ -2843,9 +2874,11 @@ func (x *WatchEventsResponse) GetGap() *HistoryGap {
 type GetReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By default, the period ends now and lasts 24 hours.
-	FromUnixMs    int64                   `protobuf:"varint,1,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
-	ToUnixMs      int64                   `protobuf:"varint,2,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
-	Format        GetReportRequest_Format `protobuf:"varint,3,opt,name=format,proto3,enum=fenmark.v1.GetReportRequest_Format" json:"format,omitempty"`
+	FromUnixMs int64                   `protobuf:"varint,1,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	ToUnixMs   int64                   `protobuf:"varint,2,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
+	Format     GetReportRequest_Format `protobuf:"varint,3,opt,name=format,proto3,enum=fenmark.v1.GetReportRequest_Format" json:"format,omitempty"`
+	// The length of the period, if from_unix_ms is 0.
+	DurationMs    int64 `protobuf:"varint,4,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2899,6 +2932,13 @@ func (x *GetReportRequest) GetFormat() GetReportRequest_Format {
 		return x.Format
 	}
 	return GetReportRequest_FORMAT_UNSPECIFIED
+}
+
+func (x *GetReportRequest) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
 }
 
 // The terms are those of IEEE 1366; docs/history.md defines each figure.
@@ -3044,6 +3084,60 @@ func (x *GetReportResponse) GetCarriedCustomers() int64 {
 	return 0
 }
 
+type Repair_Obstacle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// held, mode, radio, tagged, switch, closing_stopped, or a cause of an outage.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// A noun phrase, such as "the release of the hold on b1".
+	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair_Obstacle) Reset() {
+	*x = Repair_Obstacle{}
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair_Obstacle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair_Obstacle) ProtoMessage() {}
+
+func (x *Repair_Obstacle) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair_Obstacle.ProtoReflect.Descriptor instead.
+func (*Repair_Obstacle) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Repair_Obstacle) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Repair_Obstacle) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 type SearchResponse_Match struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// incident, substation, feeder, switch or bus.
@@ -3059,7 +3153,7 @@ type SearchResponse_Match struct {
 
 func (x *SearchResponse_Match) Reset() {
 	*x = SearchResponse_Match{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3165,7 @@ func (x *SearchResponse_Match) String() string {
 func (*SearchResponse_Match) ProtoMessage() {}
 
 func (x *SearchResponse_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3316,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x12ListRepairsRequest\"]\n" +
 	"\x13ListRepairsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
-	"\arepairs\x18\x02 \x03(\v2\x12.fenmark.v1.RepairR\arepairs\"\xb0\x02\n" +
+	"\arepairs\x18\x02 \x03(\v2\x12.fenmark.v1.RepairR\arepairs\"\xce\x03\n" +
 	"\x06Repair\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\tR\bsegments\x12\x16\n" +
@@ -3233,7 +3327,13 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vrestored_kw\x18\a \x01(\x01R\n" +
 	"restoredKw\x12-\n" +
 	"\x12restored_customers\x18\b \x01(\x05R\x11restoredCustomers\x12%\n" +
-	"\x0epaired_segment\x18\t \x01(\tR\rpairedSegment\"6\n" +
+	"\x0epaired_segment\x18\t \x01(\tR\rpairedSegment\x12+\n" +
+	"\x11waiting_customers\x18\n" +
+	" \x01(\x05R\x10waitingCustomers\x129\n" +
+	"\tobstacles\x18\v \x03(\v2\x1b.fenmark.v1.Repair.ObstacleR\tobstacles\x1a4\n" +
+	"\bObstacle\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"6\n" +
 	"\x14GetSubstationRequest\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x01 \x01(\tR\n" +
@@ -3347,7 +3447,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"substation\x18\x03 \x01(\tR\n" +
 	"substation\x12\x16\n" +
 	"\x06feeder\x18\x04 \x01(\tR\x06feeder\x12\x18\n" +
-	"\asegment\x18\x05 \x01(\tR\asegment\"\xc8\x06\n" +
+	"\asegment\x18\x05 \x01(\tR\asegment\"\x81\a\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x17\n" +
@@ -3369,7 +3469,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"held_fault\x18\x10 \x01(\bR\theldFault\x12(\n" +
 	"\x10restored_unix_ms\x18\x11 \x01(\x03R\x0erestoredUnixMs\x12\x1c\n" +
 	"\tsuccessor\x18\x12 \x01(\tR\tsuccessor\x12=\n" +
-	"\x18earlier_customers_served\x18\x13 \x01(\x03H\x00R\x16earlierCustomersServed\x88\x01\x01\"\xe1\x01\n" +
+	"\x18earlier_customers_served\x18\x13 \x01(\x03H\x00R\x16earlierCustomersServed\x88\x01\x01\x12\"\n" +
+	"\rclock_step_ms\x18\x1e \x01(\x12R\vclockStepMs\"\xf6\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3383,7 +3484,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vKIND_POLICY\x10\b\x12\x17\n" +
 	"\x13KIND_OUTAGE_REVISED\x10\t\x12\x17\n" +
 	"\x13KIND_OUTAGE_REFUTED\x10\n" +
-	"B\x1b\n" +
+	"\x12\x13\n" +
+	"\x0fKIND_CLOCK_STEP\x10\x14B\x1b\n" +
 	"\x19_earlier_customers_served\"\xcf\x01\n" +
 	"\x11ListEventsRequest\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\x04R\bincident\x12\x16\n" +
@@ -3405,13 +3507,15 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x13WatchEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.fenmark.v1.EventR\x06events\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
-	"\x03gap\x18\x03 \x01(\v2\x16.fenmark.v1.HistoryGapR\x03gap\"\xd2\x01\n" +
+	"\x03gap\x18\x03 \x01(\v2\x16.fenmark.v1.HistoryGapR\x03gap\"\xf3\x01\n" +
 	"\x10GetReportRequest\x12 \n" +
 	"\ffrom_unix_ms\x18\x01 \x01(\x03R\n" +
 	"fromUnixMs\x12\x1c\n" +
 	"\n" +
 	"to_unix_ms\x18\x02 \x01(\x03R\btoUnixMs\x12;\n" +
-	"\x06format\x18\x03 \x01(\x0e2#.fenmark.v1.GetReportRequest.FormatR\x06format\"A\n" +
+	"\x06format\x18\x03 \x01(\x0e2#.fenmark.v1.GetReportRequest.FormatR\x06format\x12\x1f\n" +
+	"\vduration_ms\x18\x04 \x01(\x03R\n" +
+	"durationMs\"A\n" +
 	"\x06Format\x12\x16\n" +
 	"\x12FORMAT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vFORMAT_HTML\x10\x01\x12\x0e\n" +
@@ -3460,7 +3564,7 @@ func file_fenmark_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fenmark_v1_console_proto_goTypes = []any{
 	(Alarm_Priority)(0),           // 0: fenmark.v1.Alarm.Priority
 	(Event_Kind)(0),               // 1: fenmark.v1.Event.Kind
@@ -3496,86 +3600,88 @@ var file_fenmark_v1_console_proto_goTypes = []any{
 	(*WatchEventsResponse)(nil),   // 31: fenmark.v1.WatchEventsResponse
 	(*GetReportRequest)(nil),      // 32: fenmark.v1.GetReportRequest
 	(*GetReportResponse)(nil),     // 33: fenmark.v1.GetReportResponse
-	(*SearchResponse_Match)(nil),  // 34: fenmark.v1.SearchResponse.Match
-	(Role)(0),                     // 35: fenmark.v1.Role
-	(*ReplicaHealth)(nil),         // 36: fenmark.v1.ReplicaHealth
-	(Mode)(0),                     // 37: fenmark.v1.Mode
-	(*NextAction)(nil),            // 38: fenmark.v1.NextAction
-	(*LateralIncident)(nil),       // 39: fenmark.v1.LateralIncident
-	(*Plan)(nil),                  // 40: fenmark.v1.Plan
-	(*Tag)(nil),                   // 41: fenmark.v1.Tag
-	(Supply)(0),                   // 42: fenmark.v1.Supply
-	(*SwitchState)(nil),           // 43: fenmark.v1.SwitchState
-	(*HistoryGap)(nil),            // 44: fenmark.v1.HistoryGap
+	(*Repair_Obstacle)(nil),       // 34: fenmark.v1.Repair.Obstacle
+	(*SearchResponse_Match)(nil),  // 35: fenmark.v1.SearchResponse.Match
+	(Role)(0),                     // 36: fenmark.v1.Role
+	(*ReplicaHealth)(nil),         // 37: fenmark.v1.ReplicaHealth
+	(Mode)(0),                     // 38: fenmark.v1.Mode
+	(*NextAction)(nil),            // 39: fenmark.v1.NextAction
+	(*LateralIncident)(nil),       // 40: fenmark.v1.LateralIncident
+	(*Plan)(nil),                  // 41: fenmark.v1.Plan
+	(*Tag)(nil),                   // 42: fenmark.v1.Tag
+	(Supply)(0),                   // 43: fenmark.v1.Supply
+	(*SwitchState)(nil),           // 44: fenmark.v1.SwitchState
+	(*HistoryGap)(nil),            // 45: fenmark.v1.HistoryGap
 }
 var file_fenmark_v1_console_proto_depIdxs = []int32{
-	35, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
-	36, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
+	36, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
+	37, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
 	5,  // 2: fenmark.v1.Overview.cluster:type_name -> fenmark.v1.ClusterView
-	37, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
+	38, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
 	8,  // 4: fenmark.v1.Overview.substations:type_name -> fenmark.v1.AreaSummary
 	10, // 5: fenmark.v1.Overview.alarms:type_name -> fenmark.v1.Alarm
 	9,  // 6: fenmark.v1.Overview.trend:type_name -> fenmark.v1.Trend
-	37, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
+	38, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
 	0,  // 8: fenmark.v1.AreaSummary.priority:type_name -> fenmark.v1.Alarm.Priority
 	0,  // 9: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
-	38, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
+	39, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
 	13, // 11: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
-	39, // 12: fenmark.v1.Alarm.lateral_incident:type_name -> fenmark.v1.LateralIncident
+	40, // 12: fenmark.v1.Alarm.lateral_incident:type_name -> fenmark.v1.LateralIncident
 	13, // 13: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
-	8,  // 14: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
-	8,  // 15: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
-	37, // 16: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
-	37, // 17: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
-	18, // 18: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
-	19, // 19: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
-	20, // 20: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
-	40, // 21: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
-	41, // 22: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
-	8,  // 23: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
-	10, // 24: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
-	38, // 25: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
-	42, // 26: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
-	43, // 27: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
-	5,  // 28: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
-	23, // 29: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
-	24, // 30: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	44, // 31: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	34, // 32: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
-	1,  // 33: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
-	27, // 34: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	44, // 35: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	27, // 36: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	44, // 37: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	2,  // 38: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	44, // 39: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 40: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 41: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 42: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	14, // 43: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	16, // 44: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	11, // 45: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
-	21, // 46: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	25, // 47: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	28, // 48: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	30, // 49: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	32, // 50: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 51: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 52: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 53: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	15, // 54: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	17, // 55: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	12, // 56: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
-	22, // 57: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	26, // 58: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	29, // 59: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	31, // 60: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	33, // 61: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	51, // [51:62] is the sub-list for method output_type
-	40, // [40:51] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 14: fenmark.v1.Repair.obstacles:type_name -> fenmark.v1.Repair.Obstacle
+	8,  // 15: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
+	8,  // 16: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
+	38, // 17: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
+	38, // 18: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
+	18, // 19: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
+	19, // 20: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
+	20, // 21: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
+	41, // 22: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
+	42, // 23: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
+	8,  // 24: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
+	10, // 25: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
+	39, // 26: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
+	43, // 27: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
+	44, // 28: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
+	5,  // 29: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
+	23, // 30: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
+	24, // 31: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
+	45, // 32: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	35, // 33: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	1,  // 34: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
+	27, // 35: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
+	45, // 36: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	27, // 37: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
+	45, // 38: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	2,  // 39: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	45, // 40: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 41: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 42: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 43: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	14, // 44: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	16, // 45: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	11, // 46: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	21, // 47: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	25, // 48: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	28, // 49: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	30, // 50: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	32, // 51: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 52: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 53: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 54: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	15, // 55: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	17, // 56: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	12, // 57: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	22, // 58: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	26, // 59: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	29, // 60: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	31, // 61: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	33, // 62: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }
@@ -3592,7 +3698,7 @@ func file_fenmark_v1_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_console_proto_rawDesc), len(file_fenmark_v1_console_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

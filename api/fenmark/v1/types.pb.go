@@ -533,6 +533,8 @@ const (
 	Step_STATE_RELEASED    Step_State = 2
 	Step_STATE_DONE        Step_State = 3
 	Step_STATE_FAILED      Step_State = 4
+	// An operator or a restore cancelled the plan before the step was done.
+	Step_STATE_CANCELLED Step_State = 5
 )
 
 // Enum value maps for Step_State.
@@ -543,6 +545,7 @@ var (
 		2: "STATE_RELEASED",
 		3: "STATE_DONE",
 		4: "STATE_FAILED",
+		5: "STATE_CANCELLED",
 	}
 	Step_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -550,6 +553,7 @@ var (
 		"STATE_RELEASED":    2,
 		"STATE_DONE":        3,
 		"STATE_FAILED":      4,
+		"STATE_CANCELLED":   5,
 	}
 )
 
@@ -1072,7 +1076,7 @@ type Step struct {
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The open interrupts live customers.
 	UnderLoad bool `protobuf:"varint,5,opt,name=under_load,json=underLoad,proto3" json:"under_load,omitempty"`
-	// Why the step failed.
+	// Why the step failed, or who cancelled it.
 	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1870,7 +1874,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x0ePURPOSE_RETEST\x10\a\"G\n" +
 	"\x0fFeederCustomers\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1c\n" +
-	"\tcustomers\x18\x02 \x01(\x05R\tcustomers\"\xb6\x02\n" +
+	"\tcustomers\x18\x02 \x01(\x05R\tcustomers\"\xcb\x02\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12,\n" +
@@ -1878,14 +1882,15 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"under_load\x18\x05 \x01(\bR\tunderLoad\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"g\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"|\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x01\x12\x12\n" +
 	"\x0eSTATE_RELEASED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"STATE_DONE\x10\x03\x12\x10\n" +
-	"\fSTATE_FAILED\x10\x04\"\xa0\x02\n" +
+	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
+	"\x0fSTATE_CANCELLED\x10\x05\"\xa0\x02\n" +
 	"\x03Tag\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
