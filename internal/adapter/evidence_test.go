@@ -247,3 +247,20 @@ func (f *fixture) drawAction(random *rand.Rand) {
 		f.isPaused, f.isLinkDown, f.delay = false, false, 2*ms
 	}
 }
+
+func TestEventsThatAreSentAgainCountOnce(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.onDeviceBytes = func() {
+		if len(f.evidence.pending) > 0 { // The output is the confirmation of those events.
+			f.isLinkDown, f.onDeviceBytes = true, nil
+		}
+	}
+	for f.interruptBriefly(); !f.isLinkDown; {
+		f.advanceTime(ms)
+	}
+	f.isLinkDown = false
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(1); len(f.events) != 3 {
+		t.Fatalf("got %+v, expected the first state, one loss and one return", f.events)
+	}
+}

@@ -172,3 +172,17 @@ func TestReadOnlyAdapterSendsNoControl(t *testing.T) {
 	f.advanceTime(15 * time.Second)
 	f.expectOutcome(switchio.OutcomeLocal, false, 0)
 }
+
+func TestMoveLastsWhileItsOperateMayStillArrive(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.sendOperate(func() { f.isLinkDown = true })
+	f.isLinkDown = false
+	f.restartAdapter()
+	f.advanceTime(100 * ms)
+	f.device.SetPosition(f.now, pointmap.On)
+	if f.advanceTime(800 * ms); !f.reading.Moving {
+		t.Fatalf("got %+v, expected a move in progress", f.reading)
+	}
+	f.advanceTime(time.Second)
+	f.expectOutcome(switchio.OutcomeDone, true, 0)
+}

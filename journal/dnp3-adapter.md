@@ -1,0 +1,54 @@
+# An adapter for DNP3 switchgear
+
+## Problem
+
+Only the simulator implemented `switchio`, whose switch delivers every change within `sense_ms`, keeps its events, and
+enforces a deadline. A DNP3 device does none of that, and the adapter is one more process that can pause or die.
+
+## Decisions
+
+**Unknown is the absence of a lease.** The first idea was a flag in the reading. A paused adapter cannot send one, and
+its controller would go on stamping an old reading with new times. So each reading says until when it is valid: the
+sending of the last complete poll, less the device's report time, plus `sense_ms`. A lost link, a slow one, bad quality,
+contacts between positions and a pause then need no separate handling. The cost is one reading for each poll.
+
+**The deadline rests on the select timeout.** The device's timer starts before its answer to the select arrives. If that
+arrival plus the timeout and 5% precedes the deadline, no pause or delay of the operate can make the close late.
+A check just before a direct operate was rejected on paper: nothing bounds what follows the check. The cost is that a
+command has 0.95 s of its 2 s to arrive with a timeout of 1 s.
+
+**Every poll reads events and static values.** A point with no event class would otherwise keep a lease while it changed.
+A static value that contradicts the events renews no lease, and on the second poll ends the history, since a device may
+sample between the two parts of its response. The cost is bandwidth on serial lines; `check` measures it.
+
+**A change that cannot be dated begins a new cabinet,** which the supervisor already handles. Dating late events by the
+device's clock would keep the evidence across a lost link. It is not built: it needs a bound on that clock's steps.
+
+**A loss of voltage, and an open that nobody asked for, wait one report time.** `switchio` promises the passage before
+the loss, but a device may flag after it, and a loss with no passage clears a zone. So those changes wait for a poll that
+was sent a report time later. A flag that was still latched, or came too early or too late, ends the history.
+No device reports a sag, so each loss is given one: without it the loss would count as no trip's.
+
+**A timed-out read keeps its sequence number.** The number has 4 bits, so after 16 timeouts on a delaying link an old
+response would pass for a new one, and renew the lease. With the number and the sending time kept, at most two numbers
+are in flight. A new process therefore takes its third poll as its first proof.
+
+## What was wrong at first
+
+- Held changes were confirmed to the device before they were saved, so a kill could lose a brief outage. The saved state
+  now has a gap mark.
+- `check` confirmed unsolicited events, which the adapter would then have missed. It now leaves them.
+- A status point with bad quality could publish "reclosing blocked" until the lease ended. Bad quality is now no state.
+
+## Measured
+
+- Eight defects were planted by hand, one at a time. The tests caught six. The duplicate filter and the wait for an
+  operate in flight had no test, and now have one each that fails without them.
+- Fuzzing for 20 s each found nothing: 626,339 inputs for the frame parser, and 874,670 for the object parser.
+- Against `dnp3-outstation` 0.8.2 on loopback, with `sense_ms` 200 and no cgo: a peak resident set of 8.6 MiB in 40 s,
+  and a median round trip of 0.74 ms.
+
+## Not built
+
+Simulated switches behind DNP3 in `run`, `up` and `fuzz`; a report of the map's capabilities to the supervisor; devices
+with a voltage sensor on one side only; line tests; and counters as evidence.
