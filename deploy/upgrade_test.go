@@ -13,18 +13,22 @@ import (
 )
 
 // These tests open what each earlier release stored when it was stopped in a storm.
-// testdata/first-release/record.sh recorded both fixtures, and describes the state of each feeder.
+// testdata/record.sh recorded the fixtures, and describes the state of each feeder.
 
 // release holds what differs between the fixtures.
 type release struct {
 	name string
-	// firstPlans are those of feeders a and b.
-	firstPlans []string
+	// finishedPlans are those of feeders a to c.
+	finishedPlans []string
+	// These are the ids of the tag on e-1, and of the plans of feeders f and g.
+	switchTag, proposedPlan, runningPlan string
 	// backupVersion is that of storm.backup, whose history has eventCount events.
 	backupVersion uint64
 	eventCount    int
 	// storesCabinets is false if the simulated switches resume with new cabinets, without their events.
 	storesCabinets bool
+	// hasFuses is true if the network has feeders j to l.
+	hasFuses bool
 }
 
 // upgrade is a deployment with the fixture of a release.
@@ -36,8 +40,22 @@ type upgrade struct {
 func runForEachRelease(t *testing.T, test func(upgrade)) {
 	t.Parallel()
 	for _, earlier := range []release{
-		{"first-release", []string{" 5=STATE_APPLIED", " 7=STATE_FAILED"}, 1886843502067799, 84, false},
-		{"second-release", []string{" 4=STATE_APPLIED", " 8=STATE_FAILED"}, 1886892828131417, 81, true},
+		{
+			name: "first-release", finishedPlans: []string{" 5=STATE_APPLIED", " 7=STATE_FAILED", " 1000015=STATE_FAILED"},
+			switchTag: "1000011", proposedPlan: "1000013", runningPlan: "1000018",
+			backupVersion: 1886843502067799, eventCount: 84,
+		},
+		{
+			name: "second-release", finishedPlans: []string{" 4=STATE_APPLIED", " 8=STATE_FAILED", " 1000015=STATE_FAILED"},
+			switchTag: "1000011", proposedPlan: "1000013", runningPlan: "1000018",
+			backupVersion: 1886892828131417, eventCount: 81, storesCabinets: true,
+		},
+		{
+			name:          "third-release",
+			finishedPlans: []string{" 5=STATE_APPLIED", " 7=STATE_FAILED", " 1799531881650=STATE_FAILED"},
+			switchTag:     "1799531881647", proposedPlan: "1799531881651", runningPlan: "1799531881657",
+			backupVersion: 1888808350579854, eventCount: 100, storesCabinets: true, hasFuses: true,
+		},
 	} {
 		t.Run(earlier.name, func(t *testing.T) {
 			d := upgrade{extractRelease(t, earlier.name), earlier}
@@ -68,7 +86,8 @@ func (d *deployment) setBootID(id string) {
 	d.run(`sed -i -E "s/(\"boot_id\": *\")[^\"]+/\1`+id+`/" up/cluster/field/field/plant.json; grep -c "`+id+`" up/cluster/field/field/plant.json`, "1")
 }
 
-const listOutages = `fenmark outages --json | jq -r '"[" + ([.segments[] | "\(.id)=\(.cause)"] | sort | join(" ")) + "]"'`
+// listOutages omits the feeders with fuses.
+const listOutages = `fenmark outages --json | jq -r '"[" + ([.segments[] | select(.id < "j") | "\(.id)=\(.cause)"] | sort | join(" ")) + "]"'`
 
 // storedOutages lists the dead segments of every feeder but i, whose fault followed the backup.
 const storedOutages = "[a2=faulted b2=faulted b3=faulted c2=faulted c3=faulted d3=held e3=tagged f1=awaiting_approval f2=faulted f3=awaiting_approval g2=faulted"
@@ -101,12 +120,15 @@ func (d upgrade) expectStoredState() {
 	d.t.Helper()
 	d.waitForOutput(listOutages, storedOutages)
 	d.waitForOutput(`fenmark tags --json | jq -c '[.tags[] | [.id, .bus + .switch, .holder, .reason, .confirmed]]'`,
-		`[["10","e3","ana","crew 7 on the line",true],["1000011","e-1","admin","cracked insulator",true]]`)
+		`[["10","e3","ana","crew 7 on the line",true],["`+d.switchTag+`","e-1","admin","cracked insulator",true]]`)
 	d.run(`fenmark plans --json | jq -r '.plans[] | " \(.id)=\(.state)"'`,
-		append([]string{" 1=STATE_APPLIED", " 2=STATE_APPLIED", " 1000015=STATE_FAILED"}, d.firstPlans...)...)
-	d.waitForOutput(`fenmark plans --json | jq -r '.plans[] | select(.id == "1000018").state'`, "STATE_APPLIED")
+		append([]string{" 1=STATE_APPLIED", " 2=STATE_APPLIED"}, d.finishedPlans...)...)
+	d.waitForOutput(`fenmark plans --json | jq -r '.plans[] | select(.id == "`+d.runningPlan+`").state'`, "STATE_APPLIED")
 	d.run("fenmark mode | tr -s ' '; fenmark forecast", "f advisory", "h disabled", "0.8")
 	d.run("fenmark switches --switch h-1", "bad indicator")
+	if d.hasFuses {
+		d.expectBlownFuses()
+	}
 	d.run("fenmark admin model diff changed.json", "0 differences")
 	for _, id := range []string{"a-1", "b-tie", "c-tie", "e-tie"} {
 		d.expect("fenmark switches close "+id, 3, "failed_precondition")
@@ -114,8 +136,19 @@ func (d upgrade) expectStoredState() {
 	d.expect("fenmark switches open e-1", 3, "failed_precondition")
 	// history.json also has the events of the two entries that followed the backup.
 	d.waitForOutput(`fenmark history --json --limit 10000 | jq -c --slurpfile stored history.json \
-		'($stored[0].events | map(select((.version | tonumber) <= `+fmt.Sprint(d.backupVersion)+`))) as $old | ($old[0] | keys) as $fields |
+		'($stored[0].events | map(select((.version | tonumber) <= `+fmt.Sprint(d.backupVersion)+`))) as $old | ($old | add | keys) as $fields |
 		[($old | length), $old - [.events[] | with_entries(select(.key | IN($fields[])))]]'`, fmt.Sprintf("[%d,[]]", d.eventCount))
+}
+
+// expectBlownFuses checks feeders j to l.
+func (d upgrade) expectBlownFuses() {
+	d.t.Helper()
+	d.waitForOutput(`fenmark outages --json | jq -c '[.segments[] | select(.id > "j") | .id] | sort'`,
+		`["j4","j5","k4","l4","l5"]`)
+	d.run(`fenmark outages --json | jq -c '.segments[] | [.id, .cause, .held]'`,
+		`["k4","faulted",true]`, `["l4","faulted",`)
+	d.run(`fenmark switches --switch k-fuse --json | jq -c '.switches[] | [.lastKnownPosition, .held]'`,
+		`["POSITION_OPEN",true]`)
 }
 
 // expectWorkContinues ends the stored tag, hold, proposal and one fault, and stops the utility.
@@ -161,7 +194,7 @@ func TestEarlierReleaseUtilityResumes(t *testing.T) {
 		utility := d.resumeUtility()
 		d.expectStoredState()
 		// A restore cancels unfinished plans and makes new ones, but a restart keeps them.
-		d.run(`fenmark plans --json | jq -r '.plans[] | select(.id == "1000013").state'`, "STATE_PROPOSED")
+		d.run(`fenmark plans --json | jq -r '.plans[] | select(.id == "`+d.proposedPlan+`").state'`, "STATE_PROPOSED")
 		d.expectInterruptedPlanFinished(utility)
 	})
 }

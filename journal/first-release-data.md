@@ -6,7 +6,7 @@ The log's schema, the field format and the history store all changed, and what `
 
 ## The fixture
 
-Encoding old records in a test would check only what its author remembered. `deploy/testdata/first-release/record.sh` instead runs the released programs, and stops them
+Encoding old records in a test would check only what its author remembered. `deploy/testdata/record.sh` instead runs the released programs, and stops them
 with closes under way. The archive has 86 KB. Its keys protect nothing, and the tests give its authority new dates, so it cannot expire. A snapshot normally takes 50,000 entries, so the
 script gets one through a restore.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Records fixture.tar.gz: what the first release stores when it is stopped in a storm.
-# Usage: record.sh BINARY_DIRECTORY   (the programs of that release)
+# Records RELEASE/fixture.tar.gz: what a release stores when it is stopped in a storm.
+# Usage: record.sh RELEASE BINARY_DIRECTORY   (the programs of that release)
 # The keys in the archive are made here, for a cluster on loopback, and protect nothing.
 #
 # Each feeder X of a to i is X-breaker, X1, X-1, X2, X-2, X3, and a tie X-tie from feeder z.
@@ -12,23 +12,30 @@
 #   g     a fault in g2, with closes under way in the backup
 #   h     disabled
 #   i     a fault in i2, with closes under way at the stop
+# Feeders j to l have the same trunk, and a fuse X-fuse from X2 to X4. The first two releases' fixtures lack them.
+#   j     a fault in j4 blew the fuse, and nothing tells it from the fuse to j5      (in the snapshot)
+#   k     a fault in k4 blew the fuse, and a crew has marked it open                 (in the log)
+#   l     a fault in l4 blew the fuse, and l-3, from l4 to l5, senses that           (in the log)
 set -euo pipefail
-archive=$(cd "$(dirname "$0")" && pwd)/fixture.tar.gz
-PATH=$(cd "$1" && pwd):$PATH
+archive=$(cd "$(dirname "$0")/$1" && pwd)/fixture.tar.gz
+PATH=$(cd "$2" && pwd):$PATH
 scratch=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; rm -rf "$scratch"' EXIT
 cd "$scratch"
 export FENMARK_CLUSTER=up/cluster FENMARK_PROFILE=up/cluster/profiles/admin.json
 
-jq -n '("abcdefghi" / "") as $feeders | {
+jq -n '("abcdefghijkl" / "") as $feeders | ("jkl" / "") as $fused | {
 	format: "fenmark-network/1", name: "upgrade",
 	sources: [("west", "east") | {id: ., bus: "\(.)-bus", kv: 12.47, voltage_pu: 1.03}],
 	feeders: [($feeders[], "z") | {id: ., breaker: "\(.)-breaker", rating_kva: 10000}],
-	buses: [{id: "west-bus"}, {id: "east-bus"}, ("z1", $feeders[] + ("1", "2", "3") | {id: ., kw: 300, customers: 75})],
+	buses: [{id: "west-bus"}, {id: "east-bus"},
+		("z1", $feeders[] + ("1", "2", "3"), $fused[] + "4", "j5", "l5" | {id: ., kw: 300, customers: 75})],
 	switches: [{id: "z-breaker", kind: "breaker", from: "east-bus", to: "z1"}, ($feeders[] |
 		{id: "\(.)-breaker", kind: "breaker", from: "west-bus", to: "\(.)1"},
 		{id: "\(.)-1", from: "\(.)1", to: "\(.)2"}, {id: "\(.)-2", from: "\(.)2", to: "\(.)3"},
-		{id: "\(.)-tie", from: "z1", to: "\(.)3", normally_open: true})]}' >network.json
+		{id: "\(.)-tie", from: "z1", to: "\(.)3", normally_open: true}),
+		($fused[] | {id: "\(.)-fuse", kind: "recloser", remote: false, from: "\(.)2", to: "\(.)4"}),
+		{id: "j-other", kind: "recloser", remote: false, from: "j2", to: "j5"}, {id: "l-3", from: "l4", to: "l5"}]}' >network.json
 
 start_utility() {
 	: >up.log
@@ -61,7 +68,8 @@ sleep 5
 fenmark tags place --bus e3 --reason "crew 7 on the line" --profile up/cluster/profiles/ana.json
 fenmark outages release-hold e3
 fenmark mode disabled --feeder h
-sleep 1
+inject_fault j4
+sleep 10
 # A restore is the shortest way to a log that begins with a snapshot.
 fenmark admin backup -o early.backup
 stop_utility
@@ -81,6 +89,11 @@ sleep 4
 inject_fault c2 0.1
 inject_fault c3 0.25
 inject_fault f2
+sleep 5
+inject_fault k4
+inject_fault l4
+sleep 10
+fenmark switches mark k-fuse open
 sleep 35 # Four faults in 30 s would make the feeders open into sections.
 inject_fault g2
 sleep 0.45
