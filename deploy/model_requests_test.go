@@ -86,3 +86,14 @@ func TestModelChangeRefusalsHaveDetails(t *testing.T) {
 	d.changeRating(-1, "", "{}", "invalid_argument", "fenmark.v1.Refusal")
 	d.changeRating(9000, "", `{expected_digest: "0"}`, "failed_precondition", "nextAction")
 }
+
+func TestRenamedSwitchObeysCommandsWithItsKey(t *testing.T) {
+	f := startField(t)
+	oldID := f.model.Switches[f.model.Feeders[0].Breaker].ID
+	f.run(fmt.Sprintf(`sed 's/"%s"/"renamed"/g' network.json >next.json`, oldID))
+	f.expect("fenmark admin model apply next.json", 3, "--rename "+oldID+"=renamed")
+	f.expect("fenmark admin model apply next.json --rename renamed", 2, "expected OLD=NEW")
+	f.run("fenmark admin model apply next.json --rename "+oldID+"=renamed", "id: "+oldID+" -> renamed", "committed")
+	f.waitForOutput("fenmark switches open renamed", "committed")
+	f.waitForOutput("fenmark plans", "renamed open (done)")
+}

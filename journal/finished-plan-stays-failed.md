@@ -12,4 +12,6 @@ In the second, the model change drops the failed step of the removed tie, so the
 
 **Fixed sibling.** If such a plan had a second failed step, a late move of that switch could make it `applied`. A plan that loses a failed step can no longer be completed (`TestPlanThatLosesAFailedStepCannotBeCompleted`).
 
-**Open.** No fix was tried for either seed. The second needs the log to keep a removed switch's id. The regression cases `seed-400158081` and `seed-400183455` are expected to fail.
+**Fix of the second.** A finished plan keeps the steps of removed switches, with their ids, in `removed_steps`, and the API lists them in their original order.
+
+**Open.** No fix was tried for the first seed. The regression case `seed-400158081` is expected to fail.

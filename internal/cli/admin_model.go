@@ -100,6 +100,8 @@ type modelChangeFlags struct {
 	modelFlags
 	File       string            `arg:"" help:"The new network file."`
 	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The radio gateway of a new substation, unless the default one serves it."`
+	Rename     []string          `placeholder:"OLD=NEW" sep:"none" help:"A switch that keeps its state and its controller under a new id; repeatable."`
+	Remove     []string          `placeholder:"SWITCH" sep:"none" help:"A switch that is gone, although another takes its position; repeatable."`
 	JSON       bool              `name:"json" help:"Print the API's response as JSON."`
 }
 
@@ -108,6 +110,14 @@ func (f *modelChangeFlags) sendChange(ctx context.Context, session *adminSession
 	next, err := grid.Load(f.File)
 	if err != nil {
 		return nil, err
+	}
+	request.RenamedSwitches, request.RemovedSwitches = map[string]string{}, f.Remove
+	for _, pair := range f.Rename {
+		oldID, newID, isPair := strings.Cut(pair, "=")
+		if _, isRepeated := request.RenamedSwitches[oldID]; !isPair || isRepeated {
+			return nil, usageError("--rename is %q; expected OLD=NEW, once for each switch", pair)
+		}
+		request.RenamedSwitches[oldID] = newID
 	}
 	stored, err := session.LoadModel()
 	if err != nil {

@@ -45,20 +45,30 @@ func (g *modelGroup) removeController(nextID string) {
 	g.t.Helper()
 	network := g.initial.Network()
 	network.Switches[sectionalizerIndex].ID, network.Switches[sectionalizerIndex].Remote = nextID, new(false)
-	g.commitNetwork(network)
+	var identities migrate.Identities
+	if _, exists := g.replicas[g.findLeader()].Model().SwitchByID["s1"]; exists && nextID != "s1" {
+		identities.Renamed = map[string]string{"s1": nextID}
+	}
+	g.expectCode(g.submitNetwork(network, identities), accepted)
 }
 
-func (g *modelGroup) commitNetwork(network *grid.Network) {
+// removeSectionalizer commits a network that lacks s1.
+func (g *modelGroup) removeSectionalizer(network *grid.Network) {
+	g.t.Helper()
+	g.expectCode(g.submitNetwork(network, migrate.Identities{Removed: []string{"s1"}}), accepted)
+}
+
+func (g *modelGroup) submitNetwork(network *grid.Network, identities migrate.Identities) uint64 {
 	g.t.Helper()
 	leader := g.replicas[g.findLeader()]
 	model, err := network.Build()
 	g.check(err)
 	base, _ := leader.GetModelVersion(g.now)
-	change, err := migrate.Prepare(base, model, nil, 0)
+	change, err := migrate.PrepareWithIdentities(base, model, nil, 0, identities)
 	g.check(err)
 	g.lastID++
 	leader.HandleModelRequest(g.now, g.lastID, administrator, supervisor.ModelRequest{Change: change})
-	g.expectCode(g.lastID, accepted)
+	return g.lastID
 }
 
 func TestRemovedControllerWithNoUplinkLosesItsGrant(t *testing.T) {
@@ -109,13 +119,13 @@ func TestTagOnANewSwitchWaitsForTheControllerOfARemovedSwitch(t *testing.T) {
 			line.ID, line.From, line.To = "jumper", "b2", "pole"
 			device.ID, device.From, device.Remote = "manual", "pole", new(false)
 			network.Buses, network.Lines = append(network.Buses, grid.BusRecord{ID: "pole"}), append(network.Lines, line)
-			g.commitNetwork(network)
+			g.removeSectionalizer(network)
 		},
 		"two changes": func(g *modelGroup, network *grid.Network) {
 			line := network.Lines[0]
 			line.ID, line.From, line.To = "jumper", "b2", "b3"
 			network.Switches, network.Lines = slices.Delete(network.Switches, sectionalizerIndex, sectionalizerIndex+1), append(network.Lines, line)
-			g.commitNetwork(network)
+			g.removeSectionalizer(network)
 			g.removeController("manual")
 		},
 	} {

@@ -80,7 +80,8 @@ func (s modelService) prepareChange(base migrate.Version, request *fenmarkv1.Cha
 	if err != nil {
 		return nil, err
 	}
-	change, err := migrate.Prepare(base, next, request.Gateways, int(request.FirstFreeAddress))
+	change, err := migrate.PrepareWithIdentities(base, next, request.Gateways, int(request.FirstFreeAddress),
+		migrate.Identities{Renamed: request.RenamedSwitches, Removed: request.RemovedSwitches})
 	if err != nil {
 		return nil, err
 	}

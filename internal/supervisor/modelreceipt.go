@@ -21,7 +21,8 @@ func newModelReceipt(caller Caller, request ModelRequest, outcome modelOutcome) 
 		modelOutcome
 		Digest   string            `json:"digest"`
 		Gateways map[string]string `json:"gateways,omitempty"`
-	}{outcome, migrate.FormatDigest(request.Change.Next.GetDigest()), request.Gateways})
+		migrate.Identities
+	}{outcome, migrate.FormatDigest(request.Change.Next.GetDigest()), request.Gateways, request.Change.Identities})
 	return &statepb.Receipt{
 		Caller: caller.Name, IdempotencyKey: request.Options.GetIdempotencyKey(), Reason: strings.TrimSpace(request.Options.GetReason()),
 		Action: changeModelAction, Request: string(arguments),

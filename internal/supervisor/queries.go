@@ -111,12 +111,19 @@ func DescribePlan(model *grid.Model, plan *statepb.Plan) *fenmarkv1.Plan {
 		Version: plan.Version, CreatedUnixMs: plan.CreatedWallMs,
 	}
 	for _, step := range plan.Steps {
-		described.Steps = append(described.Steps, &fenmarkv1.Step{
-			Switch: model.Switches[step.Switch].ID, Position: toPosition(step.Close), State: fenmarkv1.Step_State(step.State),
-			Epoch: step.Epoch, UnderLoad: step.UnderLoad, Failure: step.Failure,
-		})
+		described.Steps = append(described.Steps, describeStep(model.Switches[step.Switch].ID, step))
+	}
+	for _, removed := range slices.Backward(plan.RemovedSteps) {
+		described.Steps = slices.Insert(described.Steps, int(removed.Index), describeStep(removed.SwitchId, removed.Step))
 	}
 	return described
+}
+
+func describeStep(switchID string, step *statepb.Step) *fenmarkv1.Step {
+	return &fenmarkv1.Step{
+		Switch: switchID, Position: toPosition(step.Close), State: fenmarkv1.Step_State(step.State),
+		Epoch: step.Epoch, UnderLoad: step.UnderLoad, Failure: step.Failure,
+	}
 }
 
 // describePlan is DescribePlan with the customers that an unfinished plan restores.

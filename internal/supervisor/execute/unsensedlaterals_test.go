@@ -170,7 +170,7 @@ func TestRenameOfASwitchThatEnclosesAFaultIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := startAfterCrewSteps(t, text)
-			p.expectMatch(p.requestModelEdit(changeSwitch("a2-a3", func(record *grid.SwitchRecord) { record.ID = "spur" })), "would be removed or renamed")
+			p.expectMatch(p.requestModelEdit(changeSwitch("a2-a3", func(record *grid.SwitchRecord) { record.ID = "spur" })), "would be removed or replaced")
 		})
 	}
 }

@@ -16,6 +16,9 @@ import (
 // elementGateway is the grid.Difference element of a substation's gateway.
 const elementGateway = "gateway"
 
+// fieldID is the grid.Difference field of a renamed switch.
+const fieldID = "id"
+
 // Version is a model with its encoding in the log, which is nil for the initial model.
 type Version struct {
 	Model  *grid.Model
@@ -25,8 +28,13 @@ type Version struct {
 // Change is an immutable comparison of two models.
 type Change struct {
 	Base, Next  Version
+	Identities  Identities
 	Differences []grid.Difference
 
+	// ambiguities are the obstacles that no state removes.
+	ambiguities []string
+	// earlierSwitches is the inverse of switches.
+	earlierSwitches []grid.SwitchIndex
 	// switches and buses give, by index in Base, the index in Next or grid.None.
 	switches []grid.SwitchIndex
 	buses    []grid.BusIndex
@@ -44,7 +52,19 @@ type Change struct {
 // Prepare compares next with base, and sets the controller addresses of next.
 // gateways adds to those of base. firstFreeAddress is as in Model.InheritAddresses.
 func Prepare(base Version, next *grid.Model, gateways map[string]string, firstFreeAddress int) (*Change, error) {
-	if err := next.InheritAddresses(base.Model, firstFreeAddress); err != nil {
+	return PrepareWithIdentities(base, next, gateways, firstFreeAddress, Identities{})
+}
+
+// PrepareWithIdentities is Prepare for a change that may rename or replace switches.
+func PrepareWithIdentities(
+	base Version, next *grid.Model, gateways map[string]string, firstFreeAddress int, identities Identities,
+) (*Change, error) {
+	c := &Change{Base: base, Next: Version{Model: next}, Identities: identities}
+	renamed, err := c.applyRenames()
+	if err != nil {
+		return nil, err
+	}
+	if err := next.InheritAddresses(renamed, firstFreeAddress); err != nil {
 		return nil, err
 	}
 	record, err := encodeModel(next)
@@ -55,7 +75,7 @@ func Prepare(base Version, next *grid.Model, gateways map[string]string, firstFr
 	if base.Record == nil {
 		record.InitialDigest = base.Model.GetDigest()
 	}
-	c := &Change{Base: base, Next: Version{next, record}, Differences: grid.Compare(base.Model, next)}
+	c.Next.Record, c.Differences = record, append(c.Differences, grid.Compare(renamed, next)...)
 	maps.Copy(record.Gateways, base.Record.GetGateways())
 	for _, id := range slices.Sorted(maps.Keys(gateways)) {
 		if earlier := record.Gateways[id]; earlier != gateways[id] {
@@ -65,14 +85,18 @@ func Prepare(base Version, next *grid.Model, gateways map[string]string, firstFr
 		}
 		record.Gateways[id] = gateways[id]
 	}
-	for i := range base.Model.Switches {
-		c.switches = append(c.switches, findIndex(next.SwitchByID, base.Model.Switches[i].ID))
+	for i := range renamed.Switches {
+		c.switches = append(c.switches, findIndex(next.SwitchByID, renamed.Switches[i].ID))
+	}
+	for i := range next.Switches {
+		c.earlierSwitches = append(c.earlierSwitches, findIndex(renamed.SwitchByID, next.Switches[i].ID))
 	}
 	for i := range base.Model.Buses {
 		c.buses = append(c.buses, findIndex(next.BusByID, base.Model.Buses[i].ID))
 	}
 	c.matchSegments()
-	c.markAffected()
+	c.markAffected(renamed)
+	c.findAmbiguities()
 	return c, nil
 }
 
@@ -121,7 +145,7 @@ func (c *Change) matchSegments() {
 			continue
 		}
 		for _, sw := range next.Segments[segment].Switches {
-			if earlier, exists := base.SwitchByID[next.Switches[sw].ID]; exists {
+			if earlier := c.earlierSwitches[sw]; earlier != grid.None {
 				c.linkSegments(base.Switches[earlier].Segments[next.Switches[sw].SideOf(segment)], segment)
 			}
 		}
@@ -156,8 +180,8 @@ func (c *Change) hasSameBoundary(earlier, later grid.SegmentIndex) bool {
 	return len(before) == len(after) && !slices.ContainsFunc(before, func(sw grid.SwitchIndex) bool { return !slices.Contains(after, c.switches[sw]) })
 }
 
-func (c *Change) markAffected() {
-	base := c.Base.Model
+// markAffected takes the result of applyRenames, whose ids are those of the differences.
+func (c *Change) markAffected(base *grid.Model) {
 	c.isAffected = make([]bool, len(base.Segments))
 	affectSegment := func(segment grid.SegmentIndex) {
 		if feeder := base.Segments[segment].Feeder; feeder != grid.None && !c.isAffected[segment] {
@@ -188,7 +212,7 @@ func (c *Change) listChangedSegments(model *grid.Model) (segments []grid.Segment
 		}
 	}
 	for _, d := range c.Differences {
-		if d.Field == "name" || d.Field == "x" || d.Field == "y" || d.Field == "customers" {
+		if d.Field == fieldID || d.Field == "name" || d.Field == "x" || d.Field == "y" || d.Field == "customers" {
 			continue
 		}
 		switch d.Element {

@@ -25,8 +25,8 @@ type conversion struct {
 	index      uint64
 	// hasNewController is set by convertSwitches.
 	hasNewController bool
-	// removedControllers are those whose switches have no successor.
-	removedControllers []*statepb.RemovedController
+	// mayGainController marks the switches of next that may newly be the device of a removed controller.
+	mayGainController map[grid.SwitchIndex]bool
 	// findings and tests replace those of current, by segment of base and by id.
 	findings map[grid.SegmentIndex]*statepb.Finding
 	tests    map[uint64]*statepb.FailedTest
@@ -44,6 +44,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 		PrunedVersion: snapshot.PrunedVersion, SecuredVersion: snapshot.SecuredVersion, Receipts: slices.Clone(snapshot.Receipts), TimeAnchor: snapshot.TimeAnchor,
 		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest, ExpiredKeys: snapshot.ExpiredKeys,
 	}
+	c.mayGainController, c.Obstacles = map[grid.SwitchIndex]bool{}, slices.Clone(change.ambiguities)
 	c.collectFindings(carryFindings)
 	c.convertSwitches()
 	if c.findObstacles(); len(c.Obstacles) > 0 {
@@ -53,7 +54,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 		c.Entry.Segments = append(c.Entry.Segments, c.mergeSegments(grid.SegmentIndex(i)))
 	}
 	c.convertModes()
-	c.recordUnknownControllers()
+	c.recordRemovedControllers()
 	c.convertReturns()
 	for _, plan := range snapshot.Plans {
 		c.convertPlan(plan)
@@ -115,7 +116,8 @@ func (c *conversion) collectFindings(carryFindings FindingCarrier) {
 func (c *conversion) convertSwitches() {
 	for i := range c.next.Switches {
 		device, record := &c.next.Switches[i], &statepb.Switch{}
-		earlier, exists := c.base.SwitchByID[device.ID]
+		earlier := c.earlierSwitches[i]
+		exists := earlier != grid.None
 		if exists {
 			record = c.current.Switch(earlier).CloneVT()
 			record.TripZone = c.listSuccessors(record.TripZone)
@@ -142,72 +144,6 @@ func (c *conversion) convertSwitches() {
 		record.Index = int32(i)
 		c.Entry.Switches = append(c.Entry.Switches, record)
 	}
-	for earlier := range grid.SwitchIndex(len(c.base.Switches)) {
-		c.recordRemovedController(earlier)
-	}
-}
-
-// recordRemovedController logs, on the successor of the switch earlier, a controller that the next model lacks and that may hold a grant.
-func (c *conversion) recordRemovedController(earlier grid.SwitchIndex) {
-	later, isKept := c.switches[earlier], c.switches[earlier] != grid.None
-	if !isKept {
-		later = c.findRenamedSwitch(earlier)
-	}
-	if later == grid.None {
-		c.keepControllerOfRemovedSwitch(earlier)
-		return
-	}
-	if isKept && c.next.Switches[later].Remote {
-		return
-	}
-	logged, record, device := c.current.Switch(earlier), c.Entry.Switches[later], &c.next.Switches[later]
-	switch {
-	case c.base.Switches[earlier].Remote && state.HasReported(logged):
-		record.RemovedController = &statepb.RemovedController{Address: uint32(c.base.GetAddress(earlier)), Version: c.index}
-		if !device.Remote {
-			c.addNote("no new tag on switch %q is confirmed until its removed controller reports that its grant has ended; "+
-				"if it cannot, disconnect it, and mark the switch `controller-disconnected`", device.ID)
-		}
-	case logged.RemovedController != nil:
-		record.RemovedController = &statepb.RemovedController{Address: logged.RemovedController.Address, Version: c.index}
-	}
-}
-
-// keepControllerOfRemovedSwitch adds the controller of the switch earlier to c.removedControllers, if it may hold a grant.
-func (c *conversion) keepControllerOfRemovedSwitch(earlier grid.SwitchIndex) {
-	if logged := c.current.Switch(earlier); c.base.Switches[earlier].Remote && state.HasReported(logged) {
-		c.removedControllers = append(c.removedControllers, &statepb.RemovedController{Address: uint32(c.base.GetAddress(earlier)), Version: c.index})
-	} else if removed := logged.RemovedController; removed != nil && removed.Address != state.UnknownAddress {
-		c.removedControllers = append(c.removedControllers, &statepb.RemovedController{Address: removed.Address, Version: c.index})
-	}
-}
-
-// recordUnknownControllers notes on each new switch that it may be the switch of a controller which the model lacks.
-func (c *conversion) recordUnknownControllers() {
-	policy := c.Entry.Policy
-	if policy.RemovedControllers = append(policy.RemovedControllers, c.removedControllers...); !state.MayHaveUnknownControllers(policy) {
-		return
-	}
-	for i, record := range c.Entry.Switches {
-		if _, exists := c.base.SwitchByID[c.next.Switches[i].ID]; !exists && record.RemovedController == nil {
-			record.RemovedController = &statepb.RemovedController{Address: state.UnknownAddress}
-		}
-	}
-}
-
-// findRenamedSwitch returns the new switch that joins the buses of the removed switch earlier, or grid.None.
-func (c *conversion) findRenamedSwitch(earlier grid.SwitchIndex) grid.SwitchIndex {
-	from, to := c.buses[c.base.Switches[earlier].Buses[grid.From]], c.buses[c.base.Switches[earlier].Buses[grid.To]]
-	if from == grid.None {
-		return grid.None
-	}
-	for _, sw := range c.next.Segments[c.next.Buses[from].Segment].Switches {
-		device := &c.next.Switches[sw]
-		if _, exists := c.base.SwitchByID[device.ID]; !exists && slices.Contains(device.Buses[:], from) && slices.Contains(device.Buses[:], to) {
-			return sw
-		}
-	}
-	return grid.None
 }
 
 // addController keeps the recorded position of a switch as a sighting, which its first report replaces. An open one is in doubt until then.
@@ -317,7 +253,7 @@ func (c *conversion) findStrictestMode(feeder *grid.Feeder) (mode state.Mode) {
 	return mode
 }
 
-// convertPlan drops the steps of removed switches, which only a finished plan can have.
+// convertPlan moves the steps of removed switches, which only a finished plan can have, to RemovedSteps.
 func (c *conversion) convertPlan(plan *statepb.Plan) {
 	plan = plan.CloneVT()
 	if plan.State < statepb.PlanState_PLAN_STATE_APPLIED && slices.ContainsFunc(plan.Pickups, c.hasCustomerCountChanged) {
@@ -326,13 +262,19 @@ func (c *conversion) convertPlan(plan *statepb.Plan) {
 	plan.Segments, plan.Pickups, plan.ApprovedPickups = c.listSuccessors(plan.Segments), c.listSuccessors(plan.Pickups), c.listSuccessors(plan.ApprovedPickups)
 	slices.Sort(plan.Pickups)
 	slices.Sort(plan.ApprovedPickups)
+	var kept []*statepb.Step
 	for _, step := range plan.Steps {
-		step.Switch = int32(c.switches[step.Switch])
-		if step.Switch == grid.None && step.State == statepb.StepState_STEP_STATE_FAILED {
+		id := c.base.Switches[step.Switch].ID
+		if step.Switch = int32(c.switches[step.Switch]); step.Switch != grid.None {
+			kept = append(kept, step)
+			continue
+		}
+		plan.RemovedSteps = append(plan.RemovedSteps, &statepb.RemovedStep{SwitchId: id, Index: uint32(len(kept)), Step: step})
+		if step.State == statepb.StepState_STEP_STATE_FAILED {
 			plan.FailedMs = 0 // The remaining steps must not make it applied.
 		}
 	}
-	plan.Steps = slices.DeleteFunc(plan.Steps, func(step *statepb.Step) bool { return step.Switch == grid.None })
+	plan.Steps = kept
 	c.Entry.Plans = append(c.Entry.Plans, plan)
 }
 
@@ -352,6 +294,10 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 		if tag.Switch = int32(c.switches[earlier.Switch]); c.next.Switches[tag.Switch].Remote && !c.base.Switches[earlier.Switch].Remote {
 			tag.Version, tag.Confirmed = c.index, false
 			c.addNote("tag %d of %q must be confirmed again, since its switch gains a controller; keep its crew clear until then", tag.Id, tag.Holder)
+		} else if c.mayGainController[grid.SwitchIndex(tag.Switch)] {
+			tag.Version, tag.Confirmed = c.index, false
+			c.addNote("tag %d of %q must be confirmed again, since a removed controller may be connected to its switch; "+
+				"keep its crew clear until then", tag.Id, tag.Holder)
 		}
 		return
 	}

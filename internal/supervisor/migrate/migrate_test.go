@@ -54,13 +54,20 @@ func buildState(t *testing.T, records *statepb.Entry) *state.State {
 
 // convert returns the outcome of editing the network and, without obstacles, the state that a replica builds from it.
 func convert(t *testing.T, current *state.State, edits ...func(*grid.Network)) (*state.State, migrate.Outcome) {
+	return convertWithIdentities(t, current, migrate.Identities{}, edits...)
+}
+
+func convertWithIdentities(
+	t *testing.T, current *state.State, identities migrate.Identities, edits ...func(*grid.Network),
+) (*state.State, migrate.Outcome) {
 	network := current.Model.Network()
 	for _, edit := range edits {
 		edit(network)
 	}
 	next, err := network.Build()
 	check(t, err)
-	change, err := migrate.Prepare(migrate.Version{Model: current.Model, Record: current.ModelRecord()}, next, nil, 0)
+	base := migrate.Version{Model: current.Model, Record: current.ModelRecord()}
+	change, err := migrate.PrepareWithIdentities(base, next, nil, 0, identities)
 	check(t, err)
 	outcome := change.Convert(current, entryIndex, func([]grid.SegmentIndex) state.Findings { return state.Findings{} })
 	if outcome.Entry == nil {

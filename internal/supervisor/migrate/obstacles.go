@@ -60,7 +60,7 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	case later == grid.None && device.NormallyOpen && record.Closed:
 		c.addObstacle("tie %q would be removed while it is closed; return its feeders to normal first", device.ID)
 	case later == grid.None && c.hasUnconfirmedSupply(sw) && c.mayRejoinSides(device):
-		c.addObstacle("switch %q would be removed or renamed while it is, or may be, open; restore the supply through it first", device.ID)
+		c.addObstacle("switch %q would be removed or replaced while it is, or may be, open; restore the supply through it first", device.ID)
 	case isKept || later == grid.None || !device.Remote:
 	case !state.HasReported(record) && (record.Unverified || record.Inferred != nil): // No command has moved it.
 	case record.Unverified:
@@ -80,8 +80,7 @@ func (c *conversion) hasUnconfirmedSupply(sw grid.SwitchIndex) bool {
 func (c *conversion) mayRejoinSides(device *grid.Switch) bool {
 	gainsClosedSwitch := func(successor grid.SegmentIndex) bool {
 		return slices.ContainsFunc(c.next.Segments[successor].Switches, func(sw grid.SwitchIndex) bool {
-			_, exists := c.base.SwitchByID[c.next.Switches[sw].ID]
-			return !exists && c.Entry.Switches[sw].Closed
+			return c.earlierSwitches[sw] == grid.None && c.Entry.Switches[sw].Closed
 		})
 	}
 	return slices.ContainsFunc(c.successors[device.Segments[grid.From]], gainsClosedSwitch) && slices.ContainsFunc(c.successors[device.Segments[grid.To]], gainsClosedSwitch)

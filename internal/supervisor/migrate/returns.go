@@ -16,7 +16,7 @@ func (c *conversion) convertReturns() {
 			continue
 		}
 		sw, device := grid.SwitchIndex(i), &c.next.Switches[i]
-		switch earlier := &c.base.Switches[c.base.SwitchByID[device.ID]]; {
+		switch earlier := &c.base.Switches[c.earlierSwitches[sw]]; {
 		case device.NormallyOpen != earlier.NormallyOpen:
 			c.removeFromReturn(sw)
 		case device.NormallyOpen:

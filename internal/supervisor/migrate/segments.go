@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -62,10 +63,28 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		}
 		return merged
 	}
+	if merged.LowLoad != nil {
+		merged.LowLoad.Scale *= c.getNominalLoadRatio(predecessors)
+	}
 	if merged.Finding = c.mergeFindings(predecessors, merged); getSeverity(merged.Condition) >= getSeverity(statepb.Condition_CONDITION_SUSPECT) {
 		c.addNote("segment %q counts as faulted until its repair is reported", c.next.SegmentID(segment))
 	}
 	return merged
+}
+
+// getNominalLoadRatio returns the nominal load of predecessors over that of all their successors, or 1 if that is lower.
+func (c *conversion) getNominalLoadRatio(predecessors []grid.SegmentIndex) float64 {
+	var earlierKVA, laterKVA float64
+	for _, segment := range predecessors {
+		earlierKVA += math.Hypot(c.base.Segments[segment].KW, c.base.Segments[segment].KVAR)
+	}
+	for _, segment := range c.listSuccessors(state.ConvertIndexes[int32](predecessors)) {
+		laterKVA += math.Hypot(c.next.Segments[segment].KW, c.next.Segments[segment].KVAR)
+	}
+	if laterKVA <= earlierKVA {
+		return 1
+	}
+	return earlierKVA / laterKVA
 }
 
 func (c *conversion) getFinding(earlier grid.SegmentIndex) *statepb.Finding {
