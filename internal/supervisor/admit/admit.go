@@ -23,6 +23,8 @@ type View interface {
 	// CheckEnergize returns why closing the switch must not energize these
 	// segments together, or nil.
 	CheckEnergize(grid.SwitchIndex, []grid.SegmentIndex) error
+	// CheckSupply returns why a close must not draw its supply through these segments, or nil.
+	CheckSupply([]grid.SegmentIndex) error
 	// CheckJoin returns why a dead close of the switch must not join these segments, or nil.
 	CheckJoin(grid.SwitchIndex, []grid.SegmentIndex) error
 	// MayBeClosingDead reports that a dead close may still move the switch.
@@ -95,6 +97,9 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 		return nil, err
 	}
 	if err := view.CheckEnergize(sw, dead.Segments); err != nil {
+		return nil, err
+	}
+	if err := view.CheckSupply(c.walker.ListSupplySegments(view.IsClosed, device.Segments[supply])); err != nil {
 		return nil, err
 	}
 	feeder := c.model.Switches[live.Breakers[0]].Heads

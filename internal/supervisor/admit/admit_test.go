@@ -88,6 +88,8 @@ func (v *testView) CheckEnergize(_ grid.SwitchIndex, segments []grid.SegmentInde
 	return nil
 }
 
+func (v *testView) CheckSupply([]grid.SegmentIndex) error { return nil }
+
 func (v *testView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	return v.CheckEnergize(sw, segments)
 }

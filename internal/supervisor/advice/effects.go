@@ -31,7 +31,8 @@ func (a *Advisor) nameLoad(segments []grid.SegmentIndex) string {
 func (a *Advisor) PredictTag(segment grid.SegmentIndex) Effects {
 	switch id := a.model.SegmentID(segment); {
 	case a.MayBeLive(segment):
-		return buildWarning("Segment %s %s. %s", id, a.describeLiveness(segment), liveTagAdvice)
+		return append(buildWarning("Segment %s %s. %s", id, a.describeLiveness(segment), liveTagAdvice),
+			buildNote("No automatic close draws its supply through it while the tag stands.")...)
 	case a.MayGainSupply(segment):
 		return buildWarning("Segment %s may be LIVE: a close onto it is under way, which the tag cannot stop. %s", id, liveTagAdvice)
 	case !a.IsObserved(segment, a.isReporting):
@@ -90,7 +91,7 @@ func (a *Advisor) findUnsuppliedSide(sw grid.SwitchIndex) (segments []grid.Segme
 func (a *Advisor) PredictMove(sw grid.SwitchIndex, closing bool) Effects {
 	id, segments := a.model.Switches[sw].ID, a.findUnsuppliedSide(sw)
 	if closing {
-		return buildNote("Closing %s energizes %s.", id, a.nameLoad(segments))
+		return append(buildNote("Closing %s energizes %s.", id, a.nameLoad(segments)), a.warnOfSupplyTag(sw)...)
 	}
 	effects := buildNote("Opening %s drops no customers.", id)
 	if dropped := slices.DeleteFunc(segments, a.current.IsDead); len(dropped) > 0 {

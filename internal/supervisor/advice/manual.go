@@ -48,6 +48,10 @@ func (a *Advisor) adviseBeforeManualClose(sw grid.SwitchIndex, start grid.Segmen
 		return a.findOwnObstacle(start).NextAction
 	case a.current.Switch(sw).Held:
 		return a.AdviseOnHeldSwitch(sw)
+	case a.findSupplyTag(sw) != nil:
+		obstacle := a.findSupplyTag(sw)
+		obstacle.NextAction.Text = fmt.Sprintf("Do NOT close %s yet: %s. %s", id, obstacle.Detail, obstacle.NextAction.Text)
+		return obstacle.NextAction
 	case a.isBehindPossibleTrip(supply):
 		_, reason := a.ExplainPossibleTrip(a.findPossibleTrip(supply))
 		reason.NextAction.Text = fmt.Sprintf("Do NOT close %s yet: %s may be dead and hold a fault. %s", id, a.model.SegmentID(supply), reason.NextAction.Text)

@@ -21,7 +21,7 @@ func (a *Advisor) findCloseObstacle(sw grid.SwitchIndex) *Reason {
 	if a.current.MayBeClosed(sw) {
 		return nil
 	}
-	return a.findPlanObstacle(sw, true)
+	return cmp.Or(a.findPlanObstacle(sw, true), a.findSupplyTag(sw))
 }
 
 // regionBoundary is what surrounds the restorable segments that switching could join.

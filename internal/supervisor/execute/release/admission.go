@@ -65,6 +65,14 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 	return cmp.Or(v.estimate.CheckEnergize(sw, segments), checkSegmentModes(v.Draft, segments, v.authority))
 }
 
+// CheckSupply exempts only an operator's own close, whose effects warn of the tag.
+func (v admissionView) CheckSupply(segments []grid.SegmentIndex) error {
+	if index := slices.IndexFunc(segments, v.Draft.IsSegmentTagged); index >= 0 && v.authority != ByOperator {
+		return fmt.Errorf("its supply passes through segment %s, which carries a tag", v.Model.SegmentID(segments[index]))
+	}
+	return nil
+}
+
 func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	if v.MayTestLine(sw) {
 		return errors.New("a dead close would bypass the switch's own line test")

@@ -35,7 +35,7 @@ func (h *Handler) ReleaseTag(tag *statepb.Tag) {
 
 func (h *Handler) noteTagChange(tag *statepb.Tag) {
 	if tag.Bus != grid.None {
-		h.WakeSegment(h.Model.Buses[tag.Bus].Segment)
+		h.WakeSupplied(h.Model.Buses[tag.Bus].Segment)
 		return
 	}
 	h.ReissueGrants(grid.SwitchIndex(tag.Switch))
@@ -103,7 +103,8 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 		return h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed([]grid.SwitchIndex{sw}, tag.Version)
 	}
 	segment := h.Model.Buses[tag.Bus].Segment
-	return !h.mayBeEnergizedUnseen(segment) && (h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
+	return !h.mayBeEnergizedUnseen(segment) && !h.MayCloseThrough(segment) &&
+		(h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
 }
 
 // mayBeEnergizedUnseen reports whether an in-doubt close could energize segment.

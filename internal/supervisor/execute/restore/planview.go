@@ -280,7 +280,8 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 	segments := v.Model.Switches[sw].Segments
 	return !v.Draft.IsDead(segments[grid.From]) && !v.Draft.IsDead(segments[grid.To]) &&
-		v.isAvailable(sw) && !v.Draft.Switch(sw).Stuck && v.Draft.SwitchMode(sw) == state.Automatic && len(v.listSupplyModes(sw)) == 0
+		v.isAvailable(sw) && !v.Draft.Switch(sw).Stuck && v.Draft.SwitchMode(sw) == state.Automatic && len(v.listSupplyModes(sw)) == 0 &&
+		!v.HasTaggedSupply(v.IsClosed, sw)
 }
 
 // CanClose implements plan.View.
@@ -288,7 +289,7 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) && (!v.avoidsTies || v.releaser.IsNormalClose(sw)) &&
-		(!v.keepsCloses || v.Draft.IsReserved(sw)) &&
+		(!v.keepsCloses || v.Draft.IsReserved(sw)) && !v.HasTaggedSupply(v.IsClosed, sw) &&
 		!slices.ContainsFunc(v.listSupplyModes(sw), func(mode state.Mode) bool {
 			return mode == state.Disabled || mode == state.Advisory && !v.allowsApproval
 		})
