@@ -1264,7 +1264,7 @@ type GetSettingsResponse struct {
 	StopReason     string                          `protobuf:"bytes,5,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
 	// The step in force, whose at_s is 0, and the later ones. Empty if no forecast has been set.
 	Forecast []*SetForecastRequest_Step `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
-	// The scale at which every close is checked: the forecast's highest, or else the configured one.
+	// The scale at which every close is checked: the forecast's highest, or else the configured one, or a higher measured one.
 	PeakScale float64 `protobuf:"fixed64,7,opt,name=peak_scale,json=peakScale,proto3" json:"peak_scale,omitempty"`
 	// The configured load multiplier after a long outage.
 	ColdLoadFactor float64 `protobuf:"fixed64,8,opt,name=cold_load_factor,json=coldLoadFactor,proto3" json:"cold_load_factor,omitempty"`
@@ -1693,11 +1693,13 @@ func (x *ReturnToNormalRequest) GetWithdraw() bool {
 }
 
 type SetForecastRequest struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Options       *WriteOptions              `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
-	Profile       []*SetForecastRequest_Step `protobuf:"bytes,2,rep,name=profile,proto3" json:"profile,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState     `protogen:"open.v1"`
+	Options *WriteOptions              `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	Profile []*SetForecastRequest_Step `protobuf:"bytes,2,rep,name=profile,proto3" json:"profile,omitempty"`
+	// Discards the measured load of every segment that has been dead for 5 minutes, which then counts at the forecast.
+	DiscardMeasuredLoad bool `protobuf:"varint,3,opt,name=discard_measured_load,json=discardMeasuredLoad,proto3" json:"discard_measured_load,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SetForecastRequest) Reset() {
@@ -1742,6 +1744,13 @@ func (x *SetForecastRequest) GetProfile() []*SetForecastRequest_Step {
 		return x.Profile
 	}
 	return nil
+}
+
+func (x *SetForecastRequest) GetDiscardMeasuredLoad() bool {
+	if x != nil {
+		return x.DiscardMeasuredLoad
+	}
+	return false
 }
 
 // With neither feeder nor substation, the request sets the system mode.
@@ -2931,10 +2940,11 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x15ReturnToNormalRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
-	"\bwithdraw\x18\x03 \x01(\bR\bwithdraw\"\xb8\x01\n" +
+	"\bwithdraw\x18\x03 \x01(\bR\bwithdraw\"\xec\x01\n" +
 	"\x12SetForecastRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12=\n" +
-	"\aprofile\x18\x02 \x03(\v2#.fenmark.v1.SetForecastRequest.StepR\aprofile\x1a/\n" +
+	"\aprofile\x18\x02 \x03(\v2#.fenmark.v1.SetForecastRequest.StepR\aprofile\x122\n" +
+	"\x15discard_measured_load\x18\x03 \x01(\bR\x13discardMeasuredLoad\x1a/\n" +
 	"\x04Step\x12\x11\n" +
 	"\x04at_s\x18\x01 \x01(\x01R\x03atS\x12\x14\n" +
 	"\x05scale\x18\x02 \x01(\x01R\x05scale\"\xa2\x01\n" +

@@ -2720,6 +2720,8 @@ type Policy struct {
 	Forecast         []*ForecastStep `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
 	// The wall time of the first step of forecast, or 0 if an earlier release logged it.
 	ForecastWallMs int64 `protobuf:"varint,160,opt,name=forecast_wall_ms,json=forecastWallMs,proto3" json:"forecastWallMs,omitempty"`
+	// The load scale that the feeders last measured, up to the highest forecast that they had confirmed. It bounds a lower forecast.
+	ConfirmedScale float64 `protobuf:"fixed64,230,opt,name=confirmed_scale,json=confirmedScale,proto3" json:"confirmedScale,omitempty"`
 	// The latest term whose election needed a replica that may have lost entries.
 	UnprovedTerm uint64 `protobuf:"varint,7,opt,name=unproved_term,json=unprovedTerm,proto3" json:"unprovedTerm,omitempty"`
 	// Entries are known to be lost, so the stop covers operators' closes too.
@@ -2817,6 +2819,13 @@ func (x *Policy) GetForecast() []*ForecastStep {
 func (x *Policy) GetForecastWallMs() int64 {
 	if x != nil {
 		return x.ForecastWallMs
+	}
+	return 0
+}
+
+func (x *Policy) GetConfirmedScale() float64 {
+	if x != nil {
+		return x.ConfirmedScale
 	}
 	return 0
 }
@@ -4075,6 +4084,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.GrantVersion = m.GrantVersion
 	r.GrantsCoverZones = m.GrantsCoverZones
 	r.ForecastWallMs = m.ForecastWallMs
+	r.ConfirmedScale = m.ConfirmedScale
 	r.UnprovedTerm = m.UnprovedTerm
 	r.EntriesLost = m.EntriesLost
 	r.UnprovedVersion = m.UnprovedVersion
@@ -6827,6 +6837,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ConfirmedScale != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.ConfirmedScale))))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb1
+	}
 	if len(m.RemovedControllers) > 0 {
 		for iNdEx := len(m.RemovedControllers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RemovedControllers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8179,6 +8196,7 @@ func (m *Policy) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeFixed64NonZero(2, m.ConfirmedScale)
 	n += len(m.unknownFields)
 	return n
 }
@@ -12707,6 +12725,18 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedScale", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.ConfirmedScale = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
