@@ -159,8 +159,8 @@ func (t *Term) SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration) {
 // GetRetainedDeadTime bounds, on the local clock, the logged outage of segment by the last value of SegmentTimes.LostAfter, for when
 // replaced cabinets no longer date it. If there is none, or the local clock may have stopped since, it uses the logged readings.
 func (t *Term) GetRetainedDeadTime(segment grid.SegmentIndex) (time.Duration, bool) {
-	record, lostAfter := t.Draft.Segment(segment), t.Times[segment].LostAfter
-	if !record.Dead || lostAfter == state.Never || t.Times[segment].boundedAt <= t.steadySince {
+	record, lostAfter, boundedAt := t.Draft.Segment(segment), t.Times[segment].LostAfter, t.Times[segment].boundedAt
+	if !record.Dead || lostAfter == state.Never || boundedAt <= t.steadySince || !t.Links.Clocks.IsChecked(boundedAt) {
 		lostAfter = t.getLoggedLossTime(segment)
 	}
 	if lostAfter == state.Never {

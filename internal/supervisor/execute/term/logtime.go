@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
@@ -20,7 +19,7 @@ const minLogTimeJump = 500 * time.Millisecond
 func (t *Term) StampLogTime() time.Duration {
 	t.Draft.PutTimeAnchor(func() (clocks []*statepb.ClockReading) {
 		for _, sw := range t.Contacts.ChooseWitnesses() {
-			if link := t.Links.Link(sw); link.SampledAfter != state.Never {
+			if link := t.Links.Link(sw); t.isAgeBounded(link) {
 				reading := link.Status.Time + telemetry.Lengthen(t.Now-link.SampledAfter) + time.Millisecond
 				clocks = append(clocks, &statepb.ClockReading{Address: uint32(t.Model.GetAddress(sw)), Cabinet: link.Status.Cabinet, TimeMs: RoundUpMS(reading)})
 			}

@@ -62,9 +62,11 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 }
 
 // isAgeBounded reports that the local clock bounds the age of the newest status of link. It does not if it may have stopped since the
-// stamp that dates the status: log time has jumped since then, or the status seems to come from the future.
+// stamp that dates the status: log time has jumped since then, the status seems to come from the future,
+// or no peer has checked the clock since.
 func (t *Term) isAgeBounded(link *telemetry.Link) bool {
-	return link.SampledAfter != state.Never && link.SampledAfter <= t.Now && (t.steadySince == t.Since || link.ContactAt >= t.steadySince)
+	return link.SampledAfter != state.Never && link.SampledAfter <= t.Now && t.Links.Clocks.IsChecked(link.DatedFrom) &&
+		(t.steadySince == t.Since || link.ContactAt >= t.steadySince)
 }
 
 func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
