@@ -61,6 +61,8 @@ type withClosed struct {
 
 func (v withClosed) IsClosed(sw grid.SwitchIndex) bool { return sw == v.sw || v.View.IsClosed(sw) }
 
+func (v withClosed) MayBeOpen(sw grid.SwitchIndex) bool { return sw == v.sw || v.View.MayBeOpen(sw) }
+
 // CheckClose returns the segments that closing sw energizes, the adjacent one
 // first, or the reason why the close is unsafe.
 func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) ([]grid.SegmentIndex, error) {

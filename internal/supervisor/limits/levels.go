@@ -62,7 +62,7 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 	if len(scales) > 0 {
 		peak.lowestScale = scales[len(scales)-1]
 	}
-	c.exceptions = c.exceptions[:0]
+	c.exceptions, c.possibleHighVoltage = c.exceptions[:0], Violation{}
 	result := c.assessLevel(s, in, feeder, peak, isCoarse)
 	if result.Violation.Kind != 0 {
 		return result
@@ -109,6 +109,10 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 	}
 	if result.Violation.Kind == 0 && len(c.exceptions) > 0 {
 		isWithinLimits(c.listUnconfirmedThresholds(s)...)
+	}
+	if result.Violation.Kind == 0 && c.possibleHighVoltage.Kind != 0 {
+		result.Violation = c.findHighVoltage(s, feeder, peakScale)
+		result.Work += c.voltageCases.totalWork
 	}
 	return result
 }

@@ -1,12 +1,13 @@
 // Package limits decides whether a switching state keeps every feeder, source,
-// line and switch within its rating and every supplied bus above the minimum
-// voltage. The planner and the admission check share it.
+// line and switch within its rating and every supplied bus within the voltage
+// limits. The planner and the admission check share it.
 //
 // The check covers the given state and every state with more switches open: it
 // takes no help from generation, nor from negative load or line charging that an
 // open could remove. A quantity that breaks its limit in the normal state is held
 // to its normal-state value instead, cold load aside. The check covers the whole
-// range of the forecast, with any part of each segment's cold load.
+// range of the forecast, with any part of each segment's cold load. Only the maximum
+// voltage is checked under fewer opens: those of State.MayBeOpen.
 package limits
 
 import (
@@ -18,6 +19,8 @@ import (
 // State gives switch positions and load levels.
 type State interface {
 	IsClosed(grid.SwitchIndex) bool
+	// MayBeOpen reports a switch that counts as closed although it has yet to close, or is about to open.
+	MayBeOpen(grid.SwitchIndex) bool
 	// LoadScale multiplies the segment's nominal load: the forecast peak or a
 	// higher measured scale, times cold load.
 	LoadScale(grid.SegmentIndex) float64
@@ -36,8 +39,11 @@ type State interface {
 	GetNearScale() float64
 }
 
-// ExactForecast is embedded by a State whose WarmScale is taken to be the true load.
+// ExactForecast is embedded by a State whose WarmScale is taken to be the true load, and whose positions are certain.
 type ExactForecast struct{}
+
+// MayBeOpen implements State.
+func (ExactForecast) MayBeOpen(grid.SwitchIndex) bool { return false }
 
 // GetSegmentFraction implements State.
 func (ExactForecast) GetSegmentFraction(grid.SegmentIndex) float64 { return 1 }
@@ -96,6 +102,9 @@ type Checker struct {
 	normal             map[normalKey]*normalExcesses
 	excesses           []measurement
 	exceptions         []exception // of the current check
+	voltageCases       voltageCases
+	// possibleHighVoltage is a voltage above the maximum that some opens could cause in the current check, or zero.
+	possibleHighVoltage Violation
 }
 
 // NewChecker returns a Checker for model.
@@ -140,7 +149,7 @@ func (c *Checker) ListViolations(s State, feeder grid.FeederIndex) (violations [
 		feeder = grid.None
 	}
 	excesses, _ := f.findExcesses(nil, feeder)
-	for _, m := range f.findSourceExcess(excesses) {
+	for _, m := range append(f.findSourceExcess(excesses), f.listHighVoltages(feeder)...) {
 		violations = append(violations, c.describeExcess(m))
 	}
 	return violations
@@ -249,6 +258,9 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 			break
 		}
 	}
+	if m := f.findPossibleHighVoltage(); m.kind != 0 {
+		c.possibleHighVoltage = c.describeExcess(m)
+	}
 	if in.feeder != grid.None && len(f.nodes) > 1 {
 		head := &f.nodes[1]
 		result.Demand = Demand{1000 * clampNegative(head.p), 1000 * clampNegative(head.q), 1000 * head.reverseP, 1000 * head.reverseQ}
@@ -308,6 +320,8 @@ func (c *Checker) describeDivergence(feeder grid.FeederIndex) Violation {
 	return c.describeExcess(measurement{element: element{Divergence, int32(feeder)}})
 }
 
-func (c *Checker) describeExcess(m measurement) Violation {
-	return Violation{m.kind, m.getID(c.model), m.value, m.limit, c.flow.nodes[m.node].segment}
+func (c *Checker) describeExcess(m measurement) Violation { return c.flow.describeExcess(m) }
+
+func (f *flow) describeExcess(m measurement) Violation {
+	return Violation{m.kind, m.getID(f.model), m.value, m.limit, f.nodes[m.node].segment}
 }

@@ -24,6 +24,10 @@ func (s *testState) IsClosed(index grid.SwitchIndex) bool {
 	sw := &s.model.Switches[index]
 	return sw.NormallyOpen == slices.Contains(s.moved, sw.ID)
 }
+
+func (s *testState) MayBeOpen(index grid.SwitchIndex) bool {
+	return s.model.Switches[index].NormallyOpen
+}
 func (s *testState) ForecastScales() []float64                    { return []float64{0.2 * s.warm, 0.7 * s.warm, s.warm} }
 func (s *testState) GetSegmentFraction(grid.SegmentIndex) float64 { return 1 }
 func (s *testState) GetMeasuredScale(grid.SegmentIndex) float64   { return 0 }

@@ -16,6 +16,8 @@ type normalKey struct {
 // their limits in the normal state, with their values.
 type normalExcesses struct {
 	worstCase, exact map[element]float64
+	// highVoltages caches getNormalHighVoltages.
+	highVoltages map[element]float64
 	// enumerated caches enumerateNormalExcesses by the feeder of its scope.
 	enumerated map[grid.FeederIndex]map[element]float64
 }
@@ -60,7 +62,12 @@ func (c *Checker) isNormallyClosed(index grid.SwitchIndex) bool {
 
 // getNormalSource returns the source that supplies m's element in the normal state.
 func (c *Checker) getNormalSource(m *measurement) grid.SourceIndex {
-	segment := &c.model.Segments[c.flow.nodes[m.node].segment]
+	return c.getSegmentSource(c.flow.nodes[m.node].segment)
+}
+
+// getSegmentSource returns the source that supplies a segment in the normal state.
+func (c *Checker) getSegmentSource(index grid.SegmentIndex) grid.SourceIndex {
+	segment := &c.model.Segments[index]
 	if segment.Feeder == grid.None {
 		return segment.Source
 	}

@@ -201,12 +201,16 @@ func (f *flow) isFeederHead(n *node) bool {
 	return n.feeder != grid.None && f.nodes[n.parent].feeder == grid.None
 }
 
+func (f *flow) getVoltagePU(n *node) float64 { return math.Sqrt(n.voltage2) * n.busRatio / f.source.KV }
+
 // measure returns the value of the quantity of the given kind at a node.
 func (f *flow) measure(index int32, kind Kind) measurement {
 	n := &f.nodes[index]
 	switch kind {
 	case LowVoltage:
-		return measurement{element{kind, int32(n.bus)}, index, math.Sqrt(n.voltage2) * n.busRatio / f.source.KV, f.model.MinVoltagePU}
+		return measurement{element{kind, int32(n.bus)}, index, f.getVoltagePU(n), f.model.MinVoltagePU}
+	case HighVoltage:
+		return measurement{element{kind, int32(n.bus)}, index, f.getVoltagePU(n), f.model.MaxVoltagePU}
 	case FeederRating:
 		return measurement{element{kind, int32(n.feeder)}, index, n.getKVA(), f.model.Feeders[n.feeder].RatingKVA}
 	case SourceRating:

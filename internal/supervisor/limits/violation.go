@@ -18,6 +18,7 @@ const (
 	LowVoltage                   // grid.BusIndex
 	Loop                         // grid.SwitchIndex of a switch that closes a loop or joins two sources
 	Divergence                   // grid.FeederIndex; the load flow has no solution
+	HighVoltage                  // grid.BusIndex
 )
 
 // Violation describes one broken limit.
@@ -34,6 +35,9 @@ type Violation struct {
 
 // String returns a sentence that names the element, the value that it would have, and its limit.
 func (v *Violation) String() string {
+	if v.Kind == HighVoltage {
+		return v.formatSentence("", "", "would rise to")
+	}
 	return v.formatSentence("would carry", "would supply", "would fall to")
 }
 
@@ -52,6 +56,8 @@ func (v *Violation) formatSentence(branchVerb, sourceVerb, busVerb string) strin
 		return fmt.Sprintf("switch %s %s %.1f A, above its limit of %.1f A", v.ID, branchVerb, v.Value, v.Limit)
 	case LowVoltage:
 		return fmt.Sprintf("bus %s %s %.4f pu, below its limit of %.4f pu", v.ID, busVerb, v.Value, v.Limit)
+	case HighVoltage:
+		return fmt.Sprintf("bus %s %s %.4f pu, above its limit of %.4f pu", v.ID, busVerb, v.Value, v.Limit)
 	case Loop:
 		return fmt.Sprintf("switch %s would be part of a loop or join two sources", v.ID)
 	default:
@@ -90,7 +96,7 @@ func (e element) getID(model *grid.Model) string {
 		return model.Lines[e.index].ID
 	case SwitchRating, Loop:
 		return model.Switches[e.index].ID
-	case LowVoltage:
+	case LowVoltage, HighVoltage:
 		return model.Buses[e.index].ID
 	default:
 		return model.Feeders[e.index].ID

@@ -266,6 +266,12 @@ func (n *network) IsClosed(index grid.SwitchIndex) bool {
 	return n.view.IsClosed(index)
 }
 
+// MayBeOpen implements limits.State.
+func (n *network) MayBeOpen(index grid.SwitchIndex) bool {
+	w := &n.switches[index]
+	return w.generation == n.generation && !w.wasClosed || n.view.MayBeOpen(index)
+}
+
 // LoadScale implements limits.State.
 func (n *network) LoadScale(index grid.SegmentIndex) float64 {
 	switch s := &n.segments[index]; {

@@ -29,6 +29,11 @@ func (t *Term) NewLoadView(since time.Duration) LoadView {
 // ForecastScales implements limits.State.
 func (v LoadView) ForecastScales() []float64 { return v.forecast.scales }
 
+// MayBeOpen implements limits.State.
+func (v LoadView) MayBeOpen(sw grid.SwitchIndex) bool {
+	return !v.Draft.IsClosed(sw) || v.Draft.Switch(sw).Pending != nil
+}
+
 // loadSample is a lower bound on a feeder's load scale, without cold load, at a local time.
 type loadSample struct {
 	scale     float64
