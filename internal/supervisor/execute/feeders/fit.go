@@ -29,6 +29,8 @@ type presentView struct {
 	forecastScale float64
 	// fitted replaces the LoadScale of its segments.
 	fitted map[grid.SegmentIndex]float64
+	// isReadBack counts no switch as closed that only may be.
+	isReadBack bool
 }
 
 // LoadScale implements limits.State.
@@ -41,6 +43,9 @@ func (v presentView) LoadScale(segment grid.SegmentIndex) float64 {
 
 // IsClosed implements limits.State.
 func (v presentView) IsClosed(sw grid.SwitchIndex) bool {
+	if v.isReadBack {
+		return v.Draft.IsClosed(sw)
+	}
 	return v.WorstCase.IsClosed(sw) && !isStuckOpen(v.Term, sw)
 }
 

@@ -71,11 +71,15 @@ func (r *Reviewer) invalidateFeeder(feeder grid.FeederIndex) {
 
 // findLiveFeeder returns the segments that feeder may supply now. It has none if its breaker is open.
 func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
+	return r.walkFeeder(feeder, func(sw grid.SwitchIndex) bool { return r.Draft.MayBeClosed(sw) && !isStuckOpen(r.Term, sw) })
+}
+
+// walkFeeder is findLiveFeeder with the positions of conducts.
+func (r *Reviewer) walkFeeder(feeder grid.FeederIndex, conducts func(grid.SwitchIndex) bool) liveFeeder {
 	live, breaker := liveFeeder{feeder: feeder, settledAt: r.Since}, r.Model.Feeders[feeder].Breaker
 	if !r.Draft.IsClosed(breaker) {
 		return live
 	}
-	conducts := func(sw grid.SwitchIndex) bool { return r.Draft.MayBeClosed(sw) && !isStuckOpen(r.Term, sw) }
 	live.Component = r.Walker.WalkClosed(conducts, r.Model.Switches[breaker].Segments[:]...)
 	live.Parents[0] = breaker
 	for _, segment := range live.Segments {
@@ -129,7 +133,10 @@ func (r *Reviewer) listMeters(live liveFeeder, since time.Duration) (meters []gr
 }
 
 func (r *Reviewer) newPresentView(since time.Duration) presentView {
-	return presentView{release.WorstCase{LoadView: r.NewLoadView(since), Opened: grid.None}, r.GetScaleInForce(since), map[grid.SegmentIndex]float64{}}
+	return presentView{
+		WorstCase:     release.WorstCase{LoadView: r.NewLoadView(since), Opened: grid.None},
+		forecastScale: r.GetScaleInForce(since), fitted: map[grid.SegmentIndex]float64{},
+	}
 }
 
 // measureLoad keeps the model of a steady feeder from being below its measured currents, and reports whether it is up to date.

@@ -3,6 +3,7 @@ package feeders
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -19,6 +20,7 @@ func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 		r.checkBreakerCurrent(live)
 		r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
 	case !r.isSteady(live):
+		r.checkSwitchingFeeder(live)
 		r.invalidateFeeder(feeder)
 	case r.measureLoad(live):
 		r.checkLimits(live)
@@ -32,17 +34,23 @@ func (r *Reviewer) checkBreakerCurrent(live liveFeeder) {
 	if !r.hasSample(feeder.Breaker, live.settledAt) {
 		return
 	}
+	violation, previous := r.findBreakerOverload(live.feeder, live.settledAt), r.Draft.Feeder(live.feeder).Overload
+	switch wasMeasured := previous != nil && !previous.ForecastOnly; {
+	case wasMeasured && previous.Element != formatElement(&limits.Violation{Kind: limits.FeederRating, ID: feeder.ID}):
+	case violation != nil || wasMeasured:
+		r.logOverload(live.feeder, violation, false)
+	}
+}
+
+// findBreakerOverload returns the feeder's rating if its breaker has sampled a current above it since a local time, or nil.
+func (r *Reviewer) findBreakerOverload(index grid.FeederIndex, since time.Duration) *limits.Violation {
+	feeder := &r.Model.Feeders[index]
 	source := &r.Model.Sources[feeder.Source]
 	kva := math.Sqrt(3) * source.KV * source.VoltagePU * float64(r.Links.Link(feeder.Breaker).Status.CurrentA)
-	violation := &limits.Violation{Kind: limits.FeederRating, ID: feeder.ID, Value: kva, Limit: feeder.RatingKVA}
-	previous := r.Draft.Feeder(live.feeder).Overload
-	switch wasMeasured := previous != nil && !previous.ForecastOnly; {
-	case wasMeasured && previous.Element != formatElement(violation):
-	case kva > feeder.RatingKVA:
-		r.logOverload(live.feeder, violation, false)
-	case wasMeasured:
-		r.logOverload(live.feeder, nil, false)
+	if !r.hasSample(feeder.Breaker, since) || kva <= feeder.RatingKVA {
+		return nil
 	}
+	return &limits.Violation{Kind: limits.FeederRating, ID: feeder.ID, Value: kva, Limit: feeder.RatingKVA}
 }
 
 func formatElement(violation *limits.Violation) string {
@@ -63,6 +71,8 @@ func (r *Reviewer) checkLimits(live liveFeeder) {
 	present := r.Limits.ListViolations(view, feeder)
 	if len(present) > 0 {
 		r.logOverload(feeder, &present[0], r.Contacts.IsSilent(live.Parents[0]))
+	} else if shared, isMeasured := r.listSharedViolations(view, feeder); len(shared) > 0 {
+		r.logOverload(feeder, &shared[0], !isMeasured || r.Contacts.IsSilent(live.Parents[0]))
 	} else {
 		r.logOverload(feeder, predicted, true)
 	}

@@ -1,0 +1,67 @@
+package feeders
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/limits"
+)
+
+// While a feeder is being switched, its currents cannot divide the load among the segments, so nothing is measured
+// or relieved. Its limits are still checked, on the positions that have been read back.
+
+// checkSwitchingFeeder logs a limit that a feeder which is not steady breaks now. Only a steady feeder ends an overload.
+func (r *Reviewer) checkSwitchingFeeder(live liveFeeder) {
+	if logged := r.Draft.Feeder(live.feeder).Overload; logged != nil && !logged.ForecastOnly {
+		return
+	}
+	view := r.newPresentView(r.Now)
+	view.isReadBack = true
+	isMeasured := r.fitSwitchingFeeder(view, live.feeder)
+	if violations := r.Limits.ListViolations(view, live.feeder); len(violations) > 0 {
+		r.logOverload(live.feeder, &violations[0], !isMeasured)
+	} else if violation := r.findBreakerOverload(live.feeder, r.Since); violation != nil {
+		r.logOverload(live.feeder, violation, false)
+	}
+}
+
+// fitSwitchingFeeder sets view.fitted for the segments that feeder supplies by the positions read back. It
+// reports whether the breaker has sampled its current since the last move. If not, it polls that, and the expected load applies.
+func (r *Reviewer) fitSwitchingFeeder(view presentView, feeder grid.FeederIndex) (isMeasured bool) {
+	live, movedAt := r.walkFeeder(feeder, r.Draft.IsClosed), time.Duration(0)
+	if !live.isRadial() {
+		return false
+	}
+	for _, segment := range live.Segments {
+		for _, sw := range r.Model.Segments[segment].Switches {
+			movedAt = max(movedAt, r.moveTimes[sw])
+		}
+		if r.Draft.IsDead(segment) {
+			view.fitted[segment] = 0
+		}
+	}
+	meters := slices.DeleteFunc(slices.Clone(live.Parents), func(sw grid.SwitchIndex) bool { return !r.hasSample(sw, movedAt) })
+	view.fitLoads(feeder, live.Component, meters)
+	breaker := live.Parents[0]
+	if isMeasured = slices.Contains(meters, breaker); !isMeasured && !r.Contacts.IsSilent(breaker) {
+		r.Contacts.RequestStatus(breaker, 0, false)
+	}
+	return isMeasured
+}
+
+// listSharedViolations returns the limits of a steady feeder that the load of view breaks, together with that of
+// the sharing feeders that are being switched. isMeasured is false if one of those has only its expected load.
+func (r *Reviewer) listSharedViolations(view presentView, feeder grid.FeederIndex) (violations []limits.Violation, isMeasured bool) {
+	view.isReadBack, view.fitted, isMeasured = true, maps.Clone(view.fitted), true
+	for _, other := range r.listSharingFeeders(feeder) {
+		if live := r.findLiveFeeder(other); len(live.Segments) > 0 && !r.isSteady(live) {
+			for _, segment := range live.Segments {
+				delete(view.fitted, segment)
+			}
+			isMeasured = r.fitSwitchingFeeder(view, other) && isMeasured
+		}
+	}
+	return r.Limits.ListViolations(view, feeder), isMeasured
+}

@@ -1,0 +1,75 @@
+package execute_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// regulateBackup puts the tie ab behind a regulator with ratio on feeder b, and leaves feeder c no room.
+func regulateBackup(ratio float64) func(*grid.Network) {
+	return func(network *grid.Network) {
+		network.Buses = append(network.Buses, grid.BusRecord{ID: "b2"})
+		network.Lines = append(network.Lines, grid.LineRecord{ID: "regulator", From: "b1", To: "b2", XOhm: 0.01, Ratio: ratio})
+		changeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b2" })(network)
+		rateBackup(5000)(network)
+	}
+}
+
+func TestPickupKeepsTheMaximumVoltage(t *testing.T) {
+	f := startFixture(t, regulateBackup(1.09))
+	f.playFault("a3")
+	f.expectDead("a3")
+
+	f = startFixture(t, regulateBackup(1.12))
+	f.expectOverload("bus b2 is at 1.1200 pu, above its limit of 1.1000 pu")
+	f.playFault("a3")
+	f.expectOutages("a3:faulted a4:limit")
+	f.closeSwitch("ab", "bus a4 would rise to 1.1200 pu")
+}
+
+// cycleByHandUntilOverload moves a switch every 0.6 s, so that its feeder is never steady, until feeder b has a measured overload.
+func (f *fixture) cycleByHandUntilOverload(id string) {
+	for index := range 20 {
+		f.beginEvent(scenario.Event{Type: scenario.ManualSwitch, Switches: []string{id}, Position: []string{"open", "closed"}[index%2]})
+		f.advanceTime(600 * time.Millisecond)
+		if overload := f.getTerm().Draft.Feeder(f.model.FeederByID["b"]).Overload; overload != nil && !overload.ForecastOnly {
+			return
+		}
+	}
+}
+
+func TestOverloadIsLoggedDuringSwitching(t *testing.T) {
+	for expected, setRating := range map[string]func(*grid.Network){
+		"feeder b carries":    func(network *grid.Network) { network.Feeders[1].RatingKVA = 1500 },
+		"source b supplies":   func(network *grid.Network) { network.Sources[1].RatingKVA = 1500 },
+		"switch b-cb carries": changeSwitch("b-cb", func(record *grid.SwitchRecord) { record.RatingA = 70 }),
+	} {
+		t.Run(expected, func(t *testing.T) {
+			f := startFixture(t, extendOnlyBackup, setRating)
+			f.scaleLoads(2, "b1")
+			f.cycleByHandUntilOverload("b12")
+			f.expectOverload(expected)
+		})
+	}
+}
+
+// A trip that removes load raises the voltage of a capacitor, and so its current. No command contributes, and
+// the only open that would end the overload drops the feeder's own customers, so the alarm is all that can be done.
+func TestOverloadAfterATripAloneIsLogged(t *testing.T) {
+	f := startFixture(t, extendOnlyBackup, func(network *grid.Network) {
+		network.Sources[1].XOhm = 3
+		network.Buses[len(network.Buses)-1].KVAR = 2000
+		changeSwitch("b12", func(record *grid.SwitchRecord) { record.Kind = "recloser" })(network)
+		network.Buses = append(network.Buses, grid.BusRecord{ID: "capacitor"})
+		network.Lines = append(network.Lines, grid.LineRecord{ID: "cable", From: "b1", To: "capacitor", BMicroS: 10_000, RatingA: 73})
+	})
+	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
+	f.expectOverload("")
+	f.playFault("b2")
+	f.expectOffNormal("b12")
+	f.expectOverload("line cable carries 74")
+}
