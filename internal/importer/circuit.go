@@ -17,6 +17,8 @@ type circuit struct {
 	branches []*branch
 	slacks   []slack
 	sources  []*source
+	// sharedCouplers lists the merged couplers whose ratings several feeders share.
+	sharedCouplers []sharedCoupler
 
 	problems *input.Error
 	notes    []note
@@ -71,12 +73,8 @@ type branch struct {
 	shiftDegrees float64
 	// ratingKVA is at nominal voltage, and 0 if unknown.
 	ratingKVA float64
-	// isRatingApplied is set for a branch above the sources whose rating a source's rating keeps.
-	isRatingApplied bool
-	// isSoleSupply is set for such a branch that carries the load of one source and nothing else, in series with it or not.
-	isSoleSupply bool
-	noLoadKW     float64
-	switches     [2]*fileSwitch
+	noLoadKW  float64
+	switches  [2]*fileSwitch
 	// members lists the parallel branches that this one replaces, or is nil.
 	members []*branch
 }

@@ -147,8 +147,6 @@ func (e *emitter) emitBranch(b *branch) {
 	switch {
 	case e.isUpstreamBranch(b) && !b.isClosed():
 		e.addNote("dropped: branches above the sources that are open or out of service", b.id)
-	case e.isUpstreamBranch(b) && !b.isRatingApplied && !b.isSoleSupply && e.getSeriesRatingKVA(b) != 0:
-		e.addNote("dropped: ratings above the substation transformers, as limits on the sum of their loads", fmt.Sprintf("%s (%.0f kVA)", b.id, e.getSeriesRatingKVA(b))).isListedInFull = true
 	case e.isUpstreamBranch(b) || from == to && b.kind == couplerBranch:
 	case from.source == nil || to.source == nil:
 		e.addNote("dropped: branches to buses that were dropped", b.id)

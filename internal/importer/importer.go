@@ -87,6 +87,7 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 		func() { c.traceSupply(options.OpensLoops) },
 		c.removeNegativeStarImpedances,
 		c.solveCircuit,
+		c.divideCouplerRatings,
 		func() { network = c.emitNetwork(options) },
 		func() { model = c.checkNetwork(network) },
 	} {

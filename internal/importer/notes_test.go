@@ -45,7 +45,7 @@ func TestEverySharedRatingIsNamed(t *testing.T) {
 		high := len(n["bus"])
 		expected = append(expected, fmt.Sprintf("line%d (", len(n["line"])))
 		n.addRow("bus", cells{"vn_kv": 110})
-		n.addLine(0, high)
+		n.addLine(0, high)["max_i_ka"] = 0.3
 		n.addSubstation(high, 1)
 		n.addSubstation(high, 1)
 	}

@@ -168,17 +168,13 @@ func (r *pandapowerReader) readInjections() {
 	addSlack := func(element row, index int) {
 		r.slacks = append(r.slacks, slack{bus: index, voltagePU: element.getNumber("vm_pu", 1), angleDegrees: element.getNumber("va_degree", 0)})
 	}
-	sumPhases := func(element row) complex128 {
-		r.addNote("assumed: asymmetric elements are balanced", element.getID())
-		return element.getPower("p_a_mw", "q_a_mvar") + element.getPower("p_b_mw", "q_b_mvar") + element.getPower("p_c_mw", "q_c_mvar")
-	}
 	addWard := func(element row, index int) {
 		r.addDemand(index, element.getPower("ps_mw", "qs_mvar"))
 		r.addShunt(index, element.getPower("pz_mw", "qz_mvar"))
 	}
 	r.forEachInjection("ext_grid", addSlack)
 	r.forEachInjection("load", r.readLoad)
-	r.forEachInjection("asymmetric_load", func(element row, index int) { r.addDemand(index, sumPhases(element)) })
+	r.readAsymmetricElements()
 	r.forEachInjection("storage", func(element row, index int) { r.addDemand(index, element.getPower("p_mw", "q_mvar")) })
 	r.forEachInjection("motor", func(element row, index int) {
 		kw := real(element.getPower("pn_mech_mw", "")) * element.getNumber("loading_percent", 100) / element.getNumber("efficiency_percent", 100)
@@ -191,7 +187,6 @@ func (r *pandapowerReader) readInjections() {
 	})
 	r.forEachInjection("shunt", r.readShunt)
 	r.forEachInjection("sgen", func(element row, index int) { r.addGeneration(index, element.getPower("p_mw", "q_mvar")) })
-	r.forEachInjection("asymmetric_sgen", func(element row, index int) { r.addGeneration(index, sumPhases(element)) })
 	r.forEachInjection("gen", func(element row, index int) {
 		if element.getBool("slack", false) {
 			addSlack(element, index)

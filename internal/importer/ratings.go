@@ -1,12 +1,12 @@
 package importer
 
 import (
-	"fmt"
 	"math"
+	"math/cmplx"
 	"slices"
 )
 
-// An element that the network does not keep passes its rating to one in series with it, or is named in a note.
+// An element that the network does not keep passes its rating to one in series with it, or to those that share it.
 
 // selectTighterRating returns the lower of two ratings, of which 0 is unlimited.
 func selectTighterRating(a, b float64) float64 {
@@ -50,14 +50,13 @@ func (c *circuit) listOtherBranches(index int, excluded *branch, isSelected func
 // limitTransformer gives a substation's transformer the ratings of its switches, and of the branches in series above it.
 func (c *circuit) limitTransformer(d descent) {
 	visited := map[*branch]bool{}
-	for b, index, isSoleLoad := d.transformer, d.from, true; !visited[b]; {
-		visited[b], b.isRatingApplied = true, b.isRatingApplied || isSoleLoad
+	for b, index := d.transformer, d.from; !visited[b]; {
+		visited[b] = true
 		c.limitBranch(d.transformer, c.getSeriesRatingKVA(b))
 		above := c.listOtherBranches(index, b, (*branch).isClosed)
 		if len(above) != 1 || slices.ContainsFunc(c.slacks, func(s slack) bool { return s.bus == index }) {
 			return
 		}
-		isSoleLoad = isSoleLoad && c.buses[index].load == 0 && len(c.buses[index].branches) == 2
 		b, index = above[0], above[0].getOppositeBus(index)
 	}
 }
@@ -78,15 +77,19 @@ func (c *circuit) keepCouplerRating(s *source, coupler *branch) {
 			return
 		}
 	}
-	outgoing := listOutgoing(far)
-	isInSeries := len(outgoing) <= 1 && c.buses[far].load == 0 && c.buses[far].source == nil
-	if isInSeries || !c.isCoupledToSource(far, map[int]bool{s.bus: true}) {
-		for _, b := range outgoing {
-			c.limitBranch(b, ratingKVA)
-		}
-	}
-	if !isInSeries {
-		c.addNote("dropped: the ratings of busbar couplers, as limits on the sum of several feeders", fmt.Sprintf("%s (%g A)", coupler.id, roundSignificant(coupler.switches[0].ratingA))).isListedInFull = true
+	outgoing, farSource := listOutgoing(far), c.buses[far].source
+	switch {
+	case len(outgoing) == 1 && c.buses[far].load == 0 && farSource == nil:
+		c.limitBranch(outgoing[0], ratingKVA)
+	case !c.isCoupledToSource(far, map[int]bool{s.bus: true}):
+		c.shareCoupler(coupler, far, 1)
+	case farSource == nil || farSource.impedance == 0 || s.impedance == 0:
+		c.shareCoupler(coupler, far, 1)
+		c.shareCoupler(coupler, s.bus, 1)
+	default: // Each section draws the other transformer's share of its load through the coupler.
+		sum := s.impedance + farSource.impedance
+		c.shareCoupler(coupler, far, cmplx.Abs(farSource.impedance/sum))
+		c.shareCoupler(coupler, s.bus, cmplx.Abs(s.impedance/sum))
 	}
 }
 

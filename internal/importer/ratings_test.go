@@ -103,9 +103,8 @@ func findTightestRatingA(t *testing.T, model *grid.Model, busID string) float64 
 func TestTightestRatingInSeriesApplies(t *testing.T) {
 	// Each network has its load at bus 1, and limits it to 100 A at the source's voltage.
 	for name, test := range map[string]struct {
-		busKVs       []float64
-		build        func(testNet)
-		expectedNote string
+		busKVs []float64
+		build  func(testNet)
 	}{
 		"feeder bay": {busKVs: []float64{20, 20, 20, 20}, build: func(n testNet) {
 			n.addSwitch(0, "b", 2, 100)
@@ -132,7 +131,7 @@ func TestTightestRatingInSeriesApplies(t *testing.T) {
 			n.addTransformer(3, 2)
 			n.addLine(2, 1)
 		}},
-		"line above two substations": {busKVs: []float64{100, 20, 20, 100, 20}, expectedNote: "sum of their loads: line0 (103923 kVA)", build: func(n testNet) {
+		"line above two substations": {busKVs: []float64{100, 20, 20, 100, 20}, build: func(n testNet) {
 			n.addLine(0, 3)
 			n.addTransformer(3, 2)
 			n.addTransformer(3, 4)
@@ -143,12 +142,6 @@ func TestTightestRatingInSeriesApplies(t *testing.T) {
 			n.addSwitch(2, "b", 3, 100)
 			n.addLine(3, 1)
 			n.addLine(3, 4)
-		}},
-		"coupler of a busbar section": {busKVs: []float64{20, 20, 20, 20, 20}, expectedNote: "sum of several feeders: switch0 (100 A)", build: func(n testNet) {
-			n.addSwitch(0, "b", 2, 100)
-			n.addLine(2, 1)
-			n.addLine(2, 3)
-			n.addLine(0, 4)
 		}},
 		"switch below a feeder's transformer": {busKVs: []float64{33, 11, 33, 11}, build: func(n testNet) {
 			n.addLine(0, 2)
@@ -186,8 +179,8 @@ func TestTightestRatingInSeriesApplies(t *testing.T) {
 			test.build(n)
 			model, notes := n.importModel(t)
 			requireValues(t, map[string][2]float64{"the tightest rating": {findTightestRatingA(t, model, "1"), 100}})
-			if !strings.Contains(notes, test.expectedNote) || test.expectedNote == "" && strings.Contains(notes, "as limits on the sum") {
-				t.Errorf("notes are %q, expected a dropped rating only as %q", notes, test.expectedNote)
+			if strings.Contains(notes, sharedRatingNote) {
+				t.Errorf("notes are %q, expected no shared rating", notes)
 			}
 		})
 	}

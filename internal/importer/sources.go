@@ -80,9 +80,7 @@ func (c *circuit) descendFrom(supply *source) {
 		_, impedance := d.transformer.referTo(below)
 		switch next := (&source{id: d.transformer.id, bus: below, impedance: impedance, ratingKVA: d.transformer.ratingKVA}); {
 		case c.buses[below].isUpstream:
-			d.transformer.isRatingApplied = false
 		case c.buses[below].kv > maxMediumVoltageKV || c.buses[below].isStar:
-			d.transformer.isRatingApplied = c.buses[below].isStar
 			c.descendFrom(next)
 		default:
 			c.addSource(next)
@@ -152,7 +150,7 @@ func (c *circuit) fuseBusbar(s *source, isSelected func(index int) bool) {
 		coupler := main.branches[next]
 		index := coupler.getOppositeBus(s.bus)
 		section := &c.buses[index]
-		if coupler.kind != couplerBranch || !coupler.isClosed() || coupler.impedance != 0 || index == s.bus || c.isFeederBay(index, coupler) || !isSelected(index) {
+		if index == s.bus || !c.leadsToSection(coupler, index) || !isSelected(index) {
 			continue
 		}
 		c.addNote("assumed: busbar sections behind closed couplers are part of their source's bus", section.id)
@@ -178,6 +176,11 @@ func (c *circuit) fuseBusbar(s *source, isSelected func(index int) bool) {
 		main.branches = append(main.branches, section.branches...)
 		section.isFused, section.source, section.branches = true, nil, nil
 	}
+}
+
+// leadsToSection reports that b is a closed coupler, and that its bus index is a busbar section.
+func (c *circuit) leadsToSection(b *branch, index int) bool {
+	return b.kind == couplerBranch && b.isClosed() && b.impedance == 0 && !c.isFeederBay(index, b)
 }
 
 // isFeederBay reports that, beyond coupler, a bus has at most one line or transformer, or several that are closed in parallel.

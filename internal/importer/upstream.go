@@ -16,7 +16,7 @@ func (f *circuitFlow) reduceUpstream() {
 		}
 	}
 	admittances, upstream := matrix.factorMatrix(), f.selectUpstream(f.branches)
-	sourceCounts := map[*branch]int{}
+	uses := make([]upstreamUse, len(upstream))
 	for _, s := range f.sources {
 		transformers := f.selectUpstream(f.buses[s.bus].branches)
 		if len(transformers) == 0 {
@@ -34,7 +34,7 @@ func (f *circuitFlow) reduceUpstream() {
 			s.noLoadKW += noLoadKW
 		}
 		impedances := admittances.getInverseColumn(node)
-		f.limitSource(s, upstream, impedances, sourceCounts)
+		f.limitSource(s, upstream, impedances, uses)
 		s.impedance = complex(max(real(impedances[node]), 0), imag(impedances[node]))
 		// Resistance that would overstate the loss becomes the reactance that gives the same voltage drop.
 		if power := voltage * cmplx.Conj(current); real(power) > 0 && imag(power) > 0 {
@@ -43,6 +43,7 @@ func (f *circuitFlow) reduceUpstream() {
 		}
 		s.voltagePU = cmplx.Abs(voltage + s.impedance*current)
 	}
+	f.divideUpstreamRatings(upstream, uses)
 }
 
 // getSeriesCurrent returns the current in the impedance of b, toward ends[1], that voltages drive.
@@ -51,17 +52,19 @@ func (f *circuitFlow) getSeriesCurrent(b *branch, voltages []complex128) complex
 	return mutual * (voltages[f.nodeOf[b.ends[1]]]/complex(b.ratio, 0) - voltages[f.nodeOf[b.ends[0]]])
 }
 
-// limitSource lowers the rating of s to the load at which its share fills the first of the upstream branches. Its own transformers also carry
-// the current that circulates between them. impedances is the source's column of the upstream impedance
-// matrix, and sourceCounts holds how many of the sources so far each branch supplies.
-func (f *circuitFlow) limitSource(s *source, upstream []*branch, impedances []complex128, sourceCounts map[*branch]int) {
-	const (
-		// shareError bounds the rounding error of a share.
-		shareError = 1e-5
-		// maxForeignShare is the part of a rating that other flows, such as charging, may use with no note.
-		maxForeignShare = 0.01
-		minRatingKVA    = 1
-	)
+// upstreamUse is how the sources load one branch above them.
+type upstreamUse struct {
+	sources []*source
+	// shares holds the fraction of each source's current that the branch carries, and current their sum in the normal state.
+	shares  []float64
+	current complex128
+}
+
+// limitSource lowers the rating of s to the load at which its share fills the first of the upstream branches, and adds
+// that share to uses. impedances is the source's column of the upstream impedance matrix.
+func (f *circuitFlow) limitSource(s *source, upstream []*branch, impedances []complex128, uses []upstreamUse) {
+	// shareError bounds the rounding error of a share.
+	const shareError = 1e-5
 	var sourceCurrent complex128
 	for _, b := range f.selectUpstream(f.buses[s.bus].branches) {
 		if current := f.getSeriesCurrent(b, f.voltages); b.ends[1] == s.bus {
@@ -70,20 +73,40 @@ func (f *circuitFlow) limitSource(s *source, upstream []*branch, impedances []co
 			sourceCurrent -= current * complex(b.ratio, 0)
 		}
 	}
-	for _, b := range upstream {
+	for i, b := range upstream {
 		share, ratingKVA := -f.getSeriesCurrent(b, impedances), f.getSeriesRatingKVA(b)
 		if ratingKVA == 0 || cmplx.Abs(share) < shareError {
 			continue
 		}
-		foreignKVA := 1000 * cmplx.Abs(f.getSeriesCurrent(b, f.voltages)-share*sourceCurrent)
-		if slices.Contains(b.ends[:], s.bus) {
-			ratingKVA, foreignKVA = max(ratingKVA-foreignKVA, minRatingKVA), 0
-		}
 		if limitKVA := ratingKVA / cmplx.Abs(share); s.ratingKVA == 0 || limitKVA < s.ratingKVA*(1-shareError) {
 			s.ratingKVA = limitKVA
 		}
-		sourceCounts[b]++
-		b.isSoleSupply = sourceCounts[b] == 1 && foreignKVA < maxForeignShare*ratingKVA
+		use := &uses[i]
+		use.sources, use.shares = append(use.sources, s), append(use.shares, cmplx.Abs(share))
+		use.current += share * sourceCurrent
+	}
+}
+
+// divideUpstreamRatings lowers the sources' ratings until each upstream branch can carry them all. What it carries
+// besides, such as load above the substations or current that circulates between transformers, counts in full.
+func (f *circuitFlow) divideUpstreamRatings(upstream []*branch, uses []upstreamUse) {
+	loads := f.sumSuppliedLoads()
+	for i, b := range upstream {
+		use, ratingKVA := &uses[i], f.getSeriesRatingKVA(b)
+		claims := make([]claim, len(use.sources))
+		for j, s := range use.sources {
+			claims[j] = claim{use.shares[j], cmplx.Abs(loads[s.bus]), s.ratingKVA}
+		}
+		foreignKVA := 1000 * cmplx.Abs(f.getSeriesCurrent(b, f.voltages)-use.current)
+		if !divideRating(ratingKVA-foreignKVA, claims) {
+			continue
+		}
+		for j, s := range use.sources {
+			s.ratingKVA = claims[j].ratingKVA
+		}
+		if len(claims) > 1 {
+			f.noteSharedRating(b.id, ratingKVA)
+		}
 	}
 }
 
