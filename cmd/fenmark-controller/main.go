@@ -16,14 +16,12 @@ import (
 	"fenmark.example/fenmark/internal/exitstatus"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // singleGCPercent lowers the heap size that first triggers a collection from
 // 4 MiB to 200 KiB, in a process that hosts one controller.
 const singleGCPercent = 5
-
-// maxSenseMS is one hour, as in the scenario and the replica configuration.
-const maxSenseMS = 3_600_000
 
 func main() {
 	config := host.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))}
@@ -44,8 +42,8 @@ func main() {
 	if config.ReplicaCount < 1 || config.ReplicaCount > fieldlink.MaxReplicas {
 		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--replicas is %d, expected 1 to %d", config.ReplicaCount, fieldlink.MaxReplicas))
 	}
-	if !(*senseMS >= 0 && *senseMS <= maxSenseMS) {
-		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--sense-ms is %g, expected 0 to %d", *senseMS, maxSenseMS))
+	if !(*senseMS >= 0 && *senseMS <= switchio.MaxSenseMS) {
+		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--sense-ms is %g, expected 0 to %d", *senseMS, switchio.MaxSenseMS))
 	}
 	config.SenseTime = time.Duration(*senseMS * float64(time.Millisecond))
 	var err error

@@ -12,6 +12,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // ConfigFormat is the value of Config.Format.
@@ -161,15 +162,15 @@ func (s *Settings) check(problems *input.Error) {
 		value, minimum, maximum float64
 	}{
 		{"close_ms", s.CloseMS, 0, 3.6e6},
-		{"sense_ms", s.SenseMS, 0, 3.6e6},
+		{"sense_ms", s.SenseMS, 0, switchio.MaxSenseMS},
 		{"trip_ms", s.TripMS, 0, 3.6e6},
 		{"peak_scale", s.PeakScale, 0, 1000},
-		{"collector_kbit_s", s.CollectorKbitS, 0.001, 1e12},
+		{"collector_kbit_s", s.CollectorKbitS, 1, 1e12},
 		{"cold_load.factor", s.ColdLoad.Factor, 1, 1000},
 		{"cold_load.ramp_s", s.ColdLoad.RampS, 0, 1e9},
 		{"cold_load.hold_s", s.ColdLoad.HoldS, 0, 1e9},
 	} {
-		if field.value < field.minimum || field.value > field.maximum {
+		if !(field.value >= field.minimum && field.value <= field.maximum) {
 			problems.Addf("settings.%s is %g, expected %g to %g", field.name, field.value, field.minimum, field.maximum)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 const (
@@ -62,13 +63,14 @@ func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
 	v.checkRange("switching.trip_ms", s.Switching.TripMS, 0, maxMilliseconds)
 	v.checkRange("switching.open_ms", s.Switching.OpenMS, 0, maxMilliseconds)
 	v.checkRange("switching.close_ms", s.Switching.CloseMS, 0, maxMilliseconds)
-	v.checkRange("switching.sense_ms", s.Switching.SenseMS, 0, maxMilliseconds)
+	v.checkRange("switching.sense_ms", s.Switching.SenseMS, 0, switchio.MaxSenseMS)
 	v.checkRange("switching.min_trip_ms", s.Switching.MinTripMS, 0, max(s.Switching.TripMS, 0))
 	v.checkRange("switching.travel_spread", s.Switching.TravelSpread, 0, 1)
 	v.checkRange("switching.source_loss_delay_s", applyDefault(s.Switching.SourceLossDelayS, 0), 0, maxSeconds)
 	v.checkCommandLifetime("switching", s.Switching.CommandLifetimeS)
 	v.checkRange("restore_limit_s", s.RestoreLimitS, 0, maxSeconds)
 	v.checkRange("measure_from_s", s.MeasureFromS, 0, maxSeconds)
+	v.checkRadiosCanWork(s)
 	v.checkSites(s)
 	if model != nil {
 		for _, id := range s.LineTestMismatch {
