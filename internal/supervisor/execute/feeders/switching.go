@@ -24,11 +24,21 @@ func (r *Reviewer) checkSwitchingFeeder(live liveFeeder) {
 		r.logOverload(live.feeder, &violations[0], !isMeasured)
 	} else if violation := r.findBreakerOverload(live.feeder, r.Since); violation != nil {
 		r.logOverload(live.feeder, violation, false)
+	} else if !isMeasured && r.hasExcessLoad(live.feeder) && !r.Contacts.IsSilent(live.Parents[0]) {
+		r.Contacts.RequestStatus(live.Parents[0], 0, false)
 	}
 }
 
+// hasExcessLoad reports load above the forecast on feeder. What it picks up may then be above the forecast too,
+// which justifies a poll. Any other feeder waits for its heartbeat, since a storm's commands need the collector.
+func (r *Reviewer) hasExcessLoad(feeder grid.FeederIndex) bool {
+	return slices.ContainsFunc(r.findLiveFeeder(feeder).Segments, func(segment grid.SegmentIndex) bool {
+		return r.Draft.Segment(segment).MeasuredScale > 0
+	})
+}
+
 // fitSwitchingFeeder sets view.fitted for the segments that feeder supplies by the positions read back. It
-// reports whether the breaker has sampled its current since the last move. If not, it polls that, and the expected load applies.
+// reports whether the breaker has sampled its current since the last move. If not, the expected load applies.
 func (r *Reviewer) fitSwitchingFeeder(view presentView, feeder grid.FeederIndex) (isMeasured bool) {
 	live, movedAt := r.walkFeeder(feeder, r.Draft.IsClosed), time.Duration(0)
 	if !live.isRadial() {
@@ -44,11 +54,7 @@ func (r *Reviewer) fitSwitchingFeeder(view presentView, feeder grid.FeederIndex)
 	}
 	meters := slices.DeleteFunc(slices.Clone(live.Parents), func(sw grid.SwitchIndex) bool { return !r.hasSample(sw, movedAt) })
 	view.fitLoads(feeder, live.Component, meters)
-	breaker := live.Parents[0]
-	if isMeasured = slices.Contains(meters, breaker); !isMeasured && !r.Contacts.IsSilent(breaker) {
-		r.Contacts.RequestStatus(breaker, 0, false)
-	}
-	return isMeasured
+	return slices.Contains(meters, live.Parents[0])
 }
 
 // listSharedViolations returns the limits of a steady feeder that the load of view breaks, together with that of
