@@ -144,7 +144,7 @@ func (c *statusCommand) printStatuses(console *Console, api *client.Client, resu
 				closing = "STOPPED"
 			}
 			printRow(table, index, api.Replica(index).URL(), describeReplica(status), status.Term, status.Version, status.ReachableReplicas,
-				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted, formatEnum(status.Mode), closing, describeProblems(status))
+				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted, formatEnum(status.Mode), closing, describeProblems(status, results))
 		}
 	})
 }
@@ -178,12 +178,22 @@ func describeReplica(status *fenmarkv1.GetStatusResponse) string {
 	return "follower"
 }
 
-// describeProblems names the problems of the replica's own link and disk.
-func describeProblems(status *fenmarkv1.GetStatusResponse) string {
+// describeProblems names the problems of the replica's own link and disk, and those that
+// replicas which cannot exchange messages with it state of it.
+func describeProblems(status *fenmarkv1.GetStatusResponse, results []statusResult) string {
 	if int(status.Replica) >= len(status.Replicas) {
 		return "not reported"
 	}
 	problems := slices.Clone(status.Replicas[status.Replica].Problems)
+	for _, result := range results {
+		if views := result.response.GetReplicas(); len(views) == len(status.Replicas) && !views[status.Replica].Reachable {
+			for _, problem := range views[status.Replica].Problems {
+				if !slices.Contains(problems, problem) {
+					problems = append(problems, problem)
+				}
+			}
+		}
+	}
 	if status.HistoryProblem != "" {
 		problems = append(problems, "its history is not written: "+status.HistoryProblem)
 	}

@@ -28,3 +28,11 @@ func TestStatusExplainsARestartWithoutControllers(t *testing.T) {
 		t.Errorf("error is %v, expected it to name the wait for a controller", err)
 	}
 }
+
+func TestStatusShowsWhatPeersStateOfAReplicaOfAnotherVersion(t *testing.T) {
+	outdated := &fenmarkv1.GetStatusResponse{Replica: 1, Replicas: []*fenmarkv1.ReplicaHealth{{}, {Reachable: true}}}
+	peer := &fenmarkv1.GetStatusResponse{Replicas: []*fenmarkv1.ReplicaHealth{{Reachable: true}, {Problems: []string{"version mismatch"}}}}
+	if problems := describeProblems(outdated, []statusResult{{response: peer}, {response: outdated}}); problems != "version mismatch" {
+		t.Errorf("the problems are %q, expected the version mismatch", problems)
+	}
+}

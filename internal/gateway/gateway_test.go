@@ -158,11 +158,11 @@ func TestUnresolvedReplicaStopsNoOtherAndIsRetried(t *testing.T) {
 	first, second, collector := listenOnLoopback(t), listenOnLoopback(t), listenOnLoopback(t)
 	replicas := parseNames(t, "replica.invalid:7422,"+second.LocalAddr().String())
 	var isResolvable atomic.Bool
-	replicas[0].resolve = func(string) (netip.AddrPort, error) {
+	replicas[0].resolve = func(string) ([]netip.AddrPort, error) {
 		if !isResolvable.Load() {
-			return netip.AddrPort{}, errors.New("no such host")
+			return nil, errors.New("no such host")
 		}
-		return resolveAddress(first.LocalAddr().String())
+		return lookUpAddresses(first.LocalAddr().String())
 	}
 	sendDatagram, controller := startGateway(t, clustertest.Reserve(t).Field, replicas, nil), fieldlink.ControllerAddress(0)
 	sendDatagram(collector, buildDatagram(controller, 0))

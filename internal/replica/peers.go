@@ -44,8 +44,13 @@ func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ Marshal
 // sendData is sendToPeers for an encoded message.
 func (r *Replica) sendData(mask uint32, data []byte) {
 	channel := replication.ChannelControl
-	if data[len(data)-1] == kindForwardedAnswer {
+	switch data[len(data)-1] {
+	case kindForwardedAnswer:
 		channel = replication.ChannelBulk
+	case kindUrgentRelay:
+		channel = replication.ChannelUrgentRelay
+	case kindRoutineRelay:
+		channel = replication.ChannelRoutineRelay
 	}
 	for to := range r.config.Count {
 		if to != r.config.Index && mask&(1<<to) != 0 {

@@ -95,6 +95,10 @@ const (
 	ChannelLog
 	// ChannelBulk carries the large messages of other layers.
 	ChannelBulk
+	// ChannelUrgentRelay carries relayed events and replies. A transport may drop those that a narrow link delays.
+	ChannelUrgentRelay
+	// ChannelRoutineRelay is ChannelUrgentRelay for the other statuses, which the next heartbeat supersedes.
+	ChannelRoutineRelay
 	// ChannelCount is the number of channels.
 	ChannelCount
 )

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// wireVersion is the first byte of every message.
-	wireVersion = 2
+	// WireVersion is the first byte of every message.
+	WireVersion = 2
 	// snapshotTimeout is how long after a snapshot the leader probes whether it has arrived.
 	snapshotTimeout = time.Second
 	// snapshotTimeoutPerByte allows for installing a snapshot at 10 MB/s.
@@ -23,9 +23,9 @@ const (
 // counts one that is malformed or of an unknown version. It does not retain data.
 func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	n.now = now
-	if len(data) > 0 && data[0] != wireVersion {
+	if len(data) > 0 && data[0] != WireVersion {
 		if n.counters["unknown_version"]++; n.counters["unknown_version"] == 1 {
-			n.logger.Error("unknown replication wire version", "from", from, "version", data[0], "supported", wireVersion)
+			n.logger.Error("unknown replication wire version", "from", from, "version", data[0], "supported", WireVersion)
 		}
 		return
 	}
@@ -228,7 +228,7 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
 	size := 1 + envelope.SizeVT()
 	data := make([]byte, size, size+1) // The caller appends a byte.
-	data[0] = wireVersion
+	data[0] = WireVersion
 	if _, err := envelope.MarshalToSizedBufferVT(data[1:]); err != nil {
 		panic(fmt.Sprintf("marshal envelope: %v", err))
 	}

@@ -109,10 +109,18 @@ func isWriteProcedure(path string) bool {
 // buildPeerTransport returns a transport to the API of another replica.
 func (s *Server) buildPeerTransport(index int) *http.Transport {
 	return &http.Transport{
-		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, forwardTimeout) // A dial outlives its request.
 			defer cancel()
-			return (&tls.Dialer{Config: s.buildForwardingTLSConfig(index)}).DialContext(ctx, network, address)
+			plain, err := s.peers.DialAPI(ctx, index, address)
+			if err != nil {
+				return nil, err
+			}
+			connection := tls.Client(plain, s.buildForwardingTLSConfig(index))
+			if err := connection.HandshakeContext(ctx); err != nil {
+				return nil, errors.Join(err, plain.Close())
+			}
+			return connection, nil
 		},
 		ForceAttemptHTTP2: true, IdleConnTimeout: idleTimeout / 2,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: forwardPingTimeout, PingTimeout: forwardPingTimeout, MaxReceiveBufferPerStream: forwardBufferBytes},

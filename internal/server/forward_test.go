@@ -16,6 +16,7 @@ import (
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/server/peernet"
 )
 
 // rebootingListener is a machine that can lose power: its earlier connections then go silent, and stay open.
@@ -44,8 +45,18 @@ func (c bootConnection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
+// createForwardingServer returns a server of a one-replica cluster that can only forward calls.
+func createForwardingServer(t *testing.T) *Server {
+	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0), logger: slog.New(slog.DiscardHandler)}
+	var err error
+	s.peers, err = peernet.Listen(s.directory, &s.counters, s.logger)
+	clustertest.Check(t, err)
+	t.Cleanup(s.peers.Close)
+	return s
+}
+
 func TestForwarderLeavesAConnectionToAMachineThatLostPower(t *testing.T) {
-	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0)}
+	s := createForwardingServer(t)
 	leader := httptest.NewUnstartedServer(http.NotFoundHandler())
 	listener := &rebootingListener{Listener: leader.Listener}
 	leader.Listener, leader.EnableHTTP2, leader.TLS = listener, true, &tls.Config{Certificates: []tls.Certificate{*s.directory.Identity()}}
@@ -63,7 +74,7 @@ func TestForwarderLeavesAConnectionToAMachineThatLostPower(t *testing.T) {
 }
 
 func TestFailedForwardingSaysWhetherAWriteMayCommit(t *testing.T) {
-	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0), logger: slog.New(slog.DiscardHandler)}
+	s := createForwardingServer(t)
 	follower := httptest.NewServer(s.buildProxy(0))
 	defer follower.Close()
 	service := fenmarkv1connect.NewSupervisorServiceClient(follower.Client(), follower.URL)
@@ -89,7 +100,7 @@ func TestFailedForwardingSaysWhetherAWriteMayCommit(t *testing.T) {
 }
 
 func TestForwardedWritesShareNoConnectionWithAViewer(t *testing.T) {
-	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0), logger: slog.New(slog.DiscardHandler)}
+	s := createForwardingServer(t)
 	listener, err := net.Listen("tcp", s.directory.Manifest().Replicas[0].Endpoints.API)
 	clustertest.Check(t, err)
 	leader := &httptest.Server{

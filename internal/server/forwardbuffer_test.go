@@ -12,7 +12,7 @@ import (
 
 func TestForwarderBuffersLittleOfAnUnreadAnswer(t *testing.T) {
 	const answerBytes = 3 << 20
-	s, sent := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0)}, make(chan error, 1)
+	s, sent := createForwardingServer(t), make(chan error, 1)
 	leader := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, err := writer.Write(make([]byte, answerBytes))
 		sent <- err

@@ -127,6 +127,7 @@ func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func
 			s.addRuntimeCounters(status)
 			s.addHistoryStatus(status)
 			s.addManifestStatus(status)
+			s.addRuntimeProblems(status)
 		}
 		return response.Message, nil
 	case <-ctx.Done():

@@ -2,7 +2,7 @@
 // the newest manifest among them.
 //
 // Each ordered pair of replicas has one connection for each replication.Channel, on which only the dialer
-// writes. A frame is a kind byte, a 4-byte big-endian length and a body. The
+// writes frames, and the other end acknowledges the paced ones. A frame is a kind byte, a 4-byte big-endian length and a body. The
 // first frame is the dialer's manifest, so a replica that was down during a
 // certificate rotation learns the new certificates before it checks them.
 package peernet
@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"expvar"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -22,13 +23,15 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 )
 
-const (
-	// protocol is the ALPN name, which carries the version of the framing.
-	protocol = "fenmark-peer/1"
+// protocol is the ALPN name. It carries the versions of the framing and of the messages, so that
+// incompatible replicas fail the handshake.
+var protocol = fmt.Sprintf("fenmark-peer/2.%d", replication.WireVersion)
 
-	frameManifest    = 1
-	frameMessage     = 2
-	frameHeaderBytes = 5
+const (
+	frameManifest     = 1
+	frameMessage      = 2
+	framePacedMessage = 3
+	frameHeaderBytes  = 5
 
 	// maxMessageBytes bounds one frame, and so a snapshot.
 	maxMessageBytes = 1 << 30
@@ -57,6 +60,7 @@ type Transport struct {
 	replica  *cluster.Replica
 	listener net.Listener
 	senders  [][]*sender // by replica index and channel; empty for this replica
+	cache    nameCache
 	counters *expvar.Map
 	logger   *slog.Logger
 }
@@ -68,6 +72,8 @@ func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger)
 		return nil, err
 	}
 	t := &Transport{Inbound: make(chan Message, inboundCapacity), replica: replica, listener: listener, counters: counters, logger: logger}
+	t.cache.names = map[endpoint]cachedName{}
+	t.cache.lookupContext, t.cache.stopLookups = context.WithCancel(context.Background())
 	t.senders = make([][]*sender, len(replica.Manifest().Replicas))
 	for index := range t.senders {
 		if index == replica.Config.Index {
@@ -75,7 +81,7 @@ func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger)
 		}
 		for channel := range replication.ChannelCount {
 			t.senders[index] = append(t.senders[index], &sender{
-				Transport: t, index: index, channel: channel, queue: make(chan []byte, outboundCapacity), wakeup: make(chan struct{}, 1),
+				Transport: t, index: index, channel: channel, queue: make(chan queuedMessage, outboundCapacity), wakeup: make(chan struct{}, 1),
 			})
 		}
 	}
@@ -100,8 +106,11 @@ func (t *Transport) Run(ctx context.Context) {
 	}
 }
 
-// Close releases the peer address.
-func (t *Transport) Close() { _ = t.listener.Close() }
+// Close releases the peer address, and ends the lookups.
+func (t *Transport) Close() {
+	t.cache.stopLookups()
+	_ = t.listener.Close()
+}
 
 // Send is SendOn for replication.ChannelControl.
 func (t *Transport) Send(to int, data []byte) { t.SendOn(replication.ChannelControl, to, data) }

@@ -49,7 +49,7 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 		}
 	}
 	for {
-		kind, body, err := readFrame(reader, limit, reportProgress)
+		kind, body, err := readFrame(reader, connection, limit, reportProgress)
 		if err != nil {
 			return err
 		}
@@ -103,19 +103,23 @@ func (t *Transport) receiveManifest(data []byte) error {
 // progressBytes is the part of a frame after which the receiver reports progress. It is the largest TLS record.
 const progressBytes = 16 << 10
 
-func readFrame(reader *bufio.Reader, limit uint32, reportProgress func()) (kind byte, body []byte, err error) {
+// readFrame acknowledges the parts of a paced frame on connection.
+func readFrame(reader *bufio.Reader, connection io.Writer, limit uint32, reportProgress func()) (byte, []byte, error) {
 	header, err := reader.Peek(frameHeaderBytes)
 	if err != nil {
 		return 0, nil, err
 	}
 	kind, length := header[0], binary.BigEndian.Uint32(header[1:])
-	if kind != frameManifest && kind != frameMessage || length > limit {
-		return 0, nil, fmt.Errorf("%w: frame has kind %d and %d bytes, expected kind 1 or 2 and at most %d bytes", errRefused, kind, length, limit)
+	if kind < frameManifest || kind > framePacedMessage || length > limit {
+		return 0, nil, fmt.Errorf("%w: frame has kind %d and %d bytes, expected kind 1 to 3 and at most %d bytes", errRefused, kind, length, limit)
 	}
 	_, _ = reader.Discard(frameHeaderBytes) // already buffered
-	body = make([]byte, length)
+	body, source := make([]byte, length), io.Reader(reader)
+	if kind == framePacedMessage {
+		source = acknowledgingReader{reader, connection}
+	}
 	for part := range slices.Chunk(body, progressBytes) {
-		if _, err := io.ReadFull(reader, part); err != nil {
+		if _, err := io.ReadFull(source, part); err != nil {
 			return 0, nil, err
 		}
 		if len(part) == progressBytes {

@@ -7,7 +7,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,21 +36,45 @@ const (
 	unacknowledgedTimeout = 1500 * time.Millisecond
 )
 
+// channelPolicy says how a channel gives way on a narrow link.
+type channelPolicy struct {
+	// A message of at least minPacedBytes is paced.
+	minPacedBytes int
+	// A message that has been queued for longer than maxAge is dropped, unless that is 0.
+	maxAge time.Duration
+}
+
+var channelPolicies = [replication.ChannelCount]channelPolicy{
+	replication.ChannelControl:      {minPacedBytes: math.MaxInt},
+	replication.ChannelLog:          {minPacedBytes: 256 << 10}, // Only snapshots and catch-ups are this large.
+	replication.ChannelBulk:         {},
+	replication.ChannelUrgentRelay:  {maxAge: 5 * time.Second},
+	replication.ChannelRoutineRelay: {maxAge: time.Second},
+}
+
+type queuedMessage struct {
+	data     []byte
+	queuedAt time.Time
+}
+
 // sender owns the connection of one channel to one peer.
 type sender struct {
 	*Transport
 	index       int
 	channel     replication.Channel
-	queue       chan []byte
+	queue       chan queuedMessage
 	queuedBytes atomic.Int64
 	// wakeup ends a redial delay, and makes a connected sender check the manifest.
-	wakeup chan struct{}
+	wakeup     chan struct{}
+	congestion congestion
+	// isOtherVersion means that the peer refused the protocol in the last attempt to connect.
+	isOtherVersion atomic.Bool
 }
 
 func (s *sender) enqueue(data []byte) {
 	if s.queuedBytes.Load() < maxQueuedBytes && len(data) <= maxMessageBytes {
 		select {
-		case s.queue <- data:
+		case s.queue <- queuedMessage{data, time.Now()}:
 			s.queuedBytes.Add(int64(len(data)))
 			return
 		default:
@@ -73,6 +99,7 @@ func (s *sender) run(ctx context.Context) {
 		if time.Since(start) > 2*handshakeTimeout {
 			delay, logged = minRedialDelay, nil
 		}
+		s.isOtherVersion.Store(isProtocolRefusal(err))
 		refused := errors.Is(err, errRefused)
 		if refused {
 			s.counters.Add("peer_connections_refused", 1)
@@ -83,7 +110,7 @@ func (s *sender) run(ctx context.Context) {
 		}
 		// Raft repeats what still matters, so old messages would only delay it.
 		for range len(s.queue) {
-			s.queuedBytes.Add(-int64(len(<-s.queue)))
+			s.queuedBytes.Add(-int64(len((<-s.queue).data)))
 			s.counters.Add("peer_messages_dropped_disconnected", 1)
 		}
 		select {
@@ -93,6 +120,11 @@ func (s *sender) run(ctx context.Context) {
 		}
 		delay = min(2*delay, maxRedialDelay)
 	}
+}
+
+// isProtocolRefusal recognizes the TLS alert no_application_protocol, for which crypto/tls exports no value.
+func isProtocolRefusal(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), "tls: no application protocol")
 }
 
 func setUnacknowledgedTimeout(_, _ string, raw syscall.RawConn) error {
@@ -110,7 +142,9 @@ func DialPeer(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (s *sender) dialAndSend(ctx context.Context) error {
-	plain, err := DialPeer(ctx, s.replica.GetPeerAddress(s.index))
+	// This starts the lookups for DialAPI, which reports any error.
+	_, _ = s.followName(endpoint{s.index, true}, s.replica.Manifest().Replicas[s.index].Endpoints.API)
+	plain, err := s.dialEndpoint(ctx, endpoint{index: s.index}, s.replica.GetPeerAddress(s.index), DialPeer)
 	if err != nil {
 		return err
 	}
@@ -123,16 +157,14 @@ func (s *sender) dialAndSend(ctx context.Context) error {
 		return err
 	}
 	_ = plain.SetDeadline(time.Time{})
-	go func() {
-		// The peer writes nothing, so a read returns only when the connection ends.
-		_, err := connection.Read(make([]byte, 1))
-		cancel(err)
-	}()
+	s.isOtherVersion.Store(false)
+	pacer := newPacer()
+	go func() { cancel(pacer.readAcknowledgements(connection)) }()
 	s.counters.Add("peer_connections_dialed", 1)
-	return s.sendFrames(ctx, connection)
+	return s.sendFrames(ctx, connection, pacer)
 }
 
-func (s *sender) sendFrames(ctx context.Context, connection *tls.Conn) error {
+func (s *sender) sendFrames(ctx context.Context, connection *tls.Conn, pacer *pacer) error {
 	writer := bufio.NewWriterSize(connection, bufferBytes)
 	certificate := connection.ConnectionState().PeerCertificates[0]
 	var sent *cluster.Manifest
@@ -152,9 +184,9 @@ func (s *sender) sendFrames(ctx context.Context, connection *tls.Conn) error {
 			}
 		}
 		select {
-		case data := <-s.queue:
-			s.queuedBytes.Add(-int64(len(data)))
-			if err := writeFrame(writer, frameMessage, data); err != nil {
+		case message := <-s.queue:
+			s.queuedBytes.Add(-int64(len(message.data)))
+			if err := s.writeMessage(ctx, writer, pacer, message); err != nil {
 				return err
 			}
 		case <-s.wakeup:
@@ -164,9 +196,39 @@ func (s *sender) sendFrames(ctx context.Context, connection *tls.Conn) error {
 	}
 }
 
+// writeMessage applies the channel's policy.
+func (s *sender) writeMessage(ctx context.Context, writer *bufio.Writer, pacer *pacer, message queuedMessage) error {
+	policy, rest := channelPolicies[s.channel], message.data
+	if policy.maxAge > 0 && time.Since(message.queuedAt) > policy.maxAge {
+		s.counters.Add("relay_messages_dropped_link_narrow", 1)
+		s.congestion.recordExpiry(time.Now())
+		return nil
+	}
+	if len(rest) < policy.minPacedBytes {
+		return writeFrame(writer, frameMessage, rest)
+	}
+	writeHeader(writer, framePacedMessage, len(rest))
+	for len(rest) > 0 {
+		byteCount, err := pacer.reserveBytes(ctx, len(rest))
+		if err != nil {
+			return err
+		}
+		_, _ = writer.Write(rest[:byteCount]) // Flush repeats an error.
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+		rest = rest[byteCount:]
+	}
+	return nil
+}
+
+// writeHeader leaves any error to the next Write.
+func writeHeader(writer *bufio.Writer, kind byte, length int) {
+	_, _ = writer.Write(binary.BigEndian.AppendUint32(append(writer.AvailableBuffer(), kind), uint32(length)))
+}
+
 func writeFrame(writer *bufio.Writer, kind byte, body []byte) error {
-	header := binary.BigEndian.AppendUint32(append(writer.AvailableBuffer(), kind), uint32(len(body)))
-	_, _ = writer.Write(header) // the next Write repeats an error
+	writeHeader(writer, kind, len(body))
 	_, err := writer.Write(body)
 	return err
 }
