@@ -98,12 +98,13 @@ func TestLostUnacknowledgedWriteStopsClosingOnce(t *testing.T) {
 	r.run("fenmark status --wait leader --timeout 60s")
 	r.startReplica(r.leader)
 	r.waitForOutput("fenmark mode", "log entries were lost")
-	r.waitForOutput("fenmark status", "log diverged")
-
-	r.killReplicas(r.leader)
-	r.run(fmt.Sprintf("fenmark admin offline-backup --dir machine-%d -o kept.backup; rm -r machine-%[1]d/data/log", r.leader))
-	r.startReplica(r.leader)
-	r.run("fenmark status --wait replicas --timeout 60s; fenmark closing resume")
+	r.waitForOutput("fenmark status", "set its log aside")
+	r.run("fenmark status --wait replicas --timeout 60s", "a restore of that backup would erase")
+	r.run(fmt.Sprintf(`fenmark admin offline-backup --dir machine-%d --diverged machine-%[1]d/data/diverged-* -o kept.backup
+		grep -q lost kept.backup; rm -r machine-%[1]d/data/diverged-*`, r.leader))
+	if output := r.run("fenmark closing resume; fenmark status"); strings.Contains(output, "diverged") {
+		t.Fatalf("the status names a log that has been removed:\n%s", output)
+	}
 	// Each replica that saw the conflict leads again, with no restart.
 	for round := range 2 * replicaCount {
 		process := r.replicas[round%replicaCount].Process

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -20,7 +21,8 @@ import (
 )
 
 type offlineBackupCommand struct {
-	Dir string `required:"" placeholder:"DIR" help:"The directory of a stopped replica."`
+	Dir      string `required:"" placeholder:"DIR" help:"The directory of a stopped replica."`
+	Diverged string `placeholder:"NAME" help:"Save the log that the replica has set aside under this name, such as diverged-3-120. The replica may run."`
 	outputFileFlag
 }
 
@@ -29,7 +31,7 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	store, err := diskstore.OpenReadOnly(directory.DataDirectory())
+	store, err := diskstore.OpenReadOnly(filepath.Join(directory.DataDirectory(), filepath.Base(c.Diverged)))
 	if errors.Is(err, pebblefs.ErrLocked) {
 		return fmt.Errorf("%w; the replica must be stopped", err)
 	} else if err != nil {
@@ -50,9 +52,14 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	// The replica may have lagged, so the backup is dated by its last entry.
 	lastEntryTime := time.UnixMilli(decoded.WallMs)
 	description := fmt.Sprintf("version %d, term %d, last entry at %s", snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
-	err = saveBackup(console, c.Output, cluster.EncodeBackup(snapshot, directory, lastEntryTime, false), func(path string) ([]*fenmarkv1.HistoryGap, error) {
-		return history.WriteArchive(path, history.ReadStopped(directory.HistoryPath()), snapshot.Index)
-	})
+	data := cluster.EncodeBackup(snapshot, directory, lastEntryTime, false)
+	if c.Diverged != "" { // The replica's history follows the surviving log.
+		err = cluster.WriteSecret(c.Output, data)
+	} else {
+		err = saveBackup(console, c.Output, data, func(path string) ([]*fenmarkv1.HistoryGap, error) {
+			return history.WriteArchive(path, history.ReadStopped(directory.HistoryPath()), snapshot.Index)
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("the backup with %s: %w", description, err)
 	}

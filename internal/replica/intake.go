@@ -28,7 +28,7 @@ type intakeShard struct {
 	urgent, routine fieldlink.ReportBatch
 	incomplete      []uint32
 	// witnesses holds those that may be new to the replication layer.
-	witnesses                   []witness
+	witnesses                   []replication.Witness
 	replayedCount, invalidCount int
 	_                           cpu.CacheLinePad
 }
@@ -39,12 +39,6 @@ type queuedReport struct {
 	// receiver is the index of the replica to which the controller sent it.
 	receiver      int
 	isDirectReply bool
-}
-
-type witness struct {
-	replication.Witness
-	// isFresh means that the status was provably sampled after this boot. Only then can it vouch for what was committed before.
-	isFresh bool
 }
 
 // HandleDatagram takes a datagram from the field. It does not retain data.
@@ -177,16 +171,16 @@ func (r *Replica) observeStatus(shard *intakeShard, sw grid.SwitchIndex) {
 		r.supervisor.Links.DiscardEvents(sw, record.Sequence)
 	}
 	if r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex) {
-		shard.witnesses = append(shard.witnesses, witness{r.getWitness(sw), link.SampledAfter >= r.bootedAt})
+		shard.witnesses = append(shard.witnesses, r.getWitness(sw))
 	}
 }
 
 func (r *Replica) finishShard(shard *intakeShard) {
 	for _, w := range shard.witnesses {
-		if w.isFresh {
-			r.node.ObserveWitness(r.now, w.Witness)
+		if w.SampledAfter >= r.bootedAt { // Only such a status can vouch for what was committed before this boot.
+			r.node.ObserveWitness(r.now, w)
 		} else {
-			r.node.CheckWitness(w.Witness)
+			r.node.CheckWitness(w)
 		}
 	}
 	r.relay.addReports(shard.urgent, shard.routine)

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -64,16 +63,21 @@ func TestReplicaAheadOfAnIdleLogRejoins(t *testing.T) {
 	}
 }
 
-func TestStatusNamesADivergedLog(t *testing.T) {
+func TestDivergedReplicaCompletesAMajorityAndClosingStops(t *testing.T) {
 	r := prepareRollback(t, 0)
-	r.commitUnsecuredWrite(stopRequest)
+	r.commitUnsecuredWrite(&fenmarkv1.PlaceTagRequest{Bus: "b2"})
+	r.listTags() // The next entry stores the commit index.
 	r.setFieldCutOff(false)
 	r.loseEntries()
-	if r.restartLeader(); !strings.Contains(r.listProblems(r.leader), "log diverged") {
-		t.Errorf("the problems are %q, expected a diverged log", r.listProblems(r.leader))
+	r.advanceTime(5 * time.Second)
+	r.suspended = r.follower
+	r.advanceTime(time.Second)
+	r.restartReplica(r.leader)
+	if r.advanceTime(5 * time.Second); !r.isClosingStopped() || len(r.stores[r.leader].DivergedLogs) != 1 {
+		t.Fatalf("the former leader has status %+v, expected it to set its log aside and closing to stop", r.replicas[r.leader].Status())
 	}
-	if !strings.Contains(r.listProblems(r.leader), "a restore of that backup would erase") {
-		t.Errorf("the problems are %q, expected a warning against a restore", r.listProblems(r.leader))
+	if contents, _ := r.stores[r.leader].Load(); len(contents.State.LostEntries) > 0 {
+		t.Errorf("the store still names %v, expected none once the loss is logged", contents.State.LostEntries)
 	}
 }
 

@@ -12,14 +12,11 @@ import (
 const (
 	kindRaft byte = iota + 1
 	kindRelayControl
-	_ // The first release sends statuses of an older format.
 	kindBusy
 	kindHealth
 	kindProbes
 	kindRoutineRelay
 	kindUrgentRelay
-	kindForwardedRead
-	kindForwardedAnswer
 	kindDownlinks
 )
 
@@ -45,8 +42,6 @@ func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ Marshal
 func (r *Replica) sendData(mask uint32, data []byte) {
 	channel := replication.ChannelControl
 	switch data[len(data)-1] {
-	case kindForwardedAnswer:
-		channel = replication.ChannelBulk
 	case kindUrgentRelay:
 		channel = replication.ChannelUrgentRelay
 	case kindRoutineRelay:
@@ -75,8 +70,6 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.health.handleMessage(from, data[:last])
 	case data[last] == kindProbes:
 		r.fieldCheck.handleMessage(from, data[:last])
-	case data[last] == kindForwardedRead || data[last] == kindForwardedAnswer:
-		r.handleForwarded(from, data[last], data[:last])
 	case data[last] == kindDownlinks:
 		r.gateway.handleRouted(data[:last])
 	case data[last] == kindBusy:

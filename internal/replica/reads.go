@@ -46,7 +46,7 @@ func (r *Replica) AwaitView(now time.Duration, serve func(now time.Duration)) {
 func (r *Replica) EstimateRowCount(request proto.Message) int {
 	switch request.(type) {
 	case *fenmarkv1.ListTagsRequest, *fenmarkv1.ListOutagesRequest:
-		if !r.status.Leading && !r.canForwardRead() {
+		if !r.status.Leading {
 			return 0 // It is refused.
 		}
 	}

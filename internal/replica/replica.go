@@ -74,8 +74,6 @@ type Replica struct {
 	reads        reads
 	witnessPolls witnessPolls
 	revocations  grantRevocations
-	// forwardedReads is ascending by deadline.
-	forwardedReads []forwardedRead
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
 	clockLag time.Duration
 	// output collects what the next Flush returns, as released.
@@ -109,7 +107,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
-		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
+		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses, IsLossSecured: r.isLossSecured,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -151,7 +149,6 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.inputsPending = false
 	r.serveRequests()
 	r.serveReads()
-	r.expireForwardedReads()
 	if leader := r.GetActiveLeader(); leader != nil {
 		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
 			r.supervisor.Counters["proposal_refused"]++
@@ -252,7 +249,7 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.inputsPending || len(r.reads.outages) > 0 {
 		return r.now
 	}
-	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,
+	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,
 		r.requests.getDeadline())
 	if r.needsWitnesses() {
 		deadline = min(deadline, r.witnessPolls.dueAt)

@@ -128,8 +128,6 @@ func (r *Replica) serveRequest(q request) {
 		r.respond(q.id, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_FORBIDDEN, "the role of %q does not allow this request", q.caller.Name))
 	case isStatus:
 		r.respond(q.id, r.describeStatus(), nil)
-	case !isWrite && !isListTags && r.canForwardRead():
-		r.forwardRead(q)
 	case !isWrite && !isListTags:
 		r.startRead(q.message, func(message proto.Message, refusal *fenmarkv1.Refusal) { r.respond(q.id, message, refusal) })
 	case r.GetActiveLeader() == nil:

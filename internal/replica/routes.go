@@ -49,7 +49,7 @@ func (r *route) isSuspect(now, replyTimeout time.Duration) bool {
 }
 
 // routeTable has the leader reach each substation through a follower, while only that follower's link to it works.
-// A handover cannot do that, since each replica may have lost another substation, and one with a diverged log cannot lead.
+// A handover cannot do that, since each replica may have lost another substation.
 type routeTable struct {
 	*Replica
 	// bySubstation is valid for model and term. It is empty unless this replica leads.

@@ -27,8 +27,17 @@ type witnessPolls struct {
 }
 
 func (r *Replica) getWitness(sw grid.SwitchIndex) replication.Witness {
-	status := &r.supervisor.Links.Link(sw).Status
-	return replication.Witness{Address: uint32(r.Model().GetAddress(sw)), Term: status.WitnessTerm, Index: status.WitnessIndex}
+	link := r.supervisor.Links.Link(sw)
+	return replication.Witness{
+		Address: uint32(r.Model().GetAddress(sw)), Term: link.Status.WitnessTerm, Index: link.Status.WitnessIndex,
+		SampledAfter: link.SampledAfter,
+	}
+}
+
+// isLossSecured implements replication.Config.IsLossSecured.
+func (r *Replica) isLossSecured(term, index uint64) bool {
+	committed := r.supervisor.Committed
+	return committed.IsLossLogged(term, index) && r.status.SecuredIndex >= committed.Policy().ConflictVersion
 }
 
 // checkStoredWitnesses compares the statuses that arrived before this replica led with its log.
@@ -77,8 +86,8 @@ func (r *Replica) describeRecoveryObstacle() string {
 	case replication.AwaitsIntactMajority:
 		return "log lost, and no intact majority can supply it: start every other replica, or restore from an offline backup of an intact one"
 	case replication.HasDiverged:
-		return "log diverged: the others lost entries that this replica committed; take an offline backup of it, then replace this replica; " +
-			"a restore of that backup would erase every write that the others have acknowledged since"
+		return "log diverged: the others lost entries that this replica committed, and it sets them aside once " +
+			"a leader or a quorum of the witness controllers answers: start the other replicas, or repair the radio"
 	case replication.AwaitsWitnesses:
 		return fmt.Sprintf("restarted within a bare majority, and %d of the required %d witness controllers answer: start the other replicas, or repair the radio",
 			obstacle.HeardCount, obstacle.RequiredCount)

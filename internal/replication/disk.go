@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/replication/replicationpb"
 )
 
 // The log in memory runs ahead of the disk, which takes one write at a time. Only votes and
@@ -42,6 +43,7 @@ type diskState struct {
 	// isDirty means that the state has changed since the last write began.
 	isDirty      bool
 	snapshot     *Snapshot
+	setAside     *StoredPosition
 	firstUnsaved uint64
 	waiting      promises
 	// commitDueAt is when the commit index needs a write of its own.
@@ -80,7 +82,7 @@ func (n *Node) holdPromise(message *raftpb.Message) {
 	case toReplica(message.GetTo()) == n.config.Index:
 		held.toSelf = append(held.toSelf, message)
 	case len(held.toPeers) < maxHeldPromises:
-		held.toPeers = append(held.toPeers, n.encodeRaftMessage(message))
+		held.toPeers = append(held.toPeers, n.encodeRaftMessage(message, &replicationpb.Envelope{}))
 	default:
 		n.counters["promise_dropped"]++
 	}
@@ -94,6 +96,7 @@ func (n *Node) startWrite() {
 	}
 	d.running = &write{update: n.buildUpdate(), promises: d.waiting, startedAt: n.now}
 	d.isDirty, d.snapshot, d.firstUnsaved, d.waiting, d.commitDueAt = false, nil, allSaved, promises{}, never
+	d.setAside = nil
 	if n.config.StartSave != nil {
 		n.config.StartSave(d.running.update)
 	} else {
@@ -112,7 +115,9 @@ func (n *Node) buildUpdate() Update {
 			Term: n.log.term, Vote: n.log.vote, Commit: n.log.commit,
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
 			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips, Irreplaceable: &StoredPosition{n.log.irreplaceable.term, n.log.irreplaceable.index},
+			LostEntries: n.divergence.lostEntries,
 		},
+		SetAside:         n.disk.setAside,
 		Snapshot:         n.disk.snapshot,
 		IsCompaction:     n.disk.snapshot != nil && n.disk.firstUnsaved > n.log.base.index,
 		CompactedEntries: n.log.listEntries(n.disk.firstUnsaved, n.log.snapshotIndex),
@@ -161,6 +166,7 @@ func (n *Node) finishWrite() error {
 func (n *Node) handleFullDisk(refused Update) {
 	d := &n.disk
 	d.isDirty, d.snapshot, d.retryAt = true, cmp.Or(d.snapshot, refused.Snapshot), n.now+diskRetryInterval
+	d.setAside = cmp.Or(refused.SetAside, d.setAside)
 	if refused.Snapshot != nil { // A full disk postpones no compaction.
 		d.firstUnsaved = 0
 	}
@@ -173,6 +179,11 @@ func (n *Node) handleFullDisk(refused Update) {
 		n.status.DiskFull = true
 		n.restartRaft()
 	}
+}
+
+// holdsLog reports that every entry and snapshot in memory is durable.
+func (d *diskState) holdsLog() bool {
+	return d.running == nil && d.snapshot == nil && d.firstUnsaved == allSaved
 }
 
 // dropPromises discards the messages that wait for the disk, as a crash would.

@@ -1,23 +1,49 @@
 package replication
 
 import (
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fenmark.example/fenmark/internal/replication/replicationpb"
 )
 
-// A rollback can remove committed entries that were not yet secured, and a replica that returns
-// with them has diverged. It names its last irreplaceable entry. If the leader's log holds that entry,
-// a snapshot replaces the diverged log. Otherwise the log stays as it is, for an operator to restore from.
+// A rollback can remove committed entries that were not yet secured, and a replica that returns with them has diverged.
+// Raft cannot truncate committed entries, so the leader sends that replica its whole log, as a snapshot and the later
+// entries. If an irreplaceable entry is among the lost ones, the store first sets the diverged log aside, and the
+// replica names that entry in every message. So any leader that it helps to elect knows of the loss before it acts.
+
+// maxLostEntries bounds divergenceState.lostEntries.
+const maxLostEntries = 8
+
+// divergenceState is a follower's side of the exchange.
+type divergenceState struct {
+	// request is set from the first contradiction by the leader of leaderTerm, until its log is installed.
+	request    *replicationpb.Divergence
+	leaderTerm uint64
+	// isIrreplaceableLost means that this leader has contradicted the entry that request names.
+	isIrreplaceableLost bool
+	// replacement is the leader's log, and replacementSkips are its skips. It waits until the disk has the present log.
+	replacement      *raftpb.Message
+	replacementSkips skipList
+	// contradictedAt is when a leader or a candidate last lacked an entry that is committed here, through a loss.
+	contradictedAt time.Duration
+	// lostEntries is State.LostEntries.
+	lostEntries []StoredPosition
+	// witnesses holds the answers that were sampled after followedAt, when this replica last led or followed a leader.
+	witnesses  map[uint32]position
+	followedAt time.Duration
+}
 
 // checkLeaderHistory reports whether a leader's message agrees with the entries committed here.
-// Raft assumes so, and would otherwise diverge silently or panic. skips are those of the leader's log.
-func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipList) bool {
+// Raft assumes so, and would otherwise diverge silently or panic.
+func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *replicationpb.Envelope) bool {
 	if message.GetType() == raftpb.MsgHeartbeat {
 		return true
 	}
-	end := position{message.GetLogTerm(), message.GetIndex()}
+	d, skips, end := &n.divergence, decodeSkips(envelope.Skips), position{message.GetLogTerm(), message.GetIndex()}
 	for _, entry := range message.GetEntries() {
 		if entry.GetIndex() > n.log.commit {
 			break
@@ -25,57 +51,107 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipL
 		end = position{entry.GetTerm(), entry.GetIndex()}
 	}
 	isContradicted := message.GetType() == raftpb.MsgApp && n.log.contradictsCommitted(end)
-	if !isContradicted && !skips.excludes(n.log.getPosition(n.log.commit)) {
+	isKnown := n.isDiverged() && d.leaderTerm == message.GetTerm()
+	if !isKnown && !isContradicted && !skips.excludes(n.log.getPosition(n.log.commit)) {
 		return true
 	}
-	if n.divergence == nil || n.divergence.Commit != n.log.commit {
-		last := n.log.irreplaceable
-		n.divergence = &replicationpb.Divergence{Term: last.term, Index: last.index, Commit: n.log.commit}
+	last := n.log.irreplaceable
+	if !isKnown {
+		d.request = &replicationpb.Divergence{Term: last.term, Index: last.index, Commit: n.log.commit}
+		d.leaderTerm, d.isIrreplaceableLost, d.replacement = message.GetTerm(), false, nil
 		n.counters["log_diverged"]++
 		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)
 	}
-	if last := (position{n.divergence.Term, n.divergence.Index}); skips.excludes(last) || isContradicted && end.index <= last.index {
-		n.reportHistoryConflict("leader", last)
-	} else if message.GetType() == raftpb.MsgSnap {
-		n.contradictedAt = longAgo
-		return true
+	d.isIrreplaceableLost = d.isIrreplaceableLost || isContradicted && end.index <= last.index
+	if envelope.ReplacesLog {
+		d.replacement, d.replacementSkips = message, skips
 	}
-	n.peers[from].isDivergenceDue, n.contradictedAt = true, n.now
+	n.peers[from].isDivergenceDue, d.contradictedAt = d.replacement == nil, n.now
 	return false
 }
 
-// isContradicted reports that a leader or a candidate contradicted the committed entries within the last WitnessWindow.
-func (n *Node) isContradicted() bool { return n.now-n.contradictedAt < WitnessWindow }
-
-// handleDivergence is the leader's side of the exchange.
-func (n *Node) handleDivergence(from int, divergence *replicationpb.Divergence) {
-	switch last, follower := (position{divergence.Term, divergence.Index}), &n.peers[from].follower; {
-	case !n.status.Leading:
-	case n.contradictsLog(last):
-		n.reportHistoryConflict("follower", last)
-	case n.log.applied.index <= divergence.Commit: // Raft installs only a snapshot beyond the follower's commit index.
-		n.status.DivergedIndex = max(n.status.DivergedIndex, divergence.Commit)
-	case follower.snapshotDeadline == never:
-		follower.isSnapshotDue = true
-	}
+func (n *Node) isDiverged() bool {
+	return n.divergence.request != nil && n.divergence.request.Commit == n.log.commit
 }
 
-// sendDivergenceMessages sends a follower's request, or the leader's snapshots.
+// isContradicted reports that a leader or a candidate contradicted the committed entries within the last WitnessWindow.
+func (n *Node) isContradicted() bool { return n.now-n.divergence.contradictedAt < WitnessWindow }
+
+// handleDivergence is the leader's side of the exchange. The leader may need that follower for its first commit.
+func (n *Node) handleDivergence(from int, divergence *replicationpb.Divergence) {
+	if n.election.role != raft.StateLeader {
+		return
+	}
+	if last := (position{divergence.Term, divergence.Index}); n.contradictsLog(last) {
+		n.reportHistoryConflict("follower", last) // The transfer of the log may take long.
+	}
+	n.status.DivergedIndex = max(n.status.DivergedIndex, divergence.Commit)
+	follower := &n.peers[from].follower
+	follower.isReplacementDue = follower.snapshotDeadline == never
+}
+
+// sendDivergenceMessages sends a follower's request, or the leader's log.
 func (n *Node) sendDivergenceMessages() {
 	for replica := range n.peers {
 		p := &n.peers[replica]
-		if p.isDivergenceDue {
-			n.sendEnvelope(replica, &replicationpb.Envelope{Divergence: n.divergence})
+		if p.isDivergenceDue && n.isDiverged() {
+			n.sendEnvelope(replica, &replicationpb.Envelope{Divergence: n.divergence.request})
 		}
-		if p.follower.isSnapshotDue && n.status.Leading {
-			snapshot := n.log.takeRaftSnapshot()
-			n.deliverRaftMessage(&raftpb.Message{
+		if p.follower.isReplacementDue && n.election.role == raft.StateLeader {
+			n.outbox = append(n.outbox, n.encodeRaftMessage(&raftpb.Message{
 				Type: raftpb.MsgSnap.Enum(), From: new(toRaftID(n.config.Index)), To: new(toRaftID(replica)),
-				Term: new(n.log.term), Snapshot: snapshot,
-			})
+				Term: new(n.log.term), Snapshot: n.log.takeRaftSnapshot(),
+				Entries: n.log.entries[n.log.applied.index-n.log.base.index:],
+			}, &replicationpb.Envelope{ReplacesLog: true}))
 		}
-		p.isDivergenceDue, p.follower.isSnapshotDue = false, false
+		p.isDivergenceDue, p.follower.isReplacementDue = false, false
 	}
+}
+
+// installReplacement exchanges a diverged log for the leader's in one write. The result holds
+// every entry that this replica has acknowledged and the leader has kept, so it may vote as before.
+func (n *Node) installReplacement() error {
+	d, message := &n.divergence, n.divergence.replacement
+	if message == nil || !n.disk.holdsLog() {
+		return nil
+	}
+	if d.replacement = nil; !n.isDiverged() || message.GetTerm() < n.log.term {
+		return nil
+	}
+	irreplaceable := n.log.irreplaceable
+	n.status.DiscardedIndex = max(n.status.DiscardedIndex, n.log.getLast().index)
+	if message.GetTerm() > n.log.term {
+		n.log.term, n.log.vote = message.GetTerm(), 0
+	}
+	n.log.commit = 0
+	if err := n.installSnapshot(message.GetSnapshot(), d.replacementSkips); err != nil {
+		return err
+	}
+	n.log.appendEntries(message.GetEntries())
+	n.status.ProvedAt, n.status.SecuredIndex = -1, min(n.status.SecuredIndex, n.log.commit)
+	if d.isIrreplaceableLost || n.log.lacks(irreplaceable) {
+		lost := StoredPosition{irreplaceable.term, irreplaceable.index}
+		n.disk.setAside = &lost
+		d.lostEntries = slices.Concat(d.lostEntries[max(len(d.lostEntries)+1-maxLostEntries, 0):], []StoredPosition{lost})
+		n.counters["log_set_aside"]++
+		n.reportHistoryConflict("leader", irreplaceable)
+	}
+	d.request, d.contradictedAt = nil, longAgo
+	n.restartRaft()
+	return nil
+}
+
+// forgetLoggedLosses stops the naming of each lost entry that the group can no longer overlook.
+func (n *Node) forgetLoggedLosses() {
+	isSecured := func(lost StoredPosition) bool { return n.config.IsLossSecured(lost.Term, lost.Index) }
+	if d := &n.divergence; n.config.IsLossSecured != nil && slices.ContainsFunc(d.lostEntries, isSecured) {
+		d.lostEntries, n.disk.isDirty = slices.DeleteFunc(slices.Clone(d.lostEntries), isSecured), true
+	}
+}
+
+// observeParticipation notes that this replica leads or follows, and so may help to secure an entry from now on.
+func (d *divergenceState) observeParticipation(now time.Duration) {
+	d.witnesses, d.followedAt = nil, now
 }
 
 // noteDiscardedEntries raises Status.DiscardedIndex if ready replaces entries that a

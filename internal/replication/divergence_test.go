@@ -25,7 +25,19 @@ func (c *cluster) loseEntries(order []int) replication.Status {
 	return lost
 }
 
-// The loss must be flagged, and the replica that still has the entries must not adopt the other history.
+// expectLogSetAside requires that a replica has copied a log that ends at lost, and follows the others.
+func (c *cluster) expectLogSetAside(index int, lost replication.Status) {
+	c.waitForConvergence(3 * time.Second)
+	copies := c.replicas[index].store.DivergedLogs
+	if status := c.getStatus(index); len(copies) != 1 || !status.HistoryConflict || status.Diverged {
+		failf("replica %d has status %+v and %d diverged logs, expected a conflict and 1", index, status, len(copies))
+	}
+	if lastIndex := copies[0].Snapshot.Index + uint64(len(copies[0].Entries)); lastIndex != lost.Applied {
+		failf("the diverged log ends at index %d, expected %d", lastIndex, lost.Applied)
+	}
+}
+
+// The loss must be flagged, and the replica that still has the entries must keep a copy of them.
 func TestUncoveredRollbackIsReported(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		lost := c.loseEntries(order)
@@ -36,9 +48,7 @@ func TestUncoveredRollbackIsReported(t *testing.T) {
 		if status := leader.node.Status(); !status.UnprovedElection || !status.HistoryConflict {
 			failf("leader has status %+v, expected UnprovedElection and HistoryConflict", status)
 		}
-		if status := c.getStatus(order[0]); !status.HistoryConflict || status.Applied != lost.Applied || status.ProvedAt > c.now-time.Second {
-			failf("former leader has status %+v, expected HistoryConflict, applied index %d and no new proof", status, lost.Applied)
-		}
+		c.expectLogSetAside(order[0], lost)
 	})
 }
 
@@ -51,9 +61,7 @@ func TestDivergedReplicaTellsLeaderOfIrreplaceableEntry(t *testing.T) {
 		if status := c.getStatus(c.findLeader()); !status.HistoryConflict {
 			failf("leader has status %+v, expected HistoryConflict", status)
 		}
-		if status := c.getStatus(order[0]); status.Applied != lost.Applied {
-			failf("former leader has applied index %d, expected %d", status.Applied, lost.Applied)
-		}
+		c.expectLogSetAside(order[0], lost)
 	})
 }
 
@@ -70,6 +78,9 @@ func TestDivergedLogOfReplaceableEntriesIsReplaced(t *testing.T) {
 		if status := c.getStatus(c.findLeader()); status.HistoryConflict || status.DiscardedIndex < lost.Applied {
 			failf("leader has status %+v, expected no HistoryConflict and a DiscardedIndex of at least %d", status, lost.Applied)
 		}
+		if copies := c.replicas[order[0]].store.DivergedLogs; len(copies) > 0 {
+			failf("%d logs are set aside, expected none", len(copies))
+		}
 	})
 }
 
@@ -85,9 +96,9 @@ func TestCompactedIrreplaceableEntryIsKept(t *testing.T) {
 		c.commitEntries(5, time.Second)
 		c.healLinks()
 		c.runFor(3 * time.Second)
-		contents, _ := c.replicas[leader].store.Load()
-		if status := c.getStatus(leader); status.Applied != lost.Applied || !status.HistoryConflict || contents.State.Irreplaceable.Index != lost.Applied {
-			failf("former leader has status %+v and stores %+v, expected a conflict at index %d", status, contents.State.Irreplaceable, lost.Applied)
+		c.expectLogSetAside(leader, lost)
+		if stored := c.replicas[leader].store.DivergedLogs[0].State.Irreplaceable; stored.Index != lost.Applied {
+			failf("the diverged log names %+v as irreplaceable, expected index %d", stored, lost.Applied)
 		}
 	})
 }

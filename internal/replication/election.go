@@ -138,6 +138,7 @@ func (n *Node) observeRole(role raft.StateType, leader int) {
 
 func (n *Node) observeLeaderMessage(from int) {
 	n.election.lastLeader, n.election.leaderHeardAt = from, n.now
+	n.divergence.observeParticipation(n.now)
 	n.resetElectionTimer()
 }
 

@@ -92,6 +92,14 @@ func (l *memoryLog) contradictsCommitted(p position) bool {
 	return p.index <= l.commit && l.getPosition(p.index) != p
 }
 
+// lacks reports whether p is provably no entry of the log, committed or not.
+func (l *memoryLog) lacks(p position) bool {
+	if p.index < l.base.index {
+		return l.contradictsCommitted(p)
+	}
+	return p.index > l.getLast().index || l.getPosition(p.index) != p
+}
+
 func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return

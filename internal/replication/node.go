@@ -74,6 +74,8 @@ type Config struct {
 	// IsReplaceable reports that the Machine could do without the entry that it has just applied, if the
 	// group lost it, because it can derive the content again. nil means that no entry is.
 	IsReplaceable func() bool
+	// IsLossSecured reports that the Machine has recorded the loss of that entry, in an entry that is secured. nil means never.
+	IsLossSecured func(term, index uint64) bool
 	// ListWitnesses returns the addresses of the controllers that secure entries, as of the Machine's state. nil means none.
 	ListWitnesses func() []uint32
 }
@@ -144,32 +146,29 @@ type Status struct {
 	// that contradicts this replica's log: committed entries were lost, and may not
 	// be replaceable. It stays set until a restart. ListConflicts has the positions.
 	HistoryConflict bool
-	// Diverged means that a leader contradicted this replica's committed entries, and that none has committed here since.
+	// Diverged means that a leader contradicted this replica's committed entries, and that its log has yet to replace them.
 	Diverged bool
-	// DivergedIndex is the highest index that the log must pass before a snapshot can replace a follower's diverged log.
+	// DivergedIndex is the highest index that a follower has committed in a lost history.
 	DivergedIndex uint64
 }
 
 // Node is one replica of the group. It is not safe for concurrent use.
 type Node struct {
-	config   Config
-	logger   *slog.Logger
-	random   *rand.Rand
-	now      time.Duration
-	raft     *raft.RawNode
-	log      *memoryLog
-	peers    []peer // includes this replica
-	election election
-	recovery recovery
-	disk     diskState
-	latency  latencyTracker
-	proofs   proofState
-	clockGap clockGap
-	securing securingState
-	// divergence caches the result of findIrreplaceable while the leader contradicts the log.
-	divergence *replicationpb.Divergence
-	// contradictedAt is when a leader or a candidate last lacked an entry that is committed here, through a loss.
-	contradictedAt time.Duration
+	config     Config
+	logger     *slog.Logger
+	random     *rand.Rand
+	now        time.Duration
+	raft       *raft.RawNode
+	log        *memoryLog
+	peers      []peer // includes this replica
+	election   election
+	recovery   recovery
+	disk       diskState
+	latency    latencyTracker
+	proofs     proofState
+	clockGap   clockGap
+	securing   securingState
+	divergence divergenceState
 	// conflicts has, for each term, the highest position that contradicted the log.
 	conflicts []position
 	// snapshotSkips accompanied the last snapshot that Raft accepted.
@@ -222,7 +221,10 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	for replica, writeCount := range contents.State.WriteCounts {
 		n.peers[replica].writeCount = writeCount
 	}
-	n.contradictedAt = longAgo
+	n.divergence = divergenceState{contradictedAt: longAgo, followedAt: longAgo, lostEntries: contents.State.LostEntries}
+	for _, lost := range contents.State.LostEntries {
+		n.reportHistoryConflict("store", position{lost.Term, lost.Index})
+	}
 	n.chooseIncarnation(0)
 	n.election = election{lastLeader: config.Count - 1, leaderHeardAt: longAgo, termStartedAt: longAgo}
 	n.startRecovery(contents)
@@ -316,6 +318,10 @@ func (n *Node) advance() error {
 	if err := n.drainReady(); err != nil {
 		return err
 	}
+	if err := n.installReplacement(); err != nil {
+		return err
+	}
+	n.forgetLoggedLosses()
 	n.finishTransfer()
 	n.runElectionTimer()
 	n.sendNotices()
@@ -358,7 +364,10 @@ func (n *Node) updateStatus() {
 	s.TermStartIndex = n.log.termStartIndex
 	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term
 	s.Recovering = !n.recovery.hasJoined || n.recovery.isLost
-	s.Diverged = n.divergence != nil && n.divergence.Commit == n.log.commit
+	s.Diverged = n.isDiverged()
+	if n.election.role == raft.StateLeader {
+		n.divergence.observeParticipation(n.now)
+	}
 	s.NeedsWitnesses = n.recovery.witnessPhase == witnessesCollecting || n.now < n.recovery.pollUntil
 	if skips := n.log.skips.selectThrough(s.Applied); len(skips) > 0 {
 		s.SkipIndex = skips[len(skips)-1].LastIndex + 1

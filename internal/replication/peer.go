@@ -54,8 +54,8 @@ type followerState struct {
 	awaitedStamp time.Duration
 	// round is the last round of securing that the follower has echoed.
 	round uint64
-	// isSnapshotDue means that the follower's log has diverged, and may be replaced.
-	isSnapshotDue bool
+	// isReplacementDue means that the follower's log has diverged, and that it is to be sent this one.
+	isReplacementDue bool
 	// isReset holds from a reset of the follower's progress until its next response.
 	// Queued heartbeats may then carry a commit index that its log no longer has.
 	isReset bool
@@ -65,7 +65,7 @@ func (n *Node) chooseIncarnation(above uint64) {
 	n.peers[n.config.Index].incarnation = (above>>32+1)<<32 | uint64(n.random.Uint32())
 }
 
-// mergeVectors learns the incarnations and write counts that a message carries.
+// mergeVectors learns the incarnations, write counts and losses that a message carries.
 //
 // A restarted replica may have lost the acknowledgements and votes that its earlier
 // boot sent. It rejoins only after a majority knows its new incarnation, and every
@@ -74,6 +74,9 @@ func (n *Node) chooseIncarnation(above uint64) {
 // the new boot predates them.
 func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
 	n.status.DiscardedIndex = max(n.status.DiscardedIndex, envelope.DiscardedIndex)
+	for _, lost := range envelope.LostEntries {
+		n.reportHistoryConflict("replica", position{lost.GetTerm(), lost.GetIndex()})
+	}
 	for replica := range n.peers {
 		p := &n.peers[replica]
 		incarnation, writeCount := envelope.Incarnations[replica], envelope.WriteCounts[replica]

@@ -67,15 +67,9 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		n.status.Term = n.log.term
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		metadata := ready.Snapshot.GetMetadata()
-		snapshot := Snapshot{Index: metadata.GetIndex(), Term: metadata.GetTerm(), Data: ready.Snapshot.GetData()}
-		n.counters["snapshot_installed"]++
-		n.logger.Info("installing snapshot", "index", snapshot.Index, "bytes", len(snapshot.Data))
-		if err := n.log.installSnapshot(snapshot, n.snapshotSkips); err != nil {
+		if err := n.installSnapshot(ready.Snapshot, n.snapshotSkips); err != nil {
 			return err
 		}
-		n.disk.snapshot, n.disk.isDirty, n.disk.firstUnsaved = &snapshot, true, 0
-		n.recovery.installedBy = n.now + time.Duration(len(snapshot.Data))*snapshotTimeoutPerByte
 	}
 	if len(ready.Entries) > 0 {
 		n.log.appendEntries(ready.Entries)
@@ -83,6 +77,17 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		n.nextIndex = n.log.getLast().index + 1
 	}
 	return nil
+}
+
+// installSnapshot replaces the log in memory with a leader's snapshot, which was taken from a log with skips.
+func (n *Node) installSnapshot(received *raftpb.Snapshot, skips skipList) error {
+	metadata := received.GetMetadata()
+	snapshot := Snapshot{Index: metadata.GetIndex(), Term: metadata.GetTerm(), Data: received.GetData()}
+	n.counters["snapshot_installed"]++
+	n.logger.Info("installing snapshot", "index", snapshot.Index, "bytes", len(snapshot.Data))
+	n.disk.snapshot, n.disk.isDirty, n.disk.firstUnsaved = &snapshot, true, 0
+	n.recovery.installedBy = n.now + time.Duration(len(snapshot.Data))*snapshotTimeoutPerByte
+	return n.log.installSnapshot(snapshot, skips)
 }
 
 // largeSnapshotBytes is the size from which saving a snapshot noticeably delays the writes of the log.

@@ -39,6 +39,8 @@ type State struct {
 	Skips []Skip `json:"skips,omitempty"`
 	// Irreplaceable is at or after every compacted entry that must not be lost. If it is nil, any of them may be one.
 	Irreplaceable *StoredPosition `json:"irreplaceable,omitempty"`
+	// LostEntries has the last irreplaceable entry of each log that was set aside, until the group has logged its loss.
+	LostEntries []StoredPosition `json:"lost_entries,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.
 	// Its length is the size of the group, and 0 in an empty store.
 	WriteCounts []uint64 `json:"write_counts"`
@@ -74,7 +76,9 @@ type Contents struct {
 // Update is one atomic write.
 type Update struct {
 	State State
-	// Snapshot, if not nil, replaces the stored one and the entries up to its Index.
+	// SetAside, if not nil, is a lost entry of the stored log. The store first copies that log for an administrator.
+	SetAside *StoredPosition
+	// Snapshot, if not nil, replaces the stored one and the entries up to its Index. After a divergence, that may be lower.
 	Snapshot *Snapshot
 	// IsCompaction means that CompactedEntries, which precede Entries, may be stored in place of Snapshot.
 	IsCompaction     bool

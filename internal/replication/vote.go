@@ -16,6 +16,11 @@ func (c candidate) holdsCommitted(p position) bool {
 	return !c.last.isBehind(p) && p.index <= c.last.index && !c.skips.excludes(p)
 }
 
+// isWitnessedBy reports that a recovery quorum of answers shows no position that the candidate's log lacks.
+func (c candidate) isWitnessedBy(answers map[uint32]position) bool {
+	return countWitnesses(answers, c.witnesses, c.last, c.holdsCommitted) >= GetRecoveryQuorum(len(c.witnesses))
+}
+
 func (n *Node) mayCampaign() bool {
 	return n.mayVoteFor(candidate{n.log.getLast(), n.log.skips, n.listWitnesses()})
 }
@@ -23,19 +28,40 @@ func (n *Node) mayCampaign() bool {
 // mayVoteFor reports whether c may get this replica's vote. If that depends on more witnesses, it has them polled.
 func (n *Node) mayVoteFor(c candidate) bool {
 	r := &n.recovery
-	if c.skips.excludes(n.log.getPosition(n.log.commit)) {
-		n.contradictedAt = n.now
+	commit := n.log.getPosition(n.log.commit)
+	if c.skips.excludes(commit) {
+		n.divergence.contradictedAt = n.now
 	}
 	switch {
-	case r.isLost && !r.isVoteNeeded, c.last.isBehind(r.floor), c.last.isBehind(r.committed), !c.holdsCommitted(n.log.getPosition(n.log.commit)):
+	case r.isLost && !r.isVoteNeeded, c.last.isBehind(r.floor), c.last.isBehind(r.committed):
+		return false
+	case c.skips.excludes(commit):
+		return n.mayAbandonLogFor(c)
+	case !c.holdsCommitted(commit):
 		return false
 	case r.isTrusted:
 		return true
 	case r.isBoundByPeers && !c.last.isBehind(r.reportedFloor) && !slices.ContainsFunc(r.reportedCommits, func(p position) bool { return !c.holdsCommitted(p) }):
 		return true
-	case r.countWitnesses(c.witnesses, c.last, c.holdsCommitted) >= GetRecoveryQuorum(len(c.witnesses)):
+	case c.isWitnessedBy(r.witnesses):
 		return true
 	}
 	r.provedFrom, r.pollUntil = never, n.now+WitnessWindow
 	return false
+}
+
+// mayAbandonLogFor is mayVoteFor for a candidate that has continued without entries that are committed here.
+// They may go only if none is secured. So this replica votes as one that has lost its log: unproved, and only if
+// a quorum of witnesses vouches for c, with answers that follow this replica's last part in the securing of any entry.
+func (n *Node) mayAbandonLogFor(c candidate) bool {
+	r := &n.recovery
+	if c.last.isBehind(n.log.getLast()) {
+		return false
+	}
+	if !c.isWitnessedBy(n.divergence.witnesses) {
+		r.pollUntil = n.now + WitnessWindow
+		return false
+	}
+	r.provedFrom = max(r.provedFrom, n.now+unprovedPeriod)
+	return true
 }

@@ -81,7 +81,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	switch kind := message.GetType(); kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= n.log.term {
-			if !n.checkLeaderHistory(from, message, decodeSkips(envelope.Skips)) {
+			if !n.checkLeaderHistory(from, message, envelope) {
 				return
 			}
 			n.observeLeaderMessage(from)
@@ -149,17 +149,17 @@ func (n *Node) deliverRaftMessage(message *raftpb.Message) {
 		_ = n.raft.Step(message) // Raft accepts its own messages.
 	} else if to < len(n.peers) {
 		remainder := n.splitRepeatedProbe(message)
-		n.outbox = append(n.outbox, n.encodeRaftMessage(message))
+		n.outbox = append(n.outbox, n.encodeRaftMessage(message, &replicationpb.Envelope{}))
 		if remainder != nil {
-			n.outbox = append(n.outbox, n.encodeRaftMessage(remainder))
+			n.outbox = append(n.outbox, n.encodeRaftMessage(remainder, &replicationpb.Envelope{}))
 		}
 	}
 }
 
-func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
+// encodeRaftMessage adds message, and the fields that accompany its type, to envelope.
+func (n *Node) encodeRaftMessage(message *raftpb.Message, envelope *replicationpb.Envelope) Message {
 	to := toReplica(message.GetTo())
 	follower := &n.peers[to].follower
-	var envelope replicationpb.Envelope
 	channel := ChannelControl
 	switch message.GetType() {
 	case raftpb.MsgApp:
@@ -189,7 +189,7 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 		channel, follower.snapshotDeadline = ChannelLog, n.now+snapshotTimeout
 	}
 	envelope.Raft = marshalRaftMessage(message)
-	encoded := n.encodeEnvelope(to, &envelope)
+	encoded := n.encodeEnvelope(to, envelope)
 	encoded.Channel = channel
 	return encoded
 }
@@ -226,6 +226,10 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 	envelope.Incarnations, envelope.WriteCounts, envelope.Clocks, envelope.ClocksSince = s.Incarnations, s.WriteCounts, s.Clocks, s.ClocksSince
 	envelope.DiscardedIndex, envelope.SyncTime, envelope.ClockGap = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now)), n.clockGap.number
 	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
+	envelope.LostEntries = nil // A broadcast reuses its envelope.
+	for _, lost := range n.divergence.lostEntries {
+		envelope.LostEntries = append(envelope.LostEntries, &replicationpb.Position{Term: lost.Term, Index: lost.Index})
+	}
 	size := 1 + envelope.SizeVT()
 	data := make([]byte, size, size+1) // The caller appends a byte.
 	data[0] = WireVersion

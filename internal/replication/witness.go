@@ -26,6 +26,8 @@ const (
 type Witness struct {
 	Address     uint32
 	Term, Index uint64
+	// SampledAfter is a local time before the controller sampled its status.
+	SampledAfter time.Duration
 }
 
 // GetWriteQuorum returns how many of memberCount witnesses must save a position to secure it.
@@ -44,12 +46,22 @@ func (n *Node) ObserveWitness(now time.Duration, witness Witness) {
 		if r.witnesses == nil {
 			r.witnesses, r.firstWitnessAt = map[uint32]position{}, now
 		}
-		// An answer stays valid if the controller loses its disk afterwards, as it does if the controller falls silent.
-		if _, isHeard := r.witnesses[witness.Address]; !isHeard || witness.Index != 0 {
-			r.witnesses[witness.Address] = position{witness.Term, witness.Index}
+		recordAnswer(r.witnesses, witness)
+	}
+	if d := &n.divergence; now < n.recovery.pollUntil && witness.SampledAfter > d.followedAt {
+		if d.witnesses == nil {
+			d.witnesses = map[uint32]position{}
 		}
+		recordAnswer(d.witnesses, witness)
 	}
 	n.CheckWitness(witness)
+}
+
+// recordAnswer keeps an answer valid if the controller loses its disk afterwards, as it is if the controller falls silent.
+func recordAnswer(answers map[uint32]position, witness Witness) {
+	if _, isHeard := answers[witness.Address]; !isHeard || witness.Index != 0 {
+		answers[witness.Address] = position{witness.Term, witness.Index}
+	}
 }
 
 // CheckWitness takes the witness in a status of any age. It proves that
@@ -72,7 +84,7 @@ func (n *Node) CheckWitness(witness Witness) {
 
 // IsWitnessRelevant reports whether ObserveWitness or CheckWitness would change anything. Concurrent calls of it are safe.
 func (n *Node) IsWitnessRelevant(term, index uint64) bool {
-	return n.recovery.acceptsWitnesses() || n.contradictsLog(position{term, index})
+	return n.recovery.acceptsWitnesses() || n.now < n.recovery.pollUntil || n.contradictsLog(position{term, index})
 }
 
 func (r *recovery) acceptsWitnesses() bool { return !r.isTrusted && r.provedFrom == never }
@@ -109,15 +121,15 @@ func (n *Node) listWitnesses() []uint32 {
 
 // countAnswers returns how many of members count toward a recovery quorum, whatever positions they have witnessed.
 func (n *Node) countAnswers(members []uint32) int {
-	return n.recovery.countWitnesses(members, n.log.getLast(), func(position) bool { return true })
+	return countWitnesses(n.recovery.witnesses, members, n.log.getLast(), func(position) bool { return true })
 }
 
-// countWitnesses counts the answers since this boot for a log that ends at last. Unless that log is empty, a controller
+// countWitnesses counts the answers of members for a log that ends at last. Unless that log is empty, a controller
 // that has heard no leader may have lost its disk, and a quorum allows for only one of those.
-func (r *recovery) countWitnesses(members []uint32, last position, isCounted func(position) bool) (count int) {
+func countWitnesses(answers map[uint32]position, members []uint32, last position, isCounted func(position) bool) (count int) {
 	blankCount := 0
 	for _, address := range members {
-		switch witnessed, isHeard := r.witnesses[address]; {
+		switch witnessed, isHeard := answers[address]; {
 		case !isHeard || !isCounted(witnessed):
 		case witnessed.index == 0 && last.index > 0:
 			blankCount = 1
@@ -153,6 +165,6 @@ func (n *Node) reportHistoryConflict(source string, conflict position) {
 	}
 	n.conflicts, n.status.HistoryConflict = append(n.conflicts, conflict), true
 	n.counters["history_conflict"]++
-	n.logger.Error("committed entries were lost; back up the replica that holds them before replacing it",
+	n.logger.Error("committed entries were lost; a replica that holds them sets its log aside",
 		"source", source, "term", conflict.term, "index", conflict.index)
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -18,7 +19,7 @@ const (
 
 // listAlarms returns the conditions of the runtime that need an administrator.
 func (s *Server) listAlarms() []*fenmarkv1.Alarm {
-	alarms := append(s.listCertificateAlarms(), s.listPeerAlarms()...)
+	alarms := slices.Concat(s.listCertificateAlarms(), s.listPeerAlarms(), s.listDivergedLogAlarms())
 	for _, address := range s.field.ListSilentGateways() {
 		alarms = append(alarms, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("gateway/", address), Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: "gateway_silent",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replication/diskstore"
 	"fenmark.example/fenmark/internal/server/peernet"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 )
@@ -20,9 +21,35 @@ func (s *Server) listPeerAlarms() (alarms []*fenmarkv1.Alarm) {
 	return alarms
 }
 
+// describeDivergedLogs returns a text for each log that the store has set aside, and no administrator has removed.
+func (s *Server) describeDivergedLogs() (texts []string) {
+	paths, _ := diskstore.ListDivergedLogs(s.directory.DataDirectory()) // An unreadable directory fails the next write.
+	for _, path := range paths {
+		texts = append(texts, fmt.Sprintf("log diverged: the others lost writes that replica %d had committed, so it has "+
+			"set its log aside in %s and rejoined", s.directory.Config.Index, path))
+	}
+	return texts
+}
+
+const divergedLogAction = "save it with `fenmark admin offline-backup --diverged`, repeat the lost writes, and remove " +
+	"that directory; a restore of that backup would erase every write that was acknowledged since"
+
+func (s *Server) listDivergedLogAlarms() (alarms []*fenmarkv1.Alarm) {
+	for index, text := range s.describeDivergedLogs() {
+		alarms = append(alarms, &fenmarkv1.Alarm{
+			Id: fmt.Sprint("log_set_aside/", index), Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: "log_set_aside",
+			Text: "A " + text + ".", NextAction: advice.Advise("On that machine, %s.", divergedLogAction),
+		})
+	}
+	return alarms
+}
+
 // addRuntimeProblems adds the problems that the core cannot see.
 func (s *Server) addRuntimeProblems(status *fenmarkv1.GetStatusResponse) {
 	own := status.Replicas[status.Replica]
+	for _, text := range s.describeDivergedLogs() {
+		own.Problems = append(own.Problems, text+": "+divergedLogAction)
+	}
 	for _, problem := range s.peers.ListProblems() {
 		own.Problems = append(own.Problems, problem.Text)
 		if peer := status.Replicas[problem.Peer]; problem.Kind == peernet.VersionMismatch {

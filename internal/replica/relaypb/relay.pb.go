@@ -73,42 +73,6 @@ func (x *Relay) GetCheckedSinceMs() uint64 {
 	return 0
 }
 
-// ForwardedRead is a read that a replica with a diverged log passes to the leader, or the leader's answer.
-type ForwardedRead struct {
-	unknownFields []byte
-	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The full name and the encoding of a request, a response or a refusal of the API.
-	TypeName string `protobuf:"bytes,2,opt,name=type_name,json=typeName,proto3" json:"typeName,omitempty"`
-	Message  []byte `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-}
-
-func (x *ForwardedRead) Reset() {
-	*x = ForwardedRead{}
-}
-
-func (*ForwardedRead) ProtoMessage() {}
-
-func (x *ForwardedRead) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ForwardedRead) GetTypeName() string {
-	if x != nil {
-		return x.TypeName
-	}
-	return ""
-}
-
-func (x *ForwardedRead) GetMessage() []byte {
-	if x != nil {
-		return x.Message
-	}
-	return nil
-}
-
 // Downlinks holds messages of the leader that the receiver transmits to the field.
 type Downlinks struct {
 	unknownFields []byte
@@ -252,53 +216,6 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Clock))
 		i--
 		dAtA[i] = 0xd
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ForwardedRead) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ForwardedRead) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ForwardedRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if len(m.Message) > 0 {
-		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Message)
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.TypeName) > 0 {
-		i = protobuf_go_lite.EncodeString(dAtA, i, m.TypeName)
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.Id != 0 {
-		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Id))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -459,19 +376,6 @@ func (m *Relay) SizeVT() (n int) {
 	return n
 }
 
-func (m *ForwardedRead) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Id)
-	n += protobuf_go_lite.SizeStringNonEmpty(1, m.TypeName)
-	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Message)
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *Downlinks) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -610,77 +514,6 @@ func (m *Relay) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CheckedSinceMs = 0
 			m.CheckedSinceMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protobuf_go_lite.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ForwardedRead) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	var err error
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-		if err != nil {
-			return err
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ForwardedRead: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ForwardedRead: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
-			}
-			m.Id = 0
-			var _v64 uint64
-			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Id = uint64(_v64)
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TypeName", wireType)
-			}
-			var v string
-			v, iNdEx, err = protobuf_go_lite.DecodeStringUnsafe(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.TypeName = v
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Message", wireType)
-			}
-			m.Message, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, false)
 			if err != nil {
 				return err
 			}

@@ -190,6 +190,11 @@ func (s *Store) Save(update replication.Update) error {
 	} else if damage := s.damage.Load(); damage != nil {
 		return *damage
 	}
+	if update.SetAside != nil {
+		if err := s.setLogAside(*update.SetAside); err != nil {
+			return err
+		}
+	}
 	batch := s.database.NewBatch()
 	next, sums, err := s.fillBatch(batch, update)
 	if err == nil {

@@ -18,6 +18,8 @@ type Store struct {
 	current, synced replication.Contents
 	isFull          bool
 	crash           *pendingCrash
+	// DivergedLogs holds the contents that updates have set aside.
+	DivergedLogs []replication.Contents
 }
 
 type pendingCrash struct{ isWritten bool }
@@ -62,6 +64,9 @@ func (s *Store) isValidCompaction(update replication.Update) bool {
 
 func (s *Store) applyUpdate(update replication.Update) {
 	c := &s.current
+	if update.SetAside != nil {
+		s.DivergedLogs = append(s.DivergedLogs, *c)
+	}
 	c.State, c.WasCorrupt = update.State, false
 	if update.Snapshot != nil {
 		compactedCount := min(update.Snapshot.Index-c.Snapshot.Index, uint64(len(c.Entries)))

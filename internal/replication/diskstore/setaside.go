@@ -1,0 +1,66 @@
+package diskstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"fenmark.example/fenmark/internal/replication"
+)
+
+// divergedPrefix starts the name of a data directory, inside the store's own, that holds a diverged log.
+const divergedPrefix = "diverged-"
+
+// ListDivergedLogs returns the paths of the logs that the store in directory has set aside. OpenReadOnly opens each.
+func ListDivergedLogs(directory string) (paths []string, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), divergedPrefix) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// setLogAside durably copies the present contents, which hold the entry lost. The copy gets its name only when it is
+// complete, so an existing one is from an attempt whose update a crash or a full disk prevented.
+func (s *Store) setLogAside(lost replication.StoredPosition) error {
+	directory := s.fs.PathDir(s.path)
+	path := s.fs.PathJoin(directory, fmt.Sprintf("%s%d-%d", divergedPrefix, lost.Term, lost.Index))
+	if _, err := s.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+		partialPath := s.fs.PathJoin(directory, "partial-copy")
+		if err := s.copyContents(partialPath); err != nil {
+			return fmt.Errorf("copy the diverged log to %s: %w", partialPath, err)
+		}
+		if err := s.fs.Rename(partialPath, path); err != nil {
+			return err
+		}
+		s.logger.Error("the diverged log is set aside", "path", path)
+	} else if err != nil {
+		return err
+	}
+	parent, err := s.fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func (s *Store) copyContents(directory string) error {
+	if err := errors.Join(s.fs.RemoveAll(directory), s.checkSpace(reserveBytes)); err != nil {
+		return err
+	}
+	contents, err := s.Load()
+	if err != nil {
+		return err
+	}
+	copied, err := OpenOnFS(s.fs, directory, s.logger)
+	if err != nil {
+		return err
+	}
+	return errors.Join(copied.Save(replication.Update{
+		State: contents.State, Snapshot: &contents.Snapshot, Entries: contents.Entries, LastIndex: s.header.LastIndex, Sync: true,
+	}), copied.Close())
+}
