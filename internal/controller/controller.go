@@ -181,7 +181,7 @@ func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
 	case c.endpoint.HasOlderGeneration(data): // It changes nothing, and the reply shows a replica the generation to use.
 		var downlink fieldlink.Downlink
 		if err = downlink.Decode(payload); err == nil {
-			c.queueLeaderlessReply(from.Index(), leaderlessPoll{c.uplink.echo, downlink.UsesDetours, true}) // A retired key must not date a status.
+			c.queueLeaderlessReply(from.Index(), leaderlessPoll{c.uplink.echo, downlink.UsesDetours}) // A retired key must not date a status.
 		}
 	default:
 		var downlink fieldlink.Downlink
@@ -231,7 +231,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 	}
 	if m.WitnessTerm == 0 {
 		if m.Poll {
-			c.queueLeaderlessReply(replica, leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours, false})
+			c.queueLeaderlessReply(replica, leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours})
 		}
 		return
 	}

@@ -53,8 +53,8 @@ type uplink struct {
 
 // leaderlessPoll is a poll with no term, or any message in an older key generation.
 type leaderlessPoll struct {
-	asked                           receivedStamp
-	usesDetours, hasOlderGeneration bool
+	asked       receivedStamp
+	usesDetours bool
 }
 
 func (c *Controller) startUplink(now time.Duration) {
@@ -168,7 +168,7 @@ func (c *Controller) sendReport(now time.Duration) {
 		c.sendLeaderlessDetours(now, &report, replica)
 	}
 	// The peer key may be missing, or date from before the revocation that added a generation.
-	if isDetourReply && c.history.acknowledgedTime == 0 && (poll.hasOlderGeneration || !c.endpoint.HasPeerKey(u.lastForwarder)) {
+	if isDetourReply && c.history.acknowledgedTime == 0 && !c.endpoint.HasNewestPeerKey(u.lastForwarder) {
 		c.sendEnvelopeReply(now, &report, replica)
 	}
 	c.counters.add(statusesSent)

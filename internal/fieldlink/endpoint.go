@@ -181,8 +181,10 @@ func (e *ControllerEndpoint) SealReport(to Address, m *Report) Datagram {
 	return e.uplink.seal(kindPlain, e.self, to, m.Append(make([]byte, 0, usualPayloadBytes)))
 }
 
-// HasPeerKey reports whether the last SetPeers gave a link to peer.
-func (e *ControllerEndpoint) HasPeerKey(peer Address) bool { return e.peers[peer].generation != 0 }
+// HasNewestPeerKey reports whether the last SetPeers gave a link to peer in the controller's newest generation.
+func (e *ControllerEndpoint) HasNewestPeerKey(peer Address) bool {
+	return e.peers[peer].generation >= e.uplink.generation
+}
 
 // SealPeerReport returns the datagram for a peer, or false if there is no link to it.
 func (e *ControllerEndpoint) SealPeerReport(to Address, m *PeerReport) (Datagram, bool) {

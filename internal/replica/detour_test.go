@@ -33,30 +33,41 @@ func (g *modelGroup) expectTagConfirmed(delay time.Duration, expected bool) {
 	}
 }
 
+// replaceNeighboursOfSectionalizer revokes every other controller, and restarts all with new key files.
+func (g *modelGroup) replaceNeighboursOfSectionalizer() {
+	keys := fieldlink.NewKeyring([]byte("secret"))
+	for index := range g.field {
+		if index != sectionalizerIndex {
+			keys.RevokeController(fieldlink.ControllerAddress(index))
+		}
+	}
+	keys.AddGeneration([]byte("second secret"))
+	for _, r := range g.replicas {
+		r.SetKeys(keys)
+	}
+	g.advanceTime(5 * time.Second)
+	for index := range g.initial.Switches {
+		if c := g.field[index]; c != nil {
+			c.keys = keys
+			g.startController(index)
+		}
+	}
+}
+
 func TestControllerWithNoUplinkRegainsContactWithoutAValidPeerKey(t *testing.T) {
 	for name, invalidatePeerKeys := range map[string]func(*modelGroup){
 		"empty disk": func(g *modelGroup) {
 			g.field[sectionalizerIndex].record = nil
 			g.startController(sectionalizerIndex)
 		},
-		"revoked neighbours": func(g *modelGroup) {
-			keys := fieldlink.NewKeyring([]byte("secret"))
-			for index := range g.field {
-				if index != sectionalizerIndex {
-					keys.RevokeController(fieldlink.ControllerAddress(index))
-				}
-			}
-			keys.AddGeneration([]byte("second secret"))
-			for _, r := range g.replicas {
-				r.SetKeys(keys)
-			}
-			g.advanceTime(5 * time.Second)
-			for index := range g.initial.Switches {
-				if c := g.field[index]; c != nil {
-					c.keys = keys
-					g.startController(index)
-				}
-			}
+		"revoked neighbours": (*modelGroup).replaceNeighboursOfSectionalizer,
+		"old disk from before a revocation": func(g *modelGroup) {
+			c := g.field[sectionalizerIndex]
+			oldRecord := c.record
+			g.replaceNeighboursOfSectionalizer()
+			g.advanceTime(25 * time.Second)
+			c.record = oldRecord
+			g.startController(sectionalizerIndex)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
