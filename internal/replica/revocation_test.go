@@ -88,3 +88,16 @@ func TestManifestOfAMinorityIsNotLoggedAndItsLeaderHandsOver(t *testing.T) {
 		t.Errorf("replica %d leads, expected %d", actual, successor)
 	}
 }
+
+func TestRevokedControllerCountsInNoGeneration(t *testing.T) {
+	g := startModelGroup(t, 0)
+	g.startField()
+	leader := g.replicas[g.findLeader()]
+	if generation := leader.ListKeyGenerations()[sectionalizerIndex]; generation != 1 {
+		t.Fatalf("before the revocation the generation is %d, expected 1", generation)
+	}
+	g.revokeSectionalizer(0, 1, 2)
+	if generation := leader.ListKeyGenerations()[sectionalizerIndex]; generation != 0 {
+		t.Errorf("the generation is %d, expected 0", generation)
+	}
+}
