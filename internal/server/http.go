@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -51,12 +50,12 @@ func (s *Server) serveAPI(ctx context.Context) error {
 			MinVersion:     tls.VersionTLS13,
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.directory.Identity(), nil },
 		},
-		BaseContext:       func(net.Listener) context.Context { return ctx },
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
+	// Only its connection's end cancels a request. If ctx did, the handler could still answer 499, with no Refusal.
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.ServeTLS(s.limiter.Install(server, s.apiListener), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -134,7 +134,8 @@ func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func
 		if queue == s.reads {
 			return nil, convertReadError(ctx.Err())
 		}
-		return nil, ctx.Err()
+		return nil, newRetryableRefusal(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
+			"the write had no outcome before the timeout, and may still commit")
 	}
 }
 
