@@ -97,9 +97,11 @@ func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
 	d.expect("cp old.pem machine-0/identity.pem; fenmark-replica --dir machine-0", 2, "does not accept")
 }
 
-// reissueCertificatesAt gives the stopped replicas an authority and certificates that were issued at a past time.
+// reissueCertificatesAt gives the stopped replicas an authority and certificates that were issued at another time.
 func (d *deployment) reissueCertificatesAt(issuedAt time.Time) {
-	redateAuthority(d.t, d.joinPath("cluster"), issuedAt)
+	if issuedAt.Before(time.Now()) {
+		redateAuthority(d.t, d.joinPath("cluster"), issuedAt)
+	}
 	synctest.Test(d.t, func(t *testing.T) {
 		time.Sleep(time.Until(issuedAt)) // The fake clock starts in 2000.
 		directory, err := cluster.Open(d.joinPath("cluster"))

@@ -67,6 +67,8 @@ func newReplica(index int, profile *Profile, roots *x509.CertPool) *Replica {
 	}
 	if profile.AcceptsExpired {
 		issuer.IgnoreValidityPeriod(r.transport.TLSClientConfig)
+	} else {
+		issuer.IgnoreValidityStart(r.transport.TLSClientConfig)
 	}
 	r.SupervisorServiceClient = fenmarkv1connect.NewSupervisorServiceClient(r, r.URL())
 	r.AdminServiceClient = fenmarkv1connect.NewAdminServiceClient(r, r.URL())

@@ -21,7 +21,7 @@ type adminCommand struct {
 	Key               keyCommand               `cmd:"" help:"Rotate or revoke field keys."`
 	Provision         provisionCommand         `cmd:"" help:"Write controllers' key files."`
 	RotateCertificate rotateCertificateCommand `cmd:"" help:"Give a replica a new TLS key, and revoke its old one."`
-	RenewCertificates renewCertificatesCommand `cmd:"" help:"Rotate each certificate that is past half of its life. Run it daily."`
+	RenewCertificates renewCertificatesCommand `cmd:"" help:"Rotate each certificate that is past half of its life, or not valid yet. Run it daily."`
 	Authority         authorityCommand         `cmd:"" help:"Rotate the certificate authority."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
@@ -94,12 +94,17 @@ func (s *adminSession) sendManifest(ctx context.Context) error {
 	return s.sendManifestToAtLeast(ctx, s.api.ReplicaCount()/2+1)
 }
 
-// sendManifestToAtLeast sends the manifest to every replica, and succeeds if requiredCount store it.
-func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount int) error {
+// installManifest sends the manifest to every replica. A repeat changes nothing.
+func (s *adminSession) installManifest(ctx context.Context) []replicaResult[*fenmarkv1.InstallManifestResponse] {
 	request := &fenmarkv1.InstallManifestRequest{Manifest: s.Manifest.Marshal()}
-	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
+	return callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
 		return replica.InstallManifest(ctx, request)
 	})
+}
+
+// sendManifestToAtLeast sends the manifest to every replica, and succeeds if requiredCount store it.
+func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount int) error {
+	results := s.installManifest(ctx)
 	failures := listFailures(results)
 	summary := fmt.Sprintf("manifest version %d is installed on %d of %d replicas", s.Manifest.Version, len(results)-len(failures), len(results))
 	if len(results)-len(failures) < requiredCount {

@@ -66,8 +66,9 @@ func downloadBackup(ctx context.Context, replica *client.Replica) (data []byte, 
 
 type restoreCommand struct {
 	clusterFlag
-	File         string `arg:"" help:"The backup."`
-	RevokeTokens bool   `help:"Revoke every token, and write a new profile for the administrator. This also accepts a manifest that is older than the backup."`
+	File         string   `arg:"" help:"The backup."`
+	Replica      []string `placeholder:"HOST:PORT" help:"New API addresses of all replicas, in order, as for init. Default: unchanged."`
+	RevokeTokens bool     `help:"Revoke every token, and write a new profile for the administrator. This also accepts a manifest that is older than the backup."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
@@ -93,6 +94,9 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 			return usageError("the backup was taken under manifest version %d, whose changes this directory's version %d lacks, so a restore would revive revoked credentials. "+
 				"Copy manifest.json from a replica's directory into %s, or if none is left or the authority has been rotated since this copy, add --revoke-tokens", backup.Manifest.Version, session.Manifest.Version, c.Dir)
 		}
+		if err := c.moveReplicas(session.Manifest); err != nil {
+			return err
+		}
 		model, err := session.prepareRestoredModel(backup)
 		if err != nil {
 			return err
@@ -114,6 +118,22 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 			backup.Created.Local().Format(time.DateTime))
 		return err
 	})
+}
+
+// moveReplicas applies --replica to manifest, which the restore then saves.
+func (c *restoreCommand) moveReplicas(manifest *cluster.Manifest) error {
+	if len(c.Replica) == 0 {
+		return nil
+	}
+	var endpoints []cluster.Endpoints
+	for _, address := range c.Replica {
+		parsed, err := parseEndpoints("--replica", address)
+		if err != nil {
+			return err
+		}
+		endpoints = append(endpoints, parsed)
+	}
+	return manifest.MoveReplicas("--replica", endpoints)
 }
 
 const handshakeTimeout = 2 * time.Second

@@ -54,14 +54,15 @@ type renewCertificatesCommand struct{ clusterFlag }
 func (c *renewCertificatesCommand) Run(ctx context.Context, console *Console) error {
 	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		results, err := session.getCredentials(ctx)
-		if err := errors.Join(err, session.CheckAuthorityExpiry()); err != nil {
+		if err := errors.Join(err, session.CheckAuthorityValidity()); err != nil {
 			return err
 		}
 		failures := listFailures(results)
 		for index, result := range results {
-			switch expiryMS := result.response.GetCertificateExpiryUnixMs(); {
+			startMS, expiryMS := result.response.GetCertificateStartUnixMs(), result.response.GetCertificateExpiryUnixMs()
+			switch {
 			case result.err != nil:
-			case time.Until(time.UnixMilli(expiryMS)) > cluster.RenewalPeriod:
+			case !cluster.IsRenewalDue(time.UnixMilli(startMS), time.UnixMilli(expiryMS)):
 				fmt.Fprintf(console.Out, "the certificate of replica %d is valid until %s\n", index, formatTime(expiryMS))
 			default:
 				failures = append(failures, session.rotateCertificate(ctx, index))
@@ -134,14 +135,44 @@ func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err 
 			return err
 		}
 	}
-	return c.changeManifest(ctx, console, func(session *adminSession) error {
-		if err := session.ReplaceReplica(c.Replica, endpoints); err != nil {
+	return c.useSession(console, func(session *adminSession) error {
+		held, _, err := session.reconcileManifest(ctx, false)
+		if err != nil {
+			return err
+		}
+		// The first check changes nothing if it fails. The second covers a replica that fails meanwhile.
+		if err := c.checkRevocationQuorum(session.Manifest, func(index int) bool { return held[index] != nil }); err != nil {
+			return err
+		}
+		err = session.ReplaceReplica(c.Replica, endpoints, func() error {
+			results := session.installManifest(ctx)
+			return c.checkRevocationQuorum(session.Manifest, func(index int) bool { return results[index].err == nil })
+		})
+		if err != nil {
 			return err
 		}
 		printReplicaDirectory(console, session.Directory, c.Replica)
 		session.isReplacing = true
 		return session.sendManifest(ctx)
 	})
+}
+
+// checkRevocationQuorum refuses a replacement after which the replicas that have not answered could form a second cluster.
+func (c *replaceReplicaCommand) checkRevocationQuorum(manifest *cluster.Manifest, hasAnswered func(index int) bool) error {
+	answerCount := 0
+	for index := range manifest.Replicas {
+		if index != c.Replica && hasAnswered(index) {
+			answerCount++
+		}
+	}
+	if answerCount >= manifest.GetRevocationQuorum() {
+		return nil
+	}
+	return fmt.Errorf("replica %d is not replaced: %d of the other replicas answer, and %d must. The rest could return "+
+		"as a second cluster, which would confirm tags that this one lacks.\nStart or reconnect them, and repeat this "+
+		"command. If they are lost for good, make sure that they cannot start again, stop the survivors, take "+
+		"`fenmark admin offline-backup` of each, and run `fenmark admin restore` with the newest; its --replica gives "+
+		"new addresses", c.Replica, answerCount, manifest.GetRevocationQuorum())
 }
 
 type fieldAddressesCommand struct{ clusterFlag }

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"strconv"
 	"time"
@@ -37,6 +38,9 @@ func createIdentity(template *x509.Certificate, lifetime time.Duration, issuer *
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-clockAllowance), time.Now().Add(lifetime)
+	if template.IsCA { // It must be able to issue valid certificates after a correction of the clock.
+		template.NotBefore = time.Unix(0, 0)
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return nil, err
@@ -68,6 +72,10 @@ func issueIdentity(authority *tls.Certificate, replica int, apiAddress string, m
 	host, _, err := net.SplitHostPort(apiAddress)
 	if err != nil {
 		return nil, "", err
+	}
+	if now := time.Now(); now.After(authority.Leaf.NotAfter) {
+		return nil, "", fmt.Errorf("the certificate authority expired on %s, and this machine's date is %s: correct the clock, "+
+			"or rotate the authority", authority.Leaf.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: client.ServerName(replica), SerialNumber: strconv.FormatUint(manifestVersion, 10)},

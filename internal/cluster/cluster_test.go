@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fenmark.example/fenmark/api/client"
@@ -62,7 +63,7 @@ func TestExistingDataIsNeverReplaced(t *testing.T) {
 	directory := clustertest.Initialize(t, 1, "")
 	_, err := cluster.Initialize(directory.Path, cluster.Spec{})
 	expectInputError(t, err, "not empty")
-	expectInputError(t, directory.ReplaceReplica(0, cluster.Endpoints{}), "replica-0", "exists")
+	expectInputError(t, directory.ReplaceReplica(0, cluster.Endpoints{}, nil), "replica-0", "exists")
 	replica := clustertest.Load(t, directory, 0)
 	backup, err := cluster.ParseBackup("backup", cluster.EncodeBackup(replication.Snapshot{Index: 1, Term: 1}, replica, time.Now(), true))
 	check(t, err)
@@ -152,6 +153,26 @@ func TestReservedPortRefusesConnectionsUntilBound(t *testing.T) {
 func TestReplacementCannotTakeAnotherReplicasAddress(t *testing.T) {
 	directory := clustertest.Initialize(t, 3, "")
 	check(t, os.RemoveAll(directory.ReplicaDirectory(0)))
-	expectInputError(t, directory.ReplaceReplica(0, directory.Manifest.Replicas[1].Endpoints), "replica 1")
-	check(t, directory.ReplaceReplica(0, directory.Manifest.Replicas[0].Endpoints))
+	expectInputError(t, directory.ReplaceReplica(0, directory.Manifest.Replicas[1].Endpoints, nil), "replica 1")
+	if err := directory.ReplaceReplica(0, cluster.Endpoints{}, func() error { return os.ErrDeadlineExceeded }); err == nil {
+		t.Error("a replacement succeeds although its manifest was not delivered")
+	}
+	// This needs the failed attempt to have left no directory.
+	check(t, directory.ReplaceReplica(0, directory.Manifest.Replicas[0].Endpoints, func() error { return nil }))
+}
+
+func TestReplicaRefusesACertificateFromAClockThatIsAhead(t *testing.T) {
+	directory, issuedAt := clustertest.Initialize(t, 1, ""), time.Now().AddDate(5, 0, 0)
+	replica := clustertest.Load(t, directory, 0)
+	var identity []byte
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(issuedAt)) // The fake clock starts in 2000.
+		var err error
+		identity, err = directory.AddCertificate(0)
+		check(t, err)
+	})
+	check(t, directory.Save())
+	_, err := replica.InstallManifest(directory.Manifest.Marshal())
+	check(t, err)
+	expectInputError(t, replica.InstallIdentity(identity), "correct the clock")
 }

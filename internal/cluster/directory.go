@@ -151,17 +151,25 @@ func (s *Spec) check(path string) error {
 		return input.Errorf(path, "the replica count is %d, expected 1 to %d", len(s.Replicas), replication.MaxReplicas)
 	}
 	s.buildConfig(0, nil).check(problems, s.Model, len(s.Replicas))
+	var endpoints []Endpoints
+	for _, replica := range s.Replicas {
+		endpoints = append(endpoints, replica.Listen)
+	}
+	checkReplicaEndpoints(problems, endpoints)
+	return problems.Err()
+}
+
+func checkReplicaEndpoints(problems *input.Error, replicas []Endpoints) {
 	users := map[string]int{}
-	for index, replica := range s.Replicas {
-		replica.Listen.check(problems, fmt.Sprintf("replica %d", index))
-		for _, address := range []string{replica.Listen.API, replica.Listen.Peer, replica.Listen.Field + "/udp"} {
+	for index, endpoints := range replicas {
+		endpoints.check(problems, fmt.Sprintf("replica %d", index))
+		for _, address := range []string{endpoints.API, endpoints.Peer, endpoints.Field + "/udp"} {
 			if other, used := users[address]; used {
 				problems.Addf("replicas %d and %d both use the address %q", other, index, address)
 			}
 			users[address] = index
 		}
 	}
-	return problems.Err()
 }
 
 // Open reads the cluster directory at path.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -18,31 +19,45 @@ const (
 	ExpiryWarningPeriod = 90 * day
 )
 
-// RecordPeerCertificate notes the expiry of a verified peer's certificate. It is a
+// RecordPeerCertificate notes a verified peer's certificate. It is a
 // tls.Config.VerifyConnection that always returns nil.
 func (r *Replica) RecordPeerCertificate(state tls.ConnectionState) error {
-	r.peerExpiries.Store(FormatSerial(state.PeerCertificates[0]), state.PeerCertificates[0].NotAfter)
+	r.peerCertificates.Store(FormatSerial(state.PeerCertificates[0]), state.PeerCertificates[0])
 	return nil
 }
 
-// GetCertificateExpiry returns when the certificate of the replica with that index
-// expires. isKnown is false for a peer that has not presented an accepted one.
-func (r *Replica) GetCertificateExpiry(index int) (expiry time.Time, isKnown bool) {
+// GetCertificate returns the certificate of the replica with that index, or nil for a peer that has not presented an accepted one.
+func (r *Replica) GetCertificate(index int) (certificate *x509.Certificate) {
 	if index == r.Config.Index {
-		return r.Identity().Leaf.NotAfter, true
+		return r.Identity().Leaf
 	}
 	for _, serial := range r.Manifest().Replicas[index].Certificates {
-		if recorded, exists := r.peerExpiries.Load(serial); exists {
-			expiry, isKnown = recorded.(time.Time), true
+		if recorded, exists := r.peerCertificates.Load(serial); exists {
+			certificate = recorded.(*x509.Certificate)
 		}
 	}
-	return expiry, isKnown
+	return certificate
 }
 
-// CheckAuthorityExpiry returns an error if the authority cannot issue a certificate that outlasts RenewalPeriod.
-func (d *Directory) CheckAuthorityExpiry() error {
-	if expiry := d.authority.Leaf.NotAfter; time.Until(expiry) < RenewalPeriod {
-		return fmt.Errorf("the certificate authority is valid only until %s: rotate it, starting with `fenmark admin authority add`", expiry.Format(time.DateOnly))
+// IsRenewalDue reports that a certificate with this validity period expires within RenewalPeriod, or is not valid yet.
+func IsRenewalDue(start, expiry time.Time) bool {
+	return time.Until(expiry) <= RenewalPeriod || time.Until(start) > 0
+}
+
+// checkValidityPeriod refuses a new certificate that browsers with this machine's clock would refuse.
+func checkValidityPeriod(certificate *x509.Certificate) error {
+	if now := time.Now(); now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
+		return fmt.Errorf("the certificate is valid from %s to %s, and the replica's date is %s: correct the clock that is wrong",
+			certificate.NotBefore.Format(time.DateOnly), certificate.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
+	}
+	return nil
+}
+
+// CheckAuthorityValidity returns an error if the authority cannot issue a certificate that outlasts RenewalPeriod.
+func (d *Directory) CheckAuthorityValidity() error {
+	if authority := d.authority.Leaf; IsRenewalDue(authority.NotBefore, authority.NotAfter) {
+		return fmt.Errorf("the certificate authority is valid only from %s until %s: if this machine's clock is right, rotate it, "+
+			"starting with `fenmark admin authority add`", authority.NotBefore.Format(time.DateOnly), authority.NotAfter.Format(time.DateOnly))
 	}
 	return nil
 }

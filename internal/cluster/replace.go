@@ -14,8 +14,9 @@ import (
 
 // ReplaceReplica writes a new directory, with no data, for the replica with that
 // index, and saves a manifest that no longer accepts the old one's certificate.
-// Empty endpoints keep the replica's addresses.
-func (d *Directory) ReplaceReplica(index int, endpoints Endpoints) error {
+// Empty endpoints keep the replica's addresses. It calls deliverManifest after the save,
+// and discards the new directory if that fails: see GetRevocationQuorum.
+func (d *Directory) ReplaceReplica(index int, endpoints Endpoints, deliverManifest func() error) error {
 	if err := d.Manifest.checkReplicaIndex(index); err != nil {
 		return input.Errorf(d.Path, "%v", err)
 	}
@@ -35,8 +36,13 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints) error {
 		}
 		d.Manifest.Replicas[index].Endpoints = endpoints
 	}
-	return d.stageReplicas([]*Config{config}, func() error { return nil })
+	return d.stageReplicas([]*Config{config}, deliverManifest)
 }
+
+// GetRevocationQuorum returns how many other replicas must store the revocation of one before its replacement may exist.
+// Every majority with the revoked replica then includes one that refuses it. A replacement counts toward the
+// next quorum only because its own was reached, so no series of replacements leaves a second majority behind.
+func (m *Manifest) GetRevocationQuorum() int { return (len(m.Replicas) + 1) / 2 }
 
 // stageReplicas writes the directories of the configured replicas, calls complete to add their data, and
 // only then gives them their names. So an interruption leaves no partial directory that could be installed.
@@ -57,6 +63,21 @@ func (d *Directory) stageReplicas(configs []*Config, complete func() error) erro
 		}
 	}
 	return errors.Join(err, os.RemoveAll(stagingPath))
+}
+
+// MoveReplicas gives every replica new addresses, for a Restore. name labels errors.
+func (m *Manifest) MoveReplicas(name string, endpoints []Endpoints) error {
+	problems := &input.Error{File: name}
+	if checkReplicaEndpoints(problems, endpoints); len(endpoints) != len(m.Replicas) {
+		problems.Addf("the address count is %d, expected %d", len(endpoints), len(m.Replicas))
+	}
+	if err := problems.Err(); err != nil {
+		return err
+	}
+	for index := range m.Replicas {
+		m.Replicas[index].Endpoints = endpoints[index]
+	}
+	return nil
 }
 
 // Restore writes a new directory for every replica, with backup as its state.

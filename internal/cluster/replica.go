@@ -31,9 +31,9 @@ type Replica struct {
 	authorities atomic.Pointer[authoritySet]
 	manifest    atomic.Pointer[Manifest]
 	identity    atomic.Pointer[tls.Certificate]
-	// peerExpiries maps the serial number of each certificate that a peer has presented to its expiry.
-	peerExpiries sync.Map
-	agreement    agreementState
+	// peerCertificates holds each *x509.Certificate that a peer has presented, by its serial number.
+	peerCertificates sync.Map
+	agreement        agreementState
 }
 
 // LoadReplica reads and checks the replica directory at path.
@@ -157,7 +157,7 @@ func (r *Replica) InstallIdentity(data []byte) error {
 	defer r.installMutex.Unlock()
 	identity, err := parseIdentity(data)
 	if err == nil {
-		err = r.checkIdentity(identity)
+		err = cmp.Or(checkValidityPeriod(identity.Leaf), r.checkIdentity(identity))
 	}
 	if err != nil {
 		return input.Errorf("identity", "%v", err)

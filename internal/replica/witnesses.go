@@ -92,12 +92,19 @@ func (r *Replica) describeRecoveryObstacle() string {
 		return fmt.Sprintf("restarted within a bare majority, and %d of the required %d witness controllers answer: start the other replicas, or repair the radio",
 			obstacle.HeardCount, obstacle.RequiredCount)
 	case replication.AwaitsEntry:
-		name := fmt.Sprintf("at address %d", obstacle.Witness.Address)
-		if sw := r.Model().FindSwitchAt(int(obstacle.Witness.Address)); sw != grid.None {
-			name = r.Model().Switches[sw].ID
-		}
 		return fmt.Sprintf("controller %s has witnessed entry %d of term %d, which no running replica holds: start the other replicas, or restore a backup; "+
-			"if that controller served another cluster, revoke it and restart the replicas", name, obstacle.Witness.Index, obstacle.Witness.Term)
+			"if that controller served another cluster, revoke it and restart the replicas", r.nameWitness(obstacle.Witness), obstacle.Witness.Index, obstacle.Witness.Term)
+	case replication.IsReplaced:
+		return fmt.Sprintf("cluster replaced: controller %s obeys a cluster that was restored later, so stop every replica of "+
+			"this one; if there is no such cluster, check the clock and restore again, or revoke that controller and restart "+
+			"the replicas", r.nameWitness(obstacle.Witness))
 	}
 	return ""
+}
+
+func (r *Replica) nameWitness(witness replication.Witness) string {
+	if sw := r.Model().FindSwitchAt(int(witness.Address)); sw != grid.None {
+		return r.Model().Switches[sw].ID
+	}
+	return fmt.Sprintf("at address %d", witness.Address)
 }

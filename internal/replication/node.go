@@ -154,21 +154,22 @@ type Status struct {
 
 // Node is one replica of the group. It is not safe for concurrent use.
 type Node struct {
-	config     Config
-	logger     *slog.Logger
-	random     *rand.Rand
-	now        time.Duration
-	raft       *raft.RawNode
-	log        *memoryLog
-	peers      []peer // includes this replica
-	election   election
-	recovery   recovery
-	disk       diskState
-	latency    latencyTracker
-	proofs     proofState
-	clockGap   clockGap
-	securing   securingState
-	divergence divergenceState
+	config      Config
+	logger      *slog.Logger
+	random      *rand.Rand
+	now         time.Duration
+	raft        *raft.RawNode
+	log         *memoryLog
+	peers       []peer // includes this replica
+	election    election
+	recovery    recovery
+	disk        diskState
+	latency     latencyTracker
+	proofs      proofState
+	clockGap    clockGap
+	securing    securingState
+	divergence  divergenceState
+	restoreSign *restoreSign
 	// conflicts has, for each term, the highest position that contradicted the log.
 	conflicts []position
 	// snapshotSkips accompanied the last snapshot that Raft accepted.
@@ -330,6 +331,7 @@ func (n *Node) advance() error {
 		return err
 	}
 	n.acceptProof()
+	n.stopIfReplaced()
 	n.checkCaughtUp()
 	n.compactIfDue()
 	return nil

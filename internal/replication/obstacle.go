@@ -14,12 +14,14 @@ const (
 	AwaitsEntry
 	// HasDiverged means that the leader, or a candidate, has continued without entries that this replica has committed.
 	HasDiverged
+	// IsReplaced means that a controller obeys a cluster that was restored from a backup after this one began.
+	IsReplaced
 )
 
 // Obstacle is the reason for which a recovering replica takes part in no election.
 type Obstacle struct {
 	Kind ObstacleKind
-	// HeardCount and RequiredCount belong to AwaitsWitnesses, and Witness to AwaitsEntry.
+	// HeardCount and RequiredCount belong to AwaitsWitnesses, and Witness to AwaitsEntry and IsReplaced.
 	HeardCount, RequiredCount int
 	Witness                   Witness
 }
@@ -30,6 +32,8 @@ func (n *Node) FindObstacle() Obstacle {
 	_, longest, _ := n.summarizeReports()
 	longest.advanceTo(n.log.getLast())
 	switch heardCount := n.countAnswers(members); {
+	case r.isReplaced:
+		return Obstacle{Kind: IsReplaced, Witness: r.highestWitness}
 	case n.isContradicted():
 		return Obstacle{Kind: HasDiverged}
 	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:

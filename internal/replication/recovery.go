@@ -40,6 +40,8 @@ type recovery struct {
 	isFirstStart bool
 	isLost       bool // a loss of data is certain
 	hasJoined    bool
+	// isReplaced means that highestWitness is from a later restore. The replica then never joins again in this boot.
+	isReplaced bool
 	// provedFrom is when the replica's votes begin to count as proved.
 	provedFrom time.Duration
 	// isTrusted means that the log holds everything the replica ever acknowledged.
@@ -129,7 +131,7 @@ func (n *Node) leaveGroup() {
 func (n *Node) advanceRecovery() {
 	r := &n.recovery
 	r.deadline = never
-	if r.isTrusted {
+	if r.isTrusted || r.isReplaced {
 		return
 	}
 	r.deadline = n.now + probeInterval

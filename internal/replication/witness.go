@@ -71,7 +71,7 @@ func (n *Node) CheckWitness(witness Witness) {
 	if r := &n.recovery; r.acceptsWitnesses() && r.committed.isBehind(witnessed) {
 		r.committed, r.highestWitness = witnessed, witness
 	}
-	if !n.contradictsLog(witnessed) {
+	if n.observeRestoreSign(witness); !n.contradictsLog(witnessed) {
 		return
 	}
 	n.reportHistoryConflict("controller", witnessed)
@@ -84,7 +84,8 @@ func (n *Node) CheckWitness(witness Witness) {
 
 // IsWitnessRelevant reports whether ObserveWitness or CheckWitness would change anything. Concurrent calls of it are safe.
 func (n *Node) IsWitnessRelevant(term, index uint64) bool {
-	return n.recovery.acceptsWitnesses() || n.now < n.recovery.pollUntil || n.contradictsLog(position{term, index})
+	r, witnessed := &n.recovery, position{term, index}
+	return r.acceptsWitnesses() || n.now < r.pollUntil || n.contradictsLog(witnessed) || n.mayFollowRestore(witnessed)
 }
 
 func (r *recovery) acceptsWitnesses() bool { return !r.isTrusted && r.provedFrom == never }

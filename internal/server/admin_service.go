@@ -47,6 +47,7 @@ func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.Get
 		ManifestVersion:         manifest.Version,
 		CertificateSerial:       cluster.FormatSerial(certificate),
 		CertificateExpiryUnixMs: certificate.NotAfter.UnixMilli(),
+		CertificateStartUnixMs:  certificate.NotBefore.UnixMilli(),
 		KeyGenerations:          state.keyGenerations,
 		ManifestSecured:         state.logged.IsSecured && slices.Index(manifest.ListDigests(), state.logged.Digest) == 0,
 		LoggedManifestDigest:    state.logged.Digest,

@@ -46,17 +46,22 @@ func (s *Server) listAlarms() []*fenmarkv1.Alarm {
 
 func (s *Server) listCertificateAlarms() (alarms []*fenmarkv1.Alarm) {
 	for index := range s.directory.Manifest().Replicas {
-		expiry, isKnown := s.directory.GetCertificateExpiry(index)
-		if !isKnown || time.Until(expiry) > cluster.ExpiryWarningPeriod {
+		certificate := s.directory.GetCertificate(index)
+		if certificate == nil {
 			continue
 		}
-		priority, verb := fenmarkv1.Alarm_PRIORITY_MEDIUM, "expires"
-		if time.Now().After(expiry) {
-			priority, verb = fenmarkv1.Alarm_PRIORITY_HIGH, "expired"
+		priority, verb, date := fenmarkv1.Alarm_PRIORITY_HIGH, "expired", certificate.NotAfter
+		switch {
+		case time.Until(certificate.NotBefore) > 0:
+			verb, date = "becomes valid only", certificate.NotBefore
+		case time.Until(date) > cluster.ExpiryWarningPeriod:
+			continue
+		case time.Until(date) > 0:
+			priority, verb = fenmarkv1.Alarm_PRIORITY_MEDIUM, "expires"
 		}
 		alarms = append(alarms, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("certificate/", index), Priority: priority, Kind: "certificate_expiry",
-			Text:       fmt.Sprintf("The certificate of replica %d %s on %s.", index, verb, expiry.Format(time.DateOnly)),
+			Text:       fmt.Sprintf("The certificate of replica %d %s on %s.", index, verb, date.Format(time.DateOnly)),
 			NextAction: advice.Advise("Run `fenmark admin renew-certificates`."),
 		})
 	}

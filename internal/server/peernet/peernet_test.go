@@ -77,7 +77,7 @@ func TestReplicaThatMissedARotationRejoins(t *testing.T) {
 	directory := clustertest.Initialize(t, 2, "")
 	outdated := clustertest.Load(t, directory, 1)
 	check(t, os.RemoveAll(directory.ReplicaDirectory(0)))
-	check(t, directory.ReplaceReplica(0, clustertest.Reserve(t)))
+	check(t, directory.ReplaceReplica(0, clustertest.Reserve(t), func() error { return nil }))
 	a, b := startNode(t, clustertest.Load(t, directory, 0)), startNode(t, outdated)
 	expectDelivery(t, a, b, []byte("new certificate"))
 	expectDelivery(t, b, a, []byte("new address"))
