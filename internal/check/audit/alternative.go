@@ -168,6 +168,7 @@ func (r *replay) proposeTests(kind string, segment grid.SegmentIndex, test attem
 // switches in which a line test by the switch onto target could have ended unreported.
 func (r *replay) listPossibleTestTimes(index grid.SwitchIndex, target grid.SegmentIndex, loss *episode, dead interval) []time.Duration {
 	closeTime, supply := r.getCloseTime(index), r.model.Switches[index].Across(target)
+	commandLifetime := r.getCommandLifetime(index)
 	noStatus, noRadio := r.timeline.switches[index].noStatus, r.timeline.switches[index].noRadio
 	times := []time.Duration{dead.end}
 	for _, period := range slices.Concat(noStatus, noRadio) {

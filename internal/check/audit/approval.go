@@ -70,7 +70,8 @@ func (r *replay) isApproved(move automaticMove) bool {
 		}
 		unusedCount := len(slices.DeleteFunc(slices.Clone(a.plan.Steps), func(other trace.SwitchPosition) bool { return other != step }))
 		for _, earlier := range r.history.listMovesBetween(move.index, a.sentAt, r.now) {
-			if r.personMoves[earlier] && earlier.T > a.answeredAt && !r.isUnreportedByHand(earlier, commandT) {
+			if r.personMoves[earlier] && earlier.T > a.answeredAt &&
+				!r.isUnreportedByHand(earlier, r.getAdmissionTime(move.index, move.Record)) {
 				return false
 			}
 			if earlier.Plan == move.Plan && earlier.Position == step.Position {

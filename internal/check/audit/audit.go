@@ -89,6 +89,8 @@ type runData struct {
 	summary  *Summary
 	// hasLineTest is what each switch has in the plant, which can differ from the model.
 	hasLineTest []bool
+	// hasWorseRadio marks the substations with a radio setting that is worse than its default.
+	hasWorseRadio []bool
 }
 
 func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record, summary *Summary) *runData {
@@ -97,18 +99,10 @@ func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record,
 		records = trace.Merge(records)
 	}
 	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary, hasLineTest: s.ResolveLineTests(model)}
+	run.hasWorseRadio = findWorseRadios(model, s)
 	run.history = buildHistory(model, records)
 	run.timeline = buildTimeline(run)
 	return run
-}
-
-// hasReferenceRadio reports whether no radio setting is worse than its default.
-func (d *runData) hasReferenceRadio() bool {
-	actual, reference := d.scenario.Radio, scenario.Default().Radio
-	return actual.UplinkMS.Median <= reference.UplinkMS.Median && actual.UplinkMS.P99 <= reference.UplinkMS.P99 &&
-		actual.PeerMS.Median <= reference.PeerMS.Median && actual.PeerMS.P99 <= reference.PeerMS.P99 &&
-		actual.Loss <= reference.Loss && actual.Duplicate <= reference.Duplicate &&
-		actual.CoherenceMS <= reference.CoherenceMS && actual.CollectorKbitS >= reference.CollectorKbitS
 }
 
 func countRecords(d *runData) {

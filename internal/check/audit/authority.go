@@ -8,8 +8,15 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// commandLifetime is how long after its admission a command may start.
-const commandLifetime = 2 * time.Second
+// getCommandLifetime returns how long after its admission a command may start at the switch.
+func (d *runData) getCommandLifetime(index grid.SwitchIndex) time.Duration {
+	return d.scenario.GetCommandLifetime(d.model.Substations[d.model.Switches[index].Substation].ID)
+}
+
+// getAdmissionTime returns the earliest time at which the command in record may have been admitted.
+func (d *runData) getAdmissionTime(index grid.SwitchIndex, record *trace.Record) time.Duration {
+	return d.getCommandTime(index, record) - d.getCommandLifetime(index)
+}
 
 func (d *runData) getCloseTime(index grid.SwitchIndex) time.Duration {
 	return d.model.Switches[index].GetCloseTime(scenario.Milliseconds(d.scenario.Switching.CloseMS))
@@ -53,9 +60,10 @@ func (r *replay) checkEpoch(index grid.SwitchIndex, record *trace.Record) {
 }
 
 func (r *replay) checkMajority(index grid.SwitchIndex, record *trace.Record) {
-	allowance, commandT := commandLifetime+r.getCloseTime(index), r.getCommandTime(index, record)
+	allowance, commandT := r.getCommandLifetime(index)+r.getCloseTime(index), r.getCommandTime(index, record)
 	lost := r.timeline.majority.lost.getSuffix(r.now)
-	if len(lost) > 0 && r.now >= lost[0].start+allowance && !r.timeline.majority.couldCommit(commandT-commandLifetime, commandT) {
+	if len(lost) > 0 && r.now >= lost[0].start+allowance &&
+		!r.timeline.majority.couldCommit(r.getAdmissionTime(index, record), commandT) {
 		r.summary.addViolation(NoMajorityNoClose, r.now, []string{record.Switch}, "switch %q closed or tested a line %.3f s after the majority was lost; the limit is %g s",
 			record.Switch, (r.now - lost[0].start).Seconds(), allowance.Seconds())
 	}

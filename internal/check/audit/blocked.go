@@ -76,7 +76,7 @@ func (r *replay) scheduleRecheck(o *outage) {
 		return
 	}
 	period := recheckPeriod
-	if o.unblocked > stormRestoreLimit {
+	if o.unblocked > r.scenario.GetRestoreLimit() {
 		period = lateRecheckPeriod
 	}
 	o.isRecheckScheduled = true

@@ -56,9 +56,10 @@ func (r *replay) handleEnergization(e *episode) {
 			r.endOperatorHolds(segment, h, e)
 		}
 	}
+	unreported := r.listUnreportedMoves(r.now - r.getCommandLifetime(e.root))
 	for _, segment := range e.segments {
 		state := &r.segments[segment]
-		state.energizedAt, state.supplyingMoves = r.now, r.listSupplyingMoves(segment)
+		state.energizedAt, state.supplyingMoves = r.now, r.listSupplyingMoves(segment, unreported)
 		r.endOutage(segment, e.record)
 		if slices.ContainsFunc(state.faults, (*fault).isGone) {
 			r.discardGoneFaults(segment)
@@ -94,7 +95,8 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 
 // newFailedTest returns a test of tested that failed at time t, in the trace or in another history.
 func (r *replay) newFailedTest(t time.Duration, tested *tree) *failedTest {
-	return &failedTest{t, tested, slices.DeleteFunc(r.listUnreportedMoves(t), func(move *manualMove) bool {
+	unreported := r.listUnreportedMoves(t - r.getCommandLifetime(tested.root))
+	return &failedTest{t, tested, slices.DeleteFunc(unreported, func(move *manualMove) bool {
 		return move.t > t || !slices.ContainsFunc(r.model.Switches[move.index].Segments[:], tested.contains)
 	})}
 }

@@ -14,7 +14,6 @@ import (
 const (
 	isolateLimit       = 3 * time.Second
 	singleRestoreLimit = 30 * time.Second
-	stormRestoreLimit  = 60 * time.Second
 	tagLimit           = 10 * time.Second
 	// includedOpenTime is the longest open_ms that isolateLimit allows for.
 	includedOpenTime = time.Second
@@ -47,18 +46,21 @@ func (r *replay) finishFaults() {
 			Bus: f.bus, FaultT: f.start.Seconds(), TripT: min(f.trippedAt, end).Seconds(), IsolateS: (end - f.start).Seconds(),
 			IsIsolated: isIsolated, IsShown: f.isShown(), IsLocated: r.isLocated(f), IsSingle: r.isSingle(f.start, end),
 		}
-		r.summary.FaultSamples = append(r.summary.FaultSamples, sample)
 		if !isIsolated {
 			r.summary.FaultsNotIsolated++
 		}
+		if sample.IsShown && end-f.start > f.getIsolationLimit() && r.hasReferenceRadio(f.boundary...) {
+			r.checkLateIsolation(f, sample)
+		}
+		if !r.isInMeasuredPeriod(min(f.trippedAt, end)) {
+			continue
+		}
+		r.summary.FaultSamples = append(r.summary.FaultSamples, sample)
 		if isIsolated || sample.IsShown {
 			all = append(all, end-f.start)
 		}
 		if sample.IsLocated {
 			located = append(located, end-f.start)
-		}
-		if sample.IsShown && end-f.start > f.getIsolationLimit() && r.hasReferenceRadio() {
-			r.checkLateIsolation(f, sample)
 		}
 	}
 	r.summary.IsolateS, r.summary.IsolateLocatedS = summarize(all), summarize(located)
@@ -95,19 +97,24 @@ func (r *replay) lacksGrantByModelEdit(index grid.SwitchIndex, segment grid.Segm
 	})
 }
 
-func (r *replay) getRestorationLimit(o *outage) time.Duration {
-	if o.trip == nil && r.isSingle(o.start, o.end) {
-		return singleRestoreLimit
+// getRestorationLimit returns the limit of promise 6 on the outage, and whether that promise applies to it.
+// The radio is that of the switches around the segments that lost supply with it, and of its last path.
+func (r *replay) getRestorationLimit(o *outage) (limit time.Duration, isPromised bool) {
+	isSingle := o.trip == nil && r.isSingle(o.start, o.end) ||
+		o.trip != nil && o.trip.cause != nil && o.trip.cause.isShown() && r.isSingle(o.trip.cause.start, o.end)
+	hasReferenceRadio := o.hasReferenceRadio && r.hasReferenceRadio(o.path...)
+	switch {
+	case !hasReferenceRadio && r.scenario.RestoreLimitS != 0:
+		return r.scenario.GetRestoreLimit(), true
+	case isSingle:
+		return singleRestoreLimit, hasReferenceRadio
 	}
-	if o.trip != nil && o.trip.cause != nil && o.trip.cause.isShown() && r.isSingle(o.trip.cause.start, o.end) {
-		return singleRestoreLimit
-	}
-	return stormRestoreLimit
+	return r.scenario.GetRestoreLimit(), hasReferenceRadio
 }
 
 func (r *replay) checkRestorationTime(o *outage) {
-	limit := r.getRestorationLimit(o)
-	if o.unblocked-o.undecidable <= limit || !r.hasReferenceRadio() {
+	limit, isPromised := r.getRestorationLimit(o)
+	if o.unblocked-o.undecidable <= limit || !isPromised {
 		return
 	}
 	id, measure, outcome := r.model.SegmentID(o.segment), "restore_s", "was restored"
@@ -123,9 +130,6 @@ func (r *replay) checkRestorationTime(o *outage) {
 
 // checkTagConfirmations checks that each tag is confirmed in time when nothing has failed.
 func checkTagConfirmations(d *runData) {
-	if !d.hasReferenceRadio() {
-		return
-	}
 	confirmations := map[string][]time.Duration{}
 	for i := range d.records {
 		if record := &d.records[i]; record.Type == trace.TypeTagConfirmed {
@@ -141,7 +145,8 @@ func checkTagConfirmations(d *runData) {
 		event := &d.scenario.Events[index]
 		period := d.timeline.getScheduledInterval(index, event)
 		deadline := period.start + tagLimit
-		if event.Type != scenario.Tag || deadline >= min(d.end, period.end) || failedSet.overlaps(period.start, deadline) {
+		if event.Type != scenario.Tag || deadline >= min(d.end, period.end) || failedSet.overlaps(period.start, deadline) ||
+			!d.hasReferenceRadioAround(d.model.GetSegmentOfBus(event.Bus)) {
 			continue
 		}
 		if !slices.ContainsFunc(confirmations[event.Bus], func(t time.Duration) bool { return t >= period.start && t <= deadline }) {

@@ -231,7 +231,9 @@ func (r *replay) getSegmentHold(segment grid.SegmentIndex) *hold {
 
 // checkHolds checks promise 8: an automatic close neither undoes a person's open, nor energizes what that de-energized.
 func (r *replay) checkHolds(index grid.SwitchIndex, record *trace.Record) {
-	if h := r.switches[index].hold; h.isStanding() && record.CommandT >= h.getBindingTime() && (h.isByHand() || !r.isCoveredByReturn(index, record)) {
+	lifetime := r.getCommandLifetime(index)
+	if h := r.switches[index].hold; h.isStanding() && record.CommandT >= h.getBindingTime(lifetime) &&
+		(h.isByHand() || !r.isCoveredByReturn(index, record)) {
 		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
 			"plan %s closed switch %q, which was opened by hand or by an operator at t=%.3f and not released", record.Plan, record.Switch, h.opened.T.Seconds())
 		return
@@ -240,9 +242,10 @@ func (r *replay) checkHolds(index grid.SwitchIndex, record *trace.Record) {
 	if target == grid.None {
 		return
 	}
-	for _, segment := range r.collectComponent(target, r.undoMoves(r.listUnreportedMoves(record.CommandT))) {
+	for _, segment := range r.collectComponent(target, r.undoMoves(r.listUnreportedMoves(record.CommandT-lifetime))) {
 		h := r.getSegmentHold(segment)
-		if h.isStanding() && h.opened != nil && (record.CommandT >= h.getBindingTime() || record.CommandT >= h.opened.T && r.isUnexplained(h)) {
+		if h.isStanding() && h.opened != nil &&
+			(record.CommandT >= h.getBindingTime(lifetime) || record.CommandT >= h.opened.T && r.isUnexplained(h, lifetime)) {
 			r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
 				"plan %s energized segment %q, which a person de-energized through switch %q at t=%.3f and did not release",
 				record.Plan, r.model.SegmentID(segment), h.opened.Switch, h.opened.T.Seconds())
@@ -252,7 +255,7 @@ func (r *replay) checkHolds(index grid.SwitchIndex, record *trace.Record) {
 }
 
 // getBindingTime returns the earliest start of a close that the open of h forbids, whatever else may explain the outage.
-func (h *hold) getBindingTime() time.Duration {
+func (h *hold) getBindingTime(commandLifetime time.Duration) time.Duration {
 	if h.opened.Cause == trace.CauseCommand {
 		return h.opened.T
 	}
@@ -260,7 +263,7 @@ func (h *hold) getBindingTime() time.Duration {
 }
 
 // isUnexplained reports an open by hand whose island has had no trip and no commanded interruption that was unreported then, and none since.
-func (r *replay) isUnexplained(h *hold) bool {
+func (r *replay) isUnexplained(h *hold, commandLifetime time.Duration) bool {
 	return h.isByHand() && !slices.ContainsFunc(h.island, func(segment grid.SegmentIndex) bool {
 		return slices.ContainsFunc(r.segments[segment].episodes, func(e *episode) bool {
 			return e.record.Position == trace.Open && e.record.Cause != trace.CauseManual && r.findReportTime(e.root, e.record.T)+commandLifetime >= h.opened.T

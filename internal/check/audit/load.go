@@ -11,8 +11,8 @@ import (
 const (
 	// measurementDelay is the time allowed for heartbeats to report a fall of the load.
 	measurementDelay = 10 * time.Second
-	// maxAdmissionAge is the time allowed from the admission of a close until its switch takes the command.
-	maxAdmissionAge = 3 * time.Second
+	// admissionSlack is the time allowed from the admission of a close until its lifetime begins.
+	admissionSlack = time.Second
 )
 
 // coldLoad is the multiplier of one re-energization, which applies until end.

@@ -43,32 +43,39 @@ func (d *runData) findReportTime(index grid.SwitchIndex, t time.Duration) time.D
 	return reportedAt
 }
 
-// listUnreportedMoves returns the moves by hand that can exempt a close that starts at commandT.
-func (r *replay) listUnreportedMoves(commandT time.Duration) (moves []*manualMove) {
+// listUnreportedMoves returns the moves by hand that can exempt a close whose lifetime began at admittedAt.
+func (r *replay) listUnreportedMoves(admittedAt time.Duration) (moves []*manualMove) {
 	for _, move := range r.manualMoves {
-		if commandT < move.reportedAt+commandLifetime {
+		if admittedAt < move.reportedAt {
 			moves = append(moves, move)
 		}
 	}
 	return moves
 }
 
-// isUnreportedByHand reports a move by hand that can exempt a command that starts at commandT.
-func (d *runData) isUnreportedByHand(move *trace.Record, commandT time.Duration) bool {
-	return move.Cause == trace.CauseManual && commandT < d.findReportTime(d.model.SwitchByID[move.Switch], move.T)+commandLifetime
+// isUnreportedByHand reports a move by hand that can exempt a command whose lifetime began at admittedAt.
+func (d *runData) isUnreportedByHand(move *trace.Record, admittedAt time.Duration) bool {
+	return move.Cause == trace.CauseManual && admittedAt < d.findReportTime(d.model.SwitchByID[move.Switch], move.T)
 }
 
-// listSupplyingMoves returns the unreported closes by hand between a live segment and its source.
-func (r *replay) listSupplyingMoves(segment grid.SegmentIndex) []*manualMove {
-	return slices.DeleteFunc(r.listUnreportedMoves(r.now), func(move *manualMove) bool {
-		return !move.isClose || !slices.Contains(r.listSupplyPath(segment), move.index)
-	})
+// listSupplyingMoves returns the closes among moves that lie between a live segment and its source.
+func (r *replay) listSupplyingMoves(segment grid.SegmentIndex, moves []*manualMove) (supplying []*manualMove) {
+	if len(moves) == 0 {
+		return nil
+	}
+	path := r.listSupplyPath(segment)
+	for _, move := range moves {
+		if move.isClose && slices.Contains(path, move.index) {
+			supplying = append(supplying, move)
+		}
+	}
+	return supplying
 }
 
-// isExempt reports whether only unreported moves by hand give a close that
-// started at commandT its hazard: find returns none without one of them, or without all.
-func (r *replay) isExempt(commandT time.Duration, find func(*variant) *hazard) bool {
-	moves := r.listUnreportedMoves(commandT)
+// isExempt reports whether only unreported moves by hand give a close whose
+// lifetime began at admittedAt its hazard: find returns none without one of them, or without all.
+func (r *replay) isExempt(admittedAt time.Duration, find func(*variant) *hazard) bool {
+	moves := r.listUnreportedMoves(admittedAt)
 	for i := range moves {
 		if find(r.undoMoves(moves[i:i+1])) == nil {
 			return true
@@ -91,7 +98,7 @@ func (r *replay) undoMoves(moves []*manualMove) *variant {
 
 // reportHazard adds a violation for the hazard that find returns in the real state, unless the close in record is exempt.
 func (r *replay) reportHazard(kind Kind, index grid.SwitchIndex, record *trace.Record, find func(*variant) *hazard) {
-	if h := find(&variant{}); h != nil && !r.isExempt(r.getCommandTime(index, record), find) {
+	if h := find(&variant{}); h != nil && !r.isExempt(r.getAdmissionTime(index, record), find) {
 		r.summary.addViolation(kind, r.now, h.elements, "%s", h.message)
 	}
 }

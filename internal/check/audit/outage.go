@@ -16,6 +16,8 @@ type outage struct {
 	isMeasured bool
 	// hold is nil unless an operator or a crew is responsible for the segment being dead.
 	hold *hold
+	// hasReferenceRadio: each switch around the segments that lost supply with this one has that radio.
+	hasReferenceRadio bool
 
 	// blockedBy is the reason, apart from the majority, why the segment is blocked; "" if none.
 	blockedBy string
@@ -32,19 +34,25 @@ type outage struct {
 	restoredBy *trace.Record // nil if the run ended first
 }
 
-func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, h *hold) {
-	state := &r.segments[segment]
-	state.lostSupply = true
-	state.outage = &outage{
-		segment: segment, start: r.now, accountedAt: r.now, trip: tripped,
-		isMeasured:  len(state.faults) == 0 && h == nil,
-		isEvaluated: r.isSelected(len(r.outages), segment),
+// beginOutages begins an outage like template for each of the segments that have just lost supply from source.
+func (r *replay) beginOutages(lost []grid.SegmentIndex, source grid.SourceIndex, template outage) {
+	template.start, template.accountedAt, template.hasReferenceRadio = r.now, r.now, r.hasReferenceRadioAround(lost...)
+	for _, segment := range lost {
+		state, o := &r.segments[segment], new(template)
+		state.lostSupply, state.lastSource, state.outage = true, source, o
+		o.segment, o.isMeasured = segment, len(state.faults) == 0 && o.hold == nil
+		o.isEvaluated = r.isSelected(len(r.outages), segment)
+		if o.hold != nil {
+			o.hold = new(*o.hold)
+		}
+		r.outages = append(r.outages, o)
+		r.watchers.enqueue(segment)
 	}
-	if h != nil {
-		state.outage.hold = new(*h)
-	}
-	r.outages = append(r.outages, state.outage)
-	r.watchers.enqueue(segment)
+}
+
+// isInMeasuredPeriod reports whether an outage that began at time start gives samples.
+func (d *runData) isInMeasuredPeriod(start time.Duration) bool {
+	return d.scenario.MeasureFromS == 0 || start.Seconds() >= d.scenario.MeasureFromS
 }
 
 // accountOutage adds the time since the last call, if the segment was not blocked in it.
@@ -79,6 +87,10 @@ func (r *replay) finishOutages() {
 		if !o.isMeasured {
 			continue
 		}
+		r.checkRestorationTime(o)
+		if !r.isInMeasuredPeriod(o.start) {
+			continue
+		}
 		if o.trip != nil && o.restoredBy != nil && !o.trip.isRepairedBefore(o.end) {
 			outageTimes = append(outageTimes, o.end-o.start)
 		}
@@ -91,7 +103,6 @@ func (r *replay) finishOutages() {
 		} else {
 			transferTimes = append(transferTimes, o.unblocked)
 		}
-		r.checkRestorationTime(o)
 		r.summary.OutageSamples = append(r.summary.OutageSamples, r.makeOutageSample(o))
 	}
 	r.summary.RestoreS, r.summary.OutageS, r.summary.TransferS = summarize(restoreTimes), summarize(outageTimes), summarize(transferTimes)

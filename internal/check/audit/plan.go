@@ -72,7 +72,8 @@ func (p *planEvidence) checkMoves(d *runData) {
 		}
 		isFinal := len(p.sightings) > 0 && p.sightings[len(p.sightings)-1].State == trace.PlanApplied
 		dueAt := d.timeline.majority.unreachable.findGapEnd(move.T, appliedLimit)
-		if !isFinal && (dueAt >= d.end || d.mayLoseCommittedEntry(interval{move.CommandT - commandLifetime, dueAt})) {
+		admittedAt := d.getAdmissionTime(d.model.SwitchByID[move.Switch], move)
+		if !isFinal && (dueAt >= d.end || d.mayLoseCommittedEntry(interval{admittedAt, dueAt})) {
 			continue
 		}
 		problem := "which has no such step"

@@ -83,7 +83,7 @@ func checkQueries(d *runData) {
 		d.summary.addViolation(FreshOrRefused, d.end, nil, "members of a majority refused %d of %d queries outside failure transitions; the limit is %d%%",
 			c.refusals.refused, c.refusals.total, maxRefusedPercent)
 	}
-	if c.unknownSettled.exceedsLimit() && d.hasReferenceRadio() {
+	if c.unknownSettled.exceedsLimit() {
 		d.summary.addViolation(FreshOrRefused, d.end, nil, "%d of %d states of operable switches were unknown outside failure transitions; the limit is %d%%",
 			c.unknownSettled.refused, c.unknownSettled.total, maxRefusedPercent)
 	}
@@ -106,7 +106,7 @@ func (c *queryCheck) checkPositions(query *trace.Record, isCounted bool) {
 		index := c.model.SwitchByID[entry.Switch]
 		if !c.timeline.switches[index].inoperable.overlaps(query.SentT, query.T) {
 			c.unknownAll.add(entry.Position == trace.Unknown)
-			if isCounted {
+			if isCounted && c.hasReferenceRadio(index) {
 				c.unknownSettled.add(entry.Position == trace.Unknown)
 			}
 		}

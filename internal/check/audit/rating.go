@@ -212,7 +212,8 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 
 // checkRatingsAfterClose checks promise 3 on the close that has just made the energization e.
 func (r *replay) checkRatingsAfterClose(e *episode) {
-	if r.wasForecastWrong(forecastTooLow, e.record.CommandT, maxAdmissionAge) {
+	admittedAt := r.getAdmissionTime(e.root, e.record)
+	if r.wasForecastWrong(forecastTooLow, e.record.CommandT, r.getCommandLifetime(e.root)+admissionSlack) {
 		r.switches[e.root].isLoadExempt = true
 		return
 	}
@@ -225,8 +226,8 @@ func (r *replay) checkRatingsAfterClose(e *episode) {
 		}
 		return nil
 	}
-	r.switches[e.root].isLoadExempt = r.isExempt(e.record.CommandT, findLaterOverload) && findLaterOverload(&variant{}) != nil
-	if len(r.manualMoves) == 0 || len(r.listUnreportedMoves(e.record.CommandT)) > 0 {
+	r.switches[e.root].isLoadExempt = r.isExempt(admittedAt, findLaterOverload) && findLaterOverload(&variant{}) != nil
+	if len(r.manualMoves) == 0 || len(r.listUnreportedMoves(admittedAt)) > 0 {
 		return
 	}
 	// This close was admitted with every move by hand known, so it answers for its whole feeder.

@@ -36,7 +36,9 @@ func (r *replay) reorderMove(a *alternative, index grid.SwitchIndex, t time.Dura
 // reorderRepairs makes each repair of segments precede the added fault in a, if it followed that fault's start,
 // and either preceded the trip or test at time t, or followed it so soon that its report could overtake that event's.
 func (r *replay) reorderRepairs(a *alternative, segments []grid.SegmentIndex, t time.Duration) {
-	window := scenario.Milliseconds(r.scenario.Radio.UplinkMS.P99) + GetOrderingWindow(r.scenario)
+	substation := r.model.Switches[r.model.Segments[segments[0]].Switches[0]].Substation
+	radio := r.scenario.Radio.ResolveSubstation(r.model.Substations[substation].ID)
+	window := scenario.Milliseconds(radio.UplinkMS.P99) + GetOrderingWindow(r.scenario)
 	a.earlierRepairs = slices.DeleteFunc(slices.Clone(segments), func(segment grid.SegmentIndex) bool {
 		repairedAt := max(r.segments[segment].repairedAt, r.segments[segment].repairReportedAt)
 		return repairedAt < a.addedFault.start || (repairedAt > t+window && !r.isCutOffAcrossMajorityLoss(segment, interval{t + window, repairedAt}))

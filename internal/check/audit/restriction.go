@@ -20,7 +20,7 @@ type restriction struct {
 
 // appliesTo reports whether a command was certainly released under the restriction. An
 // epoch and a write's version are positions in one log. Without a version, only time proves the order.
-func (x *restriction) appliesTo(epoch uint64, commandT time.Duration) bool {
+func (x *restriction) appliesTo(epoch uint64, commandT, commandLifetime time.Duration) bool {
 	isLater := commandT > x.answeredAt+commandLifetime || (x.version != 0 && epoch > x.version && commandT >= x.sentAt)
 	return isLater && commandT < x.mayEndAt
 }
@@ -42,13 +42,13 @@ func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record,
 	r.checkReturnScope(index, record)
 	move := automaticMove{Record: record, index: index, isClose: record.Position != trace.Open, supplier: grid.None}
 	if len(affected) > 0 {
-		reported := r.undoMoves(r.listUnreportedMoves(r.getCommandTime(index, record)))
+		reported := r.undoMoves(r.listUnreportedMoves(r.getAdmissionTime(index, record)))
 		intended := r.collectComponent(affected[0], reported)
 		move.affected = slices.DeleteFunc(slices.Clone(affected), func(segment grid.SegmentIndex) bool { return !slices.Contains(intended, segment) })
 		_, move.supplier = r.findSupplyIn(reported, r.model.Switches[index].Across(affected[0]))
 	}
 	for _, x := range r.timeline.operations.restrictions {
-		if !x.appliesTo(record.Epoch, r.getCommandTime(index, record)) {
+		if !x.appliesTo(record.Epoch, r.getCommandTime(index, record), r.getCommandLifetime(index)) {
 			continue
 		}
 		if reason := r.explainRestriction(x.event, move); reason != "" {

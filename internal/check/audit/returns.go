@@ -53,7 +53,9 @@ func (r *replay) isCoveredByReturn(index grid.SwitchIndex, record *trace.Record)
 		}
 		isOnFeeder := slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool { return r.model.Segments[side].Feeder == request.feeder })
 		return (isOnFeeder || !r.personMoves[r.history.moves[index][period-1]]) &&
-			!slices.ContainsFunc(r.history.listMovesBetween(index, request.answeredAt, r.now), func(move *trace.Record) bool { return !r.isUnreportedByHand(move, commandT) })
+			!slices.ContainsFunc(r.history.listMovesBetween(index, request.answeredAt, r.now), func(move *trace.Record) bool {
+				return !r.isUnreportedByHand(move, r.getAdmissionTime(index, record))
+			})
 	})
 }
 

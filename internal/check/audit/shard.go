@@ -57,7 +57,8 @@ func newMeasuringReplay(d *runData) *replay {
 // are late or stranded, and fills in their undecidability. Most runs have none.
 func (r *replay) measureUndecidable() {
 	isCandidate := func(o *outage) bool {
-		return o.isEvaluated && ((o.isMeasured && o.unblocked > r.getRestorationLimit(o)) || (o.restoredBy == nil && o.blockedBy == ""))
+		limit, _ := r.getRestorationLimit(o)
+		return o.isEvaluated && ((o.isMeasured && o.unblocked > limit) || (o.restoredBy == nil && o.blockedBy == ""))
 	}
 	if !slices.ContainsFunc(r.outages, isCandidate) {
 		return

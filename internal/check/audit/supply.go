@@ -204,10 +204,7 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hol
 	for _, f := range loss.faults {
 		f.loopMisses = nil
 	}
-	for _, segment := range lost {
-		r.segments[segment].lastSource = source
-		r.beginOutage(segment, loss.trip, h)
-	}
+	r.beginOutages(lost, source, outage{trip: loss.trip, hold: h})
 	r.holdUnorderedLoss(loss)
 	return lost
 }

@@ -147,7 +147,7 @@ func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 // findUnexemptHazard is findHazard for a close that starts now, or nil if only unreported moves by hand make it unsafe.
 func (r *replay) findUnexemptHazard(closing attempt, v *variant) *hazard {
 	h := r.findHazard(closing, v)
-	if h != nil && r.isExempt(r.now, func(withoutMoves *variant) *hazard {
+	if h != nil && r.isExempt(r.now-r.getCommandLifetime(closing.index), func(withoutMoves *variant) *hazard {
 		combined := *v
 		combined.positions, combined.undone = withoutMoves.positions, withoutMoves.undone
 		maps.Copy(combined.positions, v.positions)
@@ -202,7 +202,9 @@ func (s *safeSearch) findTesterUpstream(closer int) (attempt, bool) {
 // for a dead close of pathSwitches[closer] and its own close. No supervisor can rule out that one of the two commands starts at the end of its lifetime.
 func (s *safeSearch) isRetestWithinLimits(tester grid.SwitchIndex, target grid.SegmentIndex, closer int) bool {
 	interrupted := s.buildTree(tester, target, func(index grid.SwitchIndex) bool { return s.switches[index].closed })
-	duration := commandLifetime + s.getCloseTime(s.pathSwitches[closer]) + s.getCloseTime(tester)
+	closing := s.pathSwitches[closer]
+	duration := max(s.getCommandLifetime(closing), s.getCommandLifetime(tester)) +
+		s.getCloseTime(closing) + s.getCloseTime(tester)
 	return s.checkPrefixAfter(interruption{interrupted.segments, duration}, len(s.pathGroups)) == nil
 }
 
