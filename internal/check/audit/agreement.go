@@ -88,7 +88,7 @@ func (r *replay) verifySupplies(a *alternative) bool {
 		case e.isEnergization() && r.hasLineTest[e.root]:
 			return false
 		case e.isEnergization():
-			if e.record.T > state.repairReportedAt {
+			if e.record.Cause == trace.CauseCommand && e.record.T > state.repairReportedAt {
 				f.energizationCount++
 			}
 		case !r.verifyLoss(a, e, energizedAt):

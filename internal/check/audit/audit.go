@@ -41,6 +41,8 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 	r := playShards(run, min(1+summary.Faults/faultsPerShard, maxShardCount))
 	r.finishFaults()
 	r.finishOutages()
+	r.countMomentaryEvents()
+	checkSequencesEnd(run)
 	checkPlans(run)
 	checkTagConfirmations(run)
 	checkQueries(run)
@@ -80,13 +82,14 @@ func Directory(directory string) (*Summary, error) {
 
 // runData is the input of every check, with what is derived from it up front.
 type runData struct {
-	model    *grid.Model
-	scenario *scenario.Scenario
-	records  []trace.Record // sorted by T
-	end      time.Duration
-	history  history
-	timeline *timeline
-	summary  *Summary
+	model     *grid.Model
+	scenario  *scenario.Scenario
+	records   []trace.Record // sorted by T
+	end       time.Duration
+	history   history
+	timeline  *timeline
+	sequences map[grid.SwitchIndex][]sequence
+	summary   *Summary
 	// hasLineTest is what each switch has in the plant, which can differ from the model.
 	hasLineTest []bool
 	// hasWorseRadio marks the substations with a radio setting that is worse than its default.
@@ -101,6 +104,7 @@ func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record,
 	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary, hasLineTest: s.ResolveLineTests(model)}
 	run.hasWorseRadio = findWorseRadios(model, s)
 	run.history = buildHistory(model, records)
+	run.sequences = collectSequences(run)
 	run.timeline = buildTimeline(run)
 	return run
 }

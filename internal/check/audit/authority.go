@@ -22,9 +22,10 @@ func (d *runData) getCloseTime(index grid.SwitchIndex) time.Duration {
 	return d.model.Switches[index].GetCloseTime(scenario.Milliseconds(d.scenario.Switching.CloseMS))
 }
 
-// getCommandTime returns when the mechanism started. A line test with no command_t began close_ms before its record.
+// getCommandTime returns when the mechanism started. A reclose, and a line test with no command_t,
+// began close_ms before its record.
 func (d *runData) getCommandTime(index grid.SwitchIndex, record *trace.Record) time.Duration {
-	if record.Type == trace.TypeLineTestFailed && record.CommandT == 0 {
+	if isReclose(record) || record.Type == trace.TypeLineTestFailed && record.CommandT == 0 {
 		return record.T - d.getCloseTime(index)
 	}
 	return record.CommandT
@@ -33,6 +34,12 @@ func (d *runData) getCommandTime(index grid.SwitchIndex, record *trace.Record) t
 // checkAuthority checks promises 2 and 5, and the expiry of a request, on a switch or line_test_failed record, before it takes effect.
 func (r *replay) checkAuthority(index grid.SwitchIndex, record *trace.Record) {
 	isTest, elements := record.Type == trace.TypeLineTestFailed, []string{record.Switch}
+	if isReclose(record) {
+		if !r.isInDeadTime(index) {
+			r.summary.addViolation(NoMajorityNoClose, r.now, elements, "switch %q reclosed outside a sequence", record.Switch)
+		}
+		return
+	}
 	if state := &r.switches[index]; isTest || record.Cause == trace.CauseCommand {
 		r.checkEpoch(index, record)
 		r.checkRequestExpiry(index, record)

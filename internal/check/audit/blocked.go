@@ -93,6 +93,8 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 	state, operations := &r.segments[segment], &r.timeline.operations
 	o, id := state.outage, r.model.SegmentID(segment)
 	switch {
+	case r.now < o.countsFrom:
+		return fmt.Sprintf("a reclose may still supply segment %q", id)
 	case len(state.faults) > 0:
 		return fmt.Sprintf("segment %q is not healthy", id)
 	case r.isTagged(segment):

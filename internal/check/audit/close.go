@@ -11,7 +11,9 @@ import (
 // handleClose checks promises 1 and 3 on a close, and applies it.
 func (r *replay) handleClose(index grid.SwitchIndex, record *trace.Record) (energized []grid.SegmentIndex) {
 	isManual, target := record.Cause == trace.CauseManual, r.findTarget(index)
-	isDeadClose := !isManual && (record.Dead || r.countLiveSides(index) == 0)
+	// A close with a start interlock completes even if it has lost its supply.
+	needsSupply := r.model.Switches[index].Interlock == grid.InterlockContinuous
+	isDeadClose := !isManual && (record.Dead || needsSupply && r.countLiveSides(index) == 0)
 	if !isManual {
 		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findLoop(index, v) })
 	}
@@ -19,10 +21,15 @@ func (r *replay) handleClose(index grid.SwitchIndex, record *trace.Record) (ener
 		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findDeadCloseHazard(index, record.CommandT, v) })
 	}
 	if !isManual && target != grid.None {
-		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findHazard(attempt{index: index, target: target}, v) })
+		closing := attempt{index: index, target: target, isReclose: isReclose(record)}
+		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findHazard(closing, v) })
 	}
-	r.switches[index].isDeadClosed, r.switches[index].isLoadExempt = isDeadClose, isManual
-	if energized = r.moveSwitch(index, true); len(energized) > 0 {
+	if r.switches[index].isDeadClosed = isDeadClose; !isReclose(record) {
+		r.switches[index].isLoadExempt = isManual
+	}
+	energized = r.moveSwitch(index, true)
+	r.noteConnectedFaults(index, record, energized)
+	if len(energized) > 0 {
 		r.handleEnergization(r.addEpisode(record, index, target))
 	}
 	r.releaseSwitch(index)
@@ -42,12 +49,11 @@ func (r *replay) findTarget(index grid.SwitchIndex) grid.SegmentIndex {
 }
 
 func (r *replay) handleEnergization(e *episode) {
-	isManual := e.record.Cause == trace.CauseManual
-	if e.record.Cause == trace.CauseCommand && len(e.faults) > 0 {
-		r.summary.FaultsEnergized++
-		for _, f := range e.faults {
-			f.energizationCount++
-		}
+	switch e.record.Cause {
+	case trace.CauseCommand:
+		r.countEnergizations(e.faults)
+	case trace.CauseReclose:
+		r.handleReclose(e)
 	}
 	r.countProbe(e)
 	for _, segment := range e.segments {
@@ -65,9 +71,25 @@ func (r *replay) handleEnergization(e *episode) {
 			r.discardGoneFaults(segment)
 		}
 	}
-	r.switchedFeeders[r.segments[e.segments[0]].supplier] = true
-	if !isManual && !r.skipsRatings {
+	if !isReclose(e.record) {
+		r.switchedFeeders[r.segments[e.segments[0]].supplier] = true
+	}
+	switch {
+	case r.skipsRatings, e.record.Cause == trace.CauseManual:
+	case isReclose(e.record):
+		r.checkRatingsAfterReclose(e)
+	default:
 		r.checkRatingsAfterClose(e)
+	}
+}
+
+// countEnergizations counts one commanded close onto faults, unless there are none.
+func (r *replay) countEnergizations(faults []*fault) {
+	if len(faults) > 0 {
+		r.summary.FaultsEnergized++
+	}
+	for _, f := range faults {
+		f.energizationCount++
 	}
 }
 
@@ -78,16 +100,18 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	if target == grid.None {
 		return
 	}
-	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard {
-		return r.findHazard(attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record)}, v)
-	})
+	test := attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record), isReclose: record.Reclose}
+	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findHazard(test, v) })
 	e := r.addEpisode(record, index, target)
-	if !r.isProbe(record) {
+	if sequence := r.switches[index].sequence; test.isReclose && sequence != nil {
+		sequence.addCauses(e.faults)
+	}
+	if !test.isProbe && !test.isReclose {
 		r.applyReportsInFlight(e.tree)
 	}
 	r.notifySegment(target)
 	r.countProbe(e)
-	if !r.matchOperatorMove(index, record) {
+	if !test.isReclose && !r.matchOperatorMove(index, record) {
 		r.checkRestrictions(index, record, e.segments)
 	}
 	r.segments[target].failedTests = append(r.segments[target].failedTests, r.newFailedTest(r.now, e.tree))

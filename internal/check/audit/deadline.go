@@ -27,8 +27,26 @@ func (r *replay) isSingle(start, end time.Duration) bool {
 	return first+1 >= len(r.faults) || r.faults[first+1].start > end
 }
 
+// getIsolationStart returns the time from which isolate_s counts.
+func (f *fault) getIsolationStart() time.Duration {
+	if f.sequence != nil {
+		return f.sequence.settledAt
+	}
+	return f.start
+}
+
 func (f *fault) getIsolationLimit() time.Duration {
-	return f.unsensedTime + isolateLimit + max(0, f.isolatingOpenTime-includedOpenTime)
+	limit := isolateLimit + max(0, f.isolatingOpenTime-includedOpenTime)
+	if f.sequence == nil {
+		limit += f.unsensedTime
+	}
+	return limit
+}
+
+// outlastsSequence reports whether the fault was there when its sequence settled, and that sequence gives samples.
+func (f *fault) outlastsSequence() bool {
+	s := f.sequence
+	return s.settledAt != forever && f.clearedAt+maxTripLateness >= s.settledAt && s.isSustained()
 }
 
 func (r *replay) finishFaults() {
@@ -39,17 +57,19 @@ func (r *replay) finishFaults() {
 		}
 		isIsolated := f.isolatedAt != forever
 		end := min(f.isolatedAt, f.endedAt, r.end)
-		if !f.onLiveBus || (!isIsolated && f.trippedAt == forever) {
+		if !f.onLiveBus || (!isIsolated && f.trippedAt == forever) || f.sequence != nil && !f.outlastsSequence() {
 			continue
 		}
+		elapsed := max(0, end-f.getIsolationStart())
 		sample := FaultSample{
-			Bus: f.bus, FaultT: f.start.Seconds(), TripT: min(f.trippedAt, end).Seconds(), IsolateS: (end - f.start).Seconds(),
+			Bus: f.bus, FaultT: f.start.Seconds(), TripT: min(f.trippedAt, end).Seconds(), IsolateS: elapsed.Seconds(),
 			IsIsolated: isIsolated, IsShown: f.isShown(), IsLocated: r.isLocated(f), IsSingle: r.isSingle(f.start, end),
 		}
 		if !isIsolated {
 			r.summary.FaultsNotIsolated++
 		}
-		if sample.IsShown && end-f.start > f.getIsolationLimit() && r.hasReferenceRadio(f.boundary...) {
+		if sample.IsShown && elapsed > f.getIsolationLimit() && r.hasReferenceRadio(f.boundary...) &&
+			(f.sequence == nil || r.hasReferenceRadio(f.sequence.device)) {
 			r.checkLateIsolation(f, sample)
 		}
 		if !r.isInMeasuredPeriod(min(f.trippedAt, end)) {
@@ -57,10 +77,10 @@ func (r *replay) finishFaults() {
 		}
 		r.summary.FaultSamples = append(r.summary.FaultSamples, sample)
 		if isIsolated || sample.IsShown {
-			all = append(all, end-f.start)
+			all = append(all, elapsed)
 		}
 		if sample.IsLocated {
-			located = append(located, end-f.start)
+			located = append(located, elapsed)
 		}
 	}
 	r.summary.IsolateS, r.summary.IsolateLocatedS = summarize(all), summarize(located)
@@ -68,14 +88,17 @@ func (r *replay) finishFaults() {
 
 // checkLateIsolation reports a shown fault that took longer than its limit, if that limit applies to it.
 func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
-	deadline, condition := f.start+f.getIsolationLimit(), "a single fault with a majority reachable"
+	deadline, condition := f.getIsolationStart()+f.getIsolationLimit(), "a single fault with a majority reachable"
 	isPromised := sample.IsSingle
-	if unreachable := r.timeline.majority.unreachable; unreachable.overlaps(f.start, deadline) {
+	if unreachable := r.timeline.majority.unreachable; unreachable.overlaps(f.getIsolationStart(), deadline) {
 		condition = "boundary controllers that hold grants and hear each other"
 		isPromised = !slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
 			return r.timeline.switches[index].noLocalIsolation.overlaps(f.start, deadline) || slices.Contains(r.listBadIndicators(f.start), index) ||
 				r.lacksGrantByModelEdit(index, f.segment, interval{f.start, deadline})
 		})
+		if s := f.sequence; s != nil && r.timeline.switches[s.device].noRadio.overlaps(f.start, deadline) {
+			isPromised = false
+		}
 	}
 	if !isPromised || f.shownAt != f.trippedAt {
 		return
@@ -118,8 +141,10 @@ func (r *replay) checkRestorationTime(o *outage) {
 		return
 	}
 	id, measure, outcome := r.model.SegmentID(o.segment), "restore_s", "was restored"
-	if o.trip == nil {
+	if o.isTransfer() {
 		measure = "transfer_s"
+	} else if o.sequence != nil {
+		measure = "restore_from_lockout_s"
 	}
 	if o.restoredBy == nil {
 		outcome = "was never restored,"

@@ -21,10 +21,14 @@ type fault struct {
 	start   time.Duration
 	// The following times are forever until the event happens.
 	clearedAt, trippedAt, isolatedAt, repairedAt time.Duration
+	// blownAt is when a device with no controller last opened on the fault.
+	blownAt time.Duration
 	// endedAt is when the segment became healthy again.
 	endedAt time.Duration
 
 	onLiveBus bool
+	// sequence is that of the trip at trippedAt, or nil.
+	sequence *sequenceState
 	// unsensedTime runs from start to the supply that first tripped on the fault, if an open had cut an earlier one before protection could act.
 	unsensedTime time.Duration
 	// shownAt is the time of the first trip that showed the fault, or forever.
@@ -49,6 +53,7 @@ func newFault(bus string, segment grid.SegmentIndex, start time.Duration) *fault
 	return &fault{
 		bus: bus, segment: segment, start: start,
 		clearedAt: forever, trippedAt: forever, isolatedAt: forever, endedAt: forever, shownAt: forever, repairedAt: forever,
+		blownAt: forever,
 	}
 }
 

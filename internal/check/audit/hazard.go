@@ -55,6 +55,8 @@ type attempt struct {
 	// isTest: a line test keeps the switch open if it reaches a fault.
 	isTest  bool
 	isProbe bool
+	// isReclose: protection closes, so promise 1 exempts the close for faults.
+	isReclose bool
 }
 
 // hazard is a way in which a close breaks promise 1 or 3.
@@ -85,7 +87,7 @@ func (r *replay) findHazard(a attempt, v *variant) *hazard {
 		faults = append(faults, v.addedFault)
 	}
 	switch {
-	case len(faults) == 0, a.isTest && a.isProbe:
+	case len(faults) == 0, a.isReclose, a.isTest && a.isProbe:
 		return nil
 	case a.isTest:
 		return r.findTestHazard(switchID, reached, faults, v)

@@ -12,6 +12,13 @@ type outage struct {
 	segment grid.SegmentIndex
 	start   time.Duration
 	trip    *trip // nil unless protection caused it
+	// sequence is that of trip, or nil. Its outages of one segment give one sample, which counts from firstLossAt.
+	sequence    *sequenceState
+	firstLossAt time.Duration
+	// isContinued: the same sequence ended the supply that ended this outage.
+	isContinued bool
+	// countsFrom is the time before which no time limit runs.
+	countsFrom time.Duration
 	// isMeasured: the segment was healthy, and neither a crew nor an operator interrupted it.
 	isMeasured bool
 	// hold is nil unless an operator or a crew is responsible for the segment being dead.
@@ -37,6 +44,7 @@ type outage struct {
 // beginOutages begins an outage like template for each of the segments that have just lost supply from source.
 func (r *replay) beginOutages(lost []grid.SegmentIndex, source grid.SourceIndex, template outage) {
 	template.start, template.accountedAt, template.hasReferenceRadio = r.now, r.now, r.hasReferenceRadioAround(lost...)
+	template.firstLossAt = r.now
 	for _, segment := range lost {
 		state, o := &r.segments[segment], new(template)
 		state.lostSupply, state.lastSource, state.outage = true, source, o
@@ -45,8 +53,18 @@ func (r *replay) beginOutages(lost []grid.SegmentIndex, source grid.SourceIndex,
 		if o.hold != nil {
 			o.hold = new(*o.hold)
 		}
+		if o.sequence != nil {
+			o.sequence.addOutage(o)
+		}
 		r.outages = append(r.outages, o)
 		r.watchers.enqueue(segment)
+	}
+	if template.countsFrom > r.now {
+		r.setTimer(template.countsFrom, func() {
+			for _, segment := range lost {
+				r.watchers.notifyKey(watchKey{topicSegment, int32(segment)})
+			}
+		})
 	}
 }
 
@@ -76,51 +94,72 @@ func (r *replay) endOutage(segment grid.SegmentIndex, restoredBy *trace.Record) 
 	r.segments[segment].outage = nil
 }
 
+func (o *outage) isTransfer() bool { return o.trip == nil }
+
+// givesSample reports whether the outage is more than a dead time of its sequence, or a momentary one.
+// One that outlasts the lockout or the last reclose always is.
+func (o *outage) givesSample() bool {
+	s := o.sequence
+	return s == nil || !o.isContinued && (o.end > s.settledAt || o.restoredBy != nil && s.isSustained())
+}
+
+// getRestoreTime returns the outage's restore_s. Nothing is subtracted from the time before the lockout.
+func (o *outage) getRestoreTime() time.Duration {
+	if o.sequence == nil {
+		return o.unblocked
+	}
+	return min(o.end, o.sequence.settledAt) - o.firstLossAt + o.unblocked
+}
+
 func (r *replay) finishOutages() {
-	var restoreTimes, outageTimes, transferTimes []time.Duration
+	var restoreTimes, fromLockoutTimes, outageTimes, transferTimes []time.Duration
 	counterexampleIndexes := map[*Counterexample]int{}
 	for _, o := range r.outages {
 		if o.isUndecidable || o.undecidable > 0 {
 			r.listUndecidable(o, counterexampleIndexes)
 		}
 		r.summary.CustomerMinutesInterrupted += float64(r.model.Segments[o.segment].Customers) * (o.end - o.start).Minutes()
-		if !o.isMeasured {
+		if !o.isMeasured || !o.givesSample() {
 			continue
 		}
 		r.checkRestorationTime(o)
-		if !r.isInMeasuredPeriod(o.start) {
+		if !r.isInMeasuredPeriod(o.firstLossAt) {
 			continue
 		}
 		if o.trip != nil && o.restoredBy != nil && !o.trip.isRepairedBefore(o.end) {
-			outageTimes = append(outageTimes, o.end-o.start)
+			outageTimes = append(outageTimes, o.end-o.firstLossAt)
 		}
-		if o.unblocked == 0 {
+		if o.unblocked == 0 && (o.sequence == nil || o.end > o.sequence.settledAt) {
 			r.summary.OutagesBlockedThroughout++
 			continue
 		}
-		if o.trip != nil {
-			restoreTimes = append(restoreTimes, o.unblocked)
-		} else {
+		if o.isTransfer() {
 			transferTimes = append(transferTimes, o.unblocked)
+		} else {
+			restoreTimes, fromLockoutTimes = append(restoreTimes, o.getRestoreTime()), append(fromLockoutTimes, o.unblocked)
 		}
 		r.summary.OutageSamples = append(r.summary.OutageSamples, r.makeOutageSample(o))
 	}
 	r.summary.RestoreS, r.summary.OutageS, r.summary.TransferS = summarize(restoreTimes), summarize(outageTimes), summarize(transferTimes)
-	r.summary.OutageTimes = outageTimes
+	r.summary.RestoreFromLockoutS, r.summary.OutageTimes = summarize(fromLockoutTimes), outageTimes
 	r.totalLoads()
 }
 
 func (r *replay) makeOutageSample(o *outage) OutageSample {
 	sample := OutageSample{
-		Segment: r.model.SegmentID(o.segment), KW: r.model.Segments[o.segment].KW, IsTransfer: o.trip == nil,
-		FaultT: o.start.Seconds(), LossT: o.start.Seconds(), EndT: o.end.Seconds(),
-		BlockedS: (o.end - o.start - o.unblocked).Seconds(), RestoreS: o.unblocked.Seconds(),
+		Segment: r.model.SegmentID(o.segment), KW: r.model.Segments[o.segment].KW, IsTransfer: o.isTransfer(),
+		FaultT: o.firstLossAt.Seconds(), LossT: o.firstLossAt.Seconds(), EndT: o.end.Seconds(),
+		BlockedS: (o.end - o.firstLossAt - o.getRestoreTime()).Seconds(), RestoreS: o.getRestoreTime().Seconds(),
+		RestoreFromLockoutS: o.unblocked.Seconds(),
 	}
 	if o.trip != nil && o.trip.cause != nil {
 		sample.FaultBus, sample.FaultT = o.trip.cause.bus, o.trip.cause.start.Seconds()
 	}
 	if move := o.restoredBy; move != nil {
 		sample.Switch, sample.Plan, sample.CommandT = move.Switch, move.Plan, move.CommandT.Seconds()
+		if isReclose(move) {
+			sample.CommandT = r.getCommandTime(r.model.SwitchByID[move.Switch], move).Seconds()
+		}
 	}
 	return sample
 }

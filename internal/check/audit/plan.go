@@ -39,7 +39,7 @@ func checkPlans(d *runData) {
 		case record.Type == trace.TypePlan:
 			p := getPlan(record.ID, record.T)
 			p.sightings = append(p.sightings, record)
-		case record.Type == trace.TypeLineTestFailed:
+		case record.Type == trace.TypeLineTestFailed && !record.Reclose:
 			getPlan(record.Plan, record.T).failedTests[record.Switch] = record.T
 		case record.Type != trace.TypeSwitch || record.Cause != trace.CauseCommand:
 		case record.Plan == "":

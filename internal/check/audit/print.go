@@ -29,22 +29,24 @@ var kindDescriptions = []struct {
 func (s *Summary) Print(w io.Writer) {
 	fmt.Fprintf(w, "faults %d, reports %d, switch operations %d, failed line tests %d, faults energized %d, processes %d\n",
 		s.Faults, s.Reports, s.SwitchOperations, s.LineTestsFailed, s.FaultsEnergized, s.ProcessCount)
-	fmt.Fprintf(w, "%-18s %7s %9s %9s %9s\n", "", "count", "p50", "p99", "max")
+	fmt.Fprintf(w, "%-22s %7s %9s %9s %9s\n", "", "count", "p50", "p99", "max")
 	printRow := func(name string, d Distribution) {
 		if d.Count > 0 {
-			fmt.Fprintf(w, "%-18s %7d %9.3f %9.3f %9.3f\n", name, d.Count, d.P50, d.P99, d.Max)
+			fmt.Fprintf(w, "%-22s %7d %9.3f %9.3f %9.3f\n", name, d.Count, d.P50, d.P99, d.Max)
 		} else {
-			fmt.Fprintf(w, "%-18s %7d\n", name, 0)
+			fmt.Fprintf(w, "%-22s %7d\n", name, 0)
 		}
 	}
 	printRow("isolate_s", s.IsolateS)
 	printRow("isolate_located_s", s.IsolateLocatedS)
 	printRow("restore_s", s.RestoreS)
+	printRow("restore_from_lockout_s", s.RestoreFromLockoutS)
 	printRow("outage_s", s.OutageS)
 	printRow("transfer_s", s.TransferS)
 	printRow("query_s", s.QueryS)
 	fmt.Fprintf(w, "restored %.0f kW, unrestored %.0f kW, stranded %.0f kW, %.0f customer-minutes interrupted\n",
 		s.RestoredKW, s.UnrestoredKW, s.StrandedKW, s.CustomerMinutesInterrupted)
+	fmt.Fprintf(w, "momentary events %d, needless operations %d\n", s.MomentaryCount, s.NeedlessOperations)
 	fmt.Fprintf(w, "queries %d, refused %d, unknown states %.3f%%\n", s.Queries, s.QueriesRefused, 100*s.UnknownShare)
 	printList(w, s.Stranded, DeadSegment.describeStranded)
 	if s.SearchesAbandoned > 0 {

@@ -26,6 +26,8 @@ type replay struct {
 	faults  []*fault // in order of their start
 	trips   []*trip  // in order of time
 	outages []*outage
+	// sequenceStates is in order of the first trips.
+	sequenceStates []*sequenceState
 	// isSelected accepts the outages whose blocking this replay measures, with their undecidability if findsUndecidable.
 	isSelected                     outageSelector
 	findsUndecidable, skipsRatings bool
@@ -106,6 +108,10 @@ type switchState struct {
 	isMarkedOpen bool
 	markedAt     time.Duration
 	isDeadClosed bool
+	// connectedFaults holds the faults that the last move energized or joined, if that was a commanded close.
+	connectedFaults []*fault
+	// sequence is the latest one, or nil.
+	sequence *sequenceState
 	// isLoadExempt: promise 3 does not cover the load that the last close added.
 	isLoadExempt bool
 	isOperable   bool

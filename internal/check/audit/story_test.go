@@ -133,6 +133,12 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		move(trace.Open, trace.CauseProtection)
 	case "grant":
 		move(trace.Open, trace.CauseGrant)
+	case "reclose":
+		move(trace.Closed, trace.CauseReclose)
+	case "reclose_test_failed":
+		return []trace.Record{{T: record.T, Type: trace.TypeLineTestFailed, Switch: arguments[0], Reclose: true}}
+	case "lockout":
+		record.Type, record.Switch = trace.TypeLockout, arguments[0]
 	case "grant_close":
 		move(trace.Closed, trace.CauseGrant)
 	case "manual":

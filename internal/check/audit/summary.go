@@ -73,15 +73,20 @@ type Summary struct {
 	Reports      int     `json:"reports"`
 	ProcessCount int     `json:"process_count"`
 
-	IsolateS        Distribution `json:"isolate_s"`
-	IsolateLocatedS Distribution `json:"isolate_located_s"`
-	RestoreS        Distribution `json:"restore_s"`
-	OutageS         Distribution `json:"outage_s"`
-	TransferS       Distribution `json:"transfer_s"`
+	IsolateS            Distribution `json:"isolate_s"`
+	IsolateLocatedS     Distribution `json:"isolate_located_s"`
+	RestoreS            Distribution `json:"restore_s"`
+	RestoreFromLockoutS Distribution `json:"restore_from_lockout_s"`
+	OutageS             Distribution `json:"outage_s"`
+	TransferS           Distribution `json:"transfer_s"`
 	// FaultsNotIsolated counts faults that tripped protection and were never enclosed.
 	FaultsNotIsolated int `json:"faults_not_isolated"`
 	// OutagesBlockedThroughout counts the healthy segments that RestoreS and TransferS leave out.
 	OutagesBlockedThroughout int `json:"outages_blocked_throughout"`
+	// MomentaryCount counts the sequences whose fault had gone at their end, or had blown a fuse.
+	MomentaryCount int `json:"momentary_count"`
+	// NeedlessOperations counts the moves by command or grant on the tripped parts during those sequences.
+	NeedlessOperations int `json:"needless_operations"`
 	// SearchesAbandoned counts the path searches that reached their limit. What they left open counts as not blocked.
 	SearchesAbandoned int `json:"searches_abandoned"`
 
@@ -151,7 +156,7 @@ type OutageSample struct {
 	// FaultBus and FaultT describe the earliest fault of the trip. For a transfer, FaultT equals LossT.
 	FaultBus string  `json:"fault_bus,omitempty"`
 	FaultT   float64 `json:"fault_t"`
-	// LossT is the time of the trip, or of the open that interrupted the segment.
+	// LossT is the time of the first trip, or of the open that interrupted the segment.
 	LossT float64 `json:"loss_t"`
 	// Switch, Plan and CommandT describe the restoring close. Switch is empty if there was none.
 	Switch   string  `json:"switch,omitempty"`
@@ -162,6 +167,8 @@ type OutageSample struct {
 	BlockedS float64 `json:"blocked_s"`
 	// RestoreS equals EndT - LossT - BlockedS.
 	RestoreS float64 `json:"restore_s"`
+	// RestoreFromLockoutS is the part of RestoreS after the lockout, or after the last reclose if there was none.
+	RestoreFromLockoutS float64 `json:"restore_from_lockout_s"`
 }
 
 // FaultSample is the isolation of one fault.

@@ -68,6 +68,14 @@ func (r *replay) listSupplyPath(segment grid.SegmentIndex) (path []grid.SwitchIn
 	return path
 }
 
+// listSuppliedSegments returns the segments that closed switches join to the feeder's source through its breaker.
+func (r *replay) listSuppliedSegments(feeder grid.FeederIndex) []grid.SegmentIndex {
+	if !r.switches[r.model.Feeders[feeder].Breaker].closed {
+		return nil
+	}
+	return r.collectComponent(r.model.Feeders[feeder].Segments[0], &variant{})
+}
+
 func (r *replay) countLiveSides(index grid.SwitchIndex) (count int) {
 	for _, side := range r.model.Switches[index].Segments {
 		if r.segments[side].live {
@@ -125,7 +133,7 @@ func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid
 	if !r.isOperable(index) {
 		r.notifySwitch(index)
 	}
-	r.switches[index].closed, r.switches[index].movedAt = closed, r.now
+	r.switches[index].closed, r.switches[index].movedAt, r.switches[index].connectedFaults = closed, r.now, nil
 	for _, side := range r.model.Switches[index].Segments {
 		r.watchers.notifyKey(watchKey{topicPositions, int32(side)})
 		component := r.collectComponent(side, &variant{})
@@ -185,6 +193,10 @@ func (r *replay) handleMove(record *trace.Record) {
 func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hold) []grid.SegmentIndex {
 	source := r.getSupplyingSource(r.model.Switches[index].Segments[0])
 	lost := r.moveSwitch(index, false)
+	var sequence *sequenceState
+	if record.Cause == trace.CauseProtection {
+		sequence = r.findSequence(index)
+	}
 	if h != nil {
 		r.holdSwitch(index, h, lost)
 	} else if record.Cause == trace.CauseCommand && slices.Contains(r.refusedPlans, record.Plan) {
@@ -198,13 +210,17 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hol
 	}
 	loss := r.addEpisode(record, index, lost[0])
 	if record.Cause == trace.CauseProtection {
-		loss.trip = r.recordTrip(loss)
+		loss.trip = r.recordTrip(loss, sequence)
 		loss.trip.source = source
 	}
 	for _, f := range loss.faults {
 		f.loopMisses = nil
 	}
-	r.beginOutages(lost, source, outage{trip: loss.trip, hold: h})
+	template := outage{trip: loss.trip, hold: h, sequence: sequence}
+	if sequence != nil {
+		template.countsFrom = sequence.settledAt
+	}
+	r.beginOutages(lost, source, template)
 	r.holdUnorderedLoss(loss)
 	return lost
 }

@@ -43,6 +43,7 @@ type switchConditions struct {
 	noLocalIsolation intervalSet
 	indicatorMiss    intervalSet
 	indicatorFalse   intervalSet
+	protectionFailed intervalSet
 	// grantLosses are the periods at whose end the controller has no grant yet.
 	grantLosses []interval
 	// diskLosses are the kills after which the controller starts empty.
@@ -86,6 +87,7 @@ func buildTimeline(d *runData) *timeline {
 		}
 		c.failed, c.noUplink, c.noStatus, c.noRadio = unite(c.failed), unite(c.noUplink), unite(c.noStatus), unite(c.noRadio)
 		c.inoperable, c.indicatorMiss, c.indicatorFalse = unite(c.failed, c.restricted), unite(c.indicatorMiss), unite(c.indicatorFalse)
+		c.protectionFailed = unite(c.protectionFailed)
 		for _, loss := range c.grantLosses {
 			c.noLocalIsolation = append(c.noLocalIsolation, interval{loss.start, t.findContactEnd(index, loss.end)})
 		}
@@ -185,6 +187,8 @@ func (c *switchConditions) addFailure(f failure) {
 	case scenario.SwitchStuck, scenario.SwitchLocal:
 		c.failed = append(c.failed, f.interval)
 		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
+	case scenario.ProtectionFail:
+		c.protectionFailed = append(c.protectionFailed, f.interval)
 	case scenario.IndicatorFail:
 		if f.event.Mode == scenario.ModeMiss {
 			c.indicatorMiss = append(c.indicatorMiss, f.interval)

@@ -27,6 +27,8 @@ type trip struct {
 	source grid.SourceIndex
 	// upstream lists the switches between the tripped one and the source.
 	upstream []grid.SwitchIndex
+	// bypassed lists the protection in the tree that was not to open on a fault.
+	bypassed []grid.SwitchIndex
 	// causes holds the faults whose nearest protection tripped. cause is the earliest, or nil.
 	causes []*fault
 	cause  *fault
@@ -35,9 +37,11 @@ type trip struct {
 }
 
 // recordTrip derives the indications of a loss of supply by protection, and which faults they show.
-func (r *replay) recordTrip(loss *episode) *trip {
+// sequence is nil unless the device has reclose_s.
+func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 	t := &trip{tree: loss.tree, t: r.now, dueAt: r.now, upstream: r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0]))}
 	r.trips = append(r.trips, t)
+	t.bypassed = r.listBypassedProtection(t, sequence)
 	r.indicatePassage(t, loss.faults)
 	for _, segment := range t.segments {
 		for _, index := range r.model.Segments[segment].Switches {
@@ -49,6 +53,7 @@ func (r *replay) recordTrip(loss *episode) *trip {
 	for _, f := range loss.faults {
 		if f.trippedAt == forever {
 			f.trippedAt, f.unsensedTime = r.now, max(f.start, r.segments[f.segment].energizedAt)-f.start
+			f.sequence = sequence
 		}
 		if t.findProtection(f.segment) != t.root {
 			continue
@@ -56,13 +61,34 @@ func (r *replay) recordTrip(loss *episode) *trip {
 		if t.causes = append(t.causes, f); t.cause == nil || f.start < t.cause.start {
 			t.cause = f
 		}
+		if !r.model.Switches[t.root].Remote {
+			f.blownAt = r.now
+		}
 		t.dueAt = min(t.dueAt, max(f.start, r.segments[f.segment].energizedAt)+r.getTripTime())
 		wasShown := f.isShown()
 		if moves := r.segments[f.segment].supplyingMoves; r.assessShown(f, t, t.indications) && (!wasShown || len(moves) == 0) {
 			f.manualMoves = moves
 		}
 	}
+	if sequence != nil {
+		sequence.addCauses(t.causes)
+	}
 	return t
+}
+
+// listBypassedProtection returns the protection beyond the tripped device that would not have opened on a fault:
+// what has failed, and the fuses that the first trip of a sequence saves.
+func (r *replay) listBypassedProtection(t *trip, sequence *sequenceState) (bypassed []grid.SwitchIndex) {
+	savesFuses := r.model.Switches[t.root].FuseSaving && sequence != nil && sequence.start == t.t &&
+		sequence.settledAt > t.t+maxTripLateness
+	for _, segment := range t.segments[1:] {
+		index := t.entries[segment]
+		if savesFuses && r.model.Switches[index].Kind == grid.Fuse ||
+			r.timeline.switches[index].protectionFailed.overlaps(t.t-r.getTripTime()-maxTripLateness, t.t) {
+			bypassed = append(bypassed, index)
+		}
+	}
+	return bypassed
 }
 
 // recordLoopTrip derives the indications between a tripped switch and the faults that a second supply still feeds.
@@ -101,10 +127,10 @@ func (t *trip) tracePassage(faults []*fault) map[grid.SwitchIndex]bool {
 	return passed
 }
 
-// findProtection returns the breaker or recloser of the tree that is nearest to a member, or None.
-func (t *tree) findProtection(segment grid.SegmentIndex) grid.SwitchIndex {
+// findProtection returns the working protection of the tree that is nearest to a member, or None.
+func (t *trip) findProtection(segment grid.SegmentIndex) grid.SwitchIndex {
 	for _, index := range t.listPath(segment) {
-		if t.model.Switches[index].IsProtective() {
+		if t.model.Switches[index].IsProtective() && !slices.Contains(t.bypassed, index) {
 			return index
 		}
 	}

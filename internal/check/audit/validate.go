@@ -33,8 +33,13 @@ func validateRecords(model *grid.Model, s *scenario.Scenario, records []trace.Re
 			if _, exists := model.BusByID[record.Bus]; !exists {
 				addProblem("bus %q is not in the network", record.Bus)
 			}
-		case trace.TypeSwitch, trace.TypeLineTestFailed, trace.TypeCloseRefused:
+		case trace.TypeSwitch, trace.TypeLineTestFailed, trace.TypeCloseRefused,
+			trace.TypeLockout, trace.TypeRecloseBlock, trace.TypeBattery:
 			checkSwitch(record.Switch)
+		case trace.TypeSource:
+			if _, exists := model.SourceByID[record.Source]; !exists {
+				addProblem("source %q is not in the network", record.Source)
+			}
 		case trace.TypeFailureStart, trace.TypeFailureEnd, trace.TypeOperator:
 			if record.Event < 0 || record.Event >= len(s.Events) {
 				addProblem("event %d is not in the scenario", record.Event)

@@ -1,0 +1,87 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// isReclose reports protection's own close, or its failed line test.
+func isReclose(record *trace.Record) bool {
+	return record.Cause == trace.CauseReclose || record.Reclose
+}
+
+// noteConnectedFaults follows a close. A commanded one connects the faults that it energizes, or joins while dead.
+func (r *replay) noteConnectedFaults(index grid.SwitchIndex, record *trace.Record, energized []grid.SegmentIndex) {
+	if record.Cause != trace.CauseCommand {
+		return
+	}
+	if r.countLiveSides(index) == 0 {
+		for _, side := range r.model.Switches[index].Segments {
+			energized = append(energized, r.collectComponent(side, &variant{})...)
+		}
+	}
+	r.switches[index].connectedFaults = r.listPresentFaults(energized)
+}
+
+// listCommandedFaults returns the faults of the reclose e that a command has connected to their present supply.
+func (r *replay) listCommandedFaults(e *episode) []*fault {
+	return slices.DeleteFunc(slices.Clone(e.faults), func(f *fault) bool {
+		return !slices.ContainsFunc(r.listSupplyPath(f.segment), func(index grid.SwitchIndex) bool {
+			return slices.Contains(r.switches[index].connectedFaults, f)
+		})
+	})
+}
+
+// handleReclose follows the energization e by a reclose.
+func (r *replay) handleReclose(e *episode) {
+	commanded := r.listCommandedFaults(e)
+	for _, f := range commanded {
+		if f.energizationCount < maxEnergizationCount {
+			continue
+		}
+		r.reportHazard(CloseOntoFault, e.root, e.record, func(v *variant) *hazard {
+			if source, _ := r.findSupplyIn(v, f.segment); source == grid.None {
+				return nil
+			}
+			return newHazard([]string{e.record.Switch, f.bus},
+				"switch %q reclosed onto the fault on bus %q, which commands had connected and already energized %d times",
+				e.record.Switch, f.bus, f.energizationCount)
+		})
+	}
+	r.countEnergizations(commanded)
+	for _, f := range e.faults {
+		if f.sequence == r.switches[e.root].sequence { // A dead time enclosed the fault only until now.
+			f.isolatedAt = forever
+			r.watchers.enqueue(f.segment)
+		}
+	}
+}
+
+// checkRatingsAfterReclose checks promise 3 on the reclose e, if another close has changed the load of its source.
+// It does not blame the reclose for load that a close which is exempt from that promise has added.
+func (r *replay) checkRatingsAfterReclose(e *episode) {
+	source := &r.model.Sources[r.getSupplyingSource(e.segments[0])]
+	if !slices.ContainsFunc(source.Feeders, func(feeder grid.FeederIndex) bool { return r.switchedFeeders[feeder] }) {
+		return
+	}
+	exempt := map[grid.SwitchIndex]bool{}
+	for _, feeder := range source.Feeders {
+		for _, segment := range r.listSuppliedSegments(feeder) {
+			if entry := r.segments[segment].parent; r.switches[entry].isLoadExempt {
+				exempt[entry] = false
+			}
+		}
+	}
+	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard {
+		withoutExempt := &variant{positions: maps.Clone(exempt), undone: v.undone}
+		maps.Copy(withoutExempt.positions, v.positions)
+		if h := r.findOverload(e, r.getPresentLevel(), v); h != nil &&
+			r.findOverload(e, r.getPresentLevel(), withoutExempt) != nil {
+			return h
+		}
+		return nil
+	})
+}
