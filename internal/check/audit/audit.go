@@ -94,6 +94,7 @@ type runData struct {
 	hasLineTest []bool
 	// hasWorseRadio marks the substations with a radio setting that is worse than its default.
 	hasWorseRadio []bool
+	hasFuses      bool
 }
 
 func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record, summary *Summary) *runData {
@@ -103,6 +104,7 @@ func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record,
 	}
 	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary, hasLineTest: s.ResolveLineTests(model)}
 	run.hasWorseRadio = findWorseRadios(model, s)
+	run.hasFuses = slices.ContainsFunc(model.Switches, func(s grid.Switch) bool { return s.Kind == grid.Fuse })
 	run.history = buildHistory(model, records)
 	run.sequences = collectSequences(run)
 	run.timeline = buildTimeline(run)

@@ -92,7 +92,7 @@ func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
 	isPromised := sample.IsSingle
 	if unreachable := r.timeline.majority.unreachable; unreachable.overlaps(f.getIsolationStart(), deadline) {
 		condition = "boundary controllers that hold grants and hear each other"
-		isPromised = !slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
+		isPromised = !slices.ContainsFunc(r.listIsolatingSwitches(f), func(index grid.SwitchIndex) bool {
 			return r.timeline.switches[index].noLocalIsolation.overlaps(f.start, deadline) || slices.Contains(r.listBadIndicators(f.start), index) ||
 				r.lacksGrantByModelEdit(index, f.segment, interval{f.start, deadline})
 		})

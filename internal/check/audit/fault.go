@@ -29,6 +29,8 @@ type fault struct {
 	onLiveBus bool
 	// sequence is that of the trip at trippedAt, or nil.
 	sequence *sequenceState
+	// lastTrip is the latest trip that the fault caused, or nil.
+	lastTrip *trip
 	// unsensedTime runs from start to the supply that first tripped on the fault, if an open had cut an earlier one before protection could act.
 	unsensedTime time.Duration
 	// shownAt is the time of the first trip that showed the fault, or forever.
@@ -60,8 +62,6 @@ func newFault(bus string, segment grid.SegmentIndex, start time.Duration) *fault
 func (f *fault) isGone() bool    { return f.clearedAt != forever }
 func (f *fault) isPresent() bool { return !f.isGone() }
 func (f *fault) isShown() bool   { return f.shownAt != forever }
-
-func (f *fault) isShownIn(v *variant) bool { return f.isShown() && !v.undoesAny(f.manualMoves) }
 
 func (r *replay) listPresentFaults(segments []grid.SegmentIndex) (faults []*fault) {
 	for _, segment := range segments {
@@ -143,11 +143,12 @@ func (r *replay) scheduleRepairs() {
 		if event.Type != scenario.Repair {
 			continue
 		}
-		times := clearedTimes[event.Bus]
+		times, segment := clearedTimes[event.Bus], r.model.GetSegmentOfBus(event.Bus)
 		if i, _ := slices.BinarySearch(times, due); i < len(times) && times[i] <= due+maxEventLateness {
 			due = times[i]
+			r.setTimer(due, func() { r.segments[segment].faultFoundAt = due })
 		}
-		r.setTimer(due, func() { r.handleRepair(r.model.GetSegmentOfBus(event.Bus), due) })
+		r.setTimer(due, func() { r.handleRepair(segment, due) })
 	}
 }
 

@@ -105,7 +105,7 @@ func (r *replay) explainForbiddenEnergization(reached *tree, f *fault, v *varian
 	switch {
 	case r.hasLineTest[reached.root] && !v.lacksLineTest:
 		return "although the switch has a line test"
-	case f.isShownIn(v):
+	case r.isShownIn(f, v):
 		return "which the indicators had shown"
 	case r.wasTested(f, v):
 		return "which a failed line test had met"
@@ -142,7 +142,7 @@ func (r *replay) wasTested(f *fault, v *variant) bool {
 // findTestHazard checks a line test that fails against faults.
 func (r *replay) findTestHazard(switchID string, tested *tree, faults []*fault, v *variant) *hazard {
 	for _, f := range faults {
-		if f.isShownIn(v) && r.isLocated(f) {
+		if r.isShownIn(f, v) && r.isLocated(f) {
 			return newHazard([]string{switchID, f.bus}, "the line test of switch %q failed against the located fault on bus %q", switchID, f.bus)
 		}
 	}
@@ -220,7 +220,7 @@ func (r *replay) findDeadCloseHazard(index grid.SwitchIndex, commandT time.Durat
 		}
 		joined := r.collectComponent(side, v)
 		for _, f := range r.listPresentFaults(joined) {
-			if f.isShownIn(v) {
+			if r.isShownIn(f, v) {
 				return newHazard([]string{s.ID, f.bus}, "the dead close of switch %q joined the shown fault on bus %q", s.ID, f.bus)
 			}
 		}

@@ -158,6 +158,8 @@ type loadCase struct {
 	interruption   interruption
 	// onlyFeeder, if not nil, is the one feeder whose breaker may be closed.
 	onlyFeeder *grid.FeederIndex
+	// picked, if not nil, holds the dead segments that a path supplies. The load behind each blown fuse then counts.
+	picked []grid.SegmentIndex
 }
 
 // IsClosed implements powerflow.State.
@@ -165,7 +167,7 @@ func (c *loadCase) IsClosed(index grid.SwitchIndex) bool {
 	if heads := c.replay.model.Switches[index].Heads; c.onlyFeeder != nil && heads != grid.None && heads != *c.onlyFeeder {
 		return false
 	}
-	return c.replay.isClosedIn(&c.variant, index)
+	return c.replay.isClosedIn(&c.variant, index) || c.picked != nil && c.replay.countsAsConnected(index, c.picked)
 }
 
 // LoadScale implements powerflow.State.

@@ -54,6 +54,8 @@ type operations struct {
 	// tags lists each segment's tag events, by schedule. It has a key for each segment that is ever tagged.
 	tags map[grid.SegmentIndex]intervalSet
 
+	// isMovedByEvent marks the switches that a manual_switch event names.
+	isMovedByEvent map[grid.SwitchIndex]bool
 	// closePlannedAt is when a plan with a close of the switch was last seen.
 	closePlannedAt map[grid.SwitchIndex]time.Duration
 
@@ -72,6 +74,7 @@ func (t *timeline) addOperations(d *runData) {
 		writes: make([]write, len(d.scenario.Events)), eventsByAction: map[string][]int{},
 		notRestored: make([]intervalSet, len(d.model.Feeders)), notSupplying: make([]intervalSet, len(d.model.Feeders)),
 		tags:           map[grid.SegmentIndex]intervalSet{},
+		isMovedByEvent: map[grid.SwitchIndex]bool{},
 		closePlannedAt: map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{}, repairAnswers: map[string][]time.Duration{},
 	}
 	t.collectWrites(d)
@@ -84,6 +87,8 @@ func (t *timeline) addOperations(d *runData) {
 		case event.Type == scenario.Tag:
 			segment := d.model.GetSegmentOfBus(event.Bus)
 			o.tags[segment] = unite(o.tags[segment], []interval{t.getScheduledInterval(index, event)})
+		case event.Type == scenario.ManualSwitch:
+			o.addManualEvent(d.model, event)
 		case event.Action == scenario.ActionTagSwitch:
 			period := t.getScheduledInterval(index, event)
 			o.addRestriction(index, event, period.end)
@@ -226,6 +231,7 @@ func (r *replay) scheduleOperations() {
 		case event.Action == scenario.ActionMarkSwitch && (event.Mode == scenario.PositionOpen || event.Mode == scenario.PositionClosed) && !w.hasNoEffect:
 			for _, target := range event.ResolveSwitches(r.model) {
 				r.setTimer(w.sentAt, func() { r.handlePositionMark(target, event.Mode == scenario.PositionOpen, w) })
+				r.setTimer(w.getAcceptanceTime(), func() { r.handleFuseReport(target, event.Mode == scenario.PositionOpen) })
 			}
 		case event.Action == scenario.ActionMarkSwitch && event.Mode == "indicator_bad" && !w.hasNoEffect:
 			r.setTimer(w.sentAt, func() {

@@ -155,7 +155,9 @@ func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rej
 	s.loadFlowCount++
 	source := s.model.Feeders[s.feeder].Source
 	positions := map[grid.SwitchIndex]bool{}
+	var picked []grid.SegmentIndex
 	for _, g := range s.pathGroups[:length] {
+		picked = append(picked, g.segments...)
 		for _, segment := range g.segments {
 			for _, index := range s.model.Segments[segment].Switches {
 				positions[index] = s.isFixedClosed(index)
@@ -165,8 +167,9 @@ func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rej
 	for _, index := range s.pathSwitches[:length] {
 		positions[index] = true
 	}
-	s.closeSwitchesInDoubt(source, positions)
+	picked = append(picked, s.closeSwitchesInDoubt(source, positions)...)
 	c := loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true, interruption: interrupted}
+	c.picked = picked
 	// Most paths fail on their own feeder. With no source impedance, its siblings then need not be solved or watched.
 	if !s.hasImpedance(source) {
 		alone := c
@@ -206,8 +209,10 @@ func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejecti
 
 // closeSwitchesInDoubt adds to positions the dead load that the source would
 // supply if its switches in doubt were closed. It leaves open any that would form a loop.
-func (s *pathSearch) closeSwitchesInDoubt(source grid.SourceIndex, positions map[grid.SwitchIndex]bool) {
-	var attached []grid.SegmentIndex
+// It returns the segments of that load.
+func (s *pathSearch) closeSwitchesInDoubt(
+	source grid.SourceIndex, positions map[grid.SwitchIndex]bool,
+) (attached []grid.SegmentIndex) {
 	for _, tie := range s.inDoubtBySource[source] {
 		sides := s.model.Switches[tie].Segments
 		if s.getSupplyingSource(sides[grid.To]) == source {
@@ -235,4 +240,5 @@ func (s *pathSearch) closeSwitchesInDoubt(source grid.SourceIndex, positions map
 			}
 		}
 	}
+	return attached
 }

@@ -88,6 +88,8 @@ type segmentState struct {
 	clearedAt time.Duration
 	// repairedAt is the time of the last repair, and repairReportedAt that of the last report of one.
 	repairedAt, repairReportedAt time.Duration
+	// faultFoundAt is when a crew last repaired a fault that was still present.
+	faultFoundAt time.Duration
 	// reportsInFlight holds the reports that have been sent and need not have taken effect yet, in the order of their acknowledgements.
 	reportsInFlight []*write
 	// repairTimes holds the times of all repairs and reports.
@@ -107,7 +109,9 @@ type switchState struct {
 	// isMarkedOpen: the latest mark of its position says so.
 	isMarkedOpen bool
 	markedAt     time.Duration
-	isDeadClosed bool
+	// isReportedOpen: the switch is a fuse, and the supervisor has accepted a report that it is open.
+	isReportedOpen bool
+	isDeadClosed   bool
 	// connectedFaults holds the faults that the last move energized or joined, if that was a commanded close.
 	connectedFaults []*fault
 	// sequence is the latest one, or nil.
@@ -141,6 +145,7 @@ func newReplay(d *runData) *replay {
 		r.segments[index] = segmentState{
 			supplier: grid.None, parent: grid.None, live: true,
 			energizedAt: -forever, clearedAt: -forever, repairedAt: -forever, repairReportedAt: -forever,
+			faultFoundAt: -forever,
 		}
 	}
 	for index := range d.model.Feeders {

@@ -166,8 +166,10 @@ func (r *replay) handleMove(record *trace.Record) {
 		return
 	}
 	r.notePossibleReleases()
+	state.isReportedOpen = state.isReportedOpen && !isClose
 	if state.manualMove = nil; record.Cause == trace.CauseManual {
-		state.manualMove = &manualMove{index, isClose, r.now, r.findReportTime(index, r.now)}
+		reportedAt := min(r.findReportTime(index, r.now), r.findReplacementReportTime(index))
+		state.manualMove = &manualMove{index, isClose, r.now, reportedAt}
 		r.manualMoves = append(r.manualMoves, state.manualMove)
 	}
 	isRequested := record.Cause == trace.CauseCommand && r.matchOperatorMove(index, record)

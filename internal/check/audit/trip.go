@@ -61,7 +61,7 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 		if t.causes = append(t.causes, f); t.cause == nil || f.start < t.cause.start {
 			t.cause = f
 		}
-		if !r.model.Switches[t.root].Remote {
+		if f.lastTrip = t; !r.model.Switches[t.root].Remote {
 			f.blownAt = r.now
 		}
 		t.dueAt = min(t.dueAt, max(f.start, r.segments[f.segment].energizedAt)+r.getTripTime())
