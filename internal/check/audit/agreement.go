@@ -84,7 +84,7 @@ func (r *replay) verifySupplies(a *alternative) bool {
 		}
 		switch {
 		case e.record.T < f.start || e.isFailedTest():
-		case e.isEnergization() && e.record.Cause == trace.CauseManual:
+		case e.isEnergization() && (e.record.Cause == trace.CauseManual || e.isSourceChange()):
 		case e.isEnergization() && r.hasLineTest[e.root]:
 			return false
 		case e.isEnergization():

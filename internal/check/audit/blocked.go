@@ -21,6 +21,10 @@ const (
 
 // updateBlocking evaluates a dead segment, and with it every dead segment that a path could share.
 func (r *replay) updateBlocking(start grid.SegmentIndex) {
+	if r.isSourceSegment(start) {
+		r.accountOutage(r.segments[start].outage)
+		return
+	}
 	search := newPathSearch(newRegion(r, start))
 	search.findPaths()
 	var safe, withoutSuspects *safeSearch
@@ -93,6 +97,8 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 	state, operations := &r.segments[segment], &r.timeline.operations
 	o, id := state.outage, r.model.SegmentID(segment)
 	switch {
+	case r.now < o.countsFrom && o.isSourceLoss:
+		return fmt.Sprintf("segment %q lost its source less than source_loss_delay_s ago", id)
 	case r.now < o.countsFrom:
 		return fmt.Sprintf("a reclose may still supply segment %q", id)
 	case len(state.faults) > 0:
@@ -102,7 +108,7 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 	case o.hold != nil:
 		return fmt.Sprintf("segment %q is held by an operator or a crew", id)
 	case operations.closingStopped.contains(r.now):
-		return "an operator has stopped automatic closing"
+		return r.describeStop()
 	case operations.notRestored[r.model.Segments[segment].Feeder].contains(r.now):
 		return fmt.Sprintf("the feeder mode of segment %q forbids restoration", id)
 	case o.trip != nil && (r.isInFaultZone(segment, o.trip) || r.wasInFaultZone(segment)), o.trip == nil && r.hasFalseEntry(segment, o.start):

@@ -75,7 +75,7 @@ func (r *replay) handleEnergization(e *episode) {
 		r.switchedFeeders[r.segments[e.segments[0]].supplier] = true
 	}
 	switch {
-	case r.skipsRatings, e.record.Cause == trace.CauseManual:
+	case r.skipsRatings, e.record.Cause == trace.CauseManual, e.isSourceChange():
 	case isReclose(e.record):
 		r.checkRatingsAfterReclose(e)
 	default:
@@ -98,6 +98,12 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	r.checkAuthority(index, record)
 	target := r.findTarget(index)
 	if target == grid.None {
+		return
+	}
+	if r.findSourceIn(&variant{}, target) != grid.None { // The test has reached the bus of a lost source.
+		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findLoop(index, v) })
+	}
+	if r.isSourceSegment(target) {
 		return
 	}
 	test := attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record), isReclose: record.Reclose}

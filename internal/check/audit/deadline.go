@@ -22,9 +22,12 @@ const (
 )
 
 // isSingle reports whether at most one fault began from stormWindow before start until end.
-func (r *replay) isSingle(start, end time.Duration) bool {
+func (r *replay) isSingle(start, end time.Duration) bool { return !r.hasFaults(2, start, end) }
+
+// hasFaults reports whether at least count faults began from stormWindow before start until end.
+func (r *replay) hasFaults(count int, start, end time.Duration) bool {
 	first := sort.Search(len(r.faults), func(i int) bool { return r.faults[i].start >= start-stormWindow })
-	return first+1 >= len(r.faults) || r.faults[first+1].start > end
+	return first+count <= len(r.faults) && r.faults[first+count-1].start <= end
 }
 
 // getIsolationStart returns the time from which isolate_s counts.
@@ -123,7 +126,7 @@ func (r *replay) lacksGrantByModelEdit(index grid.SwitchIndex, segment grid.Segm
 // getRestorationLimit returns the limit of promise 6 on the outage, and whether that promise applies to it.
 // The radio is that of the switches around the segments that lost supply with it, and of its last path.
 func (r *replay) getRestorationLimit(o *outage) (limit time.Duration, isPromised bool) {
-	isSingle := o.trip == nil && r.isSingle(o.start, o.end) ||
+	isSingle := o.isTransfer() && r.isSingle(o.start, o.end) || o.isSourceLoss && r.isSingleLoss(o.start, o.end) ||
 		o.trip != nil && o.trip.cause != nil && o.trip.cause.isShown() && r.isSingle(o.trip.cause.start, o.end)
 	hasReferenceRadio := o.hasReferenceRadio && r.hasReferenceRadio(o.path...)
 	switch {
@@ -164,6 +167,9 @@ func checkTagConfirmations(d *runData) {
 	var failed []interval
 	for _, f := range d.timeline.failures {
 		failed = append(failed, f.interval)
+	}
+	for _, loss := range d.timeline.sourceLosses {
+		failed = append(failed, loss.interval)
 	}
 	failedSet := unite(failed, d.timeline.majority.unreachable)
 	for index := range d.scenario.Events {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -29,6 +30,17 @@ func (r *replay) addEpisode(record *trace.Record, index grid.SwitchIndex, first 
 
 func (e *episode) isEnergization() bool { return e.record.Position == trace.Closed }
 func (e *episode) isFailedTest() bool   { return e.record.Type == trace.TypeLineTestFailed }
+
+// isSourceChange reports the loss or the return of a source. The root is then a breaker that has not moved.
+func (e *episode) isSourceChange() bool { return e.record.Type == trace.TypeSource }
+
+// findEpisodeReportTime returns when the move or the change of a source that caused the episode is reported.
+func (d *runData) findEpisodeReportTime(e *episode) time.Duration {
+	if e.isSourceChange() {
+		return d.timeline.findContactEnd(e.root, e.record.T)
+	}
+	return d.findReportTime(e.root, e.record.T)
+}
 
 // keptSupplyState reports whether the segment was live, or else dead, throughout a past period.
 func (r *replay) keptSupplyState(segment grid.SegmentIndex, isLive bool, period interval) bool {

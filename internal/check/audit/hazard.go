@@ -195,10 +195,10 @@ func (r *replay) hasPassedBeforeRepair(segment grid.SegmentIndex, t time.Duratio
 }
 
 // findLoop returns a hazard if closing the switch in the state v closes a loop or joins two sources.
+// A lost source counts.
 func (r *replay) findLoop(index grid.SwitchIndex, v *variant) *hazard {
 	s := &r.model.Switches[index]
-	from, _ := r.findSupplyIn(v, s.Segments[grid.From])
-	to, _ := r.findSupplyIn(v, s.Segments[grid.To])
+	from, to := r.findSourceIn(v, s.Segments[grid.From]), r.findSourceIn(v, s.Segments[grid.To])
 	switch {
 	case from != grid.None && to != grid.None && from != to:
 		fromID, toID := r.model.Sources[from].ID, r.model.Sources[to].ID

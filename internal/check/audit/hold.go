@@ -266,7 +266,7 @@ func (h *hold) getBindingTime(commandLifetime time.Duration) time.Duration {
 func (r *replay) isUnexplained(h *hold, commandLifetime time.Duration) bool {
 	return h.isByHand() && !slices.ContainsFunc(h.island, func(segment grid.SegmentIndex) bool {
 		return slices.ContainsFunc(r.segments[segment].episodes, func(e *episode) bool {
-			return e.record.Position == trace.Open && e.record.Cause != trace.CauseManual && r.findReportTime(e.root, e.record.T)+commandLifetime >= h.opened.T
+			return e.record.Position == trace.Open && e.record.Cause != trace.CauseManual && r.findEpisodeReportTime(e)+commandLifetime >= h.opened.T
 		})
 	})
 }

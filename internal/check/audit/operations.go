@@ -46,6 +46,8 @@ type operations struct {
 	// eventsByAction lists the operator events that happened.
 	eventsByAction map[string][]int
 	closingStopped intervalSet
+	// gridStops lists when a loss of the transmission grid has certainly stopped automatic closing.
+	gridStops intervalSet
 	// wrongForecast lists, by forecastError, when the supervisor's forecast may differ from the profile.
 	wrongForecast [2]intervalSet
 	// notRestored and notSupplying list, for each feeder, when its mode forbids
@@ -212,6 +214,9 @@ func (t *timeline) addMode(d *runData, event *scenario.Event, period interval) {
 
 // scheduleOperations sets the replay's timers for tags and operator events.
 func (r *replay) scheduleOperations() {
+	for _, stop := range r.timeline.operations.closingStopped {
+		r.setTimer(stop.start, r.notifyAll)
+	}
 	for index := range r.scenario.Events {
 		switch event, w := &r.scenario.Events[index], &r.timeline.operations.writes[index]; {
 		case event.Type == scenario.Tag:

@@ -13,8 +13,9 @@ type outage struct {
 	start   time.Duration
 	trip    *trip // nil unless protection caused it
 	// sequence is that of trip, or nil. Its outages of one segment give one sample, which counts from firstLossAt.
-	sequence    *sequenceState
-	firstLossAt time.Duration
+	sequence     *sequenceState
+	firstLossAt  time.Duration
+	isSourceLoss bool
 	// isContinued: the same sequence ended the supply that ended this outage.
 	isContinued bool
 	// countsFrom is the time before which no time limit runs.
@@ -94,7 +95,18 @@ func (r *replay) endOutage(segment grid.SegmentIndex, restoredBy *trace.Record) 
 	r.segments[segment].outage = nil
 }
 
-func (o *outage) isTransfer() bool { return o.trip == nil }
+func (o *outage) isTransfer() bool { return o.trip == nil && !o.isSourceLoss }
+
+// isRestoredBeforeRepair reports that supply came before the repair of the trip's faults, or not by the source's return.
+func (o *outage) isRestoredBeforeRepair() bool {
+	if o.restoredBy == nil || o.isTransfer() {
+		return false
+	}
+	if o.isSourceLoss {
+		return o.restoredBy.Type != trace.TypeSource
+	}
+	return !o.trip.isRepairedBefore(o.end)
+}
 
 // givesSample reports whether the outage is more than a dead time of its sequence, or a momentary one.
 // One that outlasts the lockout or the last reclose always is.
@@ -126,7 +138,7 @@ func (r *replay) finishOutages() {
 		if !r.isInMeasuredPeriod(o.firstLossAt) {
 			continue
 		}
-		if o.trip != nil && o.restoredBy != nil && !o.trip.isRepairedBefore(o.end) {
+		if o.isRestoredBeforeRepair() {
 			outageTimes = append(outageTimes, o.end-o.firstLossAt)
 		}
 		if o.unblocked == 0 && (o.sequence == nil || o.end > o.sequence.settledAt) {

@@ -219,7 +219,8 @@ func (s *pathSearch) closeSwitchesInDoubt(
 			sides[grid.From], sides[grid.To] = sides[grid.To], sides[grid.From]
 		}
 		first := sides[grid.To]
-		if !s.switches[tie].inDoubt || s.getSupplyingSource(sides[grid.From]) != source || s.segments[first].live || slices.Contains(attached, first) {
+		if !s.switches[tie].inDoubt || s.getSupplyingSource(sides[grid.From]) != source || s.segments[first].live ||
+			s.isSourceSegment(first) || slices.Contains(attached, first) {
 			continue
 		}
 		positions[tie] = true

@@ -218,14 +218,7 @@ func (r *replay) checkRatingsAfterClose(e *episode) {
 		return
 	}
 	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findOverload(e, r.getPresentLevel(), v) })
-	findLaterOverload := func(v *variant) *hazard {
-		for _, level := range r.listLoadLevels() {
-			if found := r.findOverload(e, level, v); found != nil {
-				return found
-			}
-		}
-		return nil
-	}
+	findLaterOverload := func(v *variant) *hazard { return r.findLaterOverload(e, v) }
 	r.switches[e.root].isLoadExempt = r.isExempt(admittedAt, findLaterOverload) && findLaterOverload(&variant{}) != nil
 	if len(r.manualMoves) == 0 || len(r.listUnreportedMoves(admittedAt)) > 0 {
 		return
@@ -234,6 +227,16 @@ func (r *replay) checkRatingsAfterClose(e *episode) {
 	for _, segment := range r.collectComponent(e.segments[0], &variant{}) {
 		r.switches[r.segments[segment].parent].isLoadExempt = false
 	}
+}
+
+// findLaterOverload is findOverload at the first of the remaining load levels that has one.
+func (r *replay) findLaterOverload(e *episode, v *variant) *hazard {
+	for _, level := range r.listLoadLevels() {
+		if found := r.findOverload(e, level, v); found != nil {
+			return found
+		}
+	}
+	return nil
 }
 
 // findOverload returns the limit that the energization e breaks or worsens at level in the state v, or nil.
@@ -251,6 +254,10 @@ func (r *replay) findOverload(e *episode, level loadLevel, v *variant) *hazard {
 		return nil
 	}
 	id, text := r.describeLoading(l)
+	if e.isSourceChange() {
+		return newHazard([]string{e.record.Switch, id}, "the return of source %q, with breaker %q left closed, left %s",
+			e.record.Source, e.record.Switch, text)
+	}
 	return newHazard([]string{e.record.Switch, id}, "closing switch %q left %s", e.record.Switch, text)
 }
 

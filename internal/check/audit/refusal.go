@@ -47,7 +47,7 @@ func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
 // mayAppearInState reports whether the segment is live, or else dead, now or was so before a move that had not been reported by time t.
 func (r *replay) mayAppearInState(segment grid.SegmentIndex, isLive bool, t time.Duration) bool {
 	return r.segments[segment].live == isLive || slices.ContainsFunc(r.segments[segment].episodes, func(e *episode) bool {
-		return !e.isFailedTest() && e.isEnergization() != isLive && r.findReportTime(e.root, e.record.T) > t
+		return !e.isFailedTest() && e.isEnergization() != isLive && r.findEpisodeReportTime(e) > t
 	})
 }
 

@@ -42,7 +42,7 @@ func newRegion(r *replay, start grid.SegmentIndex) *region {
 			continue
 		}
 		for j, e := range s.groups[i].exits {
-			if r.segments[e.beyond].live {
+			if r.segments[e.beyond].live || r.isSourceSegment(e.beyond) {
 				continue
 			}
 			if s.groupOf[e.beyond] == nil {

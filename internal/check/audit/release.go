@@ -90,7 +90,7 @@ func (r *replay) releaseSwitch(index grid.SwitchIndex) {
 // opened under load is free once both of its sides have supply. One that was opened dead holds no load.
 func (r *replay) endOperatorHolds(segment grid.SegmentIndex, ended *hold, supply *episode) {
 	// A supply that ends in a trip, is reported late or precedes the hold's report may never be logged.
-	isLogged := ended.isStanding() && len(supply.faults) == 0 && r.findReportTime(supply.root, r.now) <= r.now+contactTime &&
+	isLogged := ended.isStanding() && len(supply.faults) == 0 && r.findEpisodeReportTime(supply) <= r.now+contactTime &&
 		(supply.record.Cause == trace.CauseCommand || ended.reportedAt <= r.now)
 	for _, index := range r.model.Segments[segment].Switches {
 		switch h := r.switches[index].hold; {
@@ -108,7 +108,7 @@ func (r *replay) wasKnownLive(h *hold) bool {
 	return h.island != nil && !slices.ContainsFunc(r.model.Switches[r.model.SwitchByID[h.opened.Switch]].Segments[:], func(side grid.SegmentIndex) bool {
 		return slices.ContainsFunc(r.segments[side].episodes, func(e *episode) bool {
 			if e.record.T < h.opened.T {
-				return e.isEnergization() && r.findReportTime(e.root, e.record.T) > h.opened.T && e.record.Switch != h.opened.Switch
+				return e.isEnergization() && r.findEpisodeReportTime(e) > h.opened.T && e.record.Switch != h.opened.Switch
 			}
 			return e.record != h.opened && e.record.Position == trace.Open && e.record.T < h.reportedAt
 		})

@@ -204,6 +204,8 @@ func (r *replay) handleRecord(record *trace.Record) {
 		r.handleFaultCleared(record)
 	case trace.TypeSwitch:
 		r.handleMove(record)
+	case trace.TypeSource:
+		r.handleSource(record)
 	case trace.TypeLineTestFailed:
 		r.handleFailedTest(record)
 	case trace.TypeCloseRefused:

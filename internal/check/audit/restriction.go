@@ -47,6 +47,13 @@ func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record,
 		move.affected = slices.DeleteFunc(slices.Clone(affected), func(segment grid.SegmentIndex) bool { return !slices.Contains(intended, segment) })
 		_, move.supplier = r.findSupplyIn(reported, r.model.Switches[index].Across(affected[0]))
 	}
+	if stops := r.timeline.operations.gridStops.getSuffix(r.getCommandTime(index, record)); move.isClose &&
+		len(stops) > 0 && stops[0].start < r.getAdmissionTime(index, record) {
+		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
+			"plan %s operated switch %q, although a loss of the transmission grid had stopped automatic closing by t=%.3f",
+			record.Plan, record.Switch, stops[0].start.Seconds())
+		return
+	}
 	for _, x := range r.timeline.operations.restrictions {
 		if !x.appliesTo(record.Epoch, r.getCommandTime(index, record), r.getCommandLifetime(index)) {
 			continue

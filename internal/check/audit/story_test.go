@@ -137,6 +137,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		move(trace.Closed, trace.CauseReclose)
 	case "reclose_test_failed":
 		return []trace.Record{{T: record.T, Type: trace.TypeLineTestFailed, Switch: arguments[0], Reclose: true}}
+	case "source_lost", "source_live":
+		record.Type, record.Source, record.Live = trace.TypeSource, arguments[0], verb == "source_live"
 	case "lockout":
 		record.Type, record.Switch = trace.TypeLockout, arguments[0]
 	case "grant_close":

@@ -16,6 +16,9 @@ func (r *replay) getSupplyingSource(segment grid.SegmentIndex) grid.SourceIndex 
 	if feeder := r.segments[segment].supplier; feeder != grid.None {
 		return r.model.Feeders[feeder].Source
 	}
+	if !r.segments[segment].live {
+		return grid.None
+	}
 	return r.model.Segments[segment].Source
 }
 
@@ -85,11 +88,12 @@ func (r *replay) countLiveSides(index grid.SwitchIndex) (count int) {
 	return count
 }
 
-// findClosedBreaker returns a feeder breaker on the boundary of segments that is closed in the state v, or None.
+// findClosedBreaker returns the breaker of a live source, on the boundary of segments and closed in the state v, or None.
 func (r *replay) findClosedBreaker(segments []grid.SegmentIndex, v *variant) grid.SwitchIndex {
 	for _, segment := range segments {
 		for _, index := range r.model.Segments[segment].Switches {
-			if r.model.Switches[index].Heads != grid.None && r.isClosedIn(v, index) {
+			device := &r.model.Switches[index]
+			if device.Heads != grid.None && r.isClosedIn(v, index) && r.segments[device.Across(segment)].live {
 				return index
 			}
 		}
@@ -136,24 +140,30 @@ func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid
 	r.switches[index].closed, r.switches[index].movedAt, r.switches[index].connectedFaults = closed, r.now, nil
 	for _, side := range r.model.Switches[index].Segments {
 		r.watchers.notifyKey(watchKey{topicPositions, int32(side)})
-		component := r.collectComponent(side, &variant{})
-		breaker := r.findClosedBreaker(component, &variant{})
-		if breaker != grid.None {
-			r.assignSupplier(breaker)
-		}
-		for _, segment := range component {
-			state := &r.segments[segment]
-			if breaker == grid.None {
-				r.setSupplier(segment, grid.None)
-			}
-			if state.live != (breaker != grid.None) {
-				state.live = !state.live
-				changed = append(changed, segment)
-			}
-		}
+		changed = append(changed, r.updateSupply(side)...)
 	}
 	if len(changed) == 0 && r.countLiveSides(index) == 2 { // a loop has closed or opened
 		r.notifySwitch(index)
+	}
+	return changed
+}
+
+// updateSupply derives the supply of all that closed switches join to start, and returns the segments that gained or lost it.
+func (r *replay) updateSupply(start grid.SegmentIndex) (changed []grid.SegmentIndex) {
+	component := r.collectComponent(start, &variant{})
+	breaker := r.findClosedBreaker(component, &variant{})
+	if breaker != grid.None {
+		r.assignSupplier(breaker)
+	}
+	for _, segment := range component {
+		state := &r.segments[segment]
+		if breaker == grid.None {
+			r.setSupplier(segment, grid.None)
+		}
+		if state.live != (breaker != grid.None) {
+			state.live = !state.live
+			changed = append(changed, segment)
+		}
 	}
 	return changed
 }

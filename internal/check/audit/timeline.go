@@ -53,8 +53,9 @@ type switchConditions struct {
 // timeline holds the conditions that do not depend on switch positions.
 type timeline struct {
 	// eventStarts is the scheduled time of each event, or forever if it never happens.
-	eventStarts []time.Duration
-	failures    []failure
+	eventStarts  []time.Duration
+	failures     []failure
+	sourceLosses []sourceLoss
 	// switches shares noConditions among all switches that editSwitch has not returned.
 	switches     []*switchConditions
 	noConditions *switchConditions
@@ -65,6 +66,7 @@ type timeline struct {
 
 func buildTimeline(d *runData) *timeline {
 	t := &timeline{eventStarts: resolveEventStarts(d), failures: collectFailures(d), noConditions: &switchConditions{}}
+	t.sourceLosses = collectSourceLosses(d)
 	t.switches = slices.Repeat([]*switchConditions{t.noConditions}, len(d.model.Switches))
 	for _, f := range t.failures {
 		for _, index := range f.event.ResolveSwitches(d.model) {
@@ -93,6 +95,7 @@ func buildTimeline(d *runData) *timeline {
 		}
 		c.noLocalIsolation = unite(c.noLocalIsolation)
 	}
+	t.addGridLosses(d)
 	return t
 }
 
