@@ -160,6 +160,9 @@ func (r *replay) deriveIndications(a *alternative, t *trip, faults []*fault) ind
 	maps.Copy(involved, t.passed)
 	maps.Copy(involved, t.incorrect)
 	for _, index := range slices.Sorted(maps.Keys(involved)) {
+		if r.lacksIndicator(index, t.t) {
+			continue
+		}
 		fact := FactIndicatorCorrect
 		if r.isWitness(index, t.t) && t.isFlagged(index) != n.passed[index] && (!n.passed[index] || !r.isFlaggedNear(index, t.t)) {
 			if n.incorrect[index], fact = true, FactIndicatorFalse; n.passed[index] {

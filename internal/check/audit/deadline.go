@@ -171,6 +171,9 @@ func checkTagConfirmations(d *runData) {
 	for _, loss := range d.timeline.sourceLosses {
 		failed = append(failed, loss.interval)
 	}
+	for _, c := range d.timeline.switches {
+		failed = append(failed, c.batteryEmpty...)
+	}
 	failedSet := unite(failed, d.timeline.majority.unreachable)
 	for index := range d.scenario.Events {
 		event := &d.scenario.Events[index]

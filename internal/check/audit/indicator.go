@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // indicatorMark is an operator's mark of a switch's indicator as bad. It has no effect on a trip after end.
@@ -47,9 +48,45 @@ func (r *replay) listBadIndicators(since time.Duration) (switches []grid.SwitchI
 // the loss, and that only the operable switch which had supplied the segment flagged a passage then. That looks like a fault in it until its repair report.
 func (r *replay) hasFalseEntry(segment grid.SegmentIndex, t time.Duration) bool {
 	entry := r.segments[segment].parent
-	isFlagged := func(index grid.SwitchIndex) bool { return r.timeline.switches[index].indicatorFalse.contains(t) }
+	isFlagged := func(index grid.SwitchIndex) bool {
+		return r.timeline.switches[index].indicatorFalse.contains(t) && !r.lacksIndicator(index, t)
+	}
 	window := getSimultaneityWindow(r.scenario)
 	causesSag := func(other *trip) bool { return other.source == r.segments[segment].lastSource }
 	return isFlagged(entry) && r.isOperable(entry) && r.segments[segment].clearedAt < t && slices.ContainsFunc(r.listTrips(t-window, t), causesSag) &&
 		!slices.ContainsFunc(r.model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return index != entry && isFlagged(index) })
+}
+
+// lacksIndicator reports a switch whose indicator is none, or whose battery is empty at time t.
+func (d *runData) lacksIndicator(index grid.SwitchIndex, t time.Duration) bool {
+	return d.model.Switches[index].Indicator == grid.IndicatorNone || d.timeline.switches[index].batteryEmpty.contains(t)
+}
+
+// listAmbiguousIndicators returns the undirected indicators that flag passage in the trip t, if a second device tripped too.
+func (r *replay) listAmbiguousIndicators(t *trip) (ambiguous []grid.SwitchIndex) {
+	for _, segment := range t.segments {
+		if entry := t.entries[segment]; r.model.Switches[entry].Indicator == grid.IndicatorUndirected && t.isFlagged(entry) {
+			ambiguous = append(ambiguous, entry)
+		}
+	}
+	if len(ambiguous) == 0 || !r.hasSecondTrip(t) {
+		return nil
+	}
+	return ambiguous
+}
+
+// hasSecondTrip reports that another device, in series with that of t or on the other side of a loop,
+// tripped so near to t that no sensor orders the two.
+func (r *replay) hasSecondTrip(t *trip) bool {
+	window := GetOrderingWindow(r.scenario)
+	if first := r.segments[t.segments[0]].loopTrip; first != nil && t.t-first.t <= window+maxTripLateness {
+		return true
+	}
+	isInner := func(other *trip) bool { return slices.Contains(other.upstream, t.root) }
+	return slices.ContainsFunc(r.listTrips(t.t-window, t.t), isInner) ||
+		slices.ContainsFunc(t.upstream, func(index grid.SwitchIndex) bool {
+			return slices.ContainsFunc(r.history.listMovesBetween(index, t.t-1, t.t+window), func(move *trace.Record) bool {
+				return move.Cause == trace.CauseProtection
+			})
+		})
 }

@@ -139,6 +139,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		return []trace.Record{{T: record.T, Type: trace.TypeLineTestFailed, Switch: arguments[0], Reclose: true}}
 	case "source_lost", "source_live":
 		record.Type, record.Source, record.Live = trace.TypeSource, arguments[0], verb == "source_live"
+	case "battery_empty", "battery_full":
+		record.Type, record.Switch, record.Empty = trace.TypeBattery, arguments[0], verb == "battery_empty"
 	case "lockout":
 		record.Type, record.Switch = trace.TypeLockout, arguments[0]
 	case "grant_close":

@@ -44,6 +44,7 @@ type switchConditions struct {
 	indicatorMiss    intervalSet
 	indicatorFalse   intervalSet
 	protectionFailed intervalSet
+	batteryEmpty     intervalSet
 	// grantLosses are the periods at whose end the controller has no grant yet.
 	grantLosses []interval
 	// diskLosses are the kills after which the controller starts empty.
@@ -78,6 +79,7 @@ func buildTimeline(d *runData) *timeline {
 			t.editSwitch(index).addControllerLoss(interval{-forever, forever})
 		}
 	}
+	t.addBatteries(d)
 	silenceForWrite, silenceForRecovery := t.findWitnessSilence(d)
 	t.majority = computeMajority(d.scenario.Replicas, t.failures, t.findFieldSilence(), silenceForRecovery)
 	t.unsecured = t.majority.findUnsecured(silenceForWrite)
@@ -97,6 +99,37 @@ func buildTimeline(d *runData) *timeline {
 	}
 	t.addGridLosses(d)
 	return t
+}
+
+// addBatteries adds the periods in which a battery is empty. Each ends with a new cabinet that keeps its disk.
+func (t *timeline) addBatteries(d *runData) {
+	for index, periods := range d.collectPeriods(trace.TypeBattery, func(r *trace.Record) bool { return r.Empty }) {
+		c := t.editSwitch(index)
+		for _, period := range periods {
+			c.addControllerLoss(period)
+			c.restarts, c.replacements = append(c.restarts, period.end), append(c.replacements, period.end)
+		}
+		c.batteryEmpty = periods
+	}
+}
+
+// collectPeriods returns, by switch, the periods from a record of recordType that isStart accepts until one that it does not.
+func (d *runData) collectPeriods(recordType trace.Type, isStart func(*trace.Record) bool) map[grid.SwitchIndex]intervalSet {
+	periods := map[grid.SwitchIndex]intervalSet{}
+	for i := range d.records {
+		record := &d.records[i]
+		if record.Type != recordType {
+			continue
+		}
+		index := d.model.SwitchByID[record.Switch]
+		list := periods[index]
+		if isActive := len(list) > 0 && list[len(list)-1].end == forever; isActive && !isStart(record) {
+			list[len(list)-1].end = record.T
+		} else if !isActive && isStart(record) {
+			periods[index] = append(list, interval{record.T, forever})
+		}
+	}
+	return periods
 }
 
 // findFieldSilence returns when no controller has an uplink.

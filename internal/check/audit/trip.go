@@ -29,6 +29,8 @@ type trip struct {
 	upstream []grid.SwitchIndex
 	// bypassed lists the protection in the tree that was not to open on a fault.
 	bypassed []grid.SwitchIndex
+	// ambiguous lists the undirected indicators that do not count as correct.
+	ambiguous []grid.SwitchIndex
 	// causes holds the faults whose nearest protection tripped. cause is the earliest, or nil.
 	causes []*fault
 	cause  *fault
@@ -45,11 +47,12 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 	r.indicatePassage(t, loss.faults)
 	for _, segment := range t.segments {
 		for _, index := range r.model.Segments[segment].Switches {
-			if !t.passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) {
+			if !t.passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) && !r.lacksIndicator(index, r.now) {
 				t.incorrect[index] = true
 			}
 		}
 	}
+	t.ambiguous = r.listAmbiguousIndicators(t)
 	for _, f := range loss.faults {
 		if f.trippedAt == forever {
 			f.trippedAt, f.unsensedTime = r.now, max(f.start, r.segments[f.segment].energizedAt)-f.start
@@ -110,7 +113,7 @@ func (r *replay) recordLoopTrip(tripped grid.SwitchIndex) {
 func (r *replay) indicatePassage(t *trip, faults []*fault) {
 	t.passed, t.incorrect = t.tracePassage(faults), map[grid.SwitchIndex]bool{}
 	for index := range t.passed {
-		if r.timeline.switches[index].indicatorMiss.contains(r.now) {
+		if r.timeline.switches[index].indicatorMiss.contains(r.now) && !r.lacksIndicator(index, r.now) {
 			t.incorrect[index] = true
 		}
 	}
@@ -141,20 +144,21 @@ func (t *trip) findProtection(segment grid.SegmentIndex) grid.SwitchIndex {
 func (r *replay) assessShown(f *fault, t *trip, n indications) bool {
 	boundary, path := r.listZoneBoundary(t, f.segment), t.listPath(f.segment)
 	isHidden := slices.ContainsFunc(boundary, func(index grid.SwitchIndex) bool {
-		return n.incorrect[index] || slices.Contains(f.loopMisses, index) || (n.passed[index] && !slices.Contains(path, index))
+		return n.incorrect[index] || slices.Contains(f.loopMisses, index) || slices.Contains(t.ambiguous, index) ||
+			(n.passed[index] && !slices.Contains(path, index))
 	})
 	if !isHidden && !f.isShown() {
-		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect)+len(f.loopMisses) == 0
+		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect)+len(f.loopMisses)+len(t.ambiguous) == 0
 	}
 	return !isHidden
 }
 
 // listZoneBoundary returns the switches around segment and all that closed switches
-// with no controller join to it, once its own protection has opened.
+// with no controller or no indicator join to it, once its own protection has opened.
 func (r *replay) listZoneBoundary(t *trip, segment grid.SegmentIndex) (boundary []grid.SwitchIndex) {
 	protection := t.findProtection(segment)
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return !r.model.Switches[index].Remote && index != protection && t.crosses(index)
+		return (!r.model.Switches[index].Remote || r.lacksIndicator(index, t.t)) && index != protection && t.crosses(index)
 	}
 	for _, member := range r.collectSegments(segment, isInner) {
 		for _, index := range r.model.Segments[member].Switches {
@@ -225,7 +229,7 @@ func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) b
 
 func (r *replay) isZoneWithout(ignored []grid.SwitchIndex, segment grid.SegmentIndex, t, flagging *trip) bool {
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return (!r.isOperable(index) || slices.Contains(ignored, index)) && t.crosses(index)
+		return (!r.isOperable(index) || r.lacksIndicator(index, t.t) || slices.Contains(ignored, index)) && t.crosses(index)
 	}
 	hasEntered, hasLeft := false, false
 	for _, member := range r.collectSegments(segment, isInner) {

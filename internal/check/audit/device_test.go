@@ -1,0 +1,45 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestSwitchWithoutIndicatorJoinsZones(t *testing.T) {
+	// The current of the fault on a3 would mask the one on a2, unless they share a zone.
+	const masked = "10 fault a2\n10 fault a3\n10.1 trip cbA\n10.3 grant sA2\n12 close cbA\n"
+	noTest, none := equip("cbA", `"line_test": false`), equip("sA2", `"indicator": "none"`)
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"directional", "", story{network: noTest, script: masked}},
+		{"none", "had shown", story{network: slices.Concat(noTest, none), script: masked}},
+		{"empty battery", "had shown", story{network: noTest, script: "1 battery_empty sA2\n" + masked}},
+	})
+	s := story{network: none, script: isolation + "10.9 close cbA\n10.5 grant sA3"}.audit(t)
+	expectBlocked(t, s, "a3", "zone of a fault")
+	expectBlocked(t, s, "a4", "")
+}
+
+func TestUndirectedIndicatorIsCorrectUnlessTwoDevicesTripped(t *testing.T) {
+	// The fault on a4 trips sA3, and the one on x, if there is one, trips cbA.
+	run := func(indicator, script string) story {
+		return story{
+			network: slices.Concat(addLateral("a1", "x", `"kind": "sectionalizer"`), equip("tieB", `"line_test": false`),
+				equip("sA3", `"kind": "recloser", "indicator": "`+indicator+`"`)),
+			script: "10 fault a4\n10.1 trip sA3\n12 close tieB\n" + script,
+		}
+	}
+	const second = "10.02 fault x\n10.12 trip cbA"
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"one trip", "had shown", run("undirected", "")},
+		{"two trips", "", run("undirected", second)},
+		{"two trips, directional", "had shown", run("directional", second)},
+	})
+}
+
+func TestSwitchWithEmptyBatteryIsNotOperable(t *testing.T) {
+	script := "1 battery_empty tieB\n" + isolation + "10.9 close cbA\n"
+	expectBlocked(t, story{script: script}.audit(t), "a4", "no path")
+	s := story{script: script + "50 battery_full tieB\n53 close tieB"}.audit(t)
+	expectNoViolations(t, s)
+	expectNear(t, "restore_s max", s.RestoreS.Max, 3)
+}
