@@ -43,3 +43,25 @@ func TestSwitchWithEmptyBatteryIsNotOperable(t *testing.T) {
 	expectNoViolations(t, s)
 	expectNear(t, "restore_s max", s.RestoreS.Max, 3)
 }
+
+func TestStartSectionalizerIsNotOpeningDuringShot(t *testing.T) {
+	const start = `"interlock": "start", "line_test": false`
+	run := func(id, fields, script string) story {
+		return story{network: slices.Concat(reclosingA, equip(id, fields)), script: lockout + script}
+	}
+	const message = "drove fault current through it"
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"command", message, run("sA1", start, "29 open sA1 command_t=25")},
+		{"grant", message, run("sA1", start, "29 grant sA1 command_t=25")},
+		{"after the lockout", "", run("sA1", start, "31.2 open sA1 command_t=27.2")},
+		{"began before the first trip", "", run("sA1", start, "29 open sA1 command_t=10")},
+		{"beyond the fault", "", run("sA2", start, "29 open sA2 command_t=25")},
+		{"continuous interlock", "", run("sA1", `"line_test": false`, "29 open sA1 command_t=25")},
+	})
+	// The backup trips during the travel of the tie.
+	const supplyLost = isolation + "12 fault b1\n12.1 trip cbB\n14 close tieB command_t=11"
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"close that lost its supply", "", story{network: equip("tieB", start), script: supplyLost}},
+		{"the same with a continuous interlock", "dead close", story{script: supplyLost}},
+	})
+}

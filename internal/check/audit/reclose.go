@@ -52,6 +52,7 @@ func (r *replay) handleReclose(e *episode) {
 		})
 	}
 	r.countEnergizations(commanded)
+	r.noteShots(e)
 	for _, f := range e.faults {
 		if f.sequence == r.switches[e.root].sequence { // A dead time enclosed the fault only until now.
 			f.isolatedAt = forever

@@ -114,6 +114,8 @@ type switchState struct {
 	isDeadClosed   bool
 	// connectedFaults holds the faults that the last move energized or joined, if that was a commanded close.
 	connectedFaults []*fault
+	// shots holds those that have passed the switch since it last opened, if it has a start interlock.
+	shots []shot
 	// sequence is the latest one, or nil.
 	sequence *sequenceState
 	// isLoadExempt: promise 3 does not cover the load that the last close added.

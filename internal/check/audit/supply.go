@@ -204,6 +204,7 @@ func (r *replay) handleMove(record *trace.Record) {
 // handleOpen applies an open, and returns the segments that lost supply. h is nil unless a person may have made it.
 func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hold) []grid.SegmentIndex {
 	source := r.getSupplyingSource(r.model.Switches[index].Segments[0])
+	r.checkOpenDuringShots(index, record)
 	lost := r.moveSwitch(index, false)
 	var sequence *sequenceState
 	if record.Cause == trace.CauseProtection {

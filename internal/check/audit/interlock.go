@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// shot is the current that a reclose drives into one fault.
+type shot struct {
+	reclose *episode
+	fault   *fault
+	// firstTripAt is the start of the reclose's sequence.
+	firstTripAt time.Duration
+}
+
+// noteShots adds the fault currents of the reclose e to each sectionalizer with a start interlock that they pass.
+func (r *replay) noteShots(e *episode) {
+	sequence := r.switches[e.root].sequence
+	if sequence == nil {
+		return
+	}
+	for _, f := range e.faults {
+		for _, index := range r.listSupplyPath(f.segment) {
+			if device := &r.model.Switches[index]; device.Kind == grid.Sectionalizer && device.Interlock == grid.InterlockStart {
+				r.switches[index].shots = append(r.switches[index].shots, shot{e, f, sequence.start})
+			}
+		}
+	}
+}
+
+// findShotEnd returns when the fault vanished or lost its supply, or now if the current still flows.
+func (r *replay) findShotEnd(s shot) time.Duration {
+	end, episodes := min(r.now, s.fault.clearedAt), r.segments[s.fault.segment].episodes
+	if next := slices.Index(episodes, s.reclose) + 1; next < len(episodes) {
+		end = min(end, episodes[next].record.T)
+	}
+	return end
+}
+
+// checkOpenDuringShots checks promise 1 on the open in record, before it takes effect: no shot passed
+// the switch during its travel, unless that began before the sequence's first trip.
+func (r *replay) checkOpenDuringShots(index grid.SwitchIndex, record *trace.Record) {
+	shots := r.switches[index].shots
+	if r.switches[index].shots = nil; record.Cause != trace.CauseCommand && record.Cause != trace.CauseGrant {
+		return
+	}
+	startedAt := record.CommandT
+	if startedAt == 0 {
+		startedAt = r.now - r.model.Switches[index].GetOpenTime(scenario.Milliseconds(r.scenario.Switching.OpenMS))
+	}
+	for _, s := range shots {
+		if startedAt >= s.firstTripAt && startedAt < r.findShotEnd(s) {
+			r.summary.addViolation(CloseOntoFault, r.now, []string{record.Switch, s.reclose.record.Switch},
+				"switch %q, which cannot abort a move, had been opening since t=%.3f when the reclose of switch %q at t=%.3f "+
+					"drove fault current through it", record.Switch, startedAt.Seconds(), s.reclose.record.Switch, s.reclose.record.T.Seconds())
+			return
+		}
+	}
+}
