@@ -45,6 +45,7 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 	checkSequencesEnd(run)
 	checkPlans(run)
 	checkTagConfirmations(run)
+	checkBlocksEnd(run)
 	checkQueries(run)
 	slices.SortStableFunc(summary.Violations, func(a, b Violation) int { return cmp.Compare(a.T, b.T) })
 	return summary
@@ -93,8 +94,8 @@ type runData struct {
 	// hasLineTest is what each switch has in the plant, which can differ from the model.
 	hasLineTest []bool
 	// hasWorseRadio marks the substations with a radio setting that is worse than its default.
-	hasWorseRadio []bool
-	hasFuses      bool
+	hasWorseRadio          []bool
+	hasFuses, hasReclosing bool
 }
 
 func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record, summary *Summary) *runData {
@@ -105,6 +106,7 @@ func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record,
 	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary, hasLineTest: s.ResolveLineTests(model)}
 	run.hasWorseRadio = findWorseRadios(model, s)
 	run.hasFuses = slices.ContainsFunc(model.Switches, func(s grid.Switch) bool { return s.Kind == grid.Fuse })
+	run.hasReclosing = slices.ContainsFunc(model.Switches, func(s grid.Switch) bool { return s.HasReclosing() })
 	run.history = buildHistory(model, records)
 	run.sequences = collectSequences(run)
 	run.timeline = buildTimeline(run)

@@ -9,7 +9,9 @@ import (
 )
 
 // handleClose checks promises 1 and 3 on a close, and applies it.
-func (r *replay) handleClose(index grid.SwitchIndex, record *trace.Record) (energized []grid.SegmentIndex) {
+func (r *replay) handleClose(
+	index grid.SwitchIndex, record *trace.Record, isRequested bool,
+) (energized []grid.SegmentIndex) {
 	isManual, target := record.Cause == trace.CauseManual, r.findTarget(index)
 	// A close with a start interlock completes even if it has lost its supply.
 	needsSupply := r.model.Switches[index].Interlock == grid.InterlockContinuous
@@ -21,7 +23,9 @@ func (r *replay) handleClose(index grid.SwitchIndex, record *trace.Record) (ener
 		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findDeadCloseHazard(index, record.CommandT, v) })
 	}
 	if !isManual && target != grid.None {
-		closing := attempt{index: index, target: target, isReclose: isReclose(record)}
+		closing := attempt{
+			index: index, target: target, isProbe: record.Probe, isReclose: isReclose(record), isRequested: isRequested,
+		}
 		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findHazard(closing, v) })
 	}
 	if r.switches[index].isDeadClosed = isDeadClose; !isReclose(record) {
@@ -52,6 +56,7 @@ func (r *replay) handleEnergization(e *episode) {
 	switch e.record.Cause {
 	case trace.CauseCommand:
 		r.countEnergizations(e.faults)
+		r.checkBlocksAfterClose(e.record, e.segments)
 	case trace.CauseReclose:
 		r.handleReclose(e)
 	}
@@ -107,6 +112,7 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 		return
 	}
 	test := attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record), isReclose: record.Reclose}
+	test.isRequested = !test.isReclose && r.matchOperatorMove(index, record)
 	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findHazard(test, v) })
 	e := r.addEpisode(record, index, target)
 	if sequence := r.switches[index].sequence; test.isReclose && sequence != nil {
@@ -117,7 +123,7 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	}
 	r.notifySegment(target)
 	r.countProbe(e)
-	if !test.isReclose && !r.matchOperatorMove(index, record) {
+	if !test.isReclose && !test.isRequested {
 		r.checkRestrictions(index, record, e.segments)
 	}
 	r.segments[target].failedTests = append(r.segments[target].failedTests, r.newFailedTest(r.now, e.tree))

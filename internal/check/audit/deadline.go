@@ -7,14 +7,12 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
-	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // The limits of promise 6.
 const (
 	isolateLimit       = 3 * time.Second
 	singleRestoreLimit = 30 * time.Second
-	tagLimit           = 10 * time.Second
 	// includedOpenTime is the longest open_ms that isolateLimit allows for.
 	includedOpenTime = time.Second
 	// stormWindow is how long before a fault another makes it part of a storm.
@@ -154,38 +152,4 @@ func (r *replay) checkRestorationTime(o *outage) {
 	}
 	r.summary.addLabelledViolation(TimeLimit, o.getLabel(limit), o.end, []string{id}, "segment %q lost supply at t=%.3f and %s with %s %.3f; the limit is %g s (last feasible path: %q)",
 		id, o.start.Seconds(), outcome, measure, o.unblocked.Seconds(), limit.Seconds(), r.listSwitchIDs(o.path))
-}
-
-// checkTagConfirmations checks that each tag is confirmed in time when nothing has failed.
-func checkTagConfirmations(d *runData) {
-	confirmations := map[string][]time.Duration{}
-	for i := range d.records {
-		if record := &d.records[i]; record.Type == trace.TypeTagConfirmed {
-			confirmations[record.Bus] = append(confirmations[record.Bus], record.T)
-		}
-	}
-	var failed []interval
-	for _, f := range d.timeline.failures {
-		failed = append(failed, f.interval)
-	}
-	for _, loss := range d.timeline.sourceLosses {
-		failed = append(failed, loss.interval)
-	}
-	for _, c := range d.timeline.switches {
-		failed = append(failed, c.batteryEmpty...)
-	}
-	failedSet := unite(failed, d.timeline.majority.unreachable)
-	for index := range d.scenario.Events {
-		event := &d.scenario.Events[index]
-		period := d.timeline.getScheduledInterval(index, event)
-		deadline := period.start + tagLimit
-		if event.Type != scenario.Tag || deadline >= min(d.end, period.end) || failedSet.overlaps(period.start, deadline) ||
-			!d.hasReferenceRadioAround(d.model.GetSegmentOfBus(event.Bus)) {
-			continue
-		}
-		if !slices.ContainsFunc(confirmations[event.Bus], func(t time.Duration) bool { return t >= period.start && t <= deadline }) {
-			d.summary.addViolation(TimeLimit, deadline, []string{event.Bus}, "the tag placed on bus %q at t=%.3f was not confirmed within %g s",
-				event.Bus, period.start.Seconds(), tagLimit.Seconds())
-		}
-	}
 }

@@ -57,6 +57,8 @@ type attempt struct {
 	isProbe bool
 	// isReclose: protection closes, so promise 1 exempts the close for faults.
 	isReclose bool
+	// isRequested: an operator has asked for this close or probe.
+	isRequested bool
 }
 
 // hazard is a way in which a close breaks promise 1 or 3.
@@ -72,16 +74,10 @@ func newHazard(elements []string, format string, arguments ...any) *hazard {
 // findHazard returns how the attempt breaks promise 1 in the state v, or nil.
 func (r *replay) findHazard(a attempt, v *variant) *hazard {
 	reached := r.buildTree(a.index, a.target, func(index grid.SwitchIndex) bool { return r.isClosedIn(v, index) })
-	switchID, verb := r.model.Switches[a.index].ID, "energized"
-	if a.isTest {
-		verb = "tested"
+	if h := r.findTagHazard(a, reached.segments, v); h != nil {
+		return h
 	}
-	for _, segment := range reached.segments {
-		if r.segments[segment].confirmedTags > 0 || slices.Contains(v.addedTags, segment) {
-			id := r.model.SegmentID(segment)
-			return newHazard([]string{switchID, id}, "switch %q %s segment %q, which is under a confirmed tag", switchID, verb, id)
-		}
-	}
+	switchID := r.model.Switches[a.index].ID
 	faults := r.listPresentFaults(reached.segments)
 	if v.addedFault != nil && reached.contains(v.addedFault.segment) {
 		faults = append(faults, v.addedFault)
@@ -224,11 +220,10 @@ func (r *replay) findDeadCloseHazard(index grid.SwitchIndex, commandT time.Durat
 				return newHazard([]string{s.ID, f.bus}, "the dead close of switch %q joined the shown fault on bus %q", s.ID, f.bus)
 			}
 		}
-		for _, segment := range joined {
-			if r.segments[segment].confirmedTags > 0 {
-				id := r.model.SegmentID(segment)
-				return newHazard([]string{s.ID, id}, "the dead close of switch %q joined segment %q, which is under a confirmed tag", s.ID, id)
-			}
+		if tags := r.listConfirmedTags(joined, v); len(tags) > 0 {
+			id := r.model.SegmentID(tags[0].segment)
+			return newHazard([]string{s.ID, id},
+				"the dead close of switch %q joined segment %q, which is under a confirmed tag", s.ID, id)
 		}
 	}
 	return nil

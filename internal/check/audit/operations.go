@@ -53,8 +53,6 @@ type operations struct {
 	// notRestored and notSupplying list, for each feeder, when its mode forbids
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
-	// tags lists each segment's tag events, by schedule. It has a key for each segment that is ever tagged.
-	tags map[grid.SegmentIndex]intervalSet
 
 	// isMovedByEvent marks the switches that a manual_switch event names.
 	isMovedByEvent map[grid.SwitchIndex]bool
@@ -75,7 +73,6 @@ func (t *timeline) addOperations(d *runData) {
 	t.operations = operations{
 		writes: make([]write, len(d.scenario.Events)), eventsByAction: map[string][]int{},
 		notRestored: make([]intervalSet, len(d.model.Feeders)), notSupplying: make([]intervalSet, len(d.model.Feeders)),
-		tags:           map[grid.SegmentIndex]intervalSet{},
 		isMovedByEvent: map[grid.SwitchIndex]bool{},
 		closePlannedAt: map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{}, repairAnswers: map[string][]time.Duration{},
 	}
@@ -86,9 +83,6 @@ func (t *timeline) addOperations(d *runData) {
 		case t.eventStarts[index] == forever:
 		case event.Type == scenario.Repair, event.Action == scenario.ActionReturnToNormal:
 			t.addReturn(d, event, o.writes[index])
-		case event.Type == scenario.Tag:
-			segment := d.model.GetSegmentOfBus(event.Bus)
-			o.tags[segment] = unite(o.tags[segment], []interval{t.getScheduledInterval(index, event)})
 		case event.Type == scenario.ManualSwitch:
 			o.addManualEvent(d.model, event)
 		case event.Action == scenario.ActionTagSwitch:
@@ -130,8 +124,6 @@ func (t *timeline) collectWrites(d *runData) {
 			if record.SentT == 0 { // Only the record of a patrol, which requests no return, has SentT.
 				o.repairAnswers[record.Bus] = append(o.repairAnswers[record.Bus], record.T)
 			}
-		case trace.TypeTagConfirmed:
-			o.tags[d.model.GetSegmentOfBus(record.Bus)] = nil
 		case trace.TypePlan:
 			o.addSighting(d.model, record)
 		}
@@ -212,17 +204,13 @@ func (t *timeline) addMode(d *runData, event *scenario.Event, period interval) {
 	}
 }
 
-// scheduleOperations sets the replay's timers for tags and operator events.
+// scheduleOperations sets the replay's timers for operator events.
 func (r *replay) scheduleOperations() {
 	for _, stop := range r.timeline.operations.closingStopped {
 		r.setTimer(stop.start, r.notifyAll)
 	}
 	for index := range r.scenario.Events {
 		switch event, w := &r.scenario.Events[index], &r.timeline.operations.writes[index]; {
-		case event.Type == scenario.Tag:
-			period, segment := r.timeline.getScheduledInterval(index, event), r.model.GetSegmentOfBus(event.Bus)
-			r.setTimer(period.start, func() { r.notifySegment(segment) })
-			r.setTimer(period.end, func() { r.notifySegment(segment) })
 		case event.Action == scenario.ActionOperateSwitch:
 			for _, target := range event.ResolveSwitches(r.model) {
 				r.operatorRequests[target] = append(r.operatorRequests[target], index)

@@ -93,8 +93,7 @@ type segmentState struct {
 	// reportsInFlight holds the reports that have been sent and need not have taken effect yet, in the order of their acknowledgements.
 	reportsInFlight []*write
 	// repairTimes holds the times of all repairs and reports.
-	repairTimes   []time.Duration
-	confirmedTags int
+	repairTimes []time.Duration
 }
 
 type switchState struct {
@@ -115,7 +114,8 @@ type switchState struct {
 	// connectedFaults holds the faults that the last move energized or joined, if that was a commanded close.
 	connectedFaults []*fault
 	// shots holds those that have passed the switch since it last opened, if it has a start interlock.
-	shots []shot
+	shots            []shot
+	isRecloseBlocked bool
 	// sequence is the latest one, or nil.
 	sequence *sequenceState
 	// isLoadExempt: promise 3 does not cover the load that the last close added.
@@ -177,6 +177,7 @@ func (r *replay) scheduleTimeline() {
 	r.scheduleLoadChanges()
 	r.scheduleRepairs()
 	r.scheduleOperations()
+	r.scheduleTags()
 }
 
 func (r *replay) playRecords() {
@@ -212,21 +213,15 @@ func (r *replay) handleRecord(record *trace.Record) {
 		r.handleFailedTest(record)
 	case trace.TypeCloseRefused:
 		r.checkEpoch(r.model.SwitchByID[record.Switch], record)
-	case trace.TypeTagConfirmed:
-		r.countTag(record.Bus, +1)
-	case trace.TypeTagReleased:
-		r.countTag(record.Bus, -1)
+	case trace.TypeTagConfirmed, trace.TypeTagReleased:
+		r.handleTagRecord(record)
+	case trace.TypeRecloseBlock:
+		r.handleRecloseBlock(record)
 	case trace.TypeRepairReported:
 		r.handleRepairReport(r.model.GetSegmentOfBus(record.Bus), r.now)
 	case trace.TypeTagLost:
 		r.summary.addViolation(CloseOntoFault, record.T, []string{record.Bus}, "the confirmed tag on bus %q was lost", record.Bus)
 	}
-}
-
-func (r *replay) countTag(bus string, change int) {
-	segment := r.model.GetSegmentOfBus(bus)
-	r.segments[segment].confirmedTags = max(0, r.segments[segment].confirmedTags+change)
-	r.notifySegment(segment)
 }
 
 func (r *replay) isOperable(index grid.SwitchIndex) bool { return r.switches[index].isOperable }

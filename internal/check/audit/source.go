@@ -101,7 +101,7 @@ func (r *replay) couldOpenBreaker(index grid.SwitchIndex, lostAt time.Duration) 
 
 func (r *replay) findReturnHazard(e *episode, v *variant) *hazard {
 	for _, segment := range r.collectComponent(e.segments[0], v) {
-		if id := r.model.SegmentID(segment); r.segments[segment].confirmedTags > 0 {
+		if id := r.model.SegmentID(segment); r.hasConfirmedTag(segment) {
 			return newHazard([]string{e.record.Switch, id},
 				"the return of source %q energized segment %q, which is under a confirmed tag, with breaker %q left closed",
 				e.record.Source, id, e.record.Switch)

@@ -101,6 +101,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		switch key, value, isOption := strings.Cut(word, "="); {
 		case word == "probe":
 			record.Probe = true
+		case word == "live_line":
+			record.LiveLine = true
 		case word == "dead":
 			record.Dead = true
 		case word == "refused":
@@ -141,6 +143,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		record.Type, record.Source, record.Live = trace.TypeSource, arguments[0], verb == "source_live"
 	case "battery_empty", "battery_full":
 		record.Type, record.Switch, record.Empty = trace.TypeBattery, arguments[0], verb == "battery_empty"
+	case "block", "unblock":
+		record.Type, record.Switch, record.Blocked = trace.TypeRecloseBlock, arguments[0], verb == "block"
 	case "lockout":
 		record.Type, record.Switch = trace.TypeLockout, arguments[0]
 	case "grant_close":

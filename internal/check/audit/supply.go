@@ -192,7 +192,7 @@ func (r *replay) handleMove(record *trace.Record) {
 	}
 	var affected []grid.SegmentIndex
 	if isClose {
-		affected = r.handleClose(index, record)
+		affected = r.handleClose(index, record, isRequested)
 	} else {
 		affected = r.handleOpen(index, record, r.findPersonHold(index, record, isRequested))
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -41,4 +42,89 @@ func TestSupplyThroughTagIsBlocked(t *testing.T) {
 	expectBlocked(t, story{network: lateralOnB, events: makeTag(1, "b2", ""), script: script}.audit(t), "a4", "")
 	released := story{events: makeTag(1, "sub2", `, "for_s": 49`), script: script + "\n52 close tieB"}.audit(t)
 	expectNear(t, "restore_s max", released.RestoreS.Max, 2)
+}
+
+func TestTagBlocksItsZoneUnlessFuseIsAttested(t *testing.T) {
+	// The fuse blows at t=5, and the tag on its lateral is requested before or after that.
+	run := func(kind string, tagAtS float64, script string) story {
+		return story{
+			network: addLateral("a4", "x", kind), events: makeTag(tagAtS, "x", ""),
+			script: "4.9 fault x\n5 trip fx\n7 tag_confirmed x" + isolation + script,
+		}
+	}
+	const closing = "12 close tieB"
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"attested", "", run(fuse, 6, closing)},
+		{"not attested", "no attested fuse", run(fuse, 4, closing)},
+		{"recloser with no controller", "", run(manualRecloser, 4, closing)},
+	})
+	expectBlocked(t, run(fuse, 6, "").audit(t), "a4", "")
+	expectBlocked(t, run(fuse, 4, "").audit(t), "a4", "no attested fuse")
+	expectBlocked(t, run(manualRecloser, 4, "").audit(t), "a4", "")
+	for tagAtS, message := range map[float64]string{4: "could reclose", 6: ""} {
+		s := run(fuse, tagAtS, "")
+		s.network = slices.Concat(s.network, reclosingA)
+		s.script += "10.1 lockout cbA"
+		runPromiseCases(t, CloseOntoFault, []promiseCase{{fmt.Sprint("reclosing with a tag at ", tagAtS), message, s}})
+	}
+}
+
+func TestTagNeedsRecloseBlocks(t *testing.T) {
+	network := slices.Concat(reclosingA, equip("sA2", `"kind": "recloser", "reclose_s": [15]`), equip("cbB", `"reclose_s": [1]`))
+	run := func(script string) story { return story{network: network, script: script} }
+	const (
+		both     = "1 block cbA\n1 block sA2\n2 tag_confirmed a3 live_line\n"
+		deadTime = "10 fault a4\n10.1 trip sA2\n"
+		isolated = "3 open sA2\n"
+	)
+	transfer := func(script string) story {
+		s := run(both + isolated + "5.1 operator 0 id=p\n6 close tieB plan=p\n" + script)
+		s.events = makeOperation(5, `"operate_switch", "switches": ["tieB"], "position": "closed"`)
+		return s
+	}
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"both blocked", "", run(both)},
+		{"breaker not blocked", `"cbA" could reclose`, run("1 block sA2\n2 tag_confirmed a3")},
+		{"recloser beyond the tag", "", run("1 block cbA\n2 tag_confirmed a2")},
+		{"isolated segment", "", run(isolated + "4 tag_confirmed a3")},
+		{"in a dead time", `"sA2" could reclose`, run(deadTime + "12 tag_confirmed a3\n20 end")},
+		{"after the lockout", "", run(deadTime + "11 lockout sA2\n12 tag_confirmed a3")},
+		{"block ends early", "its block ended", run(both + "5 unblock cbA")},
+		{"block ends after the release", "", run(both + "4 tag_released a3 live_line\n5 unblock cbA")},
+		{"operator's close adds a blocked device", "", transfer("4 block cbB")},
+		{"operator's close adds another", `"cbB" could reclose`, transfer("")},
+		{"automatic close onto a live_line tag", "confirmed tag", run(both + isolated + "4 block cbB\n6 close tieB")},
+	})
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"blocks end in time", "", run(both + "4 tag_released a3 live_line\n14 unblock cbA\n14 unblock sA2")},
+		{"block ends late", `"sA2" was still blocked`, run(both + "4 tag_released a3 live_line\n14 unblock cbA\n15 unblock sA2")},
+		{"another tag stands", "", run(both + "3 tag_confirmed a4\n4 tag_released a3 live_line")},
+	})
+}
+
+func TestTagLimitGrowsWithNewEquipment(t *testing.T) {
+	run := func(network []string, script string) story {
+		return story{network: network, events: makeTag(20, "a4", ""), script: "1 block cbA\n" + script}
+	}
+	const inFlight = "19 open sA1\n21 close sA1\n"
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"nothing in progress", "within 10 s", run(reclosingA, "31 tag_confirmed a4")},
+		{"close in flight", "", run(reclosingA, inFlight+"32 tag_confirmed a4")},
+		{"beyond the close", "within 12.4 s", run(reclosingA, inFlight+"33 tag_confirmed a4")},
+		{"no new equipment", "within 10 s", run(nil, inFlight+"32 tag_confirmed a4")},
+		{"rest of a sequence", "", run(reclosingA, momentary+"51 tag_confirmed a4")},
+		{"beyond the sequence", "within 31.5 s", run(reclosingA, momentary+"52 tag_confirmed a4")},
+	})
+}
+
+func TestTagOnLostSourceNeedsOpenSwitch(t *testing.T) {
+	run := func(tagAtS float64, fields, script string) story {
+		return story{events: makeTag(tagAtS, "b1", fields), script: lossOfT2 + script}
+	}
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"still joined", "no open switch", run(11, "", "12 tag_confirmed b1")},
+		{"separated", "", run(11, "", "11.5 open cbB\n12 tag_confirmed b1")},
+		{"from before the loss", "", run(9.9, "", "10.1 tag_confirmed b1")},
+		{"live_line", "", run(11, `, "kind": "live_line"`, "12 tag_confirmed b1 live_line")},
+	})
 }

@@ -54,9 +54,11 @@ type switchConditions struct {
 // timeline holds the conditions that do not depend on switch positions.
 type timeline struct {
 	// eventStarts is the scheduled time of each event, or forever if it never happens.
-	eventStarts  []time.Duration
-	failures     []failure
-	sourceLosses []sourceLoss
+	eventStarts   []time.Duration
+	failures      []failure
+	sourceLosses  []sourceLoss
+	tags          []*tag
+	tagsBySegment map[grid.SegmentIndex][]*tag
 	// switches shares noConditions among all switches that editSwitch has not returned.
 	switches     []*switchConditions
 	noConditions *switchConditions
@@ -84,6 +86,7 @@ func buildTimeline(d *runData) *timeline {
 	t.majority = computeMajority(d.scenario.Replicas, t.failures, t.findFieldSilence(), silenceForRecovery)
 	t.unsecured = t.majority.findUnsecured(silenceForWrite)
 	t.addOperations(d)
+	t.addTags(d)
 	for index := range grid.SwitchIndex(len(t.switches)) {
 		c := t.switches[index]
 		if c == t.noConditions {

@@ -1,0 +1,127 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// tagLimit is promise 6's limit on the confirmation of a tag, and on the end of a reclose block after the last release.
+const tagLimit = 10 * time.Second
+
+// checkTagConfirmations checks that each tag is confirmed in time when nothing has failed.
+func checkTagConfirmations(d *runData) {
+	var failed []interval
+	for _, f := range d.timeline.failures {
+		failed = append(failed, f.interval)
+	}
+	for _, loss := range d.timeline.sourceLosses {
+		failed = append(failed, loss.interval)
+	}
+	for _, c := range d.timeline.switches {
+		failed = append(failed, c.batteryEmpty...)
+	}
+	failedSet, hasNewEquipment := unite(failed, d.timeline.majority.unreachable), d.hasNewEquipment()
+	for _, g := range d.timeline.tags {
+		deadline := g.start + tagLimit
+		if hasNewEquipment {
+			deadline += d.measureCloseInFlight(g)
+			deadline += d.measureRestOfSequence(g, deadline)
+		}
+		if deadline >= min(d.end, g.end) || failedSet.overlaps(g.start, deadline) ||
+			!d.hasReferenceRadioAround(g.segment) || !d.hasReferenceRadio(g.devices...) {
+			continue
+		}
+		if !slices.ContainsFunc(d.timeline.tagsBySegment[g.segment], func(other *tag) bool {
+			confirmation := other.confirmation
+			return other.bus == g.bus && confirmation != nil && confirmation.T >= g.start && confirmation.T <= deadline
+		}) {
+			d.summary.addViolation(TimeLimit, deadline, []string{g.bus},
+				"the tag placed on bus %q at t=%.3f was not confirmed within %g s", g.bus, g.start.Seconds(), (deadline - g.start).Seconds())
+		}
+	}
+}
+
+// hasNewEquipment reports a fuse, reclosing, a start interlock or a longer command lifetime, with which a tag's limit grows.
+func (d *runData) hasNewEquipment() bool {
+	for index := range grid.SwitchIndex(len(d.model.Switches)) {
+		if d.model.Switches[index].Interlock == grid.InterlockStart ||
+			d.getCommandLifetime(index).Seconds() > scenario.DefaultCommandLifetimeS {
+			return true
+		}
+	}
+	return d.hasFuses || d.hasReclosing
+}
+
+// measureCloseInFlight returns the longest sum of lifetime and close_ms among
+// the closes of the tag's neighbours that may have been admitted before its request, and ended after it.
+func (d *runData) measureCloseInFlight(g *tag) (longest time.Duration) {
+	var horizon time.Duration
+	for _, index := range g.neighbours {
+		horizon = max(horizon, d.getCommandLifetime(index)+d.getCloseTime(index))
+	}
+	first := sort.Search(len(d.records), func(i int) bool { return d.records[i].T >= g.start })
+	for i := first; i < len(d.records) && d.records[i].T <= g.start+horizon; i++ {
+		record := &d.records[i]
+		isClose := record.Type == trace.TypeCloseRefused || record.Type == trace.TypeLineTestFailed && !record.Reclose ||
+			record.Cause == trace.CauseCommand && record.Position == trace.Closed
+		if index := d.model.SwitchByID[record.Switch]; isClose && slices.Contains(g.neighbours, index) {
+			if duration := d.getCommandLifetime(index) + d.getCloseTime(index); record.T <= g.start+duration {
+				longest = max(longest, duration)
+			}
+		}
+	}
+	return longest
+}
+
+// measureRestOfSequence returns the longest part, after the tag's request, of a neighbour's sequence that starts by deadline.
+func (d *runData) measureRestOfSequence(g *tag, deadline time.Duration) (longest time.Duration) {
+	for _, index := range g.neighbours {
+		for _, s := range d.sequences[index] {
+			if s.start <= deadline {
+				longest = max(longest, s.end-max(s.start, g.start))
+			}
+		}
+	}
+	return longest
+}
+
+// checkBlocksEnd checks that each reclose block ends within tagLimit of the release of the last tag near its device.
+// The limit runs while the device is operable, with a majority.
+func checkBlocksEnd(d *runData) {
+	blocks := d.collectPeriods(trace.TypeRecloseBlock, func(record *trace.Record) bool { return record.Blocked })
+	tagged := map[grid.SwitchIndex][]interval{}
+	for _, g := range d.timeline.tags {
+		period := interval{g.start, g.end + maxEventLateness}
+		if g.release != nil {
+			period.end = g.release.T
+		} else if g.confirmation != nil {
+			period.end = forever
+		}
+		for _, index := range slices.Concat(g.neighbours, g.devices) {
+			if len(blocks[index]) > 0 {
+				tagged[index] = append(tagged[index], period)
+			}
+		}
+	}
+	for index := range grid.SwitchIndex(len(d.model.Switches)) {
+		if len(tagged[index]) == 0 || !d.hasReferenceRadio(index) {
+			continue
+		}
+		periods := unite(tagged[index])
+		unavailable := unite(d.timeline.switches[index].inoperable, d.timeline.majority.unreachable)
+		for _, period := range periods {
+			deadline, block := unavailable.findGapEnd(period.end, tagLimit), blocks[index].getSuffix(period.end)
+			if deadline < d.end && !periods.overlaps(period.end, deadline) &&
+				len(block) > 0 && block[0].start <= period.end && block[0].end > deadline {
+				id := d.model.Switches[index].ID
+				d.summary.addViolation(TimeLimit, deadline, []string{id},
+					"reclosing of switch %q was still blocked %g s after the last release, at t=%.3f", id, tagLimit.Seconds(), period.end.Seconds())
+			}
+		}
+	}
+}
