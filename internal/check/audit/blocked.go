@@ -107,6 +107,8 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 		return fmt.Sprintf("segment %q is tagged", id)
 	case len(r.listBlockingTags([]grid.SegmentIndex{segment}, &variant{}, 0, r.isInForce)) > 0:
 		return fmt.Sprintf("a tag with no attested fuse blocks the zone of segment %q", id)
+	case state.openOrderCount > 0:
+		return fmt.Sprintf("an open switching order covers the zone of segment %q", id)
 	case o.hold != nil:
 		return fmt.Sprintf("segment %q is held by an operator or a crew", id)
 	case operations.closingStopped.contains(r.now):

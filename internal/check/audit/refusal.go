@@ -99,7 +99,7 @@ func (d *runData) findDecidedPlan(event *scenario.Event, sentAt time.Duration) *
 	for i := 0; i < len(d.records) && d.records[i].T <= sentAt; i++ {
 		if sighting := &d.records[i]; sighting.State == state && slices.ContainsFunc(sighting.Steps, isOnFeeder) {
 			candidates[sighting.ID] = sighting
-		} else {
+		} else if sighting.Type != trace.TypeOrder { // Orders have ids of their own.
 			delete(candidates, sighting.ID)
 		}
 	}

@@ -93,7 +93,8 @@ type segmentState struct {
 	// reportsInFlight holds the reports that have been sent and need not have taken effect yet, in the order of their acknowledgements.
 	reportsInFlight []*write
 	// repairTimes holds the times of all repairs and reports.
-	repairTimes []time.Duration
+	repairTimes    []time.Duration
+	openOrderCount int
 }
 
 type switchState struct {
@@ -178,6 +179,7 @@ func (r *replay) scheduleTimeline() {
 	r.scheduleRepairs()
 	r.scheduleOperations()
 	r.scheduleTags()
+	r.scheduleOrders()
 }
 
 func (r *replay) playRecords() {

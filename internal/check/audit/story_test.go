@@ -145,6 +145,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		record.Type, record.Switch, record.Empty = trace.TypeBattery, arguments[0], verb == "battery_empty"
 	case "block", "unblock":
 		record.Type, record.Switch, record.Blocked = trace.TypeRecloseBlock, arguments[0], verb == "block"
+	case "order":
+		record.Type, record.Bus, record.State = trace.TypeOrder, arguments[0], trace.PlanState(arguments[1])
 	case "lockout":
 		record.Type, record.Switch = trace.TypeLockout, arguments[0]
 	case "grant_close":

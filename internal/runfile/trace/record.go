@@ -35,6 +35,7 @@ const (
 	TypeRepairReported Type = "repair_reported"  // Bus: the API accepted the report of a repair, or with SentT, of a patrol at that time
 	TypeTagLost        Type = "tag_lost"         // Bus: the API no longer knows a confirmed tag that nobody released
 	TypeOperator       Type = "operator"         // Event, SentT, Refused, Version, ID of its plan: the final answer to an operator event's API write
+	TypeOrder Type = "order" // ID, Bus, State, SentT: the API accepted a switching order on the zone of Bus, or its end
 	TypeReports        Type = "reports"          // Count: distinct controller event reports; the auditor sums them
 	TypeProcesses      Type = "processes"        // Count: one host's peak process count; the auditor sums them
 	TypeEnd            Type = "end"
@@ -90,6 +91,12 @@ const (
 	PlanFailed    PlanState = "failed"
 	PlanCancelled PlanState = "cancelled"
 	PlanLost      PlanState = "lost"
+)
+
+// The values of State in a record of type TypeOrder.
+const (
+	OrderOpen   PlanState = "open"
+	OrderClosed PlanState = "closed"
 )
 
 // The values of Purpose that the auditor reads.

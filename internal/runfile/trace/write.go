@@ -63,6 +63,11 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		if r.LiveLine {
 			e.putString("kind", kindLiveLine)
 		}
+	case TypeOrder:
+		e.putString("id", r.ID)
+		e.putString("bus", r.Bus)
+		e.putString("state", string(r.State))
+		e.putSeconds("sent_t", r.SentT)
 	case TypeLockout:
 		e.putString("switch", r.Switch)
 	case TypeRecloseBlock:
