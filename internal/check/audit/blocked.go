@@ -61,7 +61,7 @@ func (s *pathSearch) describeBlocking(g *group) string {
 	switch result := &s.results[g.index]; {
 	case g.obstacle != "":
 		return g.obstacle
-	case result.path != nil, s.isAbandoned():
+	case result.path != nil, s.isAbandoned() && !s.isInformed:
 		return ""
 	case result.rejection == nil && s.hasTaggedSupply:
 		return "no path of healthy segments and operable switches exists, or each draws its supply through a tag"
@@ -92,6 +92,9 @@ func (r *replay) scheduleRecheck(o *outage) {
 	})
 }
 
+// isHeld reports whether a hold, which may be nil, blocks a path. An informed search respects only what promise 8 requires.
+func (r *replay) isHeld(h *hold) bool { return h.isStanding() || h != nil && !r.isInformed }
+
 // findObstacle returns why no path may include a dead segment, or "".
 func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 	state, operations := &r.segments[segment], &r.timeline.operations
@@ -109,12 +112,14 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 		return fmt.Sprintf("a tag with no attested fuse blocks the zone of segment %q", id)
 	case state.openOrderCount > 0:
 		return fmt.Sprintf("an open switching order covers the zone of segment %q", id)
-	case o.hold != nil:
+	case r.isHeld(o.hold):
 		return fmt.Sprintf("segment %q is held by an operator or a crew", id)
-	case operations.closingStopped.contains(r.now):
+	case !r.isInformed && operations.closingStopped.contains(r.now):
 		return r.describeStop()
 	case operations.notRestored[r.model.Segments[segment].Feeder].contains(r.now):
 		return fmt.Sprintf("the feeder mode of segment %q forbids restoration", id)
+	case r.isInformed:
+		return ""
 	case o.trip != nil && (r.isInFaultZone(segment, o.trip) || r.wasInFaultZone(segment)), o.trip == nil && r.hasFalseEntry(segment, o.start):
 		return fmt.Sprintf("the indications place segment %q in the zone of a fault", id)
 	}

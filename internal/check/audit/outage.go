@@ -76,7 +76,11 @@ func (d *runData) isInMeasuredPeriod(start time.Duration) bool {
 
 // accountOutage adds the time since the last call, if the segment was not blocked in it.
 func (r *replay) accountOutage(o *outage) {
-	if o.blockedBy == "" {
+	switch {
+	case o.blockedBy != "":
+	case r.isInformed:
+		o.unblocked += r.now - o.accountedAt
+	default:
 		elapsed := r.timeline.majority.unreachable.measureGaps(o.accountedAt, r.now)
 		if o.unblocked += elapsed; o.isUndecidable {
 			o.undecidable += elapsed

@@ -188,7 +188,7 @@ func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rej
 }
 
 func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejection {
-	if s.wasForecastWrong(forecastTooHigh, s.now, 0) {
+	if !s.isInformed && s.wasForecastWrong(forecastTooHigh, s.now, 0) {
 		return &rejection{through: s.pathSwitches[0], err: errors.New("an operator has set a wrong forecast")}
 	}
 	for _, c.loadLevel = range s.listLoadLevels() {

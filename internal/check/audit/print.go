@@ -46,7 +46,8 @@ func (s *Summary) Print(w io.Writer) {
 	printRow("query_s", s.QueryS)
 	fmt.Fprintf(w, "restored %.0f kW, unrestored %.0f kW, stranded %.0f kW, %.0f customer-minutes interrupted\n",
 		s.RestoredKW, s.UnrestoredKW, s.StrandedKW, s.CustomerMinutesInterrupted)
-	fmt.Fprintf(w, "momentary events %d, needless operations %d\n", s.MomentaryCount, s.NeedlessOperations)
+	fmt.Fprintf(w, "avoidable customer-minutes %.0f, momentary events %d, needless operations %d\n",
+		s.AvoidableCustomerMinutes, s.MomentaryCount, s.NeedlessOperations)
 	fmt.Fprintf(w, "queries %d, refused %d, unknown states %.3f%%\n", s.Queries, s.QueriesRefused, 100*s.UnknownShare)
 	printList(w, s.Stranded, DeadSegment.describeStranded)
 	if s.SearchesAbandoned > 0 {

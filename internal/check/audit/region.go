@@ -76,7 +76,7 @@ func (s *region) addGroup(start grid.SegmentIndex) {
 		for _, index := range s.model.Segments[segment].Switches {
 			beyond := s.model.Switches[index].Across(segment)
 			s.watchers.subscribe(s.subscription, watchKey{topicSegment, int32(beyond)})
-			if s.isOperable(index) && s.switches[index].hold == nil {
+			if s.isOperable(index) && !s.isHeld(s.switches[index].hold) {
 				g.exits = append(g.exits, exit{index: index, beyond: beyond})
 			} else if s.isFixedClosed(index) {
 				joining = appendUnique(joining, index)

@@ -31,7 +31,9 @@ type replay struct {
 	// isSelected accepts the outages whose blocking this replay measures, with their undecidability if findsUndecidable.
 	isSelected                     outageSelector
 	findsUndecidable, skipsRatings bool
-	manualMoves                    []*manualMove
+	// isInformed: the replay's search is told every fault, and has no doubt. What it leaves unblocked is avoidable.
+	isInformed  bool
+	manualMoves []*manualMove
 	// operatorRequests lists each switch's operate_switch events that no move has been matched to.
 	operatorRequests map[grid.SwitchIndex][]int
 	// personMoves holds the moves so far that were made by hand or at an operator's request.
@@ -231,7 +233,7 @@ func (r *replay) isOperable(index grid.SwitchIndex) bool { return r.switches[ind
 // updateOperability follows a change in the switch's conditions.
 func (r *replay) updateOperability(index grid.SwitchIndex) {
 	state, isOperable := &r.switches[index], !r.timeline.switches[index].inoperable.contains(r.now)
-	state.inDoubt = !isOperable && (state.inDoubt || (state.isOperable && r.countLiveSides(index) < 2))
+	state.inDoubt = !r.isInformed && !isOperable && (state.inDoubt || (state.isOperable && r.countLiveSides(index) < 2))
 	state.isOperable = isOperable
 	r.trackDoubt(index)
 	r.notifySwitch(index)

@@ -24,6 +24,7 @@ func playShards(d *runData, shardCount int) *replay {
 		replays = append(replays, newMeasuringReplay(d))
 	}
 	getShard := func(segment grid.SegmentIndex) int { return int(segment) * shardCount / len(d.model.Segments) }
+	avoidableMinutes := make([]float64, shardCount)
 	var workers sync.WaitGroup
 	for shard, r := range replays {
 		r.isSelected = func(_ int, segment grid.SegmentIndex) bool { return getShard(segment) == shard }
@@ -31,8 +32,12 @@ func playShards(d *runData, shardCount int) *replay {
 			r.playRecords()
 			r.measureUndecidable()
 		})
+		workers.Go(func() { avoidableMinutes[shard] = measureAvoidableMinutes(d, r.isSelected) })
 	}
 	workers.Wait()
+	for _, minutes := range avoidableMinutes {
+		d.summary.AvoidableCustomerMinutes += minutes
+	}
 	first := replays[0]
 	for _, r := range replays[1:] {
 		d.summary.SearchesAbandoned += r.summary.SearchesAbandoned
@@ -51,6 +56,22 @@ func newMeasuringReplay(d *runData) *replay {
 	r := newReplay(&data)
 	r.skipsRatings = true
 	return r
+}
+
+// measureAvoidableMinutes returns the customer-minutes of the selected outages in which an informed search finds a path.
+func measureAvoidableMinutes(d *runData, isSelected outageSelector) (minutes float64) {
+	r := newMeasuringReplay(d)
+	r.isInformed = true
+	r.isSelected = func(index int, segment grid.SegmentIndex) bool {
+		return d.model.Segments[segment].Customers > 0 && isSelected(index, segment)
+	}
+	r.playRecords()
+	for _, o := range r.outages {
+		if o.isEvaluated {
+			minutes += float64(d.model.Segments[o.segment].Customers) * o.unblocked.Minutes()
+		}
+	}
+	return minutes
 }
 
 // measureUndecidable replays the trace a second time, for the selected outages that

@@ -99,6 +99,8 @@ type Summary struct {
 	SwitchOperations           int     `json:"switch_operations"`
 	LineTestsFailed            int     `json:"line_tests_failed"`
 	CustomerMinutesInterrupted float64 `json:"customer_minutes_interrupted"`
+	// AvoidableCustomerMinutes is the part of those in which a search that is told every fault finds a path.
+	AvoidableCustomerMinutes float64 `json:"avoidable_customer_minutes"`
 
 	Queries        int `json:"queries"`
 	QueriesRefused int `json:"queries_refused"`
