@@ -377,6 +377,10 @@ type Entry struct {
 	ExpiredKeys []byte `protobuf:"bytes,50,opt,name=expired_keys,json=expiredKeys,proto3" json:"expiredKeys,omitempty"`
 	// Only for the history. They change no state, so no snapshot has them.
 	OutageCorrections []*OutageCorrection `protobuf:"bytes,51,rep,name=outage_corrections,json=outageCorrections,proto3" json:"outageCorrections,omitempty"`
+	// Only for the history: by how much the leader's wall clock has stepped since the last entry.
+	ClockStepMs int64 `protobuf:"zigzag64,52,opt,name=clock_step_ms,json=clockStepMs,proto3" json:"clockStepMs,omitempty"`
+	// Readings of some cabinets' clocks at a wall time, with no log time. They show a step to a later leader.
+	WallReference *TimeAnchor `protobuf:"bytes,53,opt,name=wall_reference,json=wallReference,proto3" json:"wallReference,omitempty"`
 	// The digest of the network that the records' indexes refer to.
 	ModelDigest uint64 `protobuf:"fixed64,20,opt,name=model_digest,json=modelDigest,proto3" json:"modelDigest,omitempty"`
 	// The network in force, unless it is still the initial one. A log entry that has
@@ -528,6 +532,20 @@ func (x *Entry) GetExpiredKeys() []byte {
 func (x *Entry) GetOutageCorrections() []*OutageCorrection {
 	if x != nil {
 		return x.OutageCorrections
+	}
+	return nil
+}
+
+func (x *Entry) GetClockStepMs() int64 {
+	if x != nil {
+		return x.ClockStepMs
+	}
+	return 0
+}
+
+func (x *Entry) GetWallReference() *TimeAnchor {
+	if x != nil {
+		return x.WallReference
 	}
 	return nil
 }
@@ -3401,6 +3419,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.WallMs = m.WallMs
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
+	r.ClockStepMs = m.ClockStepMs
 	r.ModelDigest = m.ModelDigest
 	r.SecuredVersion = m.SecuredVersion
 	r.TimeAnchor = protobuf_go_lite.CloneVTValue(m.TimeAnchor)
@@ -3418,6 +3437,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.RemovedIds = protobuf_go_lite.CloneSlice(m.RemovedIds)
 	r.ExpiredKeys = protobuf_go_lite.CloneBytes(m.ExpiredKeys)
 	r.OutageCorrections = protobuf_go_lite.CloneVTSlice(m.OutageCorrections)
+	r.WallReference = protobuf_go_lite.CloneVTValue(m.WallReference)
 	r.Model = protobuf_go_lite.CloneVTValue(m.Model)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -4296,6 +4316,25 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.WallReference != nil {
+		size, err := m.WallReference.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.ClockStepMs != 0 {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.ClockStepMs)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.OutageCorrections) > 0 {
 		for iNdEx := len(m.OutageCorrections) - 1; iNdEx >= 0; iNdEx-- {
@@ -7564,6 +7603,11 @@ func (m *Entry) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeZigzagNonZero(2, m.ClockStepMs)
+	if m.WallReference != nil {
+		l = m.WallReference.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8625,6 +8669,33 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OutageCorrections = append(m.OutageCorrections, &OutageCorrection{})
 			if err := m.OutageCorrections[len(m.OutageCorrections)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockStepMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.ClockStepMs = v
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallReference", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.WallReference == nil {
+				m.WallReference = &TimeAnchor{}
+			}
+			if err := m.WallReference.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
