@@ -114,6 +114,9 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	test := attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record), isReclose: record.Reclose}
 	test.isRequested = !test.isReclose && r.matchOperatorMove(index, record)
 	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findHazard(test, v) })
+	if !test.isReclose && (!test.isRequested || test.isProbe) {
+		r.checkSupplyOfClose(index, record)
+	}
 	e := r.addEpisode(record, index, target)
 	if sequence := r.switches[index].sequence; test.isReclose && sequence != nil {
 		sequence.addCauses(e.faults)

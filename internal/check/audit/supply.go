@@ -190,6 +190,9 @@ func (r *replay) handleMove(record *trace.Record) {
 	if isClose && isAutomatic {
 		r.checkHolds(index, record)
 	}
+	if isClose && (isAutomatic || record.Probe) {
+		r.checkSupplyOfClose(index, record)
+	}
 	var affected []grid.SegmentIndex
 	if isClose {
 		affected = r.handleClose(index, record, isRequested)

@@ -244,3 +244,23 @@ func (s *region) isSuppliedThroughTag(live grid.SegmentIndex) bool {
 	}
 	return slices.ContainsFunc(supply, s.isTagged)
 }
+
+// checkSupplyOfClose checks that an automatic close, or its line test, draws no supply through a confirmed tag.
+func (r *replay) checkSupplyOfClose(index grid.SwitchIndex, record *trace.Record) {
+	target := r.findTarget(index)
+	if target == grid.None || len(r.timeline.tags) == 0 {
+		return
+	}
+	live := r.model.Switches[index].Across(target)
+	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard {
+		isSupplied := !slices.ContainsFunc(r.listSupplyPath(live), func(other grid.SwitchIndex) bool { return !r.isClosedIn(v, other) })
+		supply := r.listSupplySegments(live)
+		i := slices.IndexFunc(supply, r.hasConfirmedTag)
+		if i < 0 || !isSupplied {
+			return nil
+		}
+		id := r.model.SegmentID(supply[i])
+		return newHazard([]string{record.Switch, id},
+			"switch %q drew its supply through segment %q, which is under a confirmed tag", record.Switch, id)
+	})
+}

@@ -128,3 +128,22 @@ func TestTagOnLostSourceNeedsOpenSwitch(t *testing.T) {
 		{"live_line", "", run(11, `, "kind": "live_line"`, "12 tag_confirmed b1 live_line")},
 	})
 }
+
+func TestAutomaticCloseDrawsNoSupplyThroughTag(t *testing.T) {
+	const message = "drew its supply through"
+	request := makeOperation(11, `"operate_switch", "switches": ["tieB"], "position": "closed"`)
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"live side", message, story{script: "1 tag_confirmed b1" + restoration}},
+		{"further upstream", message, story{script: "1 tag_confirmed sub2" + restoration}},
+		{"live_line", message, story{script: "1 tag_confirmed b1 live_line" + restoration}},
+		{"line test", message, story{script: "1 tag_confirmed b1" + isolation + "11 fault a4\n12 line_test_failed tieB"}},
+		{"released", "", story{script: "1 tag_confirmed b1\n9 tag_released b1" + restoration}},
+		{"off the path", "", story{network: lateralOnB, script: "1 tag_confirmed b2" + restoration}},
+		{"operator's close", "",
+			story{events: request, script: "1 tag_confirmed b1" + isolation + "11.1 operator 0 id=p\n12 close tieB plan=p"}},
+		{"reclose", "", story{
+			network: equip("sA2", `"kind": "recloser", "reclose_s": [1]`),
+			script:  "1 tag_confirmed a1\n10 fault a3\n10.1 trip sA2\n10.1 fault_cleared a3\n11.5 reclose sA2",
+		}},
+	})
+}
