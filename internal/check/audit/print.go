@@ -16,7 +16,7 @@ var kindDescriptions = []struct {
 }{
 	{CloseOntoFault, "a switch closed, or tested a line, when that was unsafe (promise 1)"},
 	{Fencing, "a switch carried out an outdated command (promise 2)"},
-	{Ratings, "equipment was overloaded, or a voltage was too low (promise 3)"},
+	{Ratings, "equipment was overloaded, or a voltage was too low or too high (promise 3)"},
 	{AppliedMeansDone, "a plan's state was reported wrongly or late (promise 4)"},
 	{NoMajorityNoClose, "a switch moved without the authority to do so (promise 5)"},
 	{TimeLimit, "a time limit was missed (promise 6)"},

@@ -199,9 +199,6 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 	// before has no closed switch that after lacks, so it has no loop either.
 	brokenBefore, _ := r.findBrokenLimits(source, feeder, before, noMargin)
 	for _, l := range broken {
-		if l.kind == kindBusMaximum {
-			continue
-		}
 		i := slices.IndexFunc(brokenBefore, func(earlier loading) bool { return earlier.element == l.element })
 		if i < 0 || (loading{element: l.element, value: l.value, limit: brokenBefore[i].value}).breaksLimit(noMargin) {
 			return l, true

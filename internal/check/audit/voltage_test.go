@@ -19,3 +19,14 @@ func TestPathAboveMaxVoltageIsBlocked(t *testing.T) {
 	expectBlocked(t, story{network: regulateA3(1.035), script: script}.audit(t), "a3", "against a maximum of 1.1")
 	expectBlocked(t, story{network: regulateA3(1.03), script: script}.audit(t), "a3", "")
 }
+
+func TestNoCloseExceedsMaxVoltage(t *testing.T) {
+	lowLimit := []string{`"sources"`, `"max_voltage_pu": 1.05, "sources"`}
+	runPromiseCases(t, Ratings, []promiseCase{
+		{"above", "against a maximum of 1.1", story{network: regulateA3(1.04), script: restoration}},
+		{"within", "", story{network: regulateA3(1.035), script: restoration}},
+		{"held to the normal state", "", story{network: append(regulateA3(0.999), lowLimit...), script: restoration}},
+		{"above the normal state", "against a maximum of 1.06",
+			story{network: append(regulateA3(1.01), lowLimit...), script: restoration}},
+	})
+}
