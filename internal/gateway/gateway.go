@@ -1,6 +1,6 @@
 // Package gateway connects radio collectors to the replicas.
 //
-// A gateway holds no key and no stored state. It routes each datagram by its
+// A gateway holds no field key and no stored state. It routes each datagram by its
 // cleartext header, and learns a controller's address from what that controller sends.
 // Replicas and controllers authenticate each other, so it can lose a datagram but not forge one.
 package gateway
@@ -8,6 +8,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -51,6 +52,7 @@ type router struct {
 	heartbeats      *udpbatch.Sender
 	heartbeatsDueAt time.Time
 	counters        counters
+	tokenKey        tokenKey
 }
 
 // Run forwards datagrams until ctx ends. replicas holds each replica's field address, by index,
@@ -60,6 +62,7 @@ func Run(ctx context.Context, socket udpbatch.Socket, replicas, neighbours []*Na
 		replicas: replicas, neighbours: neighbours, controllers: map[fieldlink.Address]controllerSources{},
 		sender: udpbatch.NewSender(socket), heartbeats: udpbatch.NewSender(socket),
 	}
+	rand.Read(r.tokenKey[:])
 	for _, name := range slices.Concat(replicas, neighbours) {
 		name.StartLookups(ctx, logger)
 	}
@@ -98,20 +101,24 @@ func (r *router) flushSender(sender *udpbatch.Sender) {
 }
 
 func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
+	if answer, _, isAnswer := SplitSourceQuery(datagram); isAnswer {
+		r.handleSourceAnswer(answer)
+		return
+	}
 	datagram, isFromNeighbour := bytes.CutPrefix(datagram, []byte(neighbourPrefix))
 	from, to, ok := fieldlink.ParseHeader(datagram)
 	if !ok || from.IsReplica() && to.IsReplica() {
 		r.counters.Malformed++
 		return
 	}
-	isPeerDatagram := !from.IsReplica() && !to.IsReplica()
+	isPeerDatagram, isContending := !from.IsReplica() && !to.IsReplica(), false
 	if !from.IsReplica() && !isFromNeighbour {
 		if len(r.controllers) >= maxControllerCount {
 			clear(r.controllers)
 		}
 		sources := r.controllers[from]
 		sources.observeSource(r.now, source)
-		r.controllers[from] = sources
+		r.controllers[from], isContending = sources, source != sources.established.address
 	}
 	if to.IsReplica() && to.Index() < len(r.replicas) && r.replicas[to.Index()].GetAddress().IsValid() {
 		sender := r.sender
@@ -119,6 +126,9 @@ func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
 			sender = r.heartbeats
 		}
 		sender.AddToBundle(r.replicas[to.Index()].GetAddress(), datagram)
+		if isContending {
+			sender.AddToBundle(r.replicas[to.Index()].GetAddress(), r.tokenKey.buildQuery(from, source, datagram))
+		}
 		return
 	}
 	sources, isKnown := r.controllers[to]
@@ -134,6 +144,16 @@ func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
 		if r.counters.NoRoute++; mayBeElsewhere {
 			r.counters.NoNeighbour++
 		}
+	}
+}
+
+func (r *router) handleSourceAnswer(answer []byte) {
+	controller, source, isValid := r.tokenKey.parseAnswer(answer)
+	if sources, isKnown := r.controllers[controller]; !isValid {
+		r.counters.Malformed++
+	} else if isKnown {
+		sources.confirmSource(r.now, source)
+		r.controllers[controller] = sources
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldlinktest"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/udpbatch"
 )
 
@@ -28,6 +27,14 @@ func listenOnLoopback(t *testing.T) *net.UDPConn {
 	t.Cleanup(func() { _ = connection.Close() })
 	check(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
 	return connection
+}
+
+// listDatagrams omits the gateway's queries.
+func listDatagrams(packet []byte) [][]byte {
+	return slices.DeleteFunc(slices.Collect(udpbatch.SplitPacket(packet)), func(datagram []byte) bool {
+		_, _, isQuery := SplitSourceQuery(datagram)
+		return isQuery
+	})
 }
 
 func TestDatagramsAreRoutedUnchangedAndInvalidOnesDropped(t *testing.T) {
@@ -51,7 +58,7 @@ func TestDatagramsAreRoutedUnchangedAndInvalidOnesDropped(t *testing.T) {
 		packet := make([]byte, udpbatch.MaxBundleBytes)
 		size, err := receiver.Read(packet)
 		check(t, err)
-		if received := slices.Concat(slices.Collect(udpbatch.SplitPacket(packet[:size]))...); !bytes.Equal(received, datagram) || udpbatch.IsBundle(packet) != isBundled {
+		if received := slices.Concat(listDatagrams(packet[:size])...); !bytes.Equal(received, datagram) || udpbatch.IsBundle(packet) != isBundled {
 			t.Errorf("received %x, expected %x with bundling %v", packet[:size], datagram, isBundled)
 		}
 	}
@@ -66,7 +73,7 @@ func TestDatagramsAreRoutedUnchangedAndInvalidOnesDropped(t *testing.T) {
 	expectDelivery(first, moved, poll, false)
 	cancel()
 	group.Wait()
-	if expected := `"forwarded":5,"dropped_malformed":3,"dropped_no_route":2`; !bytes.Contains(log.Bytes(), []byte(expected)) {
+	if expected := `"forwarded":6,"dropped_malformed":3,"dropped_no_route":2`; !bytes.Contains(log.Bytes(), []byte(expected)) {
 		t.Errorf("the log is %s, expected %s", &log, expected)
 	}
 }
@@ -105,7 +112,7 @@ func expectDatagram(t *testing.T, receiver *net.UDPConn, expected []byte) {
 	t.Helper()
 	packet := make([]byte, udpbatch.MaxBundleBytes)
 	size, err := receiver.Read(packet)
-	if check(t, err); !bytes.HasSuffix(packet[:size], expected) {
+	if check(t, err); !bytes.HasSuffix(slices.Concat(listDatagrams(packet[:size])...), expected) {
 		t.Fatalf("received %x, expected %x", packet[:size], expected)
 	}
 }
@@ -174,18 +181,23 @@ func TestUnresolvedReplicaStopsNoOtherAndIsRetried(t *testing.T) {
 	expectDatagram(t, first, buildDatagram(controller, 0))
 }
 
-func TestTwoFalseSourcesDoNotDivertANewController(t *testing.T) {
-	knownbug.ExpectFailure(t, "K18", func() error {
-		var sources controllerSources
-		own := netip.MustParseAddrPort("127.0.0.1:1")
-		for _, address := range []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:2"), own, netip.MustParseAddrPort("127.0.0.1:3")} {
-			sources.observeSource(0, address)
+func TestOnlyTheGatewaysOwnTokenConfirmsASource(t *testing.T) {
+	key, source, controller := tokenKey{1}, netip.MustParseAddrPort("[fe80::1%1]:7"), fieldlink.ControllerAddress(7)
+	answer, datagram, _ := SplitSourceQuery(key.buildQuery(controller, source, []byte("sealed")))
+	if actual, actualSource, isValid := key.parseAnswer(answer); !isValid || actual != controller || actualSource != source || string(datagram) != "sealed" {
+		t.Errorf("the query has %v, %v and %q with validity %t, expected %v and %v", actual, actualSource, datagram, isValid, controller, source)
+	}
+	for index := range answer {
+		changed := slices.Clone(answer)
+		changed[index] ^= 1
+		for _, invalid := range [][]byte{changed, answer[:index]} {
+			if parsed, _, isAnswer := SplitSourceQuery(invalid); isAnswer {
+				if _, _, isValid := key.parseAnswer(parsed); isValid {
+					t.Errorf("the answer %x is accepted, expected only %x", invalid, answer)
+				}
+			}
 		}
-		if sources.established.address != own && sources.newest.address != own {
-			return errors.New("the controller's own address is not among its sources")
-		}
-		return nil
-	})
+	}
 }
 
 func TestPeerDatagramFollowsAControllerToANeighbour(t *testing.T) {

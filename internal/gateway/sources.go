@@ -17,8 +17,8 @@ type learnedAddress struct {
 	heardAt time.Duration
 }
 
-// controllerSources holds the addresses that are sent one controller's datagrams. A gateway cannot tell which is
-// the controller's own, so no other replaces the established one while that is heard. newest may be invalid.
+// controllerSources holds the addresses that are sent one controller's datagrams. While the established one is heard,
+// only one that a replica has confirmed replaces it. newest may be invalid.
 type controllerSources struct{ established, newest learnedAddress }
 
 func (s *controllerSources) observeSource(now time.Duration, address netip.AddrPort) {
@@ -32,6 +32,13 @@ func (s *controllerSources) observeSource(now time.Duration, address netip.AddrP
 		s.established = learnedAddress{address, now}
 	} else {
 		s.newest = learnedAddress{address, now}
+	}
+}
+
+// confirmSource establishes an address from which an authentic datagram has come.
+func (s *controllerSources) confirmSource(now time.Duration, address netip.AddrPort) {
+	if address != s.established.address {
+		s.established, s.newest = learnedAddress{address, now}, s.established
 	}
 }
 

@@ -29,6 +29,7 @@ type lane struct {
 	urgent, routine fieldlink.ReportBatch
 	// replacedKeyChecks bounds the work of revokeReplacedGrant.
 	replacedKeyChecks bucket
+	confirmations     map[fieldlink.Address]confirmation
 	_                 cpu.CacheLinePad
 }
 
@@ -37,6 +38,8 @@ type receivedDatagram struct {
 	data   []byte
 	// from is unauthenticated.
 	from fieldlink.Address
+	// sourceAnswer is nil unless data is the copy in a gateway's query.
+	sourceAnswer []byte
 }
 
 func (s *Socket) receiveDatagrams(ctx context.Context) {
@@ -68,10 +71,13 @@ func splitPackets(packets []udpbatch.Packet, lanes *[laneCount]lane) (datagramCo
 	for index := range packets {
 		for data := range udpbatch.SplitPacket(packets[index].Data) {
 			datagramCount++
-			sealed := fieldlink.UnpackDatagram(data)
+			answer, sealed, isQuery := gateway.SplitSourceQuery(data)
+			if !isQuery { // The content of an envelope proves nothing about the envelope's source.
+				sealed = fieldlink.UnpackDatagram(data)
+			}
 			from, _, _ := fieldlink.ParseHeader(sealed) // The filter reports an invalid header.
 			l := &lanes[from/adjacentCount%laneCount]
-			l.datagrams = append(l.datagrams, receivedDatagram{&packets[index], sealed, from})
+			l.datagrams = append(l.datagrams, receivedDatagram{&packets[index], sealed, from, answer})
 		}
 	}
 	return datagramCount
@@ -88,7 +94,9 @@ func (s *Socket) filterLane(now time.Duration, l *lane) {
 		if index < 0 {
 			continue
 		}
-		if dropReason := s.filterDatagram(now, l, l.datagrams[index]); dropReason != "" {
+		if l.datagrams[index].sourceAnswer != nil {
+			s.answerSourceQuery(now, l, l.datagrams[index])
+		} else if dropReason := s.filterDatagram(now, l, l.datagrams[index]); dropReason != "" {
 			s.counters.Add("datagrams_dropped_"+dropReason, 1)
 			s.revokeReplacedGrant(now, l, l.datagrams[index], dropReason)
 		}
