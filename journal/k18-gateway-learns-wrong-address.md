@@ -6,18 +6,19 @@
 
 **Fix.** The gateway keeps two addresses. The established one stays for as long as it is heard once a minute, whatever other sources send. The newest other one gets a copy, so a real move takes effect at once.
 
-One case remains. If a false source is established first, as after a restart of the gateway, and a second false one keeps sending, the controller is reached only briefly after each of its own datagrams. No rule within the gateway ends that:
+One case remained. If a false source was established first, as after a restart of the gateway, and a second false one kept sending, the controller was reached only briefly after each of its own datagrams. No rule within the gateway ends that:
 
 | option | why it fails |
 | --- | --- |
 | A larger table | With no key, the gateway sees the same whichever of k + 1 sources is the controller, so a table of k loses it in one of those histories. One host has thousands of ports. |
 | An unbounded table | Each command would be copied to every source, so the same host could fill the gateway's link. |
 | Keys in the gateway | The keys are symmetric, so a gateway could then forge a close. |
-| A replica's verdict on each source | It would need a key too, or trust in source addresses. It was not built, since it gives no guarantee: a host that reaches the port can also send datagrams in a replica's name until the collector is full. |
 
-So only a firewall keeps the time limits against such a host, and the manual requires one. The case needs two false sources at once, and costs only time.
-Datagrams are sealed end to end, so a diverted one is a lost one, which `fenmark fuzz` covers with one-way radio outages. Commands expire, and the leader plans around a controller that does not hear it.
+**Second fix.** A replica gives a verdict on each contending source. That needs no shared key and no trust in source
+addresses: the gateway's query has a token under a key of its own, which only replicas see. A replica confirms each
+status once, so a replayed one does not count. A host that reaches the port can still flood the collector in a
+replica's name, so the manual still requires a firewall.
 
-**Cost.** After a move, a controller's downlink is sent twice for a minute.
+**Cost.** After a move, a controller's downlink is sent twice for a minute. Each datagram of a contending source reaches a replica twice.
 
-**Test.** `TestOtherSourcesDoNotDivertAControllersDatagrams`. `TestTwoFalseSourcesDoNotDivertANewController` shows the remaining case, and is expected to fail.
+**Tests.** `TestOtherSourcesDoNotDivertAControllersDatagrams`, and `TestFalseSourcesDoNotDivertAControllersCommands` in `internal/server/fieldnet`.
