@@ -93,7 +93,9 @@ func listRadioWorkloads() []Workload {
 func listNetworkWorkloads() []Workload {
 	return []Workload{
 		defineLeaderKill("sparse", "leader-kill, on 750 long feeders with few ties, mixed line tests and tight backups",
-			limitP99(2.5), func(w *Workload) { w.Network.FeederCount, w.Network.IsSparse = referenceFeederCount/2, true }),
+			limitP99(2.5), func(w *Workload) {
+				w.Network.FeederCount, w.Network.Family = referenceFeederCount/2, generate.FamilySparse
+			}),
 		defineLeaderKill("no-line-tests", "leader-kill, with no switch that can test a line",
 			nil, func(w *Workload) { w.Network.LineTests = generate.LineTestsNone }),
 		defineLeaderKill("protective-line-tests", "leader-kill, with line tests only at breakers and reclosers",

@@ -32,7 +32,7 @@ func (l LineTests) getProbability(isProtective bool) float64 {
 // applyEquipment applies the options that leave the shape of the network unchanged.
 func applyEquipment(network *grid.Network, options *NetworkOptions) {
 	r, lineTests := seeded.NewRandom(options.Seed, lineTestStream), options.LineTests
-	if lineTests == "" && options.IsSparse {
+	if lineTests == "" && options.Family == FamilySparse {
 		lineTests = LineTestsMixed
 	}
 	for index := range network.Switches {
@@ -54,8 +54,11 @@ func applyEquipment(network *grid.Network, options *NetworkOptions) {
 
 // GetDefaultSwitchCount returns the usual number of switches for o.FeederCount feeders of the family.
 func (o *NetworkOptions) GetDefaultSwitchCount() int {
-	if o.IsSparse {
+	switch o.Family {
+	case FamilySparse:
 		return 16 * o.FeederCount
+	case FamilyOrdinary:
+		return ordinarySwitchCount * o.FeederCount
 	}
 	return 8 * o.FeederCount
 }

@@ -121,7 +121,7 @@ func drawReplicaFailures(faults []fault, options *StormOptions) []scenario.Event
 		count = 1 + int(durationS/600)
 	}
 	if options.KillLeaderAtPeak {
-		addFailure(findBusiestSecond(faults) + 0.5)
+		addFailure(findBusiestWindow(faults, 1) + 0.5)
 		count++
 	}
 	for _, index := range r.Perm(len(faults)) {
@@ -134,11 +134,11 @@ func drawReplicaFailures(faults []fault, options *StormOptions) []scenario.Event
 	return events
 }
 
-// findBusiestSecond returns the start of the 1 s window with the most faults.
-func findBusiestSecond(faults []fault) float64 {
+// findBusiestWindow returns the start of the window of lengthS with the most faults.
+func findBusiestWindow(faults []fault, lengthS float64) float64 {
 	best, bestCount, end := 0, 0, 0
 	for start := range faults {
-		for end < len(faults) && faults[end].atS < faults[start].atS+1 {
+		for end < len(faults) && faults[end].atS < faults[start].atS+lengthS {
 			end++
 		}
 		if end-start > bestCount {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
@@ -18,6 +19,10 @@ const (
 	radioStream
 	deviceStream
 	replicaStream
+	mastStream
+	defectStream
+	sourceStream
+	lossGroupStream
 )
 
 // fault is a candidate bus, and once selected, its time.
@@ -31,6 +36,10 @@ type fault struct {
 	// round counts the candidates of the same segment that are selected earlier.
 	round int
 	key   float64
+}
+
+func (f *fault) buildEvent(model *grid.Model, eventType string) scenario.Event {
+	return scenario.Event{AtS: f.atS, Type: eventType, Bus: model.Buses[f.bus].ID}
 }
 
 func compareKeys(a, b fault) int {

@@ -22,6 +22,8 @@ type feederLayout struct {
 	segments   []segmentLayout
 	trunkCount int
 	tieCount   int
+	// hasFuses means that a fuse supplies each lateral.
+	hasFuses bool
 	// tiedFeeders lists the far end of each tie that touches this feeder.
 	tiedFeeders []*feederLayout
 }
@@ -38,21 +40,17 @@ type segmentLayout struct {
 // addFeeder adds all of a feeder but its ties, and returns its load in kVA.
 func (b *networkBuilder) addFeeder(substation int, sourceBus string, origin, heading complex128, switchCount int) float64 {
 	r, n := b.random, b.network
-	f := drawFeederLayout(r, switchCount, b.isSparse)
-	f.id, f.substation = fmt.Sprintf("f%d", len(n.Feeders)+1), substation
-	b.feeders = append(b.feeders, f)
-
+	f := drawFeederLayout(r, switchCount, b.family == FamilySparse)
 	ratingA, utilization, trunkKM := seeded.DrawElement[float64](r, 400, 500, 600, 600), r.DrawUniform(0.25, 0.55), r.DrawUniform(2.2, 3.6)
 	switch {
-	case b.isSparse:
+	case b.family == FamilySparse:
 		ratingA, utilization, trunkKM = r.DrawUniform(120, 240), r.DrawUniform(0.55, 0.85), r.DrawUniform(7, 13)
 	case switchCount >= minRuralSwitches:
 		ratingA, utilization, trunkKM = 400, r.DrawUniform(0.25, 0.5), r.DrawUniform(7, 11)
 	case r.DrawBool(0.15):
 		utilization = r.DrawUniform(0.65, 0.8)
 	}
-	f.spreadLoad(r, utilization*ratingA*kvaPerAmp)
-	n.Feeders = append(n.Feeders, grid.FeederRecord{ID: f.id, Breaker: f.id + "-cb", RatingKVA: 10 * math.Round(ratingA*kvaPerAmp/10)})
+	b.registerFeeder(f, substation, ratingA, utilization)
 
 	recloserInterval := min(9, max(2, (f.trunkCount+1)/2))
 	for index := range f.segments {
@@ -79,6 +77,15 @@ func (b *networkBuilder) addFeeder(substation int, sourceBus string, origin, hea
 		n.Switches = append(n.Switches, device)
 	}
 	return f.segments[0].throughKVA
+}
+
+// registerFeeder names f, draws its segments' loads, and adds its record.
+func (b *networkBuilder) registerFeeder(f *feederLayout, substation int, ratingA, utilization float64) {
+	n := b.network
+	f.id, f.substation = fmt.Sprintf("f%d", len(n.Feeders)+1), substation
+	f.spreadLoad(b.random, utilization*ratingA*kvaPerAmp)
+	record := grid.FeederRecord{ID: f.id, Breaker: f.id + "-cb", RatingKVA: 10 * math.Round(ratingA*kvaPerAmp/10)}
+	b.feeders, n.Feeders = append(b.feeders, f), append(n.Feeders, record)
 }
 
 func drawFeederLayout(r seeded.Random, switchCount int, isSparse bool) *feederLayout {

@@ -32,13 +32,22 @@ const (
 	lineTestStream = 100 // beyond the streams of a storm, which often has the same seed
 )
 
+// Family selects the shape and the equipment of a network. The empty family is FamilyReference.
+type Family string
+
+// The families.
+const (
+	FamilyReference Family = "reference"
+	FamilySparse    Family = "sparse"   // long feeders with few ties and little headroom
+	FamilyOrdinary  Family = "ordinary" // reclosing, motor switches, manual switches and fused laterals
+)
+
 // NetworkOptions sets the exact size and the equipment of a generated utility.
 type NetworkOptions struct {
 	FeederCount, SwitchCount int
 	Seed                     uint64
-	// IsSparse selects the second family: long feeders with few ties and little headroom.
-	IsSparse bool
-	// LineTests defaults to LineTestsAll, or to LineTestsMixed if IsSparse.
+	Family                   Family
+	// LineTests defaults to LineTestsAll, or to LineTestsMixed in FamilySparse.
 	LineTests LineTests
 	// SectionalizerMS, unless 0, is the open_ms and close_ms of every sectionalizer and tie.
 	SectionalizerMS float64
@@ -48,11 +57,11 @@ type NetworkOptions struct {
 
 // networkBuilder holds positions as complex numbers, in km.
 type networkBuilder struct {
-	random   seeded.Random
-	isSparse bool
-	network  *grid.Network
-	sites    []busSite // parallel to network.Buses
-	feeders  []*feederLayout
+	random  seeded.Random
+	family  Family
+	network *grid.Network
+	sites   []busSite // parallel to network.Buses
+	feeders []*feederLayout
 }
 
 // busSite is what tie placement needs to know about a bus.
@@ -69,18 +78,26 @@ func Network(options NetworkOptions) (*grid.Network, error) {
 		return nil, fmt.Errorf("feeder count is %d, expected 2 to %d", feederCount, maxFeederCount)
 	}
 	low, high := feederCount*minFeederSwitches, min(feederCount*maxFeederSwitches, maxSwitchCount)
-	if switchCount < low || switchCount > high {
+	if options.Family == FamilyOrdinary {
+		if err := options.validateOrdinary(); err != nil {
+			return nil, err
+		}
+	} else if switchCount < low || switchCount > high {
 		return nil, fmt.Errorf("switch count is %d, expected %d to %d for %d feeders", switchCount, low, high, feederCount)
 	}
 	if !(options.SectionalizerMS >= 0 && options.SectionalizerMS <= maxSectionalizerMS) {
 		return nil, fmt.Errorf("sectionalizer travel time is %g ms, expected 0 to %d", options.SectionalizerMS, maxSectionalizerMS)
 	}
-	b := &networkBuilder{random: seeded.NewRandom(options.Seed, networkStream), isSparse: options.IsSparse, network: &grid.Network{
+	b := &networkBuilder{random: seeded.NewRandom(options.Seed, networkStream), family: options.Family, network: &grid.Network{
 		Format:       grid.Format,
 		Name:         fmt.Sprintf("generated-%d-%d-seed-%d", feederCount, switchCount, options.Seed),
 		MinVoltagePU: new(grid.DefaultMinVoltagePU),
 	}}
-	groups := groupFeeders(b.random, drawFeederSizes(b.random, feederCount, switchCount, options.IsSparse))
+	sizes := slices.Repeat([]int{ordinaryControllerCount}, feederCount)
+	if b.family != FamilyOrdinary {
+		sizes = drawFeederSizes(b.random, feederCount, switchCount, b.family == FamilySparse)
+	}
+	groups := groupFeeders(b.random, sizes)
 	columnCount := int(math.Ceil(math.Sqrt(float64(len(groups)))))
 	for index, sizes := range groups {
 		cell := complex(float64(index%columnCount)+b.random.DrawUniform(0.8, 1.2), float64(index/columnCount)+b.random.DrawUniform(0.8, 1.2))
@@ -158,7 +175,11 @@ func (b *networkBuilder) addSubstation(index int, position complex128, sizes []i
 	for offset, size := range sizes {
 		heading := cmplx.Rect(1, rotation+2*math.Pi*float64(offset)/float64(len(sizes)))
 		source := offset % len(sources)
-		loadKVA[source] += b.addFeeder(index, sources[source].Bus, position, heading, size)
+		if b.family == FamilyOrdinary {
+			loadKVA[source] += b.addOrdinaryFeeder(index, sources[source].Bus, position, heading)
+		} else {
+			loadKVA[source] += b.addFeeder(index, sources[source].Bus, position, heading, size)
+		}
 	}
 	for offset := range sources {
 		headroomKVA := max(b.random.DrawUniform(0.4, 0.8)*loadKVA[offset], 8000)

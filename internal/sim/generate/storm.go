@@ -14,9 +14,13 @@ import (
 // AutomaticCount selects a number of replica failures that suits the duration.
 const AutomaticCount = -1
 
-// StormOptions describes a storm. Start from DefaultStormOptions.
+// StormOptions describes a storm. Start from DefaultStormOptions or GetWeatherOptions.
 type StormOptions struct {
+	Kind StormKind
+	// FaultCount counts the permanent faults.
 	FaultCount int
+	// Window, unless 0, keeps only that much of a storm of a kind: the part with the most faults.
+	Window time.Duration
 	// Duration holds every fault and failure. The scenario lasts Tail longer.
 	Duration, Tail time.Duration
 	Seed           uint64
@@ -67,6 +71,15 @@ func (o *StormOptions) validate() error {
 	checkRange("device failure rate", o.DeviceFailureRate, 0, 10)
 	checkRange("repair share", o.RepairShare, 0, 1)
 	checkRange("replica failure count", float64(o.ReplicaFailureCount), AutomaticCount, 1e6)
+	checkRange("window in seconds", o.Window.Seconds(), 0, o.Duration.Seconds())
+	switch _, isKnown := climates[o.Kind]; {
+	case o.Kind == "" && o.Window != 0:
+		problems = append(problems, errors.New("a window needs a kind of storm"))
+	case o.Kind != "" && !isKnown:
+		problems = append(problems, fmt.Errorf("kind is %q, expected hurricane, derecho, ice or grid-loss", o.Kind))
+	case o.Kind != "" && (o.MinPassage != 0 || o.BurstFaultCount != 0):
+		problems = append(problems, fmt.Errorf("kind %s places faults by line length, so it takes no minimum passage or burst", o.Kind))
+	}
 	return errors.Join(problems...)
 }
 
@@ -77,21 +90,21 @@ func Storm(model *grid.Model, options StormOptions) (*scenario.Scenario, error) 
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	faults, err := drawFaults(model, &options)
+	s := scenario.Default()
+	faults, err := addDamage(s, model, &options)
 	if err != nil {
 		return nil, err
 	}
-	s := scenario.Default()
-	s.Name = fmt.Sprintf("storm-%d-faults-seed-%d", len(faults), options.Seed)
+	s.Name = fmt.Sprintf("%s-%d-faults-seed-%d", cmp.Or(options.Kind, "storm"), len(faults), options.Seed)
+	if options.Window != 0 {
+		faults = cutWindow(s, faults, &options)
+	}
 	s.DurationS, s.Replicas, s.QueriesPerS = (options.Duration + options.Tail).Seconds(), options.ReplicaCount, options.QueriesPerS
 	s.Radio.CollectorKbitS = options.CollectorKbitS
 	if options.SlowMesh {
 		s.Radio.UplinkMS, s.Radio.Loss = scenario.Delay{Median: 400, P99: 2000}, 0.1
 	}
-	for _, f := range faults {
-		s.Events = append(s.Events, scenario.Event{AtS: f.atS, Type: scenario.Fault, Bus: model.Buses[f.bus].ID})
-	}
-	s.Events = slices.Concat(s.Events, drawRepairs(model, faults, &options), drawRadioOutages(model, faults, &options),
+	s.Events = slices.Concat(s.Events, drawRadioOutages(model, faults, &options),
 		drawDeviceFailures(model, faults, &options), drawReplicaFailures(faults, &options))
 	for index := range s.Events {
 		e := &s.Events[index]
@@ -102,4 +115,20 @@ func Storm(model *grid.Model, options StormOptions) (*scenario.Scenario, error) 
 		return nil, err
 	}
 	return s, nil
+}
+
+// addDamage gives s its faults and repairs, and the other events of its kind. It returns the permanent faults, by time.
+func addDamage(s *scenario.Scenario, model *grid.Model, options *StormOptions) (faults []fault, err error) {
+	if options.Kind != "" {
+		faults, err = addWeather(s, model, options)
+	} else {
+		faults, err = drawFaults(model, options)
+		s.Events = drawRepairs(model, faults, options)
+	}
+	var events []scenario.Event
+	for _, f := range faults {
+		events = append(events, f.buildEvent(model, scenario.Fault))
+	}
+	s.Events = append(events, s.Events...)
+	return faults, err
 }

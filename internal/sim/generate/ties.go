@@ -9,7 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// busGrid lists the feeder buses in each square km.
+// busGrid lists, for each square km, the feeder buses that are behind no fuse.
 type busGrid map[[2]int][]int
 
 func locateCell(position complex128) [2]int {
@@ -20,7 +20,7 @@ func locateCell(position complex128) [2]int {
 func (b *networkBuilder) addTies() {
 	cells := busGrid{}
 	for bus, site := range b.sites {
-		if site.feeder != nil {
+		if f := site.feeder; f != nil && (!f.hasFuses || site.segment < f.trunkCount) {
 			cell := locateCell(site.position)
 			cells[cell] = append(cells[cell], bus)
 		}
@@ -31,9 +31,13 @@ func (b *networkBuilder) addTies() {
 			target := b.findTieTarget(cells, bus, index == 0 && b.random.DrawBool(0.5))
 			other := b.sites[target].feeder
 			f.tiedFeeders, other.tiedFeeders = append(f.tiedFeeders, other), append(other.tiedFeeders, f)
-			n.Switches = append(n.Switches, grid.SwitchRecord{
-				ID: fmt.Sprintf("%s-tie%d", f.id, index+1), From: n.Buses[bus].ID, To: n.Buses[target].ID, NormallyOpen: true, RatingA: 630,
-			})
+			tie := grid.SwitchRecord{RatingA: 630}
+			if b.family == FamilyOrdinary {
+				tie = drawMotorSwitch(b.random)
+			}
+			tie.ID, tie.NormallyOpen = fmt.Sprintf("%s-tie%d", f.id, index+1), true
+			tie.From, tie.To = n.Buses[bus].ID, n.Buses[target].ID
+			n.Switches = append(n.Switches, tie)
 		}
 	}
 }
