@@ -57,8 +57,9 @@ func (o *Observer) removeTest(test *statepb.FailedTest) {
 // recordFailedTest logs the line test that failed in event, with the segments for which its close was admitted.
 func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) {
 	test, command := o.findTest(sw, event.Epoch).CloneVT(), o.Draft.Switch(sw).Pending
-	if test == nil && command.GetEpoch() != event.Epoch {
-		// The entry that released the close is lost, so any segment around that is dead, or was recently, may have been tested.
+	if test == nil && (command == nil || command.Epoch != event.Epoch) {
+		// The test was that of a reclose, or the entry that released the close is lost.
+		// So any segment around that is dead, or was recently, may have been tested.
 		target := o.Model.Switches[sw].Segments[grid.To]
 		if event.Live[grid.To] {
 			target = o.Model.Switches[sw].Segments[grid.From]
