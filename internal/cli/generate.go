@@ -86,7 +86,7 @@ func (c *generateStormCommand) Run(_ context.Context, console *Console) error {
 	}
 	options := generate.DefaultStormOptions()
 	if c.Kind != nil {
-		options = generate.GetWeatherOptions(*c.Kind, len(model.Feeders))
+		options = generate.GetWeatherOptions(*c.Kind)
 	}
 	applyFlag(&options.FaultCount, c.Faults)
 	applyFlag(&options.Duration, c.Duration)

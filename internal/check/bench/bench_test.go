@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -126,7 +127,7 @@ func TestEveryWorkloadCanBeGenerated(t *testing.T) {
 	for _, workload := range ListWorkloads() {
 		workload.Network.FeederCount, workload.Storm.FaultCount = 200, min(workload.Storm.FaultCount, 50)
 		_, played, err := workload.Generate(nil, 1)
-		if err != nil || played.Duration() < workload.Storm.Duration {
+		if err != nil || played.Duration() < cmp.Or(workload.Storm.Window, workload.Storm.Duration) {
 			t.Errorf("%s: the error is %v, expected a scenario of at least %v", workload.Name, err, workload.Storm.Duration)
 		}
 	}

@@ -48,7 +48,8 @@ func limitP99(seconds float64) map[string]float64 {
 
 // ListWorkloads returns the named workloads.
 func ListWorkloads() []Workload {
-	return slices.Concat(listStormWorkloads(), listRadioWorkloads(), listNetworkWorkloads(), listScaleWorkloads(), listReplicaWorkloads())
+	return slices.Concat(listStormWorkloads(), listRadioWorkloads(), listNetworkWorkloads(), listScaleWorkloads(),
+		listReplicaWorkloads(), listWeatherWorkloads())
 }
 
 func listStormWorkloads() []Workload {

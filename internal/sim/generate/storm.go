@@ -11,7 +11,8 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
-// AutomaticCount selects a number of replica failures that suits the duration.
+// AutomaticCount selects a number of replica failures that suits the duration,
+// or a number of faults that suits the kind of storm and the network.
 const AutomaticCount = -1
 
 // StormOptions describes a storm. Start from DefaultStormOptions or GetWeatherOptions.
@@ -61,7 +62,9 @@ func (o *StormOptions) validate() error {
 			problems = append(problems, fmt.Errorf("%s is %g, expected %g to %g", name, value, low, high))
 		}
 	}
-	checkRange("fault count", float64(o.FaultCount), 0, 1e6)
+	if o.Kind == "" || o.FaultCount != AutomaticCount {
+		checkRange("fault count", float64(o.FaultCount), 0, 1e6)
+	}
 	checkRange("duration in seconds", o.Duration.Seconds(), 1, 1e7)
 	checkRange("tail in seconds", o.Tail.Seconds(), 0, 1e7)
 	checkRange("minimum passage", float64(o.MinPassage), 0, 1e6)

@@ -64,10 +64,10 @@ var climates = map[StormKind]climate{
 	KindGridLoss: {duration: 2 * time.Hour, temporaryCount: 3, damageEnd: 1, deviation: 0.2, lossGroupCount: 3},
 }
 
-// GetWeatherOptions returns the usual storm of a kind for a network of feederCount feeders.
-func GetWeatherOptions(kind StormKind, feederCount int) StormOptions {
+// GetWeatherOptions returns the usual storm of a kind.
+func GetWeatherOptions(kind StormKind) StormOptions {
 	options, c := DefaultStormOptions(), climates[kind]
-	options.Kind, options.FaultCount, options.Duration = kind, c.faultsPerFeeder*feederCount, c.duration
+	options.Kind, options.FaultCount, options.Duration = kind, AutomaticCount, c.duration
 	options.Tail, options.RepairShare = (weatherRestoreLimitS+60)*time.Second, 0
 	if c.hasCrews {
 		options.RepairShare = 1
@@ -91,6 +91,9 @@ func addWeather(s *scenario.Scenario, model *grid.Model, options *StormOptions) 
 	w := &weather{climate: climates[options.Kind], model: model, options: options, durationS: options.Duration.Seconds()}
 	w.drawFront(r)
 	candidates, cumulativeKM := listExposures(model)
+	if options.FaultCount == AutomaticCount {
+		options.FaultCount = min(w.faultsPerFeeder*len(model.Feeders), len(candidates)/3)
+	}
 	if options.FaultCount > len(candidates) {
 		return nil, fmt.Errorf("fault count is %d, but the network has only %d buses on feeders",
 			options.FaultCount, len(candidates))

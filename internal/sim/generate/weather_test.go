@@ -21,7 +21,7 @@ func generateOrdinary(t *testing.T, feederCount int, seed uint64) *grid.Model {
 func generateWeather(t *testing.T, model *grid.Model, kind StormKind, window time.Duration) *scenario.Scenario {
 	t.Helper()
 	return generateStorm(t, model, func(o *StormOptions) {
-		*o = GetWeatherOptions(kind, len(model.Feeders))
+		*o = GetWeatherOptions(kind)
 		o.Window, o.RadioOutageRate = window, 0
 	})
 }
