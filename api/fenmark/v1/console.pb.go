@@ -1777,7 +1777,7 @@ func (x *SegmentDetail) GetSupply() Supply {
 type SwitchDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *SwitchState           `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	// breaker, recloser or sectionalizer.
+	// breaker, recloser, sectionalizer or fuse.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The ids of the segments on its two sides.
 	FromSegment string `protobuf:"bytes,3,opt,name=from_segment,json=fromSegment,proto3" json:"from_segment,omitempty"`

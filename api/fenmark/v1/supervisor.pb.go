@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Kind is that of a tag on a bus.
+type PlaceTagRequest_Kind int32
+
+const (
+	// A do-not-energize tag.
+	PlaceTagRequest_KIND_UNSPECIFIED PlaceTagRequest_Kind = 0
+	// A tag for work on a live line. It is refused, because the supervisor cannot block reclosing.
+	PlaceTagRequest_KIND_LIVE_LINE PlaceTagRequest_Kind = 1
+)
+
+// Enum value maps for PlaceTagRequest_Kind.
+var (
+	PlaceTagRequest_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_LIVE_LINE",
+	}
+	PlaceTagRequest_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_LIVE_LINE":   1,
+	}
+)
+
+func (x PlaceTagRequest_Kind) Enum() *PlaceTagRequest_Kind {
+	p := new(PlaceTagRequest_Kind)
+	*p = x
+	return p
+}
+
+func (x PlaceTagRequest_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PlaceTagRequest_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fenmark_v1_supervisor_proto_enumTypes[0].Descriptor()
+}
+
+func (PlaceTagRequest_Kind) Type() protoreflect.EnumType {
+	return &file_fenmark_v1_supervisor_proto_enumTypes[0]
+}
+
+func (x PlaceTagRequest_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PlaceTagRequest_Kind.Descriptor instead.
+func (PlaceTagRequest_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{17, 0}
+}
+
 type ReportRepairRequest_Finding int32
 
 const (
@@ -57,11 +106,11 @@ func (x ReportRepairRequest_Finding) String() string {
 }
 
 func (ReportRepairRequest_Finding) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_supervisor_proto_enumTypes[0].Descriptor()
+	return file_fenmark_v1_supervisor_proto_enumTypes[1].Descriptor()
 }
 
 func (ReportRepairRequest_Finding) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_supervisor_proto_enumTypes[0]
+	return &file_fenmark_v1_supervisor_proto_enumTypes[1]
 }
 
 func (x ReportRepairRequest_Finding) Number() protoreflect.EnumNumber {
@@ -110,11 +159,11 @@ func (x ReportRepairRequest_Extent) String() string {
 }
 
 func (ReportRepairRequest_Extent) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_supervisor_proto_enumTypes[1].Descriptor()
+	return file_fenmark_v1_supervisor_proto_enumTypes[2].Descriptor()
 }
 
 func (ReportRepairRequest_Extent) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_supervisor_proto_enumTypes[1]
+	return &file_fenmark_v1_supervisor_proto_enumTypes[2]
 }
 
 func (x ReportRepairRequest_Extent) Number() protoreflect.EnumNumber {
@@ -162,11 +211,11 @@ func (x DecidePlanRequest_Decision) String() string {
 }
 
 func (DecidePlanRequest_Decision) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_supervisor_proto_enumTypes[2].Descriptor()
+	return file_fenmark_v1_supervisor_proto_enumTypes[3].Descriptor()
 }
 
 func (DecidePlanRequest_Decision) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_supervisor_proto_enumTypes[2]
+	return &file_fenmark_v1_supervisor_proto_enumTypes[3]
 }
 
 func (x DecidePlanRequest_Decision) Number() protoreflect.EnumNumber {
@@ -225,11 +274,11 @@ func (x MarkSwitchRequest_Mark) String() string {
 }
 
 func (MarkSwitchRequest_Mark) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_supervisor_proto_enumTypes[3].Descriptor()
+	return file_fenmark_v1_supervisor_proto_enumTypes[4].Descriptor()
 }
 
 func (MarkSwitchRequest_Mark) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_supervisor_proto_enumTypes[3]
+	return &file_fenmark_v1_supervisor_proto_enumTypes[4]
 }
 
 func (x MarkSwitchRequest_Mark) Number() protoreflect.EnumNumber {
@@ -1409,6 +1458,7 @@ type PlaceTagRequest struct {
 	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
 	Bus           string                 `protobuf:"bytes,2,opt,name=bus,proto3" json:"bus,omitempty"`
 	Switch        string                 `protobuf:"bytes,3,opt,name=switch,proto3" json:"switch,omitempty"`
+	Kind          PlaceTagRequest_Kind   `protobuf:"varint,4,opt,name=kind,proto3,enum=fenmark.v1.PlaceTagRequest_Kind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,6 +1512,13 @@ func (x *PlaceTagRequest) GetSwitch() string {
 		return x.Switch
 	}
 	return ""
+}
+
+func (x *PlaceTagRequest) GetKind() PlaceTagRequest_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return PlaceTagRequest_KIND_UNSPECIFIED
 }
 
 type ReleaseTagRequest struct {
@@ -2910,11 +2967,15 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"substation\x12$\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x10.fenmark.v1.ModeR\x04mode\"H\n" +
 	"\x12CancelWriteRequest\x122\n" +
-	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\"o\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\"\xd7\x01\n" +
 	"\x0fPlaceTagRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
-	"\x06switch\x18\x03 \x01(\tR\x06switch\"s\n" +
+	"\x06switch\x18\x03 \x01(\tR\x06switch\x124\n" +
+	"\x04kind\x18\x04 \x01(\x0e2 .fenmark.v1.PlaceTagRequest.KindR\x04kind\"0\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eKIND_LIVE_LINE\x10\x01\"s\n" +
 	"\x11ReleaseTagRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
@@ -3069,159 +3130,161 @@ func file_fenmark_v1_supervisor_proto_rawDescGZIP() []byte {
 	return file_fenmark_v1_supervisor_proto_rawDescData
 }
 
-var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_fenmark_v1_supervisor_proto_goTypes = []any{
-	(ReportRepairRequest_Finding)(0),     // 0: fenmark.v1.ReportRepairRequest.Finding
-	(ReportRepairRequest_Extent)(0),      // 1: fenmark.v1.ReportRepairRequest.Extent
-	(DecidePlanRequest_Decision)(0),      // 2: fenmark.v1.DecidePlanRequest.Decision
-	(MarkSwitchRequest_Mark)(0),          // 3: fenmark.v1.MarkSwitchRequest.Mark
-	(*WriteOptions)(nil),                 // 4: fenmark.v1.WriteOptions
-	(*WriteResponse)(nil),                // 5: fenmark.v1.WriteResponse
-	(*Effect)(nil),                       // 6: fenmark.v1.Effect
-	(*GetStatusRequest)(nil),             // 7: fenmark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),            // 8: fenmark.v1.GetStatusResponse
-	(*GetSwitchStatesRequest)(nil),       // 9: fenmark.v1.GetSwitchStatesRequest
-	(*GetSwitchStatesResponse)(nil),      // 10: fenmark.v1.GetSwitchStatesResponse
-	(*ListPlansRequest)(nil),             // 11: fenmark.v1.ListPlansRequest
-	(*ListPlansResponse)(nil),            // 12: fenmark.v1.ListPlansResponse
-	(*PendingReturn)(nil),                // 13: fenmark.v1.PendingReturn
-	(*ListTagsRequest)(nil),              // 14: fenmark.v1.ListTagsRequest
-	(*ListTagsResponse)(nil),             // 15: fenmark.v1.ListTagsResponse
-	(*ListOutagesRequest)(nil),           // 16: fenmark.v1.ListOutagesRequest
-	(*ListOutagesResponse)(nil),          // 17: fenmark.v1.ListOutagesResponse
-	(*GetSettingsRequest)(nil),           // 18: fenmark.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),          // 19: fenmark.v1.GetSettingsResponse
-	(*CancelWriteRequest)(nil),           // 20: fenmark.v1.CancelWriteRequest
-	(*PlaceTagRequest)(nil),              // 21: fenmark.v1.PlaceTagRequest
-	(*ReleaseTagRequest)(nil),            // 22: fenmark.v1.ReleaseTagRequest
-	(*ReportRepairRequest)(nil),          // 23: fenmark.v1.ReportRepairRequest
-	(*ReturnToNormalRequest)(nil),        // 24: fenmark.v1.ReturnToNormalRequest
-	(*SetForecastRequest)(nil),           // 25: fenmark.v1.SetForecastRequest
-	(*SetModeRequest)(nil),               // 26: fenmark.v1.SetModeRequest
-	(*SetClosingStoppedRequest)(nil),     // 27: fenmark.v1.SetClosingStoppedRequest
-	(*OperateSwitchRequest)(nil),         // 28: fenmark.v1.OperateSwitchRequest
-	(*DecidePlanRequest)(nil),            // 29: fenmark.v1.DecidePlanRequest
-	(*ProbeSegmentRequest)(nil),          // 30: fenmark.v1.ProbeSegmentRequest
-	(*ReleaseHoldRequest)(nil),           // 31: fenmark.v1.ReleaseHoldRequest
-	(*MarkSwitchRequest)(nil),            // 32: fenmark.v1.MarkSwitchRequest
-	(*Order)(nil),                        // 33: fenmark.v1.Order
-	(*SwitchPosition)(nil),               // 34: fenmark.v1.SwitchPosition
-	(*ListOrdersRequest)(nil),            // 35: fenmark.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),           // 36: fenmark.v1.ListOrdersResponse
-	(*OpenOrderRequest)(nil),             // 37: fenmark.v1.OpenOrderRequest
-	(*CompleteOrderRequest)(nil),         // 38: fenmark.v1.CompleteOrderRequest
-	(*CancelOrderRequest)(nil),           // 39: fenmark.v1.CancelOrderRequest
-	nil,                                  // 40: fenmark.v1.GetStatusResponse.CountersEntry
-	(*GetSettingsResponse_AreaMode)(nil), // 41: fenmark.v1.GetSettingsResponse.AreaMode
-	(*SetForecastRequest_Step)(nil),      // 42: fenmark.v1.SetForecastRequest.Step
-	(*Order_Step)(nil),                   // 43: fenmark.v1.Order.Step
-	(Mode)(0),                            // 44: fenmark.v1.Mode
-	(*ReplicaHealth)(nil),                // 45: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),                   // 46: fenmark.v1.HistoryGap
-	(*SwitchState)(nil),                  // 47: fenmark.v1.SwitchState
-	(*Plan)(nil),                         // 48: fenmark.v1.Plan
-	(*Tag)(nil),                          // 49: fenmark.v1.Tag
-	(*DeadSegment)(nil),                  // 50: fenmark.v1.DeadSegment
-	(*LateralIncident)(nil),              // 51: fenmark.v1.LateralIncident
-	(Position)(0),                        // 52: fenmark.v1.Position
+	(PlaceTagRequest_Kind)(0),            // 0: fenmark.v1.PlaceTagRequest.Kind
+	(ReportRepairRequest_Finding)(0),     // 1: fenmark.v1.ReportRepairRequest.Finding
+	(ReportRepairRequest_Extent)(0),      // 2: fenmark.v1.ReportRepairRequest.Extent
+	(DecidePlanRequest_Decision)(0),      // 3: fenmark.v1.DecidePlanRequest.Decision
+	(MarkSwitchRequest_Mark)(0),          // 4: fenmark.v1.MarkSwitchRequest.Mark
+	(*WriteOptions)(nil),                 // 5: fenmark.v1.WriteOptions
+	(*WriteResponse)(nil),                // 6: fenmark.v1.WriteResponse
+	(*Effect)(nil),                       // 7: fenmark.v1.Effect
+	(*GetStatusRequest)(nil),             // 8: fenmark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),            // 9: fenmark.v1.GetStatusResponse
+	(*GetSwitchStatesRequest)(nil),       // 10: fenmark.v1.GetSwitchStatesRequest
+	(*GetSwitchStatesResponse)(nil),      // 11: fenmark.v1.GetSwitchStatesResponse
+	(*ListPlansRequest)(nil),             // 12: fenmark.v1.ListPlansRequest
+	(*ListPlansResponse)(nil),            // 13: fenmark.v1.ListPlansResponse
+	(*PendingReturn)(nil),                // 14: fenmark.v1.PendingReturn
+	(*ListTagsRequest)(nil),              // 15: fenmark.v1.ListTagsRequest
+	(*ListTagsResponse)(nil),             // 16: fenmark.v1.ListTagsResponse
+	(*ListOutagesRequest)(nil),           // 17: fenmark.v1.ListOutagesRequest
+	(*ListOutagesResponse)(nil),          // 18: fenmark.v1.ListOutagesResponse
+	(*GetSettingsRequest)(nil),           // 19: fenmark.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),          // 20: fenmark.v1.GetSettingsResponse
+	(*CancelWriteRequest)(nil),           // 21: fenmark.v1.CancelWriteRequest
+	(*PlaceTagRequest)(nil),              // 22: fenmark.v1.PlaceTagRequest
+	(*ReleaseTagRequest)(nil),            // 23: fenmark.v1.ReleaseTagRequest
+	(*ReportRepairRequest)(nil),          // 24: fenmark.v1.ReportRepairRequest
+	(*ReturnToNormalRequest)(nil),        // 25: fenmark.v1.ReturnToNormalRequest
+	(*SetForecastRequest)(nil),           // 26: fenmark.v1.SetForecastRequest
+	(*SetModeRequest)(nil),               // 27: fenmark.v1.SetModeRequest
+	(*SetClosingStoppedRequest)(nil),     // 28: fenmark.v1.SetClosingStoppedRequest
+	(*OperateSwitchRequest)(nil),         // 29: fenmark.v1.OperateSwitchRequest
+	(*DecidePlanRequest)(nil),            // 30: fenmark.v1.DecidePlanRequest
+	(*ProbeSegmentRequest)(nil),          // 31: fenmark.v1.ProbeSegmentRequest
+	(*ReleaseHoldRequest)(nil),           // 32: fenmark.v1.ReleaseHoldRequest
+	(*MarkSwitchRequest)(nil),            // 33: fenmark.v1.MarkSwitchRequest
+	(*Order)(nil),                        // 34: fenmark.v1.Order
+	(*SwitchPosition)(nil),               // 35: fenmark.v1.SwitchPosition
+	(*ListOrdersRequest)(nil),            // 36: fenmark.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),           // 37: fenmark.v1.ListOrdersResponse
+	(*OpenOrderRequest)(nil),             // 38: fenmark.v1.OpenOrderRequest
+	(*CompleteOrderRequest)(nil),         // 39: fenmark.v1.CompleteOrderRequest
+	(*CancelOrderRequest)(nil),           // 40: fenmark.v1.CancelOrderRequest
+	nil,                                  // 41: fenmark.v1.GetStatusResponse.CountersEntry
+	(*GetSettingsResponse_AreaMode)(nil), // 42: fenmark.v1.GetSettingsResponse.AreaMode
+	(*SetForecastRequest_Step)(nil),      // 43: fenmark.v1.SetForecastRequest.Step
+	(*Order_Step)(nil),                   // 44: fenmark.v1.Order.Step
+	(Mode)(0),                            // 45: fenmark.v1.Mode
+	(*ReplicaHealth)(nil),                // 46: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                   // 47: fenmark.v1.HistoryGap
+	(*SwitchState)(nil),                  // 48: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 49: fenmark.v1.Plan
+	(*Tag)(nil),                          // 50: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 51: fenmark.v1.DeadSegment
+	(*LateralIncident)(nil),              // 52: fenmark.v1.LateralIncident
+	(Position)(0),                        // 53: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
-	6,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
-	40, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
-	44, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
-	45, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
-	46, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	47, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	48, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
-	13, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
-	49, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	50, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	51, // 10: fenmark.v1.ListOutagesResponse.lateral_incidents:type_name -> fenmark.v1.LateralIncident
-	44, // 11: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	41, // 12: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	42, // 13: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	4,  // 14: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 15: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 16: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 17: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 18: fenmark.v1.ReportRepairRequest.finding:type_name -> fenmark.v1.ReportRepairRequest.Finding
-	1,  // 19: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
-	4,  // 20: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 21: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	42, // 22: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	4,  // 23: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	44, // 24: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	4,  // 25: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 26: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	52, // 27: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	4,  // 28: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 29: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	4,  // 30: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 31: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 32: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	3,  // 33: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	43, // 34: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
-	52, // 35: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
-	33, // 36: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
-	4,  // 37: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	34, // 38: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
-	4,  // 39: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	34, // 40: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
-	4,  // 41: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	44, // 42: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	52, // 43: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
-	7,  // 44: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	9,  // 45: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	11, // 46: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	14, // 47: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	16, // 48: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	18, // 49: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	35, // 50: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
-	21, // 51: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	22, // 52: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	23, // 53: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	24, // 54: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	25, // 55: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	26, // 56: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	27, // 57: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	28, // 58: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	29, // 59: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	30, // 60: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	31, // 61: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	32, // 62: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	37, // 63: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
-	38, // 64: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
-	39, // 65: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
-	20, // 66: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	8,  // 67: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	10, // 68: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	12, // 69: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	15, // 70: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	17, // 71: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	19, // 72: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	36, // 73: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
-	5,  // 74: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	5,  // 75: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	5,  // 76: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	5,  // 77: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	5,  // 78: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	5,  // 79: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	5,  // 80: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	5,  // 81: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	5,  // 82: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	5,  // 83: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	5,  // 84: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	5,  // 85: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	5,  // 86: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
-	5,  // 87: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
-	5,  // 88: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
-	5,  // 89: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	67, // [67:90] is the sub-list for method output_type
-	44, // [44:67] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	7,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
+	41, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
+	45, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
+	46, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
+	47, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	48, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	49, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	14, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
+	50, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	51, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	52, // 10: fenmark.v1.ListOutagesResponse.lateral_incidents:type_name -> fenmark.v1.LateralIncident
+	45, // 11: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	42, // 12: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	43, // 13: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	5,  // 14: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 15: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 16: fenmark.v1.PlaceTagRequest.kind:type_name -> fenmark.v1.PlaceTagRequest.Kind
+	5,  // 17: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 18: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	1,  // 19: fenmark.v1.ReportRepairRequest.finding:type_name -> fenmark.v1.ReportRepairRequest.Finding
+	2,  // 20: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
+	5,  // 21: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 22: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	43, // 23: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	5,  // 24: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	45, // 25: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	5,  // 26: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 27: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	53, // 28: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	5,  // 29: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	3,  // 30: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	5,  // 31: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 32: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 33: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 34: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	44, // 35: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
+	53, // 36: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
+	34, // 37: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
+	5,  // 38: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	35, // 39: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
+	5,  // 40: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	35, // 41: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
+	5,  // 42: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	45, // 43: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	53, // 44: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
+	8,  // 45: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	10, // 46: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	12, // 47: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	15, // 48: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	17, // 49: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	19, // 50: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	36, // 51: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
+	22, // 52: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	23, // 53: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	24, // 54: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	25, // 55: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	26, // 56: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	27, // 57: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	28, // 58: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	29, // 59: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	30, // 60: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	31, // 61: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	32, // 62: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	33, // 63: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	38, // 64: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
+	39, // 65: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
+	40, // 66: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
+	21, // 67: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	9,  // 68: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	11, // 69: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	13, // 70: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	16, // 71: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	18, // 72: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	20, // 73: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	37, // 74: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
+	6,  // 75: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	6,  // 76: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	6,  // 77: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	6,  // 78: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	6,  // 79: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	6,  // 80: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	6,  // 81: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	6,  // 82: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	6,  // 83: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	6,  // 84: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	6,  // 85: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	6,  // 86: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	6,  // 87: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 88: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 89: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 90: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	68, // [68:91] is the sub-list for method output_type
+	45, // [45:68] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }
@@ -3235,7 +3298,7 @@ func file_fenmark_v1_supervisor_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_supervisor_proto_rawDesc), len(file_fenmark_v1_supervisor_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
