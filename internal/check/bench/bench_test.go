@@ -92,7 +92,7 @@ func TestFloorCountsClosesInSeries(t *testing.T) {
 	addMoves(3, trace.Open, "sw1", "sw2", "sw3")
 	addMoves(9, trace.Closed, "tie2", "tie1", "sw2")
 	for segment, expected := range map[string]Floor{"b2": {0.6, 1, 1}, "a3": {1.02, 2, 2}, "a2": {2.02, 2, 3}} {
-		samples := []Sample{{OutageSample: audit.OutageSample{Segment: segment, LossT: 1, EndT: 9, RestoreS: 8}}}
+		samples := []Sample{{OutageSample: audit.OutageSample{Segment: segment, LossT: 1, EndT: 9, RestoreS: 8, RestoreFromLockoutS: 8}}}
 		assignFloors(model, scenario.Default(), records, samples)
 		actual := samples[0].Floor
 		if actual.RestoreS = math.Round(actual.RestoreS*1000) / 1000; actual != expected {
@@ -164,5 +164,20 @@ func TestLeaderTimingsReachTheReport(t *testing.T) {
 		if !strings.Contains(report.String(), fragment) {
 			t.Errorf("the report lacks %q:\n%s", fragment, &report)
 		}
+	}
+}
+
+func TestFloorAddsTheSequenceAndAvoidsALostSource(t *testing.T) {
+	model, err := grid.Parse("network", []byte(`{"format": "fenmark-network/1",
+	 "sources": [{"id": "t1", "bus": "s1", "kv": 10}, {"id": "t2", "bus": "s2", "kv": 10}],
+	 "feeders": [{"id": "f1", "breaker": "cb1"}, {"id": "f2", "breaker": "cb2"}],
+	 "buses": [{"id": "s1"}, {"id": "s2"}, {"id": "a"}, {"id": "b"}],
+	 "switches": [{"id": "cb1", "kind": "breaker", "from": "s1", "to": "a"},
+	  {"id": "cb2", "kind": "breaker", "from": "s2", "to": "b"}, {"id": "tie", "from": "a", "to": "b", "normally_open": true}]}`))
+	check(t, err)
+	samples := []Sample{{OutageSample: audit.OutageSample{Segment: "a", EndT: 9, RestoreS: 9, RestoreFromLockoutS: 7}}}
+	assignFloors(model, scenario.Default(), []trace.Record{{Type: trace.TypeSource, Source: "t1"}}, samples)
+	if floor := samples[0].Floor; math.Abs(floor.RestoreS-2.6) > 1e-9 || floor.LeastCloseCount != 1 {
+		t.Errorf("the floor is %+v, expected 2.6 s with one close", floor)
 	}
 }

@@ -29,7 +29,7 @@ type floorReplay struct {
 	pending     []trace.Record
 	isClosed    []bool
 	movedT      []float64 // by switch
-	faultCounts []int     // by segment
+	faultCounts []int     // by segment; a lost source counts as a fault on its bus
 }
 
 // assignFloors sets the Floor of every sample.
@@ -48,11 +48,13 @@ func assignFloors(model *grid.Model, played *scenario.Scenario, records []trace.
 	var visits []visit
 	for index := range samples {
 		sample := &samples[index]
-		segment, startT := model.GetSegmentOfBus(sample.Segment), sample.LossT+sample.BlockedS
+		sequenceS := sample.RestoreS - sample.RestoreFromLockoutS // No supervisor can shorten reclosing.
+		segment, startT := model.GetSegmentOfBus(sample.Segment), sample.LossT+sample.BlockedS+sequenceS
 		visits = append(visits, visit{startT, func() {
 			closingS, closeCount := r.findFastestPath(segment)
 			// A sample can beat the median delays, and a blocked spell can hide part of a travel.
-			sample.Floor.RestoreS, sample.Floor.LeastCloseCount = min(r.getIsolationTime(segment)+closingS, sample.RestoreS), closeCount
+			sample.Floor.RestoreS = min(sequenceS+r.getIsolationTime(segment)+closingS, sample.RestoreS)
+			sample.Floor.LeastCloseCount = closeCount
 		}}, visit{sample.EndT, func() { sample.Floor.CloseCount = r.countCloses(segment, startT) }})
 	}
 	slices.SortFunc(visits, func(a, b visit) int { return cmp.Compare(a.t, b.t) })
@@ -73,6 +75,11 @@ func (r *floorReplay) applyRecords(untilT float64) {
 			r.faultCounts[r.model.GetSegmentOfBus(record.Bus)]++
 		case trace.TypeFaultCleared:
 			r.faultCounts[r.model.GetSegmentOfBus(record.Bus)]--
+		case trace.TypeSource:
+			segment := r.model.Sources[r.model.SourceByID[record.Source]].Segment
+			if r.faultCounts[segment] = 0; !record.Live {
+				r.faultCounts[segment] = 1
+			}
 		}
 	}
 }
@@ -90,11 +97,11 @@ func (r *floorReplay) findFastestPath(start grid.SegmentIndex) (seconds float64,
 	for queue.Push(0, step{segment: start}); queue.NextDeadline() != schedule.Never; {
 		elapsed := queue.NextDeadline()
 		next, _ := queue.PopDue(elapsed)
-		if r.model.Segments[next.segment].Source != grid.None {
-			return max(elapsed-senseTime, 0).Seconds(), next.closeCount // the last close need not be sensed
-		}
 		if isReached[next.segment] || r.faultCounts[next.segment] > 0 {
 			continue
+		}
+		if r.model.Segments[next.segment].Source != grid.None {
+			return max(elapsed-senseTime, 0).Seconds(), next.closeCount // the last close need not be sensed
 		}
 		isReached[next.segment] = true
 		for _, index := range r.model.Segments[next.segment].Switches {
@@ -129,9 +136,12 @@ func (r *floorReplay) foldClosedPaths(start grid.SegmentIndex, initial float64, 
 func (r *floorReplay) getIsolationTime(start grid.SegmentIndex) (seconds float64) {
 	openTime := scenario.Milliseconds(r.played.Switching.OpenMS)
 	for segment, openS := range r.foldClosedPaths(start, math.Inf(1), func(fastestS float64, index grid.SwitchIndex) float64 {
+		if !r.model.Switches[index].Remote {
+			return fastestS
+		}
 		return min(fastestS, r.model.Switches[index].GetOpenTime(openTime).Seconds())
 	}) {
-		if r.faultCounts[segment] > 0 && segment != start {
+		if r.faultCounts[segment] > 0 && !math.IsInf(openS, 1) {
 			seconds = max(seconds, openS+(r.played.Switching.SenseMS+2*r.played.Radio.PeerMS.Median)/1000)
 		}
 	}

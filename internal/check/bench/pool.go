@@ -31,6 +31,7 @@ const (
 	metricLeaderMemory    = "leader_max_rss_mib"
 	metricElections       = "elections"
 	metricAuditTime       = "audit_wall_s"
+	metricAvoidable       = "avoidable_customer_minutes"
 	metricUnrestored      = "unrestored_kw"
 	metricStranded        = "stranded_kw"
 	metricViolations      = "violations"
@@ -40,12 +41,13 @@ var metricNames = []string{
 	metricRestoreP50, metricRestoreP99, metricRestoreP999, metricRestoreMax, metricFloorP50, metricFloorP99, metricOutageP50, metricOutageP99,
 	metricIsolateP99, metricFirstClose, metricOperations, metricFailedTests, metricFaultsEnergized,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
-	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricElections, metricAuditTime, metricUnrestored, metricStranded, metricViolations,
+	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricElections, metricAuditTime,
+	metricAvoidable, metricUnrestored, metricStranded, metricViolations,
 }
 
 // averagedMetrics are pooled as the mean over the runs.
 var averagedMetrics = []string{
-	metricOperations, metricFailedTests, metricFaultsEnergized, metricUnrestored,
+	metricOperations, metricFailedTests, metricFaultsEnergized, metricAvoidable, metricUnrestored,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops,
 }
 

@@ -49,6 +49,7 @@ func (r *Run) AnalyzeTrace() (*Result, *audit.Summary) {
 			metricCollectorUp: upBytes * kbitSPerByte, metricCollectorDown: downBytes * kbitSPerByte,
 			metricFailedTests: float64(summary.LineTestsFailed), metricFaultsEnergized: float64(summary.FaultsEnergized),
 			metricUnrestored: summary.UnrestoredKW, metricStranded: summary.StrandedKW,
+			metricAvoidable:  summary.AvoidableCustomerMinutes,
 			metricViolations: float64(len(summary.Violations) + summary.ViolationsOmitted),
 		},
 	}
