@@ -17,6 +17,7 @@ import (
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/unsupported"
 )
 
 // modelService implements fenmarkv1connect.ModelServiceHandler. It parses and
@@ -77,6 +78,9 @@ func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.Change
 
 func (s modelService) prepareChange(base migrate.Version, request *fenmarkv1.ChangeModelRequest) (*migrate.Change, error) {
 	next, err := grid.Parse("network", request.Network)
+	if err == nil {
+		err = unsupported.CheckNetwork("network", next, base.Model)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -143,7 +143,7 @@ func (d *Driver) startClientWork(index int, event *scenario.Event) {
 			d.reportPatrol(segment)
 		}
 	case scenario.Tag:
-		d.placeTag(index, &tag{bus: event.Bus}, nil)
+		d.placeTag(index, &tag{bus: event.Bus, isLiveLine: event.Kind == scenario.TagLiveLine}, nil)
 	case scenario.Operator:
 		d.startOperation(index, event)
 	}

@@ -16,6 +16,7 @@ const tagPollPeriod = 100 * time.Millisecond
 // tag is the progress of one tag, on a bus or on a switch.
 type tag struct {
 	bus, switchID string
+	isLiveLine    bool
 	id            uint64 // 0 until the placement is answered
 	confirmed     bool
 	ended         bool
@@ -24,7 +25,11 @@ type tag struct {
 // placeTag places t for an event. onAnswer, if not nil, gets the placement's result.
 func (d *Driver) placeTag(event int, t *tag, onAnswer func(result)) {
 	d.tags[event] = append(d.tags[event], t)
-	d.repeatRequest(&fenmarkv1.PlaceTagRequest{Options: d.makeOptions("tag"), Bus: t.bus, Switch: t.switchID}, func(outcome result) {
+	request := &fenmarkv1.PlaceTagRequest{Options: d.makeOptions("tag"), Bus: t.bus, Switch: t.switchID}
+	if t.isLiveLine {
+		request.Kind = fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE
+	}
+	d.repeatRequest(request, func(outcome result) {
 		if onAnswer != nil {
 			onAnswer(outcome)
 		}
@@ -49,7 +54,7 @@ func (d *Driver) pollTag(t *tag) {
 		for _, listed := range response.GetTags() {
 			if listed.Id == t.id && listed.Confirmed && !t.ended {
 				t.confirmed = true
-				d.writeRecord(trace.Record{Type: trace.TypeTagConfirmed, Bus: t.bus})
+				d.writeRecord(trace.Record{Type: trace.TypeTagConfirmed, Bus: t.bus, LiveLine: t.isLiveLine})
 				return
 			}
 		}
@@ -63,7 +68,7 @@ func (d *Driver) endTags(event int) {
 	for _, t := range d.tags[event] {
 		t.ended = true
 		if t.confirmed {
-			d.writeRecord(trace.Record{Type: trace.TypeTagReleased, Bus: t.bus})
+			d.writeRecord(trace.Record{Type: trace.TypeTagReleased, Bus: t.bus, LiveLine: t.isLiveLine})
 		}
 		if t.id != 0 {
 			d.releaseTag(t)

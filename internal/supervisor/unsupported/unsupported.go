@@ -1,0 +1,65 @@
+// Package unsupported lists the equipment that the file formats and the API can describe, and that the
+// supervisor cannot operate safely. A deployment refuses it. The simulator accepts the network fields.
+package unsupported
+
+import (
+	"errors"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+)
+
+// switchFields holds each unsupported setting of a switch with a controller.
+var switchFields = []struct {
+	name, hazard string
+	isSet        func(*grid.Switch) bool
+}{
+	{
+		"reclose_s", "it would confirm a tag without blocking reclosing, and switch during a dead time",
+		func(s *grid.Switch) bool { return s.HasReclosing() },
+	},
+	{
+		`indicator "undirected"`, "it would take the flag as directed, and could close onto a fault",
+		func(s *grid.Switch) bool { return s.Indicator == grid.IndicatorUndirected },
+	},
+	{
+		`indicator "none"`, "it would take the lack of a flag as proof that no fault current passed",
+		func(s *grid.Switch) bool { return s.Indicator == grid.IndicatorNone },
+	},
+	{
+		`interlock "start"`, "it would rely on a move to abort when a voltage changes",
+		func(s *grid.Switch) bool { return s.Interlock == grid.InterlockStart },
+	},
+	{
+		"battery_s", "it would not allow for the fault passages that an empty battery loses",
+		func(s *grid.Switch) bool { return s.BatteryS != 0 },
+	},
+}
+
+// CheckRequest refuses an API request that asks for something unsupported.
+func CheckRequest(request any) error {
+	if tag, isTag := request.(*fenmarkv1.PlaceTagRequest); isTag && tag.Kind != fenmarkv1.PlaceTagRequest_KIND_UNSPECIFIED {
+		return errors.New("kind live_line is not supported: the supervisor would confirm the tag without blocking reclosing")
+	}
+	return nil
+}
+
+// CheckNetwork returns an *input.Error with each unsupported field of model, which is in the file of that name.
+// inForce is the model that it would replace, or nil. A field that inForce uses passes, since only a simulated
+// utility can have one.
+func CheckNetwork(name string, model, inForce *grid.Model) error {
+	problems := &input.Error{File: name}
+	for _, field := range switchFields {
+		isSet := func(s grid.Switch) bool { return s.Remote && field.isSet(&s) }
+		index := slices.IndexFunc(model.Switches, isSet)
+		if index < 0 || inForce != nil && slices.ContainsFunc(inForce.Switches, isSet) {
+			continue
+		}
+		count := len(slices.DeleteFunc(slices.Clone(model.Switches), func(s grid.Switch) bool { return !isSet(s) }))
+		problems.Addf("switch %.80q (%d in all): the supervisor does not support %s outside the simulator: %s",
+			model.Switches[index].ID, count, field.name, field.hazard)
+	}
+	return problems.Err()
+}
