@@ -62,10 +62,16 @@ func (c *repairsCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		return c.printResponse(console, response, func(table io.Writer) {
-			printRow(table, "RANK", "SEGMENTS", "FEEDER", "SINCE", "RESTORES WEIGHT", "KW", "CUSTOMERS", "TOGETHER WITH")
+			printRow(table, "RANK", "SEGMENTS", "FEEDER", "SINCE", "RESTORES WEIGHT", "KW", "CUSTOMERS", "TOGETHER WITH",
+				"OTHERS OUT", "ALSO WAITS FOR")
 			for _, repair := range response.Repairs {
+				var obstacles []string
+				for _, obstacle := range repair.Obstacles {
+					obstacles = append(obstacles, obstacle.Text)
+				}
 				printRow(table, repair.Rank, strings.Join(repair.Segments, ","), repair.Feeder, formatTime(repair.SinceUnixMs),
-					fmt.Sprintf("%.0f", repair.RestoredWeight), fmt.Sprintf("%.0f", repair.RestoredKw), repair.RestoredCustomers, repair.PairedSegment)
+					fmt.Sprintf("%.0f", repair.RestoredWeight), fmt.Sprintf("%.0f", repair.RestoredKw), repair.RestoredCustomers, repair.PairedSegment,
+					repair.WaitingCustomers, strings.Join(obstacles, "; "))
 			}
 		})
 	})

@@ -31,7 +31,9 @@ type rankingInput struct {
 	faults                          [][]grid.SegmentIndex
 	incidents                       []uint64
 	isClosed, isOperable            []bool
-	isBlocked, needsLineTest        map[grid.SegmentIndex]bool
+	obstacles                       repairObstacles
+	restrictedFeeders               map[grid.FeederIndex]bool
+	needsLineTest                   map[grid.SegmentIndex]bool
 	deadSinceMS                     map[grid.SegmentIndex]int64
 	measuredScales, heldColdFactors map[grid.SegmentIndex]float64
 	loadScale                       float64
@@ -101,6 +103,7 @@ func (s *Service) rankRepairs(ctx context.Context, _ ranking) (ranking, error) {
 	for i, entry := range s.ranker.RankFaults(result.input.buildState(s.host.Settings, result.readAt)) {
 		ranked := faults[entry.Fault]
 		ranked.Rank, ranked.RestoredWeight, ranked.RestoredKw, ranked.RestoredCustomers = int32(i+1), entry.Weight, entry.KW, int32(entry.Customers)
+		result.input.describeWaiting(result.model, entry, ranked)
 		if entry.Partner >= 0 {
 			ranked.PairedSegment = faults[entry.Partner].Segments[0]
 		}
@@ -120,14 +123,20 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 	})
 	input := rankingInput{
 		faults: faults, isClosed: make([]bool, len(model.Switches)), isOperable: make([]bool, len(model.Switches)),
-		isBlocked: map[grid.SegmentIndex]bool{}, needsLineTest: map[grid.SegmentIndex]bool{}, deadSinceMS: map[grid.SegmentIndex]int64{},
+		obstacles: findRepairObstacles(current, advisor), restrictedFeeders: map[grid.FeederIndex]bool{},
+		needsLineTest: map[grid.SegmentIndex]bool{}, deadSinceMS: map[grid.SegmentIndex]int64{},
 		measuredScales: map[grid.SegmentIndex]float64{}, heldColdFactors: map[grid.SegmentIndex]float64{},
 	}
 	for i := range model.Switches {
 		input.isClosed[i], input.isOperable[i] = current.IsClosed(grid.SwitchIndex(i)), advisor.IsOperable(grid.SwitchIndex(i))
 	}
+	for feeder := range grid.FeederIndex(len(model.Feeders)) {
+		if current.FeederMode(feeder) != state.Automatic {
+			input.restrictedFeeders[feeder] = true
+		}
+	}
 	for _, segment := range current.DeadSegments() {
-		input.isBlocked[segment], input.incidents = advisor.StaysDeadAfterRepair(segment), append(input.incidents, current.Segment(segment).Incident)
+		input.incidents = append(input.incidents, current.Segment(segment).Incident)
 		input.deadSinceMS[segment] = current.Segment(segment).DeadSinceWallMs
 		input.needsLineTest[segment] = advice.NeedsLineTest(answers[buildLeaderQuery(current, segment, advisor.ExplainSegment(segment))].reason.Cause)
 	}
@@ -145,13 +154,17 @@ func (input rankingInput) buildState(settings supervisor.Settings, now time.Time
 	for segment, sinceMS := range input.deadSinceMS {
 		coldFactors[segment] = max(coldFactors[segment], settings.ColdLoad.GetFactor(now.Sub(time.UnixMilli(sinceMS))+closeDelay))
 	}
-	return repair.State{
+	actual := repair.State{
 		Faults: input.faults, LoadScale: input.loadScale, MeasuredScales: input.measuredScales, NeedsLineTest: input.needsLineTest,
 		ColdFactors: coldFactors, TransferColdFactor: settings.ColdLoad.GetFactor(closeDelay + term.BlockedTimeout),
 		IsClosed:   func(sw grid.SwitchIndex) bool { return input.isClosed[sw] },
 		IsOperable: func(sw grid.SwitchIndex) bool { return input.isOperable[sw] },
-		IsTagged:   func(segment grid.SegmentIndex) bool { return input.isBlocked[segment] },
+		IsTagged:   func(segment grid.SegmentIndex) bool { return input.obstacles.ofSegments[segment].Cause != "" },
+
+		RestrictedFeeders: input.restrictedFeeders,
 	}
+	actual.Unobstructed = input.obstacles.removeObstacles(actual)
+	return actual
 }
 
 func describeRepair(current *state.State, fault []grid.SegmentIndex) *fenmarkv1.Repair {

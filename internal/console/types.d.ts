@@ -23,7 +23,8 @@ interface Alarm {
   id: string; priority: Priority; kind: string; text: string; substation: string; feeder: string; incident: string; customers: number; sinceUnixMs: string;
   danger: boolean; segment: string; switch: string; nextAction?: NextAction; repair?: Repair;
 }
-interface Repair { rank: number; restoredCustomers: number; restoredKw: number; restoredWeight: number; pairedSegment: string }
+interface Repair { rank: number; restoredCustomers: number; restoredKw: number; restoredWeight: number; pairedSegment: string;
+  waitingCustomers: number; obstacles: { cause: string; text: string }[] }
 interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[]; needsInspection: boolean }
 interface Effect { text: string; warning: boolean }
 /** A feeder, a substation, or with neither, the system. */

@@ -21,6 +21,10 @@ type projection struct {
 	walker *topology.Walker
 	closed []bool
 	live   []bool
+	// initiallyLive is live in the State, and liveBeforeRepairs is live after the plans that need no repair.
+	initiallyLive, liveBeforeRepairs []bool
+	// avoidsRestricted is set while a search may move live load, since such a plan can take no approval.
+	avoidsRestricted bool
 	// faultCounts holds the number of unrepaired faults of which each segment is a suspect.
 	faultCounts []int32
 	// wasFaulted marks the segments of every fault, repaired or not.
@@ -89,7 +93,36 @@ func (p *projection) planOutage(outage []grid.SegmentIndex) plan.Result {
 	if needsLineTest := func(segment grid.SegmentIndex) bool { return p.state.NeedsLineTest[segment] }; slices.ContainsFunc(outage, needsLineTest) {
 		options.Conditions = &plan.Conditions{NeedsLineTest: needsLineTest}
 	}
-	return p.planner.Plan(p, outage, options)
+	if len(p.state.RestrictedFeeders) == 0 {
+		return p.planner.Plan(p, outage, options)
+	}
+	options.MoveLiveLoad = false
+	pickup := p.planner.Plan(p, outage, options)
+	if !pickup.Limited {
+		return pickup
+	}
+	options.MoveLiveLoad, p.avoidsRestricted = true, true
+	transfer := p.planner.Plan(p, outage, options)
+	if p.avoidsRestricted = false; transfer.RestoredWeight > pickup.RestoredWeight {
+		return transfer
+	}
+	return pickup
+}
+
+// isAvoided reports that the search must leave a switch alone, since a restricted feeder has or supplies one of its sides.
+func (p *projection) isAvoided(index grid.SwitchIndex) bool {
+	touchesRestricted := func(sw grid.SwitchIndex) bool {
+		sides := p.model.Switches[sw].Segments
+		return p.isRestricted(sides[grid.From]) || p.isRestricted(sides[grid.To])
+	}
+	return p.avoidsRestricted && (touchesRestricted(index) ||
+		slices.ContainsFunc(p.model.Switches[index].Segments[:], func(side grid.SegmentIndex) bool {
+			return p.live[side] && slices.ContainsFunc(p.walker.FindSupplyPath(p.IsClosed, side), touchesRestricted)
+		}))
+}
+
+func (p *projection) isRestricted(segment grid.SegmentIndex) bool {
+	return p.state.RestrictedFeeders[p.model.Segments[segment].Feeder]
 }
 
 // applyPlan applies result, and returns an Entry with the totals that it restores.
@@ -134,7 +167,7 @@ func (p *projection) restoreHealthy(seeds []grid.SegmentIndex) Entry {
 func (p *projection) IsClosed(index grid.SwitchIndex) bool { return p.closed[index] }
 
 func (p *projection) CanOpen(index grid.SwitchIndex) bool {
-	return p.model.Switches[index].Remote && p.state.IsOperable(index)
+	return p.model.Switches[index].Remote && p.state.IsOperable(index) && !p.isAvoided(index)
 }
 
 func (p *projection) CanOpenUnderLoad(index grid.SwitchIndex) bool { return p.CanOpen(index) }
@@ -146,7 +179,7 @@ func (p *projection) CanClose(index grid.SwitchIndex) bool {
 }
 
 func (p *projection) CanEnergize(segment grid.SegmentIndex) bool {
-	return p.faultCounts[segment] == 0 && !p.state.IsTagged(segment)
+	return p.faultCounts[segment] == 0 && !p.state.IsTagged(segment) && !(p.avoidsRestricted && p.isRestricted(segment))
 }
 
 func (p *projection) LoadScale(segment grid.SegmentIndex) float64 {

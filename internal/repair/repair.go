@@ -25,6 +25,11 @@ type State struct {
 	TransferColdFactor float64
 	// NeedsLineTest holds the dead segments that only a close with a line test may energize.
 	NeedsLineTest map[grid.SegmentIndex]bool
+	// RestrictedFeeders holds the feeders that are not in automatic mode. No transfer of live load involves them.
+	RestrictedFeeders map[grid.FeederIndex]bool
+	// Unobstructed, if not nil, is this state without the obstacles that can end before a repair does.
+	// It decides the order, and this state the figures.
+	Unobstructed *State
 }
 
 // Entry is one fault of a ranking.
@@ -35,6 +40,8 @@ type Entry struct {
 	// it are done, the faulted segments included. Both entries of a pair hold the pair's total.
 	Weight, KW float64
 	Customers  int
+	// Unrestored lists the segments behind this fault that stay dead after every repair, and Pending those that need none.
+	Unrestored, Pending []grid.SegmentIndex
 }
 
 // Ranker ranks faults on one model. It is not safe for concurrent use.
@@ -51,15 +58,33 @@ func NewRanker(model *grid.Model) *Ranker {
 // RankFaults returns one Entry for each fault, best first. It repeatedly selects the fault, or
 // the pair of faults, that restores the most weight per repair. Ties go to the older fault.
 func (r *Ranker) RankFaults(state State) []Entry {
-	p := newProjection(r, state)
-	var areas []*area
+	p := newProjection(r, *cmp.Or(state.Unobstructed, &state))
+	entries := orderFaults(p.createAreas())
+	if state.Unobstructed != nil {
+		p = newProjection(r, state)
+		p.createAreas()
+		p.evaluateOrder(entries)
+	}
+	p.assignWaiting(entries)
+	return entries
+}
+
+// createAreas returns the areas, after it has restored what needs no repair.
+func (p *projection) createAreas() (areas []*area) {
+	p.initiallyLive = slices.Clone(p.live)
 	for _, faults := range p.groupFaults() {
 		a := &area{projection: p, faults: faults, gains: map[candidateKey]float64{}}
 		a.applyPendingRestoration()
-		a.selectCandidate()
 		areas = append(areas, a)
 	}
-	entries := make([]Entry, 0, len(state.Faults))
+	p.liveBeforeRepairs = slices.Clone(p.live)
+	return areas
+}
+
+func orderFaults(areas []*area) (entries []Entry) {
+	for _, a := range areas {
+		a.selectCandidate()
+	}
 	for len(areas) > 0 {
 		next := slices.MinFunc(areas, func(a, b *area) int { return compareCandidates(a.best, b.best) })
 		// A repair since the gain was cached may have taken the room on a shared backup.

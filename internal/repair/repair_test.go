@@ -123,3 +123,57 @@ func TestRepairBehindAFuseRestoresItsLateral(t *testing.T) {
 		t.Errorf("the repair restores %g kW, expected 2030", entries[0].KW)
 	}
 }
+
+// Feeder b has room for a2 only if b2 moves to feeder c.
+func TestNoTransferInvolvesARestrictedFeeder(t *testing.T) {
+	model, err := grid.Parse("transfer", []byte(`{"format": "fenmark-network/1", "sources": [{"id": "t", "bus": "sub", "kv": 12}],
+		"feeders": [{"id": "a", "breaker": "a1"}, {"id": "b", "breaker": "b1", "rating_kva": 150}, {"id": "c", "breaker": "c1"}],
+		"buses": [{"id": "sub"}, {"id": "a1", "kw": 10}, {"id": "a2", "kw": 100}, {"id": "b1"}, {"id": "b2", "kw": 90}, {"id": "c1"}],
+		"switches": [{"id": "a1", "kind": "breaker", "from": "sub", "to": "a1"}, {"id": "a2", "from": "a1", "to": "a2"},
+			{"id": "b1", "kind": "breaker", "from": "sub", "to": "b1"}, {"id": "b2", "from": "b1", "to": "b2"},
+			{"id": "c1", "kind": "breaker", "from": "sub", "to": "c1"},
+			{"id": "ab", "from": "a2", "to": "b1", "normally_open": true}, {"id": "bc", "from": "b2", "to": "c1", "normally_open": true}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		restricted   string
+		expectedKW   float64
+		pendingCount int
+	}{{"", 10, 1}, {"b", 110, 0}, {"c", 110, 0}} {
+		state := repair.State{
+			Faults: [][]grid.SegmentIndex{{model.GetSegmentOfBus("a1")}},
+			IsClosed: func(sw grid.SwitchIndex) bool {
+				return !model.Switches[sw].NormallyOpen && model.Switches[sw].ID[0] != 'a'
+			},
+			IsOperable: func(grid.SwitchIndex) bool { return true },
+			IsTagged:   func(grid.SegmentIndex) bool { return false },
+		}
+		if test.restricted != "" {
+			state.RestrictedFeeders = map[grid.FeederIndex]bool{model.FeederByID[test.restricted]: true}
+		}
+		if entry := repair.NewRanker(model).RankFaults(state)[0]; entry.KW != test.expectedKW || len(entry.Pending) != test.pendingCount {
+			t.Errorf("with feeder %q restricted, the entry is %+v, expected %g kW and %d pending segments",
+				test.restricted, entry, test.expectedKW, test.pendingCount)
+		}
+	}
+}
+
+func TestObstacleLowersTheFiguresAndNotTheRank(t *testing.T) {
+	model := buildModel(t)
+	breaker := model.SwitchByID["a1"]
+	unobstructed := repair.State{
+		Faults: [][]grid.SegmentIndex{{model.GetSegmentOfBus("b1")}, {model.GetSegmentOfBus("a1")}},
+		IsClosed: func(sw grid.SwitchIndex) bool {
+			return !model.Switches[sw].NormallyOpen && sw != breaker && sw != model.SwitchByID["b1"]
+		},
+		IsOperable: func(grid.SwitchIndex) bool { return true },
+		IsTagged:   func(grid.SegmentIndex) bool { return false },
+	}
+	state := unobstructed
+	state.Unobstructed, state.IsOperable = &unobstructed, func(sw grid.SwitchIndex) bool { return sw != breaker }
+	entries := repair.NewRanker(model).RankFaults(state)
+	if first := entries[0]; first.Fault != 1 || first.KW != 0 || len(first.Unrestored) != 4 || entries[1].KW != 900 {
+		t.Errorf("the ranking is %+v, expected a1 with 0 kW and 4 unrestored segments, and then b1 with 900 kW", entries)
+	}
+}

@@ -132,11 +132,6 @@ func (a *Advisor) mustStayDead(segment grid.SegmentIndex) bool {
 		a.current.NeedsRelease(segment) || a.current.SegmentMode(segment) > state.Advisory)
 }
 
-// StaysDeadAfterRepair reports a dead segment that no repair lets the planner restore. The tag and the hold of a faulted one end with the work.
-func (a *Advisor) StaysDeadAfterRepair(segment grid.SegmentIndex) bool {
-	return a.mustStayDead(segment) && (!a.holdsFault(segment) || a.current.SegmentMode(segment) > state.Advisory)
-}
-
 // findOwnObstacle explains mustStayDead, or returns nil.
 func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	switch record := a.current.Segment(segment); {

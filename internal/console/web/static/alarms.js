@@ -14,9 +14,11 @@ function getAlarmRoute({ feeder, incident, segment, switch: switchId, kind }) {
 }
 
 /** @param {Repair} repair */
-function renderRepair({ rank, restoredCustomers, restoredKw, restoredWeight, pairedSegment }) {
+function renderRepair({ rank, restoredCustomers, restoredKw, restoredWeight, pairedSegment, waitingCustomers, obstacles }) {
+  const needs = obstacles.map(({ text }) => text).join("; ");
   return node("span.repair", null, renderChip("rank", `Repair ${rank}`), `restores ${formatQuantity(restoredCustomers, "customer")} (${formatCount(restoredKw)}\u00a0kW)`,
-    restoredWeight > restoredKw + 1 && ", with priority load", pairedSegment && `, together with ${pairedSegment}`, rank > 1 && ", after the repairs ranked above it");
+    restoredWeight > restoredKw + 1 && ", with priority load", pairedSegment && `, together with ${pairedSegment}`, rank > 1 && ", after the repairs ranked above it",
+    needs && keepIdsWhole(waitingCustomers > 0 ? `. Supply for ${formatCount(waitingCustomers)} more needs ${needs}` : `. That also needs ${needs}`));
 }
 
 /** @param {Context} context @param {Alarm} alarm */
