@@ -59,21 +59,12 @@ func (s *Service) ListEvents(ctx context.Context, request *fenmarkv1.ListEventsR
 	if err := s.host.BeginEventPage(ctx, request); err != nil { // OpenView may wait, so it precedes the slot.
 		return nil, err
 	}
-	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.SelectRetainedGaps(view.Gaps)}
+	response := &fenmarkv1.ListEventsResponse{Gaps: s.recorder.SelectRetainedGaps(view.Gaps)}
 	if next := max(s.getVersion(), view.GetLastVersion()) + 1; !cluster.Serving {
 		response.Gaps = append(response.Gaps, &fenmarkv1.HistoryGap{FirstVersion: next, LastVersion: next, ToUnixMs: time.Now().UnixMilli(), OpenEnded: true})
 	}
-	filter, scannedCount, lastVersion := parseEventFilter(request.Filter), 0, uint64(0)
-	err = view.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
-		if (len(response.Events) >= limit || scannedCount >= maxScannedEvents) && event.Version != lastVersion {
-			response.NextBeforeVersion = lastVersion
-			return false
-		}
-		scannedCount, lastVersion = scannedCount+1, event.Version
-		if filter.matchesEvent(event) {
-			response.Events = append(response.Events, event)
-		}
-		return true
+	scannedCount, err := fillEventPage(ctx, request, response, func(visit func(*fenmarkv1.Event) bool) error {
+		return view.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), visit)
 	})
 	// A feeder that has left the model keeps its events.
 	if _, isKnown := s.getModel().FeederByID[request.Feeder]; err == nil && request.Feeder != "" && !isKnown && scannedCount == 0 && request.BeforeVersion == 0 && cluster.Serving {
@@ -85,6 +76,25 @@ func (s *Service) ListEvents(ctx context.Context, request *fenmarkv1.ListEventsR
 		response.Csv, response.Events = document.String(), nil
 	}
 	return response, err
+}
+
+// fillEventPage adds the events of scan that request selects to response, until the page is full or ctx ends.
+func fillEventPage(ctx context.Context, request *fenmarkv1.ListEventsRequest, response *fenmarkv1.ListEventsResponse,
+	scan func(visit func(*fenmarkv1.Event) bool) error,
+) (scannedCount int, err error) {
+	filter, limit, lastVersion := parseEventFilter(request.Filter), int(cmp.Or(request.Limit, defaultEventLimit)), uint64(0)
+	err = scan(func(event *fenmarkv1.Event) bool {
+		if (len(response.Events) >= limit || scannedCount >= maxScannedEvents) && event.Version != lastVersion {
+			response.NextBeforeVersion = lastVersion
+			return false
+		}
+		scannedCount, lastVersion = scannedCount+1, event.Version
+		if filter.matchesEvent(event) {
+			response.Events = append(response.Events, event)
+		}
+		return ctx.Err() == nil
+	})
+	return scannedCount, cmp.Or(err, ctx.Err())
 }
 
 // WatchEvents implements the RPC. It reads the file, so a slow client delays only itself.

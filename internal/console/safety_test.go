@@ -236,7 +236,7 @@ func TestIdentityAtAFollowersOwnAddress(t *testing.T) {
 	b.waitForElement("#caller", "bob")
 	b.waitForElement(".notice-bar", "now acts as bob, not as alice")
 	b.clickElement("button.control:enabled", "Set forecast")
-	evaluateScript[string](b, `document.getElementById("action-number").value = "1.4"`)
+	b.typeText("#action-number", "1.4")
 	b.confirmDialog("cold evening")
 	b.waitForElement(`[aria-label="Load forecast"]`, "1.4 × nominal load")
 	u.waitForOutput("bob set the forecast to 1.4", "history", "--audit")

@@ -192,19 +192,21 @@ func (w writer) operateSwitch(r *fenmarkv1.OperateSwitchRequest) (action, *fenma
 func (w writer) decidePlan(r *fenmarkv1.DecidePlanRequest) (action, *fenmarkv1.Refusal) {
 	plan := w.draft.ActivePlan(r.GetId())
 	if plan == nil {
-		return nil, Refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no unfinished plan has the id %d", r.GetId())
+		return nil, Refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no unfinished plan has the id %d%s", r.GetId(),
+			describeLastDecision(w.draft, r.GetId()))
 	}
 	switch r.GetDecision() {
 	case fenmarkv1.DecidePlanRequest_DECISION_APPROVE:
 		if plan.State != statepb.PlanState_PLAN_STATE_PROPOSED {
-			return nil, refuseUnsafe(advice.Advise("It is already running, so nothing needs to be done."), "plan %d does not wait for approval", plan.Id)
+			return nil, refuseUnsafe(advice.Advise("It is already running, so nothing needs to be done."),
+				"plan %d does not wait for approval%s", plan.Id, describeLastDecision(w.draft, plan.Id))
 		}
 		if r.GetVersion() != plan.Version {
 			return nil, refuseUnsafe(advice.AdviseApproval(plan), "plan %d is at version %d, not %d; review it again", plan.Id, plan.Version, r.GetVersion())
 		}
 		return withoutID(func() { w.leader.ApprovePlan(plan) }), nil
 	case fenmarkv1.DecidePlanRequest_DECISION_REJECT, fenmarkv1.DecidePlanRequest_DECISION_ABORT:
-		return withoutID(func() { w.leader.AbortPlan(plan, "cancelled by "+w.caller.Name) }), nil
+		return withoutID(func() { w.leader.AbortPlan(plan, cancellationPrefix+w.caller.Name) }), nil
 	}
 	return nil, refuseInvalid("decision is %v; expected approve, reject or abort", r.GetDecision())
 }

@@ -138,7 +138,7 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case !a.mustStayDead(segment):
 		return nil
 	case a.holdsFault(segment):
-		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.AdviseRepair(a.FindFault(segment)...)}
+		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.adviseOnFault(a.FindFault(segment))}
 	case a.current.IsSegmentTagged(segment):
 		tags := a.current.ListSegmentTags(segment)
 		return &Reason{Cause: CauseTagged, Detail: "it carries do-not-energize " + nameTags(tags), NextAction: adviseRelease(tags[0])}

@@ -87,6 +87,17 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 	return action
 }
 
+// adviseOnFault is AdviseRepair, except that it sends no crew to a fault that is not isolated.
+func (a *Advisor) adviseOnFault(fault []grid.SegmentIndex) *fenmarkv1.NextAction {
+	action := a.AdviseRepair(fault...)
+	if action.Kind == fenmarkv1.NextAction_KIND_PLACE_TAG {
+		if isolation := a.ExplainIsolation(fault); isolation != nil {
+			return isolation.NextAction
+		}
+	}
+	return action
+}
+
 func (a *Advisor) adviseReport(fault []grid.SegmentIndex) *fenmarkv1.NextAction {
 	ids := a.ListIDs(fault)
 	return &fenmarkv1.NextAction{

@@ -25,7 +25,7 @@ export function describeError(error) {
 
 /** @param {string} path @param {RequestInit} options @param {string} [contentType] */
 export async function sendRequest(path, options, contentType = "application/json") {
-  const headers = { Authorization: `Bearer ${encodeURI(pageToken)}`, "Content-Type": contentType };
+  const headers = { ...options.headers, Authorization: `Bearer ${encodeURI(pageToken)}`, "Content-Type": contentType };
   const response = await fetch(path, { ...options, signal: options.signal ?? AbortSignal.timeout(callTimeoutMs), headers });
   if (response.ok) return response;
   if (response.headers.get("Content-Type")?.startsWith("application/json")) {
@@ -51,15 +51,23 @@ export function callLeader(service, method, request = {}, cancellation) {
   return callMethod(`leader/fenmark.v1.${service}Service/${method}`, request, cancellation);
 }
 
-/** Yields each overview until the stream ends. @param {AbortSignal} signal @returns {AsyncGenerator<Overview>} */
-export async function* watchOverview(signal) {
+/**
+ * Yields each overview until the stream ends.
+ * @param {AbortSignal} signal
+ * @param {boolean} acceptsGzip Has long overviews compressed, which costs the replica CPU time.
+ * @param {() => void} onData Is called whenever bytes arrive.
+ * @returns {AsyncGenerator<Overview>}
+ */
+export async function* watchOverview(signal, acceptsGzip, onData) {
   // An envelope is a flags byte, a 32-bit length and the JSON.
-  const headerBytes = 5, endOfStreamFlag = 2;
+  const headerBytes = 5, compressedFlag = 1, endOfStreamFlag = 2;
   const body = new Uint8Array([0, 0, 0, 0, 2, ...new TextEncoder().encode("{}")]);
-  const response = await sendRequest("fenmark.v1.ConsoleService/WatchOverview", { method: "POST", body, signal }, "application/connect+json");
+  const headers = { "Connect-Accept-Encoding": acceptsGzip ? "gzip" : "identity" };
+  const response = await sendRequest("fenmark.v1.ConsoleService/WatchOverview", { method: "POST", body, signal, headers }, "application/connect+json");
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   let buffer = new Uint8Array(0);
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    onData();
     const joined = new Uint8Array(buffer.length + chunk.value.length);
     joined.set(buffer);
     joined.set(chunk.value, buffer.length);
@@ -68,7 +76,8 @@ export async function* watchOverview(signal) {
       const end = headerBytes + new DataView(buffer.buffer, buffer.byteOffset).getUint32(1);
       if (buffer.length < end) break;
       if (buffer[0] & endOfStreamFlag) return;
-      yield JSON.parse(new TextDecoder().decode(buffer.subarray(headerBytes, end)));
+      const message = new Blob([buffer.subarray(headerBytes, end)]).stream();
+      yield await new Response(buffer[0] & compressedFlag ? message.pipeThrough(new DecompressionStream("gzip")) : message).json();
       buffer = buffer.subarray(end);
     }
   }

@@ -7,18 +7,19 @@ import { showNotice } from "./notices.js";
 
 /** A selection lapses after this time without input, so that nobody confirms an old decision. */
 const selectionTimeoutMs = 60_000;
-const retryTimeoutMs = 5000, retryDelayMs = 200;
+const retryTimeoutMs = 5000, retryDelayMs = 200, typingDelayMs = 300;
 
 /**
  * @typedef {object} Selection
  * @property {Action} action
  * @property {string} key The idempotency key.
  * @property {number} inputAt
- * @property {"checking" | "ready" | "refused" | "sending" | "unknown"} phase
+ * @property {"empty" | "checking" | "ready" | "refused" | "sending" | "unknown"} phase
  * @property {string} message
  * @property {Effect[]} effects
  * @property {NextAction} [nextAction] From a refusal.
  * @property {string} [checkedLogTimeMs] From the last dry run of a repair report.
+ * @property {number} checkCount The number of checks begun. Only the last one's result is shown.
  * @property {boolean} isInDoubt The write has been sent, and may have taken effect or may yet.
  * @property {AbortController} controller Ends the selection's requests.
  */
@@ -36,15 +37,29 @@ export async function selectAction(action) {
   closeDialog();
   const key = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
   /** @type {Selection} */
-  const selected = { action, key, inputAt: performance.now(), phase: "checking", message: "Checking…", effects: [], isInDoubt: false, controller: new AbortController() };
+  const selected = { action, key, inputAt: performance.now(), phase: "empty", message: "", effects: [], checkCount: 0, isInDoubt: false, controller: new AbortController() };
   selection = selected;
   renderDialog();
   getDialog().oncancel = closeDialog;
   getDialog().showModal();
+  await showCheck(selected);
+}
+
+/** Shows the result of a dry run. An action with a number is checked after each change of it. @param {Selection} selected */
+async function showCheck(selected) {
+  const checkNumber = ++selected.checkCount, { numberField } = selected.action;
+  const isEmpty = numberField && getValue("action-number") === "";
+  Object.assign(selected, { effects: [], nextAction: undefined },
+    isEmpty ? { phase: "empty", message: "Type a value to have it checked." } : { phase: "checking", message: "Checking…" });
+  renderDialog();
+  if (isEmpty) return;
+  if (numberField) await waitFor(typingDelayMs);
+  const isCurrent = () => selected.checkCount === checkNumber;
   try {
-    Object.assign(selected, { effects: await checkWrite(selected), phase: "ready", message: "The check passed. This is a prediction, and is repeated when you confirm." });
+    const effects = isCurrent() && await checkWrite(selected);
+    if (isCurrent()) Object.assign(selected, { effects, phase: "ready", message: "The check passed. This is a prediction, and is repeated when you confirm." });
   } catch (error) {
-    recordFailure(selected, error);
+    if (isCurrent()) recordFailure(selected, error);
   }
   renderDialog();
 }
@@ -53,7 +68,7 @@ export async function selectAction(action) {
 async function checkWrite(selected) {
   const { effects, logTimeMs } = await sendWrite(selected, { dryRun: true, reason: "dry run" });
   selected.checkedLogTimeMs = logTimeMs;
-  return selected.action.numberField ? [] : effects; // They would describe the number before it is typed.
+  return effects;
 }
 
 /** Retries through a change of leader, until the selection ends. @param {Selection} selected @param {{dryRun?: boolean, idempotencyKey?: string, checkedLogTimeMs?: string, reason: string}} options */
@@ -171,7 +186,10 @@ function renderDialog() {
   node("div", null, selected.effects.map(({ text, warning }) => node("p.effect", { class: warning && "warning" }, text))),
   action.consequence && node("p", null, action.consequence),
   action.numberField && node("label", null, action.numberField.label,
-    node("input", { id: "action-number", type: "number", min: 0, step: "any", value: action.numberField.value, required: true, readonly: selected.isInDoubt })),
+    node("input", {
+      id: "action-number", type: "number", min: 0, step: "any", placeholder: `now ${action.numberField.value}`, required: true,
+      readonly: selected.isInDoubt || phase === "sending", oninput: () => showCheck(selected),
+    })),
   node("label", null, action.reasonLabel ?? "Reason",
     node("input", { id: "action-reason", maxlength: 500, autocomplete: "off", required: Boolean(action.reasonLabel), readonly: selected.isInDoubt, pattern: ".*\\S.*", title: "Spaces alone are not a reason." })),
   node("p.verdict", { class: phase, role: "status" }, context.canOperate || phase !== "ready" ? selected.message : "The data is stale, so this cannot be confirmed."),

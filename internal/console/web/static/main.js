@@ -18,7 +18,7 @@ import { tagsView } from "./tags.js";
 const staleAgeMs = 5000;
 /** The stream sends at least once a second, so this much silence or delay means that it is broken. */
 const streamTimeoutMs = 2500;
-const reconnectDelayMs = 150, clockIntervalMs = 250;
+const slowDelayMs = 1000, reconnectDelayMs = 150, clockIntervalMs = 250;
 
 /** @type {Map<string | undefined, View<any>>} */
 const views = new Map(Object.entries({ substation: substationView, feeder: feederView, tags: tagsView, history: historyView, health: healthView }));
@@ -102,27 +102,40 @@ function renderPage() {
   scrollDiagram();
 }
 
+/** Whether an overview has taken longer than slowDelayMs to arrive. */
+let isLinkSlow = false;
+
 /** Follows one stream until it breaks, lags or stays stale, since a proxy may then offer a better replica. */
 async function followStream() {
   const controller = new AbortController(), connectedAt = performance.now();
-  let watchdog = setTimeout(() => controller.abort(), streamTimeoutMs), leastOffsetMs = Infinity;
+  let watchdog = 0, leastOffsetMs = Infinity, firstDataAt = Infinity, messageCount = 0, isLagging = false;
+  const restartWatchdog = () => {
+    clearTimeout(watchdog);
+    watchdog = setTimeout(() => controller.abort(), streamTimeoutMs);
+  };
+  const noteData = () => {
+    firstDataAt = Math.min(firstDataAt, performance.now());
+    restartWatchdog();
+  };
+  restartWatchdog();
   // Over HTTP/1.1 a browser allows six connections to a server, so a hidden page must not keep one.
   document.addEventListener("visibilitychange", () => controller.abort(), { signal: controller.signal });
   try {
-    for await (const received of watchOverview(controller.signal)) {
-      clearTimeout(watchdog);
-      watchdog = setTimeout(() => controller.abort(), streamTimeoutMs);
+    for await (const received of watchOverview(controller.signal, isLinkSlow, noteData)) {
       const now = performance.now();
       cluster = received.cluster;
       if (cluster.serving) {
-        // A message that waited on the way is that much older.
-        leastOffsetMs = Math.min(leastOffsetMs, now - Number(received.unixMs));
+        // A message that waited on the way is that much older. The first was complete before its first byte arrived.
+        leastOffsetMs = Math.min(leastOffsetMs, (messageCount === 0 ? firstDataAt : now) - Number(received.unixMs));
         const delayMs = now - Number(received.unixMs) - leastOffsetMs;
         [overview, provedAt] = [received, now - delayMs - cluster.viewAgeMs];
-        if (delayMs > streamTimeoutMs) return;
+        isLinkSlow ||= delayMs > slowDelayMs;
+        isLagging = delayMs > streamTimeoutMs;
       }
+      messageCount++;
       renderPage();
       reloadPage();
+      if (isLagging) return;
       if (cluster.serving ? received.modelDigest !== session?.modelDigest : now - connectedAt > streamTimeoutMs) return;
     }
   } finally {

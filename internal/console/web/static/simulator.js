@@ -41,10 +41,13 @@ export function renderSimulator({ route }) {
   const getBus = () => getValue("simulator-bus") || (route.segment ?? ""), getSubstation = () => getValue("simulator-substation") || route.substation;
   return [
     node("b", null, "Simulator"),
-    node("input", { id: "simulator-bus", "aria-label": "Bus", placeholder: route.segment ?? "Bus" }),
+    // A new selection changes the key of its field, which discards the typed text.
+    node("input", { id: "simulator-bus", "data-key": `bus/${route.segment}`, "aria-label": "Bus", placeholder: route.segment ?? "Bus" }),
     renderButton("Inject fault", () => injectEvent({ type: "fault", bus: getBus() }, `A fault began at ${getBus()}.`)),
     renderButton("Send crew to repair", () => removeFaults(getBus())),
-    node("input", { id: "simulator-substation", "aria-label": "Substation", placeholder: route.substation ?? "Substation" }),
+    node("input", {
+      id: "simulator-substation", "data-key": `substation/${route.substation}`, "aria-label": "Substation", placeholder: route.substation ?? "Substation",
+    }),
     renderButton("Drop radio", () => injectEvent({ type: "radio_down", substation: getSubstation(), for_s: radioOutageS },
       `The radio of ${getSubstation()} is down for ${radioOutageS} s.`), radioOutageS),
     renderButton("Kill leader", () => injectEvent({ type: "replica_kill", replicas: ["leader"], for_s: restartDelayS },

@@ -1,0 +1,33 @@
+package supervisor
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// cancellationPrefix begins the failure of each step that a person or a restore has cancelled.
+const cancellationPrefix = "cancelled by "
+
+var decisionVerbs = map[fenmarkv1.DecidePlanRequest_Decision]string{
+	fenmarkv1.DecidePlanRequest_DECISION_APPROVE: "approved",
+	fenmarkv1.DecidePlanRequest_DECISION_REJECT:  "rejected",
+	fenmarkv1.DecidePlanRequest_DECISION_ABORT:   "aborted",
+}
+
+// describeLastDecision returns a clause such as "; ann approved it", or "" if no retained receipt decides planID.
+func describeLastDecision(current *state.State, planID uint64) string {
+	var request fenmarkv1.DecidePlanRequest
+	receipt := current.FindLastReceipt(func(receipt *statepb.Receipt) bool {
+		return receipt.Action == "DecidePlan" && protojson.Unmarshal([]byte(receipt.Request), &request) == nil &&
+			request.Id == planID
+	})
+	if receipt == nil {
+		return ""
+	}
+	return fmt.Sprintf("; %s %s it", receipt.Caller, decisionVerbs[request.Decision])
+}
