@@ -53,16 +53,17 @@ func (c *clusterReportCommand) Run(ctx context.Context, console *Console) error 
 	if c.Output != "" && request.Format == fenmarkv1.GetReportRequest_FORMAT_UNSPECIFIED {
 		return usageError("--output is %q, expected a name that ends in .html or .csv", c.Output)
 	}
-	end := time.Now()
 	if !c.To.value.IsZero() {
-		if end, request.ToUnixMs = c.To.value, c.To.value.UnixMilli(); request.ToUnixMs <= 0 {
-			return usageError("--to is %s, expected a time after 1970-01-01T00:00:00Z", end.Format(time.RFC3339))
+		if request.ToUnixMs = c.To.value.UnixMilli(); request.ToUnixMs <= 0 {
+			return usageError("--to is %s, expected a time after 1970-01-01T00:00:00Z", c.To.value.Format(time.RFC3339))
 		}
 	}
 	if !c.From.value.IsZero() {
 		request.FromUnixMs = c.From.value.UnixMilli()
-	} else if c.Last != 0 {
-		request.FromUnixMs = end.Add(-c.Last).UnixMilli()
+	} else if c.Last != 0 && request.ToUnixMs != 0 {
+		request.FromUnixMs = c.To.value.Add(-c.Last).UnixMilli()
+	} else {
+		request.DurationMs = c.Last.Milliseconds() // The period ends by the cluster's clock, not by this machine's.
 	}
 	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
 		response, err := cluster.GetReport(ctx, request)

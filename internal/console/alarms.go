@@ -172,7 +172,7 @@ func (s surveyor) addPlanAlarms() {
 	latest := map[grid.FeederIndex]*statepb.Plan{}
 	for _, plans := range [][]*statepb.Plan{s.current.FinishedPlans(0), s.current.ActivePlans()} {
 		for _, plan := range plans {
-			if plan.Purpose == statepb.Purpose_PURPOSE_RELIEF && len(plan.Steps) > 0 && s.takenAt.Sub(time.UnixMilli(plan.CreatedWallMs)) < reliefAlarmTime {
+			if plan.Purpose == statepb.Purpose_PURPOSE_RELIEF && len(plan.Steps) > 0 && s.wallTime.Sub(time.UnixMilli(plan.CreatedWallMs)) < reliefAlarmTime {
 				latest[s.model.Switches[plan.Steps[0].Switch].Feeder] = plan
 			}
 		}

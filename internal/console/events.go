@@ -161,9 +161,10 @@ func (s *Service) GetReport(ctx context.Context, request *fenmarkv1.GetReportReq
 	if err := s.checkServing(ctx); err != nil {
 		return nil, err // A stale state would show restored segments as still out.
 	}
-	now := time.Now().UnixMilli()
+	now := s.recorder.ReadClock().UnixMilli()
 	toMS := min(cmp.Or(request.ToUnixMs, now), now)
-	from, to := time.UnixMilli(cmp.Or(request.FromUnixMs, toMS-defaultPeriod.Milliseconds())), time.UnixMilli(toMS)
+	durationMS := cmp.Or(request.DurationMs, defaultPeriod.Milliseconds())
+	from, to := time.UnixMilli(cmp.Or(request.FromUnixMs, toMS-durationMS)), time.UnixMilli(toMS)
 	if !from.Before(to) || to.Sub(from) > maxPeriod {
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "the period is %s to %s; expected a start in the past, and an end after it by at most 10 years",
 			from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))

@@ -35,7 +35,7 @@ func (s surveyor) surveyOutages() {
 	hasAlarm := map[uint64]bool{} // by plan id
 	for _, row := range s.groupDeadSegments() {
 		first := row.segments[0]
-		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)), SinceUnixMs: s.current.Segment(first).DeadSinceWallMs}
+		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)), SinceUnixMs: state.GetOutageStartMS(s.current.Segment(first))}
 		for _, segment := range row.segments {
 			alarm.Customers += int32(s.model.Segments[segment].Customers)
 			s.overview.KwOut += s.model.Segments[segment].KW
@@ -45,7 +45,7 @@ func (s surveyor) surveyOutages() {
 		}
 		var faultCount int32
 		startMS := max(alarm.SinceUnixMs, s.advisor.FindRestoringPlan(first).GetCreatedWallMs())
-		if isRecent := s.takenAt.Sub(time.UnixMilli(startMS)) < restorationTime; row.fault != nil {
+		if isRecent := s.wallTime.Sub(time.UnixMilli(startMS)) < restorationTime; row.fault != nil {
 			s.describeFault(alarm, row, isRecent)
 			alarm.Repair, faultCount = repairs[alarm.Segment], 1
 		} else {

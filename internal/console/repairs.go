@@ -100,7 +100,7 @@ func (s *Service) rankRepairs(ctx context.Context, _ ranking) (ranking, error) {
 	}
 	faults := result.response.Repairs
 	result.response.Repairs = nil
-	for i, entry := range s.ranker.RankFaults(result.input.buildState(s.host.Settings, result.readAt)) {
+	for i, entry := range s.ranker.RankFaults(result.input.buildState(s.host.Settings, s.recorder.ReadClock())) {
 		ranked := faults[entry.Fault]
 		ranked.Rank, ranked.RestoredWeight, ranked.RestoredKw, ranked.RestoredCustomers = int32(i+1), entry.Weight, entry.KW, int32(entry.Customers)
 		result.input.describeWaiting(result.model, entry, ranked)
@@ -119,7 +119,7 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 		return rankingInput{}
 	}
 	slices.SortStableFunc(faults, func(a, b []grid.SegmentIndex) int {
-		return cmp.Compare(current.Segment(a[0]).DeadSinceWallMs, current.Segment(b[0]).DeadSinceWallMs)
+		return cmp.Compare(state.GetOutageStartMS(current.Segment(a[0])), state.GetOutageStartMS(current.Segment(b[0])))
 	})
 	input := rankingInput{
 		faults: faults, isClosed: make([]bool, len(model.Switches)), isOperable: make([]bool, len(model.Switches)),
@@ -137,7 +137,7 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 	}
 	for _, segment := range current.DeadSegments() {
 		input.incidents = append(input.incidents, current.Segment(segment).Incident)
-		input.deadSinceMS[segment] = current.Segment(segment).DeadSinceWallMs
+		input.deadSinceMS[segment] = state.GetOutageStartMS(current.Segment(segment))
 		input.needsLineTest[segment] = advice.NeedsLineTest(answers[buildLeaderQuery(current, segment, advisor.ExplainSegment(segment))].reason.Cause)
 	}
 	for segment := range grid.SegmentIndex(len(model.Segments)) {
@@ -169,7 +169,7 @@ func (input rankingInput) buildState(settings supervisor.Settings, now time.Time
 
 func describeRepair(current *state.State, fault []grid.SegmentIndex) *fenmarkv1.Repair {
 	model, record := current.Model, current.Segment(fault[0])
-	described := &fenmarkv1.Repair{Feeder: supervisor.GetFeederID(model, model.Segments[fault[0]].Feeder), Incident: record.Incident, SinceUnixMs: record.DeadSinceWallMs}
+	described := &fenmarkv1.Repair{Feeder: supervisor.GetFeederID(model, model.Segments[fault[0]].Feeder), Incident: record.Incident, SinceUnixMs: state.GetOutageStartMS(record)}
 	for _, segment := range fault {
 		described.Segments = append(described.Segments, model.SegmentID(segment))
 	}

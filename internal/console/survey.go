@@ -42,8 +42,10 @@ func findSummary[Index comparable](summaries map[Index]*fenmarkv1.AreaSummary, i
 
 // surveyInput is what a survey needs besides the state.
 type surveyInput struct {
-	cluster *fenmarkv1.ClusterView
-	links   *linkSurvey
+	// wallTime is the present on the clock that dates the log.
+	wallTime time.Time
+	cluster  *fenmarkv1.ClusterView
+	links    *linkSurvey
 	// ranking and answers may lag behind the state, and may be nil.
 	ranking    *fenmarkv1.ListRepairsResponse
 	answers    leaderAnswers
@@ -69,7 +71,8 @@ func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 		if input.cluster, err = s.describeCluster(ctx); err != nil {
 			return nil, err
 		}
-		trend, gaps := s.recorder.GetTrend(takenAt), s.recorder.ListRetainedGaps()
+		input.wallTime = s.recorder.ReadClock()
+		trend, gaps := s.recorder.GetTrend(input.wallTime), s.recorder.ListRetainedGaps()
 		s.recorder.ReadState(func(current *state.State) { result = buildSurvey(current, input, takenAt) })
 		result.overview.Trend, result.health.HistoryGaps = trend, gaps
 		if !input.cluster.Serving {
@@ -100,13 +103,13 @@ type surveyor struct {
 }
 
 func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *survey {
-	input.links = input.links.matchModel(current.Model)
+	input.links, input.wallTime = input.links.matchModel(current.Model), cmp.Or(input.wallTime, takenAt)
 	model, cluster, links := current.Model, input.cluster, input.links
 	s := surveyor{current: current, surveyInput: input, advisor: links.newAdvisor(current), survey: &survey{
 		model: model, takenAt: takenAt,
 		substations: map[grid.SubstationIndex]*fenmarkv1.AreaSummary{}, feeders: map[grid.FeederIndex]*fenmarkv1.AreaSummary{},
 		overview: &fenmarkv1.Overview{
-			Cluster: cluster, Version: current.Version, UnixMs: takenAt.UnixMilli(), ModelDigest: current.ModelDigest(),
+			Cluster: cluster, Version: current.Version, UnixMs: input.wallTime.UnixMilli(), ModelDigest: current.ModelDigest(),
 			Mode: fenmarkv1.Mode(current.SystemMode()), ClosingStopped: current.Policy().ClosingStopped, TagCount: int32(current.TagCount()),
 		},
 		health: &fenmarkv1.GetHealthResponse{

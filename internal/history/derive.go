@@ -39,6 +39,9 @@ func newDerivation(before *state.State, version uint64, entry *statepb.Entry) *d
 
 func deriveEvents(before *state.State, version uint64, entry *statepb.Entry) []*fenmarkv1.Event {
 	d := newDerivation(before, version, entry)
+	if entry.ClockStepMs != 0 {
+		d.addClockStep(entry.ClockStepMs)
+	}
 	for _, receipt := range entry.Receipts {
 		d.compareReceipt(receipt)
 	}

@@ -39,6 +39,9 @@ func listTopics(event *fenmarkv1.Event) []Topic {
 	if event.Kind == fenmarkv1.Event_KIND_WRITE {
 		topics = append(topics, WritesTopic)
 	}
+	if event.Kind == fenmarkv1.Event_KIND_CLOCK_STEP {
+		topics = append(topics, clockStepsTopic)
+	}
 	if event.Incident != 0 {
 		topics = append(topics, GetIncidentTopic(event.Incident))
 	}

@@ -64,9 +64,13 @@ func (r *Recorder) pruneEvents() error {
 
 // listOldestEvents returns the events of the oldest entries, up to the first at or after cutoffMS.
 func (d *database) listOldestEvents(cutoffMS int64) (events []*fenmarkv1.Event, err error) {
+	steps, err := d.listClockSteps(math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
 	err = d.scanEvents("", 0, math.MaxUint64, false, func(event *fenmarkv1.Event) bool {
 		startsEntry := len(events) == 0 || event.Version != events[len(events)-1].Version
-		if startsEntry && (event.UnixMs >= cutoffMS || len(events) >= pruneEventLimit) {
+		if startsEntry && (steps.convertTime(event.Version, event.UnixMs) >= cutoffMS || len(events) >= pruneEventLimit) {
 			return false
 		}
 		events = append(events, event)

@@ -47,6 +47,7 @@ type observation struct {
 	data       []byte
 	isSnapshot bool
 	progress   *replica.Progress
+	at         time.Time
 }
 
 // Recorder implements replica.Observer. It is safe for concurrent use.
@@ -59,8 +60,10 @@ type Recorder struct {
 
 	mutex  sync.Mutex
 	mirror *state.State
-	wallMS int64
-	trend  trend
+	// wallMS is the wall time of the last entry, which was observed at wallObservedAt.
+	wallMS         int64
+	wallObservedAt time.Time
+	trend          trend
 	// restoredVersion is the index of a restored backup that no dated entry follows yet, or 0.
 	restoredVersion uint64
 	progress        replica.Progress
@@ -84,12 +87,12 @@ func NewRecorder(config Config) *Recorder {
 
 // ObserveEntry implements replica.Observer.
 func (r *Recorder) ObserveEntry(model *grid.Model, index uint64, data []byte) {
-	r.enqueueObservation(observation{model, index, data, false, nil})
+	r.enqueueObservation(observation{model, index, data, false, nil, time.Now()})
 }
 
 // ObserveSnapshot implements replica.Observer.
 func (r *Recorder) ObserveSnapshot(model *grid.Model, index uint64, data []byte) {
-	r.enqueueObservation(observation{model, index, data, true, nil})
+	r.enqueueObservation(observation{model, index, data, true, nil, time.Now()})
 }
 
 // ObserveProgress implements replica.Observer.
@@ -148,7 +151,7 @@ func (r *Recorder) applyObservation(observed observation) {
 	case len(observed.data) > 0:
 		isDerived = r.tryDerivation(func() { batch.Events = deriveEvents(r.mirror, observed.index, entry) })
 		r.mirror.Apply(0, entry)
-		r.wallMS = entry.WallMs
+		r.wallMS, r.wallObservedAt = entry.WallMs, observed.at
 		r.trend.addEvents(batch.Events)
 	}
 	r.mirror.Version, batch.ThroughMS = observed.index, r.wallMS
@@ -182,5 +185,6 @@ func (r *Recorder) endGapAt(version uint64) {
 
 func (r *Recorder) replaceMirror(observed observation, whole *statepb.Entry) {
 	r.mirror, r.wallMS = state.Restore(observed.model, 0, observed.index, whole), whole.WallMs
+	r.wallObservedAt = observed.at
 	r.trend.recountCustomers(r.wallMS, r.mirror)
 }

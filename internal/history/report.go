@@ -10,13 +10,14 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
-// maxClockStep is how far the wall time of the log may go back, at a change of
-// leader, without hiding an interruption from a report.
+// maxClockStep is how far the wall time of the log may go back with no logged step,
+// as in an earlier release, without hiding an interruption from a report.
 const maxClockStep = time.Hour
 
 // BuildReport returns the report of a period, and the gaps in which one of its interruptions may have ended.
+// All times are on the present clock: those from before a step of the wall clock are moved by that step.
 func (r *Recorder) BuildReport(ctx context.Context, from, to time.Time) (*report.Report, []*fenmarkv1.HistoryGap, error) {
-	c := collector{refutedCounts: map[string]int{}, loggedCounts: map[string]int{}, Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: time.Since(from)}}
+	c := collector{refutedCounts: map[string]int{}, loggedCounts: map[string]int{}, Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: r.ReadClock().Sub(from)}}
 	var version uint64
 	r.ReadState(func(current *state.State) {
 		version, c.Network, c.servedCount = current.Version, current.Model.Name, report.CountCustomers(current.Model)
@@ -29,11 +30,21 @@ func (r *Recorder) BuildReport(ctx context.Context, from, to time.Time) (*report
 	if err != nil {
 		return nil, nil, err
 	}
+	steps, err := view.database.listClockSteps(version)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, gap := range view.Gaps {
+		gap.ToUnixMs = steps.convertTime(gap.LastVersion, gap.ToUnixMs)
+	}
 	// An interruption that ended shortly before the period can still have avoided minutes in it.
 	earliest := from.Add(-report.ManualSwitchingTime)
 	gaps := selectGapsAfter(view.Gaps, from.UnixMilli())
 	c.IsIncomplete = len(gaps) > 0
 	err = view.ScanBackward("", version+1, func(event *fenmarkv1.Event) bool {
+		for _, unixMS := range []*int64{&event.UnixMs, &event.DeadSinceUnixMs, &event.RestoredUnixMs} {
+			*unixMS = steps.convertTime(event.Version, *unixMS)
+		}
 		c.addEvent(event)
 		return ctx.Err() == nil && event.UnixMs > earliest.Add(-maxClockStep).UnixMilli()
 	})

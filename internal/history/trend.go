@@ -44,6 +44,8 @@ func (t *trend) addCustomers(wallMS int64, change int32) {
 func (t *trend) addEvents(events []*fenmarkv1.Event) {
 	for _, event := range events {
 		switch kind := event.Kind; {
+		case kind == fenmarkv1.Event_KIND_CLOCK_STEP:
+			t.lastInterval += event.ClockStepMs / trendIntervalMS
 		case kind == fenmarkv1.Event_KIND_SUPPLY_LOST:
 			t.addCustomers(event.UnixMs, event.Customers)
 		case kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && event.RestoredUnixMs == 0:

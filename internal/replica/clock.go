@@ -42,5 +42,6 @@ func (r *Replica) checkClock() {
 		r.supervisor.Counters["suspend_shown_by_field"]++
 	}
 	links.Clocks.CheckedSince, links.Clocks.AllCheckedSince = r.status.ClockCheckedSince, max(links.Clocks.AllCheckedSince, r.status.ClockGapAt)
+	links.Clocks.WallJumpedAt = r.requests.stalls.wallJumpedAt
 	r.supervisor.ClockCheckedSince = max(r.status.ClockCheckedSince, r.requests.stalls.wallJumpedAt)
 }

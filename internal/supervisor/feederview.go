@@ -9,6 +9,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -111,7 +112,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	segment, record := &model.Segments[index], s.Committed.Segment(index)
 	described := &fenmarkv1.SegmentDetail{
 		Id: model.SegmentID(index), Feeder: GetFeederID(model, segment.Feeder), Customers: int32(segment.Customers), Kw: segment.KW,
-		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held, Incident: record.Incident,
+		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held, Incident: state.GetIncident(record),
 		Tagged: s.Committed.IsSegmentTagged(index), Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
 	}
 	if described.Tagged && record.Dead {
@@ -119,7 +120,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	}
 	if record.Dead {
 		reason := s.explainSegment(now, advisor, index)
-		described.DeadSinceUnixMs, described.NextAction = record.DeadSinceWallMs, reason.NextAction
+		described.DeadSinceUnixMs, described.NextAction = state.GetOutageStartMS(record), reason.NextAction
 		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
 		described.FaultSegments = advisor.ListIDs(advisor.FindFault(index))
 		if advisor.HasUnsensedSupply(index) {

@@ -104,7 +104,7 @@ func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmar
 	advisor, response := s.newLeaderAdvisor(now), &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
 	for _, index := range segments {
 		row, record := query.rows[index], draft.Segment(index)
-		if row != nil && query.leader == s.Leader && row.DeadSinceUnixMs == record.DeadSinceWallMs {
+		if row != nil && query.leader == s.Leader && row.DeadSinceUnixMs == state.GetOutageStartMS(record) {
 			response.Version = query.version
 		} else {
 			row = s.describeOutage(now, validAt, advisor, index)
@@ -120,7 +120,7 @@ func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.
 	segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(validAt, advisor, index)
 	return &fenmarkv1.DeadSegment{
 		Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
-		DeadSinceUnixMs: record.DeadSinceWallMs, Incident: state.GetIncident(record), Held: record.Held, Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
+		DeadSinceUnixMs: state.GetOutageStartMS(record), Incident: state.GetIncident(record), Held: record.Held, Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
 		Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction, MayBeLive: advisor.HasUnsensedSupply(index),
 	}
 }

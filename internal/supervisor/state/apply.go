@@ -38,7 +38,7 @@ func Decode(data []byte) (*statepb.Entry, error) {
 func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	s.logTime, s.logTimeAt = time.Duration(entry.LogTimeMs)*time.Millisecond, now
 	s.wallMS, s.lastID = entry.WallMs, entry.LastId
-	s.timeAnchor = cmp.Or(entry.TimeAnchor, s.timeAnchor)
+	s.timeAnchor, s.wallReference = cmp.Or(entry.TimeAnchor, s.timeAnchor), cmp.Or(entry.WallReference, s.wallReference)
 	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
 	if s.partial != nil {
 		s.partial.noteChanges(entry)

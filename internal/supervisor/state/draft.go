@@ -17,6 +17,9 @@ type Draft struct {
 	*State
 	now   time.Duration
 	entry *statepb.Entry
+	// unloggedReference and unloggedStepMS are the arguments of PutWallReference and SetUnloggedClockStep.
+	unloggedReference *statepb.TimeAnchor
+	unloggedStepMS    int64
 }
 
 // NewDraft starts from committed, which must hold the leader's whole log.
@@ -57,7 +60,8 @@ func (d *Draft) HasChanges() bool { return d.entry.SizeVT() > 0 }
 // stay in the next entry.
 func (d *Draft) Propose(propose func(data []byte) error) error {
 	entry := *d.entry
-	entry.Format, entry.WallMs, entry.LastId = Format, d.wallMS, d.lastID
+	entry.Format, entry.WallMs, entry.LastId = Format, d.wallMS-d.unloggedStepMS, d.lastID
+	entry.WallReference = d.unloggedReference
 	entry.ModelDigest = d.ModelDigest()
 	entry.LogTimeMs = uint64(d.LogTime(d.now).Milliseconds())
 	data, err := entry.MarshalVT()
@@ -67,7 +71,7 @@ func (d *Draft) Propose(propose func(data []byte) error) error {
 	if err := propose(data); err != nil {
 		return err
 	}
-	d.entry = &statepb.Entry{}
+	d.entry, d.unloggedReference = &statepb.Entry{}, nil
 	return nil
 }
 

@@ -40,11 +40,11 @@ type State struct {
 	modelRecord *statepb.Model
 	partial     *partialSnapshot
 
-	logTime    time.Duration
-	logTimeAt  time.Duration // the local time at which logTime was recorded
-	timeAnchor *statepb.TimeAnchor
-	wallMS     int64
-	lastID     uint64
+	logTime                   time.Duration
+	logTimeAt                 time.Duration // the local time at which logTime was recorded
+	timeAnchor, wallReference *statepb.TimeAnchor
+	wallMS                    int64
+	lastID                    uint64
 	// reliedVersion is the last entry with a receipt, a tag or an applied plan.
 	reliedVersion uint64
 

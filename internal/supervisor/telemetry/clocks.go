@@ -37,7 +37,9 @@ type Clocks struct {
 	Local uint32
 	// The local clock may have stood still before the local time CheckedSince, and every replica's before AllCheckedSince.
 	CheckedSince, AllCheckedSince time.Duration
-	anchors                       []anchor
+	// WallJumpedAt is the last local time at which the wall clock had gained, through a suspend or a step.
+	WallJumpedAt time.Duration
+	anchors      []anchor
 }
 
 // Relate records that the local clock read at least local when clock read remote, and that clock had then run since it read checkedSince.

@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -58,12 +59,14 @@ type Observer struct {
 	lastOutages map[grid.FeederIndex]outageStart
 	// loggedOutages holds the last outages that this term has logged for each segment.
 	loggedOutages map[grid.SegmentIndex][]outageStart
+	wall          wallTracker
 }
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
 	return &Observer{
 		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
+		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
 		loggedOutages: map[grid.SegmentIndex][]outageStart{},
 		lastOutages:   map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
@@ -84,6 +87,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 
 // Step derives the consequences of the records so far, and returns the commands that have ended.
 func (o *Observer) Step() []Outcome {
+	o.logClockSteps()
 	o.examineInherited(inheritedCountPerStep)
 	o.revokeLostTests()
 	o.unconfirmed.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })

@@ -79,7 +79,9 @@ func (v *planView) openBackups(zone []grid.SegmentIndex) {
 // canUndoBackup reports that restoration stays within restorationLimit if boundary, a switch of the faulted segment,
 // does open. The close that undoes the open of backup then follows the close that brings the supply.
 func (v *planView) canUndoBackup(boundary, backup grid.SwitchIndex, faulted grid.SegmentIndex) bool {
-	getCloseTime := func(sw grid.SwitchIndex) time.Duration { return v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime) }
+	getCloseTime := func(sw grid.SwitchIndex) time.Duration {
+		return v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime)
+	}
 	between := v.Model.Switches[boundary].Across(faulted)
 	var supplyCloseTimes []time.Duration
 	v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
