@@ -169,7 +169,7 @@ func (s *Service) GetReport(ctx context.Context, request *fenmarkv1.GetReportReq
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "the period is %s to %s; expected a start in the past, and an end after it by at most 10 years",
 			from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
 	}
-	built, gaps, err := s.recorder.BuildReport(ctx, from, to)
+	built, gaps, err := s.recorder.BuildReport(ctx, from, to, time.UnixMilli(now))
 	if err != nil {
 		return nil, err
 	}

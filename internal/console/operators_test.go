@@ -21,12 +21,12 @@ func TestRejectedPlanIsShownConsistently(t *testing.T) {
 	b.clickElement(".plan button", "Reject")
 	b.confirmDialog("backup is under inspection")
 
-	const alarm = `#alarms [data-key="fault/b1"]`
+	const alarm = `#alarms [data-key="fault/b0"]`
 	b.waitForElement(alarm+" .repair", "more needs the release of the hold on")
-	u.waitForOutput(`b1 .* [1-9]\d* +the release of the hold on .*b2.*; an approval, since the mode of feeder M2 is advisory`, "repairs")
+	u.waitForOutput(`b0 .* [1-9]\d* +the release of the hold on .*b2.*; an approval, since the mode of feeder M2 is advisory`, "repairs")
 
 	b.waitForElement(alarm+" .next", "before a crew starts work")
-	b.waitForElement(`[aria-label="Dead segments"] tr[data-key="b1"] .next`, "before a crew starts work")
+	b.waitForElement(`[aria-label="Dead segments"] tr[data-key="b0"] .next`, "before a crew starts work")
 	b.expectAbsent(`[aria-label="Dead segments"]`, "send a crew")
 }
 

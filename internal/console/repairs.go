@@ -128,7 +128,8 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 		measuredScales: map[grid.SegmentIndex]float64{}, heldColdFactors: map[grid.SegmentIndex]float64{},
 	}
 	for i := range model.Switches {
-		input.isClosed[i], input.isOperable[i] = current.IsClosed(grid.SwitchIndex(i)), advisor.IsOperable(grid.SwitchIndex(i))
+		sw := grid.SwitchIndex(i)
+		input.isClosed[i], input.isOperable[i] = current.IsClosed(sw), advisor.IsOperable(sw) && input.obstacles.ofSwitches[sw].Cause == ""
 	}
 	for feeder := range grid.FeederIndex(len(model.Feeders)) {
 		if current.FeederMode(feeder) != state.Automatic {

@@ -174,7 +174,7 @@ func TestGapIsReportedAndThenFilledFromTwoPeers(t *testing.T) {
 	group[2].installSnapshot(log[:601])
 	group[2].applyEntries(log, 601)
 	from, to := time.UnixMilli(originMS), time.UnixMilli(log[len(log)-1].WallMs)
-	partial, gaps, err := group[0].BuildReport(t.Context(), from, to)
+	partial, gaps, err := group[0].BuildReport(t.Context(), from, to, time.Now())
 	check(t, err)
 	if len(gaps) != 1 || gaps[0].FirstVersion != 3 || gaps[0].LastVersion != 1101 || !partial.IsIncomplete {
 		t.Fatalf("gaps are %v and IsIncomplete is %v, expected versions 3 to 1101 and true", gaps, partial.IsIncomplete)
@@ -190,7 +190,7 @@ func TestGapIsReportedAndThenFilledFromTwoPeers(t *testing.T) {
 	}
 	clustertest.WaitUntil(t, "the gap is filled", func() bool { return len(group[0].Store.ListGaps()) == 0 })
 	expectTexts(t, group[0].listTexts(GetFeederTopic("f")), reference.listTexts(""))
-	whole, _, err := group[0].BuildReport(t.Context(), from, to)
+	whole, _, err := group[0].BuildReport(t.Context(), from, to, time.Now())
 	check(t, err)
 	if whole.IsIncomplete || math.Abs(whole.SAIDI-300*7) > 1e-6 || math.Abs(whole.MAIFI-300*0.3) > 1e-6 {
 		t.Errorf("IsIncomplete, SAIDI and MAIFI are %v, %v and %v, expected false, 2100 and 90", whole.IsIncomplete, whole.SAIDI, whole.MAIFI)
@@ -215,7 +215,7 @@ func TestExpiredEventsAreDeletedAndNotCopiedAgain(t *testing.T) {
 	(&filler{Recorder: f.Recorder, send: func(int, []byte) { t.Error("expired events were requested") }}).requestGaps()
 	end := time.UnixMilli(log[len(log)-1].WallMs)
 	for from, expected := range map[time.Time]bool{time.UnixMilli(originMS): true, end.Add(-f.Retention): false} {
-		if built, _, err := f.BuildReport(t.Context(), from, end); err != nil || built.IsIncomplete != expected {
+		if built, _, err := f.BuildReport(t.Context(), from, end, time.Now()); err != nil || built.IsIncomplete != expected {
 			t.Errorf("from %v, IsIncomplete is %v with error %v, expected %v", from, built.IsIncomplete, err, expected)
 		}
 	}

@@ -48,7 +48,7 @@ func playScenario(t *testing.T, model *grid.Model, played *scenario.Scenario, se
 	check(t, err)
 	check(t, f.saveEvents())
 	expected = runreport.Build(model, result.Records)
-	actual, _, err = f.BuildReport(t.Context(), monitor.origin, monitor.origin.Add(expected.Duration))
+	actual, _, err = f.BuildReport(t.Context(), monitor.origin, monitor.origin.Add(expected.Duration), time.Now())
 	check(t, err)
 	return f, actual, expected
 }

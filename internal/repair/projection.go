@@ -23,8 +23,6 @@ type projection struct {
 	live   []bool
 	// initiallyLive is live in the State, and liveBeforeRepairs is live after the plans that need no repair.
 	initiallyLive, liveBeforeRepairs []bool
-	// avoidsRestricted is set while a search may move live load, since such a plan can take no approval.
-	avoidsRestricted bool
 	// faultCounts holds the number of unrepaired faults of which each segment is a suspect.
 	faultCounts []int32
 	// wasFaulted marks the segments of every fault, repaired or not.
@@ -93,32 +91,30 @@ func (p *projection) planOutage(outage []grid.SegmentIndex) plan.Result {
 	if needsLineTest := func(segment grid.SegmentIndex) bool { return p.state.NeedsLineTest[segment] }; slices.ContainsFunc(outage, needsLineTest) {
 		options.Conditions = &plan.Conditions{NeedsLineTest: needsLineTest}
 	}
-	if len(p.state.RestrictedFeeders) == 0 {
-		return p.planner.Plan(p, outage, options)
+	if len(p.state.RestrictedFeeders) > 0 {
+		options.CanResupply = func(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+			return p.canTransferAt(sw) && (!p.isRestricted(segment) || p.isReturning(sw))
+		}
 	}
-	options.MoveLiveLoad = false
-	pickup := p.planner.Plan(p, outage, options)
-	if !pickup.Limited {
-		return pickup
-	}
-	options.MoveLiveLoad, p.avoidsRestricted = true, true
-	transfer := p.planner.Plan(p, outage, options)
-	if p.avoidsRestricted = false; transfer.RestoredWeight > pickup.RestoredWeight {
-		return transfer
-	}
-	return pickup
+	return p.planner.Plan(p, outage, options)
 }
 
-// isAvoided reports that the search must leave a switch alone, since a restricted feeder has or supplies one of its sides.
-func (p *projection) isAvoided(index grid.SwitchIndex) bool {
+// canTransferAt reports that a transfer of live load may move a switch. If a restricted feeder has or supplies
+// one of its sides, only a return to normal does.
+func (p *projection) canTransferAt(index grid.SwitchIndex) bool {
 	touchesRestricted := func(sw grid.SwitchIndex) bool {
 		sides := p.model.Switches[sw].Segments
 		return p.isRestricted(sides[grid.From]) || p.isRestricted(sides[grid.To])
 	}
-	return p.avoidsRestricted && (touchesRestricted(index) ||
-		slices.ContainsFunc(p.model.Switches[index].Segments[:], func(side grid.SegmentIndex) bool {
+	return len(p.state.RestrictedFeeders) == 0 || p.isReturning(index) || !touchesRestricted(index) &&
+		!slices.ContainsFunc(p.model.Switches[index].Segments[:], func(side grid.SegmentIndex) bool {
 			return p.live[side] && slices.ContainsFunc(p.walker.FindSupplyPath(p.IsClosed, side), touchesRestricted)
-		}))
+		})
+}
+
+// isReturning reports a switch that is off normal, once a repair and its return to normal are assumed.
+func (p *projection) isReturning(index grid.SwitchIndex) bool {
+	return p.liveBeforeRepairs != nil && p.closed[index] == p.model.Switches[index].NormallyOpen
 }
 
 func (p *projection) isRestricted(segment grid.SegmentIndex) bool {
@@ -167,10 +163,12 @@ func (p *projection) restoreHealthy(seeds []grid.SegmentIndex) Entry {
 func (p *projection) IsClosed(index grid.SwitchIndex) bool { return p.closed[index] }
 
 func (p *projection) CanOpen(index grid.SwitchIndex) bool {
-	return p.model.Switches[index].Remote && p.state.IsOperable(index) && !p.isAvoided(index)
+	return p.model.Switches[index].Remote && p.state.IsOperable(index)
 }
 
-func (p *projection) CanOpenUnderLoad(index grid.SwitchIndex) bool { return p.CanOpen(index) }
+func (p *projection) CanOpenUnderLoad(index grid.SwitchIndex) bool {
+	return p.CanOpen(index) && p.canTransferAt(index)
+}
 
 // CanClose counts on a repair's crew to close the normally closed switches with no controller, such as fuses, at its fault.
 func (p *projection) CanClose(index grid.SwitchIndex) bool {
@@ -179,7 +177,7 @@ func (p *projection) CanClose(index grid.SwitchIndex) bool {
 }
 
 func (p *projection) CanEnergize(segment grid.SegmentIndex) bool {
-	return p.faultCounts[segment] == 0 && !p.state.IsTagged(segment) && !(p.avoidsRestricted && p.isRestricted(segment))
+	return p.faultCounts[segment] == 0 && !p.state.IsTagged(segment)
 }
 
 func (p *projection) LoadScale(segment grid.SegmentIndex) float64 {

@@ -25,7 +25,7 @@ type State struct {
 	TransferColdFactor float64
 	// NeedsLineTest holds the dead segments that only a close with a line test may energize.
 	NeedsLineTest map[grid.SegmentIndex]bool
-	// RestrictedFeeders holds the feeders that are not in automatic mode. No transfer of live load involves them.
+	// RestrictedFeeders holds the feeders that are not in automatic mode. Only a return to normal moves their live load.
 	RestrictedFeeders map[grid.FeederIndex]bool
 	// Unobstructed, if not nil, is this state without the obstacles that can end before a repair does.
 	// It decides the order, and this state the figures.

@@ -36,7 +36,11 @@ func (a *Advisor) FindSegmentObstacle(segment grid.SegmentIndex) RepairObstacle 
 // FindSwitchObstacle returns why no automatic plan moves sw, unless that is only its lack of a controller.
 func (a *Advisor) FindSwitchObstacle(sw grid.SwitchIndex) RepairObstacle {
 	device := &a.model.Switches[sw]
-	switch reason := a.findPlanObstacle(sw, !a.current.IsClosed(sw)); {
+	reason := a.findPlanObstacle(sw, !a.current.IsClosed(sw))
+	if reason == nil && !a.current.IsClosed(sw) {
+		reason = a.findSupplyTag(sw)
+	}
+	switch {
 	case reason == nil || !device.Remote:
 		return RepairObstacle{}
 	case a.isSilent(sw):

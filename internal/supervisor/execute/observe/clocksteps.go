@@ -47,7 +47,10 @@ func (o *Observer) logClockSteps() {
 	w := &o.wall
 	jump := time.Duration(o.Draft.WallMS()-w.wallMS) * time.Millisecond
 	if w.readAt == state.Never {
-		jump = min(jump, 0) // Any time may have passed since that entry.
+		// Any time may have passed since that entry, so the cabinets measure a step better.
+		if jump = min(jump, 0); o.checkWallReference() {
+			jump = 0
+		}
 	} else {
 		jump -= o.Now - w.readAt
 	}
@@ -69,8 +72,8 @@ func (o *Observer) logClockSteps() {
 }
 
 // checkWallReference logs the difference between the wall clock and the cabinet clocks since the logged reference,
-// and renews that reference.
-func (o *Observer) checkWallReference() {
+// and renews that reference. It reports whether enough cabinets have answered.
+func (o *Observer) checkWallReference() (isDecided bool) {
 	reference := o.Draft.WallReference()
 	wallElapsed := time.Duration(o.Draft.WallMS()-reference.GetWallMs()) * time.Millisecond
 	var steps []time.Duration
@@ -84,7 +87,7 @@ func (o *Observer) checkWallReference() {
 		}
 	}
 	// One faulty cabinet clock decides nothing, so all readings must agree.
-	isDecided := len(steps) >= max(1, min(2, len(reference.GetClocks()))) && slices.Max(steps)-slices.Min(steps) <= tolerance
+	isDecided = len(steps) >= max(1, min(2, len(reference.GetClocks()))) && slices.Max(steps)-slices.Min(steps) <= tolerance
 	if isDecided {
 		o.wall.confirmedAt = o.Now
 		if slices.Sort(steps); steps[len(steps)/2].Abs() > tolerance {
@@ -94,6 +97,7 @@ func (o *Observer) checkWallReference() {
 	if reference == nil || isDecided && wallElapsed >= referenceInterval || o.Now >= o.wall.confirmedAt+referenceTimeout {
 		o.renewWallReference()
 	}
+	return isDecided
 }
 
 func (o *Observer) renewWallReference() {
