@@ -5,9 +5,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // Feeders f and g, of the segments f1 to f3 and g1 to g3, are in different substations and back each other up.
@@ -92,4 +96,29 @@ func TestSecondTripOfOneFaultStaysInItsIncident(t *testing.T) {
 func (f fixture) listAllEvents() (events []*fenmarkv1.Event) {
 	check(f, f.scanBackward("", func(event *fenmarkv1.Event) bool { events = append(events, event); return true }))
 	return events
+}
+
+// These storms have a trip that comes within a second of a pickup or a transfer on the same segments.
+func TestIncidentsOfDenseStormsAreExact(t *testing.T) {
+	knownbug.ExpectFailure(t, "trip-during-pickup-misfiles-incident", func() error {
+		for _, seed := range []uint64{16, 17, 19, 23, 38} {
+			if _, actual, expected := playStorm(t, seed); len(actual.Incidents) != len(expected.Incidents) {
+				return fmt.Errorf("seed %d has %d incidents, expected %d", seed, len(actual.Incidents), len(expected.Incidents))
+			}
+		}
+		return nil
+	})
+}
+
+// The controllers that sense c are down for the whole outage, and return with empty disks.
+func TestOutageBehindKilledControllersIsReportedOnTheirReturn(t *testing.T) {
+	model, err := grid.Parse("network", []byte(networkText))
+	check(t, err)
+	played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 60, "events": [
+		{"at_s": 2, "type": "controller_kill", "switches": ["s1", "s2"], "disk": "empty", "for_s": 50},
+		{"at_s": 5, "type": "manual_switch", "switches": ["s2"], "position": "open"},
+		{"at_s": 44, "type": "manual_switch", "switches": ["s2"], "position": "closed"}]}`), model)
+	check(t, err)
+	_, actual, expected := playScenario(t, model, played, 1)
+	expectSameInterruptions(t, actual, expected, 1500*time.Millisecond)
 }
