@@ -19,7 +19,12 @@ func TestCancellationEndsTheScanOfAnEventPage(t *testing.T) {
 		}
 		return nil
 	}
-	scannedCount, err := fillEventPage(ctx, &fenmarkv1.ListEventsRequest{Filter: "absent"}, &fenmarkv1.ListEventsResponse{}, scan)
+	scannedCount, err := fillEventPage(
+		ctx,
+		&fenmarkv1.ListEventsRequest{Filter: "absent"},
+		&fenmarkv1.ListEventsResponse{},
+		scan,
+	)
 	if scannedCount != 11 || !errors.Is(err, context.Canceled) {
 		t.Errorf("the scan read %d events and returned %v, expected 11 and %v", scannedCount, err, context.Canceled)
 	}

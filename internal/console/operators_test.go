@@ -23,7 +23,10 @@ func TestRejectedPlanIsShownConsistently(t *testing.T) {
 
 	const alarm = `#alarms [data-key="fault/b0"]`
 	b.waitForElement(alarm+" .repair", "more needs the release of the hold on")
-	u.waitForOutput(`b0 .* [1-9]\d* +the release of the hold on .*b2.*; an approval, since the mode of feeder M2 is advisory`, "repairs")
+	u.waitForOutput(
+		`b0 .* [1-9]\d* +the release of the hold on .*b2.*; an approval, since the mode of feeder M2 is advisory`,
+		"repairs",
+	)
 
 	b.waitForElement(alarm+" .next", "before a crew starts work")
 	b.waitForElement(`[aria-label="Dead segments"] tr[data-key="b0"] .next`, "before a crew starts work")

@@ -29,7 +29,8 @@ var (
 
 func findRepairObstacles(current *state.State, advisor *advice.Advisor) repairObstacles {
 	found := repairObstacles{
-		ofSegments: map[grid.SegmentIndex]advice.RepairObstacle{}, ofReleases: map[grid.SegmentIndex]advice.RepairObstacle{},
+		ofSegments: map[grid.SegmentIndex]advice.RepairObstacle{},
+		ofReleases: map[grid.SegmentIndex]advice.RepairObstacle{},
 		ofSwitches: map[grid.SwitchIndex]advice.RepairObstacle{},
 	}
 	for _, segment := range current.DeadSegments() {
@@ -55,8 +56,12 @@ func (o repairObstacles) removeObstacles(actual repair.State) *repair.State {
 		return nil
 	}
 	unobstructed := actual
-	unobstructed.IsTagged = func(segment grid.SegmentIndex) bool { return o.ofSegments[segment].Cause == advice.CauseTagged }
-	unobstructed.IsOperable = func(sw grid.SwitchIndex) bool { return actual.IsOperable(sw) || o.ofSwitches[sw].Cause != "" }
+	unobstructed.IsTagged = func(segment grid.SegmentIndex) bool {
+		return o.ofSegments[segment].Cause == advice.CauseTagged
+	}
+	unobstructed.IsOperable = func(sw grid.SwitchIndex) bool {
+		return actual.IsOperable(sw) || o.ofSwitches[sw].Cause != ""
+	}
 	return &unobstructed
 }
 

@@ -37,9 +37,18 @@ func TestClockStepChangesNoDuration(t *testing.T) {
 			check(t, err)
 			f, actual, expected := playScenario(t, model, played, 1)
 			expectSameInterruptions(t, actual, expected, time.Second)
-			if len(actual.Incidents) != 2 || actual.CAIDI != 0 || math.Abs(actual.CustomerMinutes-expected.CustomerMinutes) > 0.2 {
-				t.Errorf("the report has %d incidents, CAIDI %v and %v customer-minutes, expected 2, 0 and %v; the events are %q",
-					len(actual.Incidents), actual.CAIDI, actual.CustomerMinutes, expected.CustomerMinutes, f.listTexts(""))
+			if len(actual.Incidents) != 2 || actual.CAIDI != 0 ||
+				math.Abs(actual.CustomerMinutes-expected.CustomerMinutes) > 0.2 {
+				t.Errorf(
+					"the report has %d incidents, CAIDI %v and %v customer-minutes, expected 2, 0 and %v; the events are %q",
+					len(
+						actual.Incidents,
+					),
+					actual.CAIDI,
+					actual.CustomerMinutes,
+					expected.CustomerMinutes,
+					f.listTexts(""),
+				)
 			}
 		})
 	}

@@ -34,7 +34,11 @@ func expectSimilarIncidents(t *testing.T, actual, expected *report.Report) {
 	isTransfer := func(row report.Row) bool { return row.Incident == 0 }
 	if difference := len(actual.Incidents) - len(expected.Incidents); max(difference, -difference) > 2 ||
 		!slices.ContainsFunc(actual.Rows, isTransfer) || !slices.ContainsFunc(expected.Rows, isTransfer) {
-		t.Errorf("the report has %d incidents, expected %d and some transfers", len(actual.Incidents), len(expected.Incidents))
+		t.Errorf(
+			"the report has %d incidents, expected %d and some transfers",
+			len(actual.Incidents),
+			len(expected.Incidents),
+		)
 	}
 }
 
@@ -72,8 +76,11 @@ func TestReturnToNormalIsNoIncident(t *testing.T) {
 		}
 	}
 	if len(built.Incidents) != 1 || transferCount == 0 || built.Incidents[0].AvoidedMinutes != built.AvoidedMinutes {
-		t.Errorf("the report has %d incidents and %d transfer rows, expected 1 with all avoided minutes, and a transfer",
-			len(built.Incidents), transferCount)
+		t.Errorf(
+			"the report has %d incidents and %d transfer rows, expected 1 with all avoided minutes, and a transfer",
+			len(built.Incidents),
+			transferCount,
+		)
 	}
 	for _, event := range f.listAllEvents() {
 		if event.Incident != 0 && event.Incident != built.Incidents[0].ID {
@@ -89,7 +96,11 @@ func TestSecondTripOfOneFaultStaysInItsIncident(t *testing.T) {
 		{"at_s": 10, "type": "manual_switch", "switches": ["f23"], "position": "closed"}`)
 	isOnBackup := func(row report.Row) bool { return row.Segment == "g1" }
 	if len(built.Incidents) != 1 || !slices.ContainsFunc(built.Rows, isOnBackup) {
-		t.Errorf("the report has %d incidents and the rows %+v, expected 1, and a row of g1", len(built.Incidents), built.Rows)
+		t.Errorf(
+			"the report has %d incidents and the rows %+v, expected 1, and a row of g1",
+			len(built.Incidents),
+			built.Rows,
+		)
 	}
 }
 
@@ -103,7 +114,12 @@ func TestIncidentsOfDenseStormsAreExact(t *testing.T) {
 	knownbug.ExpectFailure(t, "trip-during-pickup-misfiles-incident", func() error {
 		for _, seed := range []uint64{16, 17, 19, 23, 38} {
 			if _, actual, expected := playStorm(t, seed); len(actual.Incidents) != len(expected.Incidents) {
-				return fmt.Errorf("seed %d has %d incidents, expected %d", seed, len(actual.Incidents), len(expected.Incidents))
+				return fmt.Errorf(
+					"seed %d has %d incidents, expected %d",
+					seed,
+					len(actual.Incidents),
+					len(expected.Incidents),
+				)
 			}
 		}
 		return nil

@@ -19,7 +19,8 @@ func (p *projection) evaluateOrder(entries []Entry) {
 		outage := p.walker.Walk(p.isRestorable, repaired...).Segments
 		own := p.applyPlan(p.planOutage(outage))
 		other := p.restoreHealthy(p.listAffected(outage))
-		entry.Weight, entry.KW, entry.Customers = own.Weight+other.Weight, own.KW+other.KW, own.Customers+other.Customers
+		entry.Weight, entry.KW = own.Weight+other.Weight, own.KW+other.KW
+		entry.Customers = own.Customers + other.Customers
 		if entry.Partner != grid.None {
 			index++
 			entries[index].Weight, entries[index].KW, entries[index].Customers = entry.Weight, entry.KW, entry.Customers

@@ -87,14 +87,16 @@ func (o *Observer) checkWallReference() (isDecided bool) {
 		}
 	}
 	// One faulty cabinet clock decides nothing, so all readings must agree.
-	isDecided = len(steps) >= max(1, min(2, len(reference.GetClocks()))) && slices.Max(steps)-slices.Min(steps) <= tolerance
+	isDecided = len(steps) >= max(1, min(2, len(reference.GetClocks()))) &&
+		slices.Max(steps)-slices.Min(steps) <= tolerance
 	if isDecided {
 		o.wall.confirmedAt = o.Now
 		if slices.Sort(steps); steps[len(steps)/2].Abs() > tolerance {
 			o.logClockStep(steps[len(steps)/2])
 		}
 	}
-	if reference == nil || isDecided && wallElapsed >= referenceInterval || o.Now >= o.wall.confirmedAt+referenceTimeout {
+	if reference == nil || isDecided && wallElapsed >= referenceInterval ||
+		o.Now >= o.wall.confirmedAt+referenceTimeout {
 		o.renewWallReference()
 	}
 	return isDecided
@@ -107,7 +109,8 @@ func (o *Observer) renewWallReference() {
 	for _, sw := range sample {
 		if reading, isKnown := o.readCabinetClock(sw); isKnown {
 			renewed.Clocks = append(renewed.Clocks, &statepb.ClockReading{
-				Address: uint32(o.Model.GetAddress(sw)), Cabinet: o.Links.Link(sw).Status.Cabinet, TimeMs: term.RoundUpMS(reading),
+				Address: uint32(o.Model.GetAddress(sw)), Cabinet: o.Links.Link(sw).Status.Cabinet,
+				TimeMs: term.RoundUpMS(reading),
 			})
 		}
 	}
@@ -137,7 +140,9 @@ func (o *Observer) logClockStep(step time.Duration) {
 	o.Draft.AddClockStep(step)
 	for segment := range grid.SegmentIndex(len(o.Model.Segments)) {
 		if record := o.Draft.Segment(segment); record.Dead || record.UnconfirmedOutageCount > 0 {
-			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.OutageOffsetMs += step.Milliseconds() })
+			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+				record.OutageOffsetMs += step.Milliseconds()
+			})
 		}
 	}
 	for feeder := range grid.FeederIndex(len(o.Model.Feeders)) {

@@ -33,7 +33,8 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 		}
 		incident = max(incident, o.Draft.Segment(member).Incident)
 		// The loss of segment may be reported after the restoration of member.
-		if record := o.Draft.Segment(member); !record.Dead && !e.IsDead(member) && o.Times[segment].LostAfter != state.Never {
+		if record := o.Draft.Segment(member); !record.Dead && !e.IsDead(member) &&
+			o.Times[segment].LostAfter != state.Never {
 			incident = max(incident, record.PreviousIncident)
 		}
 	}
@@ -43,7 +44,7 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 	if incident == 0 {
 		mayEnergizeFault := func(sw grid.SwitchIndex) bool {
 			record := o.Draft.Switch(sw)
-			return o.Draft.MayBeClosed(sw) && !(record.Pending.GetClose() && o.Links.HasLineTest(sw))
+			return o.Draft.MayBeClosed(sw) && (!record.Pending.GetClose() || !o.Links.HasLineTest(sw))
 		}
 		for _, member := range listJoined(mayEnergizeFault) {
 			if o.mayHoldIncidentFault(member) {
@@ -109,8 +110,16 @@ const maxLoggedOutages = 4
 
 // noteLoggedOutage remembers the start and the incident of the outage of a dead segment's record.
 func (o *Observer) noteLoggedOutage(record *statepb.Segment) {
-	segment, noted := grid.SegmentIndex(record.Index), outageStart{state.GetIncident(record), state.GetOutageStartMS(record)}
-	logged := slices.DeleteFunc(o.loggedOutages[segment], func(other outageStart) bool { return other.startMS == noted.startMS })
+	segment, noted := grid.SegmentIndex(
+		record.Index,
+	), outageStart{
+		state.GetIncident(record),
+		state.GetOutageStartMS(record),
+	}
+	logged := slices.DeleteFunc(
+		o.loggedOutages[segment],
+		func(other outageStart) bool { return other.startMS == noted.startMS },
+	)
 	o.loggedOutages[segment] = append(logged[max(0, len(logged)-maxLoggedOutages+1):], noted)
 }
 
