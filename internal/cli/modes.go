@@ -71,14 +71,15 @@ func (c *closingCommand) Run(ctx context.Context, console *Console) error {
 
 type forecastCommand struct {
 	writeFlags
-	Steps []string `arg:"" optional:"" name:"time=scale" help:"Each step's time from now and load scale, such as 0s=0.8 90m=1.1. Without any, the forecast is shown."`
+	Steps           []string `arg:"" optional:"" name:"time=scale" help:"Each step's time from now and load scale, such as 0s=0.8 90m=1.1. Without any, the forecast is shown."`
+	DiscardMeasured bool     `help:"Discard the measured load of segments that have been dead for 5 minutes, such as a spike that has passed."`
 }
 
 func (c *forecastCommand) Run(ctx context.Context, console *Console) error {
 	if len(c.Steps) == 0 {
 		return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.GetSettingsRequest{}, printForecast)
 	}
-	request := &fenmarkv1.SetForecastRequest{Options: c.buildOptions()}
+	request := &fenmarkv1.SetForecastRequest{Options: c.buildOptions(), DiscardMeasuredLoad: c.DiscardMeasured}
 	for _, step := range c.Steps {
 		timeText, scaleText, _ := strings.Cut(step, "=")
 		at, timeErr := time.ParseDuration(timeText)
@@ -94,7 +95,7 @@ func (c *forecastCommand) Run(ctx context.Context, console *Console) error {
 func printForecast(table io.Writer, settings *fenmarkv1.GetSettingsResponse) {
 	fmt.Fprintf(table, "every close is checked at %g times nominal load, plus cold load\n", settings.PeakScale)
 	if len(settings.Forecast) == 0 {
-		fmt.Fprintln(table, "no forecast is set, so that is the configured peak scale")
+		fmt.Fprintln(table, "no forecast is set, so that is the configured peak scale, or a higher measured one")
 		return
 	}
 	printRow(table, "FROM NOW", "SCALE")

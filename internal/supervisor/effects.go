@@ -55,7 +55,7 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.SetClosingStoppedRequest:
 		return advice.PredictClosingStop(r.GetStopped())
 	case *fenmarkv1.SetForecastRequest:
-		return advice.PredictForecast(r)
+		return w.predictForecast(r)
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 		response.Forecast = append(response.Forecast, &fenmarkv1.SetForecastRequest_Step{AtS: float64(max(step.FromMs, logTimeMS)-logTimeMS) / 1000, Scale: step.Scale})
 		response.PeakScale = max(response.PeakScale, step.Scale)
 	}
+	response.PeakScale = max(response.PeakScale, policy.ConfirmedScale)
 	return response
 }
 

@@ -1,10 +1,8 @@
 package supervisor
 
 import (
-	"math"
 	"slices"
 	"strings"
-	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -141,18 +139,6 @@ func (w writer) releaseTag(r *fenmarkv1.ReleaseTagRequest) (action, *fenmarkv1.R
 		return nil, refuseInvalid("an override needs a reason")
 	}
 	return withoutID(func() { w.leader.ReleaseTag(tag) }), nil
-}
-
-func (w writer) setForecast(r *fenmarkv1.SetForecastRequest) (action, *fenmarkv1.Refusal) {
-	var steps []execute.ForecastStep
-	for i, step := range r.GetProfile() {
-		if !(step.GetScale() >= 0) || math.IsInf(step.GetScale(), 0) || !(math.Abs(step.GetAtS()) <= maxForecastS) ||
-			i > 0 && step.GetAtS() < r.GetProfile()[i-1].GetAtS() {
-			return nil, refuseInvalid("profile[%d] has at_s %v and scale %v; expected ascending at_s and a finite scale of at least 0", i, step.GetAtS(), step.GetScale())
-		}
-		steps = append(steps, execute.ForecastStep{After: time.Duration(step.GetAtS() * float64(time.Second)), Scale: step.GetScale()})
-	}
-	return withoutID(func() { w.leader.SetForecast(steps) }), nil
 }
 
 func (w writer) setMode(r *fenmarkv1.SetModeRequest) (action, *fenmarkv1.Refusal) {

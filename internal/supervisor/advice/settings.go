@@ -38,15 +38,6 @@ func PredictClosingStop(isStopped bool) Effects {
 	return buildWarning("No automatic close is released, so no customer is restored automatically. A close that is already released may still complete. Isolation continues.")
 }
 
-// PredictForecast returns the effects of a checked SetForecastRequest.
-func PredictForecast(request *fenmarkv1.SetForecastRequest) Effects {
-	var scales []float64
-	for _, step := range request.GetProfile() {
-		scales = append(scales, step.GetScale())
-	}
-	return buildNote("This replaces the forecast with %s, from %g to %g times nominal load.", wording.FormatQuantity(len(scales), "step"), slices.Min(scales), slices.Max(scales))
-}
-
 // PredictReturn returns the effects of a request to return feeder to normal, which covers the switches of scope.
 func (a *Advisor) PredictReturn(feeder grid.FeederIndex, scope []grid.SwitchIndex) (effects Effects) {
 	var covered, held, others []string

@@ -182,10 +182,13 @@ func TestReliefDropsAGrownLoadOnce(t *testing.T) {
 	f.expectDead("a3 a4")
 	f.expectReliefCount(1)
 	endLoadChange()
-	f.setForecast(0, 1)
+	discard := &fenmarkv1.SetForecastRequest{Profile: []*fenmarkv1.SetForecastRequest_Step{{Scale: 1}}, DiscardMeasuredLoad: true}
+	f.sendWrite(discard, "")
 	f.advanceTime(5 * time.Minute)
-	f.expectDead("a3 a4")
 	f.setForecast(0, 1)
+	f.advanceTime(settleTime)
+	f.expectDead("a3 a4")
+	f.expectEffects(discard, `\(true\) This discards the measured load of .*a4`)
 	f.advanceTime(settleTime)
 	f.expectDead("a3")
 }

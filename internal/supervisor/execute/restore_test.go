@@ -42,8 +42,8 @@ func TestStuckTieGivesWayToAnother(t *testing.T) {
 
 func TestLowerForecastRestoresLoadThatALimitLeftDead(t *testing.T) {
 	f := startFixture(t, limitBackup, func(network *grid.Network) { network.Feeders[2].RatingKVA = 1500 })
-	f.beginEvent(scenario.Event{Type: scenario.LoadChange, Feeder: "b", Factor: 0.5})
-	f.beginEvent(scenario.Event{Type: scenario.LoadChange, Bus: "a4", Factor: 0.5})
+	f.scaleLoads(0.5, "a1", "a2", "a3", "a4", "b1", "c1")
+	f.advanceTime(settleTime)
 	f.playFault("a3")
 	f.expectDead("a3 a4")
 	f.sendWrite(&fenmarkv1.SetForecastRequest{Profile: []*fenmarkv1.SetForecastRequest_Step{{Scale: 0.6}}}, "")

@@ -9,12 +9,13 @@ import (
 
 // The normal-state exception disregards cold load. If the forecast is too high, the normal state may keep the limit at
 // the true load, where cold load counts. The worst such load is the threshold: the highest scale with no exception.
+// Nothing can confirm a later step, so only the scale in force excuses cold load.
 
 // thresholdStepCount is the number of bisection steps for one threshold.
 const thresholdStepCount = 14
 
 // listUnconfirmedThresholds returns the threshold of each of c.exceptions that does not apply at the confirmed
-// fraction of its scale, unless cold load ends before that scale can apply.
+// fraction of the scale in force, unless cold load ends before the exception's scale can apply.
 // It returns none if s has no cold load, and stops once it has more than maxLevelCount.
 func (c *Checker) listUnconfirmedThresholds(s State) (thresholds []float64) {
 	hasColdLoad := false
@@ -35,7 +36,7 @@ func (c *Checker) listUnconfirmedThresholds(s State) (thresholds []float64) {
 		if _, isCached := fractions[group]; !isCached {
 			fractions[group] = c.computeConfirmedFraction(s, e)
 		}
-		confirmedScale := e.scale * fractions[group]
+		confirmedScale := min(e.scale, s.GetPresentScale()) * fractions[group]
 		if c.isExceptedAt(e, confirmedScale) {
 			continue
 		}

@@ -1,12 +1,10 @@
 package limits_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/limits"
 )
 
@@ -55,18 +53,21 @@ func TestColdLoadIsExcusedOnlyByMeasuredLoad(t *testing.T) {
 type risingState struct{ measuredState }
 
 func (s risingState) ForecastScales() []float64 { return []float64{0.5, s.warm} }
+func (s risingState) GetPresentScale() float64  { return 0.5 }
 
 func TestPickupKeepsItsLimitIfALaterStepIsTooHigh(t *testing.T) {
 	network := newNetwork()
 	network.Feeders[0].RatingKVA = 2100
 	model := buildModel(t, network)
 	const forecastScale, trueScale, coldFactor = 2, 0.9, 1.2
-	knownbug.ExpectFailure(t, "later-high-forecast-excuses-cold-load", func() error {
-		isAdmitted := limits.NewChecker(model).Check(risingState{measuredState{&testState{model, nil, forecastScale, coldFactor}, 1}}, 0, forecastScale) == nil
-		violation := limits.NewChecker(model).Check(measuredState{&testState{model, nil, trueScale, coldFactor}, 1}, 0, trueScale)
-		if isAdmitted && violation != nil {
-			return fmt.Errorf("the state is admitted, and at scale %v has the violation %v", trueScale, violation)
+	atTrueScale := measuredState{&testState{model, nil, trueScale, coldFactor}, 1}
+	if limits.NewChecker(model).Check(atTrueScale, 0, trueScale) == nil {
+		t.Fatalf("the state keeps its limits at scale %v, expected a violation", trueScale)
+	}
+	for factor, isAdmitted := range map[float64]bool{coldFactor: false, 1: true} {
+		state := risingState{measuredState{&testState{model, nil, forecastScale, factor}, 1}}
+		if violation := limits.NewChecker(model).Check(state, 0, forecastScale); (violation == nil) != isAdmitted {
+			t.Errorf("with a cold load of %v, the violation is %v", factor, violation)
 		}
-		return nil
-	})
+	}
 }

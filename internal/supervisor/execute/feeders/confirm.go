@@ -111,10 +111,12 @@ func (r *Reviewer) confirmBranches(curve currentCurve, meters []grid.SwitchIndex
 // confirmForecast stores the scale of live at the first of meters, and those of its branches.
 func (r *Reviewer) confirmForecast(live liveFeeder, meters []grid.SwitchIndex, view presentView) {
 	if len(meters) == 0 {
+		r.measurements[live.feeder].hasScale = false
 		return
 	}
 	curve := currentCurve{view, live, map[int]map[grid.SwitchIndex]float64{}}
 	r.confirmBranches(curve, meters)
+	r.sampleSystemScale(curve, meters[0])
 	scale, isKnown := curve.boundScale(meters[0])
 	if !isKnown {
 		return

@@ -32,6 +32,8 @@ type Reviewer struct {
 	scaleFloors map[grid.SegmentIndex][]scaleFloor
 	// hasFloorUpdate tells, by segment, whether this term has called updateScaleFloors.
 	hasFloorUpdate []bool
+	earlierScales  map[grid.SegmentIndex]earlierScale
+	system         systemScale
 
 	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.
 	sweepFeeder grid.FeederIndex
@@ -46,6 +48,7 @@ func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
 		reliefHistories: map[grid.SegmentIndex]reliefHistory{}, reliefMargins: map[grid.FeederIndex][]reliefMargin{},
 		scaleFloors: map[grid.SegmentIndex][]scaleFloor{}, hasFloorUpdate: make([]bool, len(t.Model.Segments)),
+		earlierScales: map[grid.SegmentIndex]earlierScale{},
 	}
 }
 
@@ -69,6 +72,7 @@ func (r *Reviewer) Step() {
 	for _, sw := range r.MovedSwitches {
 		r.moveTimes[sw] = r.Now
 		r.invalidateSwitch(sw)
+		r.restoreUnsensedScales(sw)
 	}
 	r.MovedSwitches = r.MovedSwitches[:0]
 	reviewCount := 0
@@ -78,4 +82,5 @@ func (r *Reviewer) Step() {
 			r.returnFeeder(feeder)
 		}
 	})
+	r.logSystemScale()
 }

@@ -28,6 +28,9 @@ type measurement struct {
 	exceedsModel bool
 	isPolling    bool
 	polledAt     time.Duration
+	// scale, if hasScale, is the feeder's part in findSystemScale.
+	scale    float64
+	hasScale bool
 	// fitted caches the result of estimateLoads.
 	fitted map[grid.SegmentIndex]float64
 }
@@ -255,6 +258,9 @@ func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLo
 		}
 		if canLower {
 			scale = max(scale, r.getScaleFloor(segment))
+		}
+		if scale < logged {
+			r.noteLoweredScale(segment, logged)
 		}
 		r.logMeasuredScale(live.feeder, segment, scale)
 	}

@@ -15,8 +15,10 @@ import (
 func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 	switch live := r.findLiveFeeder(feeder); {
 	case len(live.Segments) == 0:
+		r.measurements[feeder].hasScale, r.system.isDue = false, true
 		r.logOverload(feeder, nil, false)
 	case !live.isRadial():
+		r.measurements[feeder].hasScale, r.system.isDue = false, true
 		r.checkBreakerCurrent(live)
 		r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
 	case !r.isSteady(live):

@@ -2,49 +2,11 @@ package request
 
 import (
 	"slices"
-	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
-
-// ForecastStep is a load scale that holds from a time after now until the next step.
-type ForecastStep struct {
-	After time.Duration
-	Scale float64
-}
-
-// measurementLifetime is how long into an outage a segment's measured load takes precedence over a new forecast.
-// Nothing can measure a dead segment again, so a load spike would otherwise keep it dead for good.
-const measurementLifetime = 5 * time.Minute
-
-// SetForecast replaces the load forecast. steps is ascending by time. The scale in force stays in force until the first step.
-func (h *Handler) SetForecast(steps []ForecastStep) {
-	logTime := h.StampLogTime()
-	if steps[0].After > 0 {
-		steps = slices.Concat([]ForecastStep{{Scale: h.BoundPresentScale()}}, steps)
-	}
-	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
-		policy.Forecast, policy.ForecastWallMs = nil, h.Draft.WallMS()
-		for _, step := range steps {
-			from := logTime + telemetry.Lengthen(max(0, step.After))
-			if step.After > 0 {
-				from += term.ExpiryMargin
-			}
-			policy.Forecast = append(policy.Forecast, &statepb.ForecastStep{FromMs: uint64(from.Milliseconds()), Scale: step.Scale})
-		}
-	})
-	for _, segment := range h.Draft.DeadSegments() {
-		if record := h.Draft.Segment(segment); record.MeasuredScale > 0 && h.Draft.GetOutageAge(record) >= measurementLifetime {
-			h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = 0 })
-		}
-	}
-	h.RefreshForecast()
-	h.WakeAllAreas()
-}
 
 // SetMode sets the mode of a feeder, of a substation, or with both grid.None, of the system.
 // Each new grant costs its controller a disk write, so only those that change are reissued.

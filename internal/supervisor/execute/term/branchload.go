@@ -52,6 +52,11 @@ func (t *Term) GetSegmentFraction(segment grid.SegmentIndex) float64 {
 	return min(t.GetConfirmedFraction(t.Model.Segments[segment].Feeder), t.getBranchFraction(segment))
 }
 
+// GetSampledScale returns the present scale of segment by this term's last sample, up to the forecast, or 0 with no sample.
+func (t *Term) GetSampledScale(segment grid.SegmentIndex) float64 {
+	return t.computeFraction(t.branchSamples[segment]) * t.GetPresentScale()
+}
+
 // IsWithinBranchSample reports that scale, sampled now, confirms no more of the forecast than the stored sample of segment.
 func (t *Term) IsWithinBranchSample(segment grid.SegmentIndex, scale float64) bool {
 	return t.computeFraction(loadSample{scale, t.Now}) <= t.getBranchFraction(segment)

@@ -13,14 +13,16 @@ import (
 type forecastCache struct {
 	// first is the step in force, or nil with no forecast.
 	first *statepb.ForecastStep
-	// scales holds the distinct scales from first on, in ascending order.
+	// heldScale is Policy.confirmed_scale if that is above the scale in force, and otherwise 0.
+	heldScale float64
+	// scales holds heldScale, if any, and the distinct scales from first on, in ascending order.
 	scales []float64
 	// nearScale is the highest scale of the first nearCount steps.
 	nearCount int
 	nearScale float64
 }
 
-// RefreshForecast follows a new forecast, or the start of a step, and then has every feeder reviewed.
+// RefreshForecast follows a new forecast, the start of a step or a new confirmed scale, and then has every feeder reviewed.
 // Log time never runs ahead, so no step is dropped early.
 func (t *Term) RefreshForecast() {
 	defer t.refreshNearScale()
@@ -29,11 +31,14 @@ func (t *Term) RefreshForecast() {
 	if len(steps) > 0 && FromMS(steps[0].FromMs) <= logTime {
 		next.first = steps[0]
 	}
-	if next.first == t.forecast.first && t.forecast.scales != nil {
+	if confirmed := t.Draft.Policy().ConfirmedScale; confirmed > t.getStepScale(next.first) {
+		next.heldScale, next.scales = confirmed, []float64{confirmed}
+	}
+	if next.first == t.forecast.first && next.heldScale == t.forecast.heldScale && t.forecast.scales != nil {
 		return
 	}
 	if next.first == nil { // Formats 1 and 2 could log a forecast with no step in force.
-		next.scales = []float64{t.Settings.PeakScale}
+		next.scales = append(next.scales, t.Settings.PeakScale)
 	}
 	for _, step := range steps {
 		next.scales = append(next.scales, step.Scale)
@@ -87,15 +92,18 @@ func (t *Term) MayPrecedeRise(sampledAt time.Duration) bool {
 }
 
 // GetPresentScale implements limits.State.
-func (t *Term) GetPresentScale() float64 {
-	if t.forecast.first == nil {
+func (t *Term) GetPresentScale() float64 { return t.getStepScale(t.forecast.first) }
+
+// getStepScale returns the scale of a step in force, which is nil with no forecast.
+func (t *Term) getStepScale(step *statepb.ForecastStep) float64 {
+	if step == nil {
 		return t.Settings.PeakScale
 	}
-	return t.forecast.first.Scale
+	return step.Scale
 }
 
 // GetNearScale implements limits.State.
-func (t *Term) GetNearScale() float64 { return t.forecast.nearScale }
+func (t *Term) GetNearScale() float64 { return max(t.forecast.nearScale, t.forecast.heldScale) }
 
 // refreshNearScale updates the result of GetNearScale. Log time can lag after a period with no leader,
 // so a step is near if it is so by either that or the wall clock.

@@ -1,0 +1,6 @@
+package execute
+
+import "fenmark.example/fenmark/internal/grid"
+
+// ListLimitedSegments is restore.Restorer.ListLimitedSegments.
+func (l *Leader) ListLimitedSegments() []grid.SegmentIndex { return l.restorer.ListLimitedSegments() }
