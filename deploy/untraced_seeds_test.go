@@ -23,12 +23,10 @@ func TestUntracedSeeds(t *testing.T) {
 		"600094875": "wrong_estimate",
 		"600111288": "oscillation",
 		"600125287": "applied_means_done",
-		"600125519": "silent_overload",
 		"600139276": "wrong_estimate",
 		"600142865": "wrong_estimate",
 		"600172796": "wrong_estimate",
 		"600183254": "wrong_estimate",
-		"600189218": "wrong_estimate",
 	} {
 		t.Run(seed, func(t *testing.T) {
 			knownbug.ExpectFailure(t, "untraced-seeds", func() error {

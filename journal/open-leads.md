@@ -18,11 +18,9 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once, with failovers: a repair report for three segments left two `faulted`. It did not repeat in 96 variants on one replica, with restarts around the report.
 - Seen with 100 blown fuses: healthy fuses further downstream were listed as `possible_trip` too.
 - Seen once, and not in 584 variants: a late open mark above a `possible_trip` fuse made its healthy lateral `faulted`.
-- A forecast error below a meter's rounding of 0.5 A counts as confirmed.
 - Seen in 3 of 1,000 seeds of `TestRandomCrewSequences`: a live segment with no sensor stays a suspect, as in the crew case `a1-a3:fuse a3-a4:manual a4-a5:remote | false | fault a4, repair a4, close a1-a3, open a3-a4`.
 - A controller with no uplink stays silent if its peer keys predate a revocation, as on an old disk, and the polls are in its newest generation and carry no grant.
 - From the code: a closed mark just after an election extends no finding across a controller that has yet to be found silent (`extendFindings`).
-- An open of a manual switch before its mark can erase the measured load of a segment with no sensor. A model change does not rescale `low_load` on a reshaped segment.
 - Seen on a busy machine: eight returns or transfers were cancelled after their open, three with no injected failure.
 - Seen once: with the breaker silent, a fuse marked open was replaced with no mark and blew again. The late passage was blamed on the only other fuse.
 - Seen: with fuses in series, a faulted lateral shows as `position_unknown`, and its next action has no command.

@@ -10,5 +10,6 @@
   | the trip, with or without the pickup | 344.89 |
 
   The auditor checks each forecast step on every feeder that a close has added load to, whether or not the close affects the element.
-- **Open.** Refusing the close would not prevent this. No fix was tried, and the auditor is unchanged.
+- **Unavoidable.** The current is the same with no close at all, and only protection has moved a switch. An open could end it only by dropping the feeder's own customers.
+  The `overload` alarm is raised, which `TestOverloadAfterATripAloneIsLogged` in `internal/supervisor/execute` shows on a smaller network with closing stopped. The auditor is unchanged.
 - **Test.** `TestRegressions/trip-raises-capacitor-current` in `internal/check/fuzz`, expected to fail.

@@ -15,12 +15,10 @@ Found by `fuzz --seed 600000001 --seeds 195000` at `57aa468`.
 | 600094875 | `wrong_estimate` | at 44.630 s: segment "f3-b1" needed a repair report, and with no new observation or report needs nothing |
 | 600111288 | `oscillation` | at 36.858 s: switch "f3-cb" has closed 4 times since the last event |
 | 600125287 | `applied_means_done` | at 27.689 s: every step of plan 8 was reached at t=16.874, but it was not seen as applied within 5 s (last seen as failed) |
-| 600125519 | `silent_overload` | source t1 ends at 20392 kVA, above its rating of 19000 kVA, with no alarm |
 | 600139276 | `wrong_estimate` | at 47.006 s: segment "f3-b3" needed a repair report, and with no new observation or report needs nothing |
 | 600142865 | `wrong_estimate` | at 48.101 s: segment "f1-b1" needed a line test, and with no new observation or report needs nothing |
 | 600172796 | `wrong_estimate` | at 58.156 s: the estimate clears the fault on bus "f4-b10", which was shown at 23.897 s |
 | 600183254 | `wrong_estimate` | at 9.687 s: the estimate clears the fault on bus "f2-b9", which was shown at 9.398 s |
-| 600189218 | `wrong_estimate` | at 7.852 s: segment "f4-b1" has a cold load of 1.863, but admission allows for 1.000 |
 
 **Open.** No fix was tried. `TestUntracedSeeds` in `deploy` expects each to fail. 600018359 passes at `ef08177`, so it may be a regression.
 The seeds of this and earlier sweeps that only restore late or strand load mostly have no case.
