@@ -59,6 +59,7 @@ func buildCommand(next *fenmarkv1.NextAction) string {
 		fenmarkv1.NextAction_KIND_RELEASE_HOLD:   "outages release-hold " + formatArgument(next.Bus, ""),
 		fenmarkv1.NextAction_KIND_APPROVE_PLAN:   fmt.Sprintf("plans approve %d --version %d", next.Id, next.Version),
 		fenmarkv1.NextAction_KIND_ABORT_PLAN:     fmt.Sprint("plans abort ", next.Id),
+		fenmarkv1.NextAction_KIND_COMPLETE_ORDER: fmt.Sprint("orders complete ", next.Id),
 		fenmarkv1.NextAction_KIND_RESUME_CLOSING: "closing resume",
 		fenmarkv1.NextAction_KIND_SET_AUTOMATIC:  "mode automatic" + area,
 		fenmarkv1.NextAction_KIND_OPEN_SWITCH:    "switches open " + sw,

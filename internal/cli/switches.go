@@ -78,10 +78,13 @@ func (c *closeSwitchCommand) Run(ctx context.Context, console *Console) error {
 
 type markSwitchCommand struct {
 	switchWriteFlags
+	occurredFlag
 	Mark string `arg:"" enum:"indicator-bad,indicator-good,fixed,controller-disconnected,open,closed" help:"One of ${enum}. The last two record a move by hand of a switch with no controller."`
 }
 
 func (c *markSwitchCommand) Run(ctx context.Context, console *Console) error {
 	mark := enumname.ParseKeyword[fenmarkv1.MarkSwitchRequest_Mark](fenmarkv1.MarkSwitchRequest_Mark_value, "MARK", c.Mark)
-	return c.runWrite(ctx, console, &fenmarkv1.MarkSwitchRequest{Options: c.buildOptions(), Switch: c.Switch, Mark: mark})
+	return c.runWrite(ctx, console, &fenmarkv1.MarkSwitchRequest{
+		Options: c.buildOptions(), Switch: c.Switch, Mark: mark, OccurredUnixMs: c.getOccurredUnixMS(),
+	})
 }

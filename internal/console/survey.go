@@ -123,6 +123,8 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.surveyOutages()
 	s.countUnknownCustomers()
 	s.addDangerAlarms()
+	s.addOrderAlarms()
+	s.addRemovedControllerAlarms()
 	s.addUnprovedAlarms()
 	s.addRadioAlarms()
 	s.addLineTestAlarms()

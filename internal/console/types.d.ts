@@ -26,6 +26,10 @@ interface Alarm {
 interface Repair { rank: number; restoredCustomers: number; restoredKw: number; restoredWeight: number; pairedSegment: string;
   waitingCustomers: number; obstacles: { cause: string; text: string }[] }
 interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[]; needsInspection: boolean }
+interface Order {
+  id: string; holder: string; reason: string; dueUnixMs: string; overdue: boolean; segments: string[]; feeders: string[];
+  steps: { switch: string; position: Position; manual: boolean; marked: boolean }[];
+}
 interface Effect { text: string; warning: boolean }
 /** A feeder, a substation, or with neither, the system. */
 interface Area { feeder?: string; substation?: string }
@@ -101,6 +105,8 @@ interface Action {
   request: object;
   /** With this label, a reason is required. */
   reasonLabel?: string;
+  /** Each is a list box, whose selected option adds to the request. Lists in it are concatenated. */
+  choices?: { label: string; options: { label: string; request: object }[] }[];
   /** A number that the operator enters, and the part of the request that it gives. */
   numberField?: { label: string; value: number; buildRequest(value: number): object };
 }

@@ -19,6 +19,7 @@ const maxRequestBytes = 2000
 
 // writeArguments has the fields of every write's request, as a receipt holds them.
 type writeArguments struct {
+	workArguments
 	Bus, Switch, Feeder, Substation string
 	ID                              uint64 `json:"id,string"`
 	Position, Mode, Decision, Mark  string
@@ -48,8 +49,11 @@ func (d *derivation) compareReceipt(receipt *statepb.Receipt) *fenmarkv1.Event {
 		at = d.locatePlan(plan)
 	} else if tag := d.before.Tag(arguments.ID); tag != nil {
 		at = d.locateTag(tag)
+	} else if orderLocation, isOrder := d.locateOrder(arguments); isOrder {
+		at = orderLocation
 	}
-	event := d.addEvent(fenmarkv1.Event_KIND_WRITE, at, "%s %s", receipt.Caller, d.describeWrite(receipt, arguments, nameEquipment(arguments, at)))
+	predicate := d.describeWrite(receipt, arguments, nameEquipment(arguments, at)) + arguments.describeWork()
+	event := d.addEvent(fenmarkv1.Event_KIND_WRITE, at, "%s %s", receipt.Caller, predicate)
 	event.Caller, event.Action, event.Reason = receipt.Caller, receipt.Action, receipt.Reason
 	event.Request = strings.ToValidUTF8(request[:min(len(request), maxRequestBytes)], "")
 	return event
@@ -145,7 +149,7 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 		}
 		return strings.TrimSuffix("changed the network model to "+arguments.Digest, " to ")
 	}
-	return "called " + receipt.Action
+	return cmp.Or(describeOrderWrite(receipt, arguments), "called "+receipt.Action)
 }
 
 func (d *derivation) describeRelease(caller string, id uint64) string {

@@ -57,5 +57,5 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.SetForecastRequest:
 		return w.predictForecast(r)
 	}
-	return nil
+	return w.predictOrderEffects(request)
 }

@@ -98,6 +98,8 @@ func (s *Supervisor) EstimateRowCount(request proto.Message) int {
 		return max(len(r.Buses), rowsPerOutage*min(deadCount, cmp.Or(len(r.Buses), deadCount))) + rowsPerOutage*len(committed.ListPossibleTrips())
 	case *fenmarkv1.GetSettingsRequest:
 		return len(committed.Policy().Forecast)
+	case *fenmarkv1.ListOrdersRequest:
+		return rowsPerOutage * committed.CountOrders()
 	}
 	return 0
 }

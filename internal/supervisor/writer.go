@@ -55,6 +55,12 @@ func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
 		return withoutID(func() { w.leader.ReleaseHold(segment) }), refusal
 	case *fenmarkv1.MarkSwitchRequest:
 		return w.markSwitch(r)
+	case *fenmarkv1.OpenOrderRequest:
+		return w.openOrder(r)
+	case *fenmarkv1.CompleteOrderRequest:
+		return w.completeOrder(r)
+	case *fenmarkv1.CancelOrderRequest:
+		return w.cancelOrder(r)
 	case *fenmarkv1.CancelWriteRequest:
 		if r.GetOptions().GetIdempotencyKey() == "" {
 			return nil, refuseInvalid("idempotency_key is empty; expected that of the write to cancel")

@@ -78,7 +78,7 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 		return nil, nil
 	}
 	caller, request, options := write.Caller, write.Request, write.Request.GetOptions()
-	if refusal := cmp.Or(checkOptions(options), CheckSize(request)); refusal != nil {
+	if refusal := cmp.Or(checkOptions(options), CheckSize(request), s.checkOccurredTime(request)); refusal != nil {
 		return nil, refusal
 	}
 	if err := unsupported.CheckRequest(request); err != nil {
@@ -150,6 +150,18 @@ func checkOptions(options *fenmarkv1.WriteOptions) *fenmarkv1.Refusal {
 	}
 	if reason := options.GetReason(); reason != "" && strings.TrimSpace(reason) == "" {
 		return refuseInvalid("reason is %q, which is only white space; name the crew or the purpose", reason)
+	}
+	return nil
+}
+
+// checkOccurredTime refuses a report of work whose time is in the future, beyond the error of a clock.
+func (s *Supervisor) checkOccurredTime(request WriteRequest) *fenmarkv1.Refusal {
+	const tolerance = 10 * time.Minute
+	if dated, ok := request.(interface{ GetOccurredUnixMs() int64 }); ok {
+		if unixMS := dated.GetOccurredUnixMs(); unixMS < 0 || unixMS > s.Leader.Wall.Add(tolerance).UnixMilli() {
+			return refuseInvalid("occurred_unix_ms is %d (%s); expected a time in the past",
+				unixMS, time.UnixMilli(unixMS).UTC().Format(time.RFC3339))
+		}
 	}
 	return nil
 }

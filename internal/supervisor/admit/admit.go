@@ -19,6 +19,7 @@ import (
 // View is the worst-case state. Its IsClosed must hold for every switch that may be closed.
 type View interface {
 	limits.State
+	Orders
 	IsDead(grid.SegmentIndex) bool
 	// CheckEnergize returns why closing the switch must not energize these
 	// segments together, or nil.
@@ -108,7 +109,7 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 	if violation := c.limits.Check(withClosed{view, sw}, feeder, peakScale); violation != nil {
 		return nil, errors.New(violation.String())
 	}
-	return dead.Segments, nil
+	return c.checkOrders(view, sw, dead.Segments, peakScale)
 }
 
 // CheckDeadClose returns the segments that a dead close of sw joins, or the reason why it is unsafe.

@@ -225,3 +225,7 @@ func TestNoSupplyOrTagReachesADeadClose(t *testing.T) {
 		t.Errorf("the seeds admitted %d dead closes and deferred %d closes, expected some of each", deadCloseCount, deferredCount)
 	}
 }
+
+func (testView) HasOrders() bool { return false }
+
+func (testView) IsOrdered(grid.SwitchIndex) bool { return false }

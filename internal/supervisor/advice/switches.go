@@ -78,8 +78,11 @@ func (a *Advisor) AdviseOnHeldSwitch(sw grid.SwitchIndex) *fenmarkv1.NextAction 
 	return action
 }
 
-// explainMode names the setting that gives segment its mode.
+// explainMode names the setting or the switching order that gives segment its mode.
 func (a *Advisor) explainMode(segment grid.SegmentIndex) *Reason {
+	if order := a.current.FindSegmentOrder(segment); order != nil {
+		return explainOrder(order)
+	}
 	mode, feeder := a.current.SegmentMode(segment), a.model.Segments[segment].Feeder
 	action, area := &fenmarkv1.NextAction{Kind: fenmarkv1.NextAction_KIND_SET_AUTOMATIC}, "the system"
 	switch {

@@ -56,6 +56,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 	c.convertModes()
 	c.recordRemovedControllers()
 	c.convertReturns()
+	c.convertOrders()
 	for _, plan := range snapshot.Plans {
 		c.convertPlan(plan)
 	}

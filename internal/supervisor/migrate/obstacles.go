@@ -27,6 +27,7 @@ func (c *conversion) findObstacles() {
 			c.addObstacle("tag %d of %q would lose its switch %q", tag.Id, tag.Holder, c.base.Switches[tag.Switch].ID)
 		}
 	}
+	c.checkOrders()
 	for i := range c.base.Switches {
 		c.checkSwitch(grid.SwitchIndex(i))
 	}

@@ -58,6 +58,9 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	for _, plan := range entry.Plans {
 		s.putPlan(plan)
 	}
+	for _, order := range entry.Orders {
+		s.orders.putOrder(order)
+	}
 	for _, tag := range entry.Tags {
 		s.putTag(tag)
 	}
@@ -168,6 +171,7 @@ func (s *State) remove(id uint64) {
 		removeFromIndex(s.testsBySegment, test.Segments, id)
 		delete(s.failedTests, id)
 	}
+	s.orders.removeOrder(id)
 }
 
 func (s *State) putReceipt(receipt *statepb.Receipt) {

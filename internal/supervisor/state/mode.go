@@ -37,8 +37,12 @@ func (s *State) ListFeederModes(feeder grid.FeederIndex) [3]Mode {
 }
 
 // AppendSwitchModes appends each mode other than Automatic that applies to a side of sw, unless modes holds it.
+// A side under a switching order counts as Disabled.
 func (s *State) AppendSwitchModes(modes []Mode, sw grid.SwitchIndex) []Mode {
 	for _, side := range s.Model.Switches[sw].Segments {
+		if s.IsUnderOrder(side) && !slices.Contains(modes, Disabled) {
+			modes = append(modes, Disabled)
+		}
 		for _, mode := range s.ListFeederModes(s.Model.Segments[side].Feeder) {
 			if mode != Automatic && !slices.Contains(modes, mode) {
 				modes = append(modes, mode)
@@ -54,8 +58,11 @@ func (s *State) FeederMode(feeder grid.FeederIndex) Mode {
 	return slices.Max(modes[:])
 }
 
-// SegmentMode returns the mode of the feeder that normally supplies segment.
+// SegmentMode returns the mode of the feeder that normally supplies segment, or Disabled under a switching order.
 func (s *State) SegmentMode(segment grid.SegmentIndex) Mode {
+	if s.IsUnderOrder(segment) {
+		return Disabled
+	}
 	return s.FeederMode(s.Model.Segments[segment].Feeder)
 }
 

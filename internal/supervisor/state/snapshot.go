@@ -22,7 +22,8 @@ func (s *State) getIndexCount() int { return max(len(s.switches), len(s.segments
 func (s *State) buildUnindexedRecords() *statepb.Entry {
 	return &statepb.Entry{
 		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, LastId: s.lastID,
-		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
+		Orders: s.ListOrders(),
+		Plans:  slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
 		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts, ExpiredKeys: s.expiredKeys,
 		Model: s.modelRecord, ModelDigest: s.ModelDigest(), TimeAnchor: s.timeAnchor, WallReference: s.wallReference,
 	}

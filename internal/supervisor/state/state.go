@@ -56,6 +56,7 @@ type State struct {
 
 	activePlans   map[uint64]*statepb.Plan
 	finishedPlans []*statepb.Plan // ascending by version
+	orders        orderTable
 	prunedVersion uint64
 	tags          map[uint64]*statepb.Tag
 	failedTests   map[uint64]*statepb.FailedTest
@@ -86,6 +87,7 @@ func New(model *grid.Model, now time.Duration) *State {
 		segments:       make([]statepb.Segment, len(model.Segments)),
 		feeders:        make([]statepb.Feeder, len(model.Feeders)),
 		policy:         &statepb.Policy{},
+		orders:         newOrderTable(),
 		activePlans:    map[uint64]*statepb.Plan{},
 		tags:           map[uint64]*statepb.Tag{},
 		failedTests:    map[uint64]*statepb.FailedTest{},
@@ -114,7 +116,7 @@ func New(model *grid.Model, now time.Duration) *State {
 func (s *State) clone(pool workers.Pool) *State {
 	c := *s
 	c.partial, c.switches, c.observations, c.segments = nil, cloneSlice(pool, s.switches), cloneSlice(pool, s.observations), cloneSlice(pool, s.segments)
-	c.feeders = slices.Clone(s.feeders)
+	c.feeders, c.orders = slices.Clone(s.feeders), s.orders.clone()
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
 	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), slices.Clone(s.planBySwitch)

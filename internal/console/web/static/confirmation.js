@@ -71,10 +71,22 @@ async function checkWrite(selected) {
   return effects;
 }
 
+/** Returns the request of action with its selected options. @param {Action} action */
+function applyChoices({ request, choices = [] }) {
+  /** @type {Record<string, unknown>} */
+  const merged = { ...request };
+  choices.forEach(({ options }, index) => {
+    for (const [field, value] of Object.entries(options[Number(getValue(`action-choice-${index}`))].request)) {
+      merged[field] = Array.isArray(value) ? [merged[field] ?? [], value].flat() : value;
+    }
+  });
+  return merged;
+}
+
 /** Retries through a change of leader, until the selection ends. @param {Selection} selected @param {{dryRun?: boolean, idempotencyKey?: string, checkedLogTimeMs?: string, reason: string}} options */
 async function sendWrite(selected, options) {
   const { action, controller: { signal } } = selected;
-  const request = { ...action.request, ...action.numberField?.buildRequest(Number(getValue("action-number"))), options };
+  const request = { ...applyChoices(action), ...action.numberField?.buildRequest(Number(getValue("action-number"))), options };
   for (const deadline = performance.now() + retryTimeoutMs; ; await waitFor(retryDelayMs)) {
     signal.throwIfAborted();
     const wasInDoubt = selected.isInDoubt;
@@ -185,6 +197,9 @@ function renderDialog() {
   node("h2", null, action.title),
   node("div", null, selected.effects.map(({ text, warning }) => node("p.effect", { class: warning && "warning" }, text))),
   action.consequence && node("p", null, action.consequence),
+  action.choices?.map(({ label, options }, index) => node("label", null, label,
+    node("select", { id: `action-choice-${index}`, disabled: selected.isInDoubt || phase === "sending", onchange: () => showCheck(selected) },
+      options.map((option, value) => node("option", { value }, option.label))))),
   action.numberField && node("label", null, action.numberField.label,
     node("input", {
       id: "action-number", type: "number", min: 0, step: "any", placeholder: `now ${action.numberField.value}`, required: true,

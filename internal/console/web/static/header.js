@@ -7,7 +7,7 @@ import { signOut } from "./identity.js";
 import { renderSearch } from "./search.js";
 import { renderControl } from "./widgets.js";
 
-const tabs = { overview: "Overview", tags: "Tags", history: "History", health: "Health" };
+const tabs = { overview: "Overview", tags: "Tags", orders: "Orders", history: "History", health: "Health" };
 
 /** @param {string} id @param {string} label @param {string} value @param {string | false} tone */
 function renderStatus(id, label, value, tone) {

@@ -12,6 +12,7 @@ import { healthView } from "./health.js";
 import { announceCaller, requestToken } from "./identity.js";
 import { overviewView, substationView } from "./overview.js";
 import { historyView } from "./history.js";
+import { ordersView } from "./orders.js";
 import { detectSimulator, renderSimulator } from "./simulator.js";
 import { tagsView } from "./tags.js";
 
@@ -21,7 +22,7 @@ const streamTimeoutMs = 2500;
 const slowDelayMs = 1000, reconnectDelayMs = 150, clockIntervalMs = 250;
 
 /** @type {Map<string | undefined, View<any>>} */
-const views = new Map(Object.entries({ substation: substationView, feeder: feederView, tags: tagsView, history: historyView, health: healthView }));
+const views = new Map(Object.entries({ substation: substationView, feeder: feederView, tags: tagsView, orders: ordersView, history: historyView, health: healthView }));
 
 /** @type {Session | null} */
 let session = null;

@@ -1,0 +1,78 @@
+package advice
+
+import (
+	"fmt"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// CauseOrder is the cause of a dead segment that an open switching order covers.
+const CauseOrder = "switching_order"
+
+// NameOrder returns, for instance, `switching order 7 of ana ("crew 3")`.
+func NameOrder(order *statepb.Order) string {
+	name := fmt.Sprintf("switching order %d of %s", order.Id, order.Holder)
+	if order.Reason != "" {
+		name += fmt.Sprintf(" (%q)", order.Reason)
+	}
+	return name
+}
+
+// NameOrderStep returns, for instance, "open s1".
+func NameOrderStep(model *grid.Model, step *statepb.OrderStep) string {
+	if step.Close {
+		return "close " + model.Switches[step.Switch].ID
+	}
+	return "open " + model.Switches[step.Switch].ID
+}
+
+// AdviseOnOrder returns the action that hands the zones of order back to automation.
+func AdviseOnOrder(order *statepb.Order) *fenmarkv1.NextAction {
+	return &fenmarkv1.NextAction{
+		Kind: fenmarkv1.NextAction_KIND_COMPLETE_ORDER, Id: order.Id,
+		Text: fmt.Sprintf("Ask the crew for its switches' positions, then complete or cancel order %d.", order.Id),
+	}
+}
+
+func explainOrder(order *statepb.Order) *Reason {
+	return &Reason{Cause: CauseOrder, Detail: NameOrder(order) + " covers its zone", NextAction: AdviseOnOrder(order)}
+}
+
+// PredictOrder returns the effects of opening order. refusals has, for each step, why it would be unsafe, or nil.
+func (a *Advisor) PredictOrder(order *statepb.Order, refusals []error) Effects {
+	effects := buildWarning("Until the order ends, automation neither isolates nor restores %s, and supplies no "+
+		"other load through that zone.", a.nameLoad(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))
+	for index, refusal := range refusals {
+		if refusal != nil {
+			effects = append(effects, buildWarning("Step %d (%s) is UNSAFE as things stand: %v.",
+				index+1, NameOrderStep(a.model, order.Steps[index]), refusal)...)
+		}
+	}
+	return append(effects, buildNote("An order de-energizes nothing, and protects nobody. Tag each place of work.")...)
+}
+
+// PredictOrderEnd returns the effects of ending order, which records moves.
+func (a *Advisor) PredictOrderEnd(order *statepb.Order, moves []*statepb.OrderStep) (effects Effects) {
+	positions := map[int32]bool{}
+	for _, move := range moves {
+		positions[move.Switch] = move.Close
+	}
+	isNamed := map[int32]bool{}
+	for _, step := range order.Steps {
+		device := &a.model.Switches[step.Switch]
+		isClosed, isMoved := positions[step.Switch]
+		if !isMoved {
+			isClosed = a.current.IsClosed(grid.SwitchIndex(step.Switch))
+		}
+		if !device.Remote && !isNamed[step.Switch] {
+			position := map[bool]string{true: "CLOSED", false: "OPEN"}[isClosed]
+			effects = append(effects, buildWarning("This states that switch %s is %s.", device.ID, position)...)
+		}
+		isNamed[step.Switch] = true
+	}
+	return append(effects, buildWarning("Automation may then switch %s at once, where no tag, hold or other order "+
+		"prevents that.", a.NameSegments(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))...)
+}

@@ -1,0 +1,109 @@
+package request
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// BuildOrder returns an order, not yet logged, for the zones of seeds and those on both sides of each step.
+func (h *Handler) BuildOrder(steps []*statepb.OrderStep, seeds []grid.SegmentIndex, duration time.Duration) *statepb.Order {
+	for _, step := range steps {
+		seeds = append(seeds, h.Model.Switches[step.Switch].Segments[:]...)
+	}
+	segments := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return !h.Model.Switches[sw].Remote && (h.Draft.IsClosed(sw) || h.Draft.IsUnsettled(sw))
+	}, seeds...).Segments
+	slices.Sort(segments)
+	return &statepb.Order{
+		Steps: steps, Segments: state.ConvertIndexes[int32](segments), DurationMs: uint64(duration.Milliseconds()),
+	}
+}
+
+// CheckOrder returns why order cannot be opened now, or nil. Automation is out of its zones from its log entry on,
+// so nothing that could still change their supply may be under way.
+func (h *Handler) CheckOrder(order *statepb.Order) error {
+	for _, step := range order.Steps {
+		if other := h.Draft.FindSwitchOrder(grid.SwitchIndex(step.Switch)); other != nil {
+			return fmt.Errorf("order %d of %q already has a step for switch %q",
+				other.Id, other.Holder, h.Model.Switches[step.Switch].ID)
+		}
+	}
+	for _, segment := range h.listConnectedSegments(order) {
+		for _, sw := range h.Model.Segments[segment].Switches {
+			if h.IsUnderWay(sw) || h.isAwaitedByInterruptedLoad(sw) {
+				return fmt.Errorf("a plan is moving switch %q; try again in a few seconds", h.Model.Switches[sw].ID)
+			}
+		}
+	}
+	return nil
+}
+
+// listConnectedSegments returns the segments of order, and all that closed switches may join to them.
+func (h *Handler) listConnectedSegments(order *statepb.Order) []grid.SegmentIndex {
+	return h.Walker.WalkClosed(h.Draft.MayBeClosed, state.ConvertIndexes[grid.SegmentIndex](order.Segments)...).Segments
+}
+
+// isAwaitedByInterruptedLoad reports that a plan has opened a switch under load, and has yet to move sw.
+func (h *Handler) isAwaitedByInterruptedLoad(sw grid.SwitchIndex) bool {
+	active, _ := h.Draft.FindStep(sw)
+	return slices.ContainsFunc(active.GetSteps(), func(step *statepb.Step) bool {
+		return step.UnderLoad && step.State == statepb.StepState_STEP_STATE_DONE
+	})
+}
+
+// CheckOrderSteps returns, for each step of order, why it would be unsafe after the earlier ones, or nil.
+func (h *Handler) CheckOrderSteps(order *statepb.Order) []error {
+	return h.releaser.CheckOrderSteps(order.Steps)
+}
+
+// OpenOrder logs an order from BuildOrder, and returns its id.
+func (h *Handler) OpenOrder(order *statepb.Order, holder, reason string) uint64 {
+	order.Id, order.Holder, order.Reason = h.Draft.AllocateID(), holder, reason
+	order.OpenedWallMs, order.OpenedMs = h.Draft.WallMS(), term.RoundUpMS(h.StampLogTime())
+	h.Draft.PutOrder(order)
+	h.noteOrderChange(order)
+	return order.Id
+}
+
+// EndOrder removes order, and records moves, which are of switches with no controller, in sequence.
+func (h *Handler) EndOrder(order *statepb.Order, moves []*statepb.OrderStep) {
+	for _, move := range moves {
+		h.observer.MarkPosition(grid.SwitchIndex(move.Switch), move.Close)
+	}
+	h.Draft.Remove(order.Id)
+	h.noteOrderChange(order)
+}
+
+// markOrderStep notes a person's mark of sw, if that is the position of its next step in an open order.
+func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
+	order := h.Draft.FindSwitchOrder(sw)
+	index := slices.IndexFunc(order.GetSteps(), func(step *statepb.OrderStep) bool {
+		return step.Switch == int32(sw) && !step.Marked
+	})
+	if index >= 0 && order.Steps[index].Close == isClosed {
+		order = order.CloneVT()
+		order.Steps[index].Marked = true
+		h.Draft.PutOrder(order)
+		h.WakeAllAreas() // It may free a reservation.
+	}
+}
+
+// noteOrderChange renews the grants and plans that depend on order. Its reservations can bind a dead area on any feeder
+// of the sources around it.
+func (h *Handler) noteOrderChange(order *statepb.Order) {
+	var feeders []grid.FeederIndex
+	for _, segment := range order.Segments {
+		if feeder := h.Model.Segments[segment].Feeder; !slices.Contains(feeders, feeder) {
+			feeders = append(feeders, feeder)
+			h.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = h.Draft.Version })
+			h.DueFeeders.Schedule(feeder, h.Now)
+		}
+	}
+	h.WakeAllAreas()
+}

@@ -1,0 +1,70 @@
+package restore
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/reservation"
+)
+
+// orderView gives the feeders around an area the load that open switching orders reserve on them. Where several may
+// carry a load, only the first gets it here, and admission checks the others.
+type orderView struct {
+	plan.View
+	positions reservation.Positions
+}
+
+func (v orderView) IsClosed(sw grid.SwitchIndex) bool {
+	if isClosed, isMoved := v.positions[sw]; isMoved {
+		return isClosed
+	}
+	return v.View.IsClosed(sw)
+}
+
+// reserveOrderedLoad returns view with the reservations of the open orders. The area itself keeps its positions.
+func (v *planView) reserveOrderedLoad(view plan.View) plan.View {
+	if v.Draft.CountOrders() == 0 {
+		return view
+	}
+	breakers := v.listBackupBreakers(view)
+	if len(breakers) == 0 {
+		return view
+	}
+	isOrdered := func(sw grid.SwitchIndex) bool {
+		return v.Draft.IsOrdered(sw) && !slices.ContainsFunc(v.Model.Switches[sw].Segments[:], v.contains)
+	}
+	network := reservation.Network{Model: v.Model, Walker: v.Walker, IsClosed: view.IsClosed, IsOrdered: isOrdered}
+	for positions := range network.IterateStates(breakers) {
+		return orderView{view, positions}
+	}
+	return view
+}
+
+// listBackupBreakers returns the breakers that may supply the area, and then the others of their sources. That of a
+// close which admission has just refused comes first.
+func (v *planView) listBackupBreakers(view plan.View) []grid.SwitchIndex {
+	var breakers []grid.SwitchIndex
+	for _, segment := range v.area {
+		for _, sw := range v.Model.Segments[segment].Switches {
+			far := v.Model.Switches[sw].Across(segment)
+			if v.Draft.IsDead(far) || v.Model.Segments[far].Source == grid.None && !view.CanClose(sw) {
+				continue
+			}
+			path := append([]grid.SwitchIndex{sw}, v.Walker.FindSupplyPath(view.IsClosed, far)...)
+			index := len(breakers)
+			if v.releaser.GetRefusal(sw) != nil {
+				index = 0
+			}
+			if breaker := path[len(path)-1]; v.Model.Switches[breaker].Heads != grid.None {
+				breakers = slices.Insert(breakers, index, breaker)
+			}
+		}
+	}
+	for _, breaker := range breakers {
+		for _, sibling := range v.Model.Sources[v.Model.Feeders[v.Model.Switches[breaker].Heads].Source].Feeders {
+			breakers = append(breakers, v.Model.Feeders[sibling].Breaker)
+		}
+	}
+	return breakers
+}
