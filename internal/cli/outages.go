@@ -59,13 +59,31 @@ type segmentWriteFlags struct {
 
 type repairCommand struct {
 	segmentWriteFlags
+	occurredFlag
+	Found          bool     `xor:"finding" help:"The crew found and repaired a fault in the bus's segment, and patrolled its zone up to the fuses."`
+	NothingFound   bool     `xor:"finding" help:"The crew patrolled the bus's zone up to the fuses, and found no fault. The laterals stay suspect."`
+	Laterals       bool     `help:"The crew patrolled the whole zone, with every lateral."`
 	Also           []string `placeholder:"BUS" sep:"none" help:"Report this segment too, for a fault that may lie in one of several; repeatable."`
 	Incident       uint64   `placeholder:"ID" help:"The incident that the crew worked on. The report is refused if the segment is dead in another one."`
 	ReturnToNormal bool     `help:"Also return the feeder to its normal state."`
 }
 
 func (c *repairCommand) Run(ctx context.Context, console *Console) error {
-	return c.runWrite(ctx, console, &fenmarkv1.ReportRepairRequest{Options: c.buildOptions(), Bus: c.Bus, MoreBuses: c.Also, Incident: c.Incident, ReturnToNormal: c.ReturnToNormal})
+	request := &fenmarkv1.ReportRepairRequest{
+		Options: c.buildOptions(), Bus: c.Bus, MoreBuses: c.Also, Incident: c.Incident, ReturnToNormal: c.ReturnToNormal,
+		OccurredUnixMs: c.getOccurredUnixMS(),
+	}
+	if c.Found {
+		request.Finding = fenmarkv1.ReportRepairRequest_FINDING_FOUND
+	} else if c.NothingFound {
+		request.Finding = fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
+	}
+	if c.Laterals {
+		request.Extent = fenmarkv1.ReportRepairRequest_EXTENT_ZONE
+	} else if c.Found || c.NothingFound {
+		request.Extent = fenmarkv1.ReportRepairRequest_EXTENT_TO_FUSES
+	}
+	return c.runWrite(ctx, console, request)
 }
 
 type probeCommand struct{ segmentWriteFlags }

@@ -18,7 +18,8 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 		return w.advisor.PredictRelease(w.draft.Tag(r.GetId()))
 	case *fenmarkv1.ReportRepairRequest:
 		segments, _ := w.findRepaired(r)
-		effects := w.advisor.PredictRepair(segments...)
+		unpatrolled := w.leader.ListUnpatrolled(segments, r.GetFinding() == fenmarkv1.ReportRepairRequest_FINDING_FOUND)
+		effects := append(w.advisor.PredictRepair(segments...), w.advisor.PredictUnpatrolled(unpatrolled)...)
 		for _, feeder := range w.listReturnedFeeders(r, segments) {
 			effects = append(effects, w.advisor.PredictReturn(feeder, w.leader.ListReturnScope(feeder))...)
 		}

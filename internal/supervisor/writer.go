@@ -78,7 +78,7 @@ func (w writer) findSegment(busID string) (grid.SegmentIndex, *fenmarkv1.Refusal
 	return w.draft.Model.Buses[bus].Segment, nil
 }
 
-// findRepaired returns the distinct segments that a repair report names.
+// findRepaired returns the distinct segments that a repair report covers, that of its bus first.
 func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.SegmentIndex, refusal *fenmarkv1.Refusal) {
 	for _, bus := range append([]string{r.GetBus()}, r.GetMoreBuses()...) {
 		segment, refusal := w.findSegment(bus)
@@ -89,6 +89,16 @@ func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.
 			return nil, refuseInvalid("incident is %d, but bus %q is dead in incident %d; have the crew check the segment again", r.GetIncident(), bus, actual)
 		}
 		segments = appendUnique(segments, segment)
+	}
+	if r.GetFinding().Descriptor().Values().ByNumber(r.GetFinding().Number()) == nil {
+		return nil, refuseInvalid("finding is %v; expected found or nothing-found", r.GetFinding())
+	}
+	switch extent := r.GetExtent(); extent {
+	case fenmarkv1.ReportRepairRequest_EXTENT_UNSPECIFIED:
+	case fenmarkv1.ReportRepairRequest_EXTENT_TO_FUSES, fenmarkv1.ReportRepairRequest_EXTENT_ZONE:
+		segments = w.leader.ListPatrolled(segments, extent == fenmarkv1.ReportRepairRequest_EXTENT_ZONE)
+	default:
+		return nil, refuseInvalid("extent is %v; expected to-fuses or zone", extent)
 	}
 	return segments, nil
 }

@@ -137,6 +137,8 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	switch record := a.current.Segment(segment); {
 	case !a.mustStayDead(segment):
 		return nil
+	case a.holdsFault(segment) && record.Unpatrolled:
+		return &Reason{Cause: CauseFaulted, Detail: unpatrolledDetail, NextAction: a.AdviseRepair(a.FindFault(segment)...)}
 	case a.holdsFault(segment):
 		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.adviseOnFault(a.FindFault(segment))}
 	case a.current.IsSegmentTagged(segment):

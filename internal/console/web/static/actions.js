@@ -35,6 +35,20 @@ export function buildRepairReport(buses, incident, returnToNormal) {
   return {
     label: returnToNormal ? "Repair and return" : "Report repair", title: `Report ${buses.join(", ")} repaired`, method: "ReportRepair", request: { bus, moreBuses, incident, returnToNormal },
     consequence: "You state that no fault is left there.",
+    choices: [
+      { label: "The crew found", options: [
+        { label: "not stated", request: {} },
+        ...buses.map((id) => ({
+          label: `a fault in ${id}, and repaired it`, request: { finding: "FINDING_FOUND", bus: id, moreBuses: id === bus ? [] : [bus] },
+        })),
+        { label: "no fault", request: { finding: "FINDING_NOTHING_FOUND" } },
+      ] },
+      { label: "The crew patrolled", options: [
+        { label: buses.length > 1 ? "these segments" : "this segment", request: {} },
+        { label: "the zone up to its fuses", request: { extent: "EXTENT_TO_FUSES" } },
+        { label: "the zone with every lateral", request: { extent: "EXTENT_ZONE" } },
+      ] },
+    ],
   };
 }
 

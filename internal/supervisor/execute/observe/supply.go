@@ -151,6 +151,9 @@ func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool 
 // hasUnrefutedFault reports that segment is logged with a fault, and that no controller has reported its supply.
 // A supply that is only inferred ends no fault: a closed mark may precede its close, and a silent switch may have opened.
 func hasUnrefutedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	if t.Draft.Segment(segment).Unpatrolled && e.GetVerdict(segment) < estimate.InZone {
+		return false // A fault there would show in the supply of the trunk.
+	}
 	return t.Draft.HoldsKnownFault(segment) && !e.HasReportedSupply(segment)
 }
 
@@ -226,6 +229,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
 		record.LostTestBeforeMs, record.LowLoad = 0, load
+		record.Unpatrolled, record.FaultFound = false, false
 		if record.Held {
 			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED
 		} else {

@@ -115,7 +115,7 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 		return statepb.Condition_CONDITION_FAULTED
 	case verdict >= estimate.InZone && record.Finding != nil && record.Condition == statepb.Condition_CONDITION_FAULTED:
 		return record.Condition
-	case verdict >= estimate.InZone:
+	case verdict >= estimate.InZone || record.Unpatrolled:
 		return statepb.Condition_CONDITION_SUSPECT
 	case verdict == estimate.Pending:
 		return record.Condition

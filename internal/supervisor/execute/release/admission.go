@@ -101,14 +101,17 @@ var (
 	ErrUnheard     = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
 	ErrHeld        = errors.New("a person opened its switch or rejected its plan")
 	ErrSilentHeld  = errors.New("only a held switch divides it from a held or tagged segment, and its controller is silent, so a person may have closed it")
+	ErrUnpatrolled = errors.New("no fault was reported found on its trunk, so it may hold one behind a fuse")
 	ErrUnexplained = errors.New("no reported trip or command explains its outage, so a person may have opened a switch")
 )
 
-// FindObstacle returns what, apart from a fault, forbids energizing segment, or nil.
+// FindObstacle returns what, apart from the indications, forbids energizing segment, or nil.
 func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) error {
 	switch record := t.Draft.Segment(segment); {
 	case t.Draft.IsSegmentTagged(segment):
 		return ErrTagged
+	case record.Unpatrolled && authority != Probe:
+		return ErrUnpatrolled
 	case record.Dead && !t.IsTagLossExcluded(segment, t.Contacts.IsWitnessChecked):
 		return ErrUnheard
 	case (record.Held || record.Dead && t.AwaitsOperatorOpen(segment)) && authority < ByOperator:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -18,6 +19,8 @@ const repairPollTimeout = 3 * time.Second
 // settled: the line tests that it could race have ended, and the trips that it could race are known.
 // It keeps the time of its arrival, so a fault that begins during that wait is not cleared.
 type RepairReport struct {
+	// Finding applies to the first of segments.
+	Finding  fenmarkv1.ReportRepairRequest_Finding
 	segments []grid.SegmentIndex
 	// arrivedAt is a local time, and arrivedMS the same moment, or that of an earlier dry run, in log time.
 	arrivedAt   time.Duration
@@ -102,6 +105,7 @@ func (h *Handler) listNearestControllers(segment grid.SegmentIndex, includesDead
 // RecordRepair logs a settled report. It returns the segments that need another one,
 // since they have, or may have, an outage that does not provably precede this one.
 func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIndex) {
+	h.recordFinding(report)
 	for _, segment := range report.segments {
 		h.observer.RecordPassedSegments(segment)
 		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) {

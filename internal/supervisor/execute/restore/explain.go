@@ -126,7 +126,7 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 	switch {
 	case s.verdict == estimate.InZone:
 		return causeZone, silent
-	case s.holdsFault:
+	case s.holdsFault || errors.Is(obstacle, release.ErrUnpatrolled):
 		return causeFaulted, grid.None
 	case errors.Is(obstacle, release.ErrSilentHeld):
 		return causeInDoubt, release.FindSilentHeldSwitch(v.Term, segment)

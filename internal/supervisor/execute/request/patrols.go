@@ -1,0 +1,99 @@
+package request
+
+import (
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
+)
+
+// The indications rule out a zone's laterals only on the assumption that each fuse clears the faults behind it. If the
+// crew finds no fault on the trunk, that assumption is in doubt, and the laterals become suspects in its stead.
+
+// ListPatrolled returns seeds, and then the other segments of their zones: all of them, or those short of the fuses.
+func (h *Handler) ListPatrolled(seeds []grid.SegmentIndex, includesLaterals bool) []grid.SegmentIndex {
+	joined := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		device := &h.Model.Switches[sw]
+		return !device.Remote && h.Draft.IsClosed(sw) && (includesLaterals || !zone.IsFuse(device))
+	}, seeds...).Segments
+	return append(seeds, slices.DeleteFunc(joined, func(s grid.SegmentIndex) bool { return slices.Contains(seeds, s) })...)
+}
+
+// ListUnpatrolled returns the segments that become suspects through a report of segments. If hasFoundFault, the crew
+// found one in the first of them.
+func (h *Handler) ListUnpatrolled(segments []grid.SegmentIndex, hasFoundFault bool) (laterals []grid.SegmentIndex) {
+	e, isExamined := h.NewEstimate(), map[grid.SegmentIndex]bool{}
+	for _, segment := range segments {
+		if record := h.Draft.Segment(segment); isExamined[segment] || !record.Dead ||
+			!h.Draft.HoldsKnownFault(segment) && e.GetVerdict(segment) == estimate.Clear || record.Unpatrolled {
+			continue
+		}
+		z := zone.Find(h.Model, h.Draft.IsClosed, segment)
+		layout := z.BuildLayout(segment)
+		for _, member := range layout.Trunk {
+			isExamined[member] = true
+		}
+		isTrunk := slices.ContainsFunc(z.Boundary, func(terminal zone.Terminal) bool {
+			return slices.Contains(layout.Trunk, z.GetSegment(terminal))
+		})
+		if !isTrunk || hasFoundFault && z.Contains(segments[0]) || slices.ContainsFunc(z.Segments, h.isFaultFound) {
+			continue
+		}
+		for _, lateral := range layout.ListFusedSegments() {
+			if h.Draft.IsDead(lateral) && !h.isReportedInOutage(lateral) && !slices.Contains(segments, lateral) {
+				laterals = append(laterals, lateral)
+			}
+		}
+	}
+	slices.Sort(laterals)
+	return slices.Compact(laterals)
+}
+
+// isReportedInOutage reports a dead segment whose repair report is not known to precede its outage.
+func (h *Handler) isReportedInOutage(segment grid.SegmentIndex) bool {
+	record := h.Draft.Segment(segment)
+	return record.Condition == statepb.Condition_CONDITION_REPAIRED &&
+		h.ToLocalTime(record.RepairedMs) >= h.Times[segment].LostAfter
+}
+
+func (h *Handler) isFaultFound(segment grid.SegmentIndex) bool {
+	return h.Draft.Segment(segment).FaultFound && h.isReportedInOutage(segment)
+}
+
+func (r *RepairReport) hasFoundFault() bool {
+	return r.Finding == fenmarkv1.ReportRepairRequest_FINDING_FOUND
+}
+
+// recordFinding logs what report means for the laterals of its zones. It must precede the report's own records.
+func (h *Handler) recordFinding(report *RepairReport) {
+	for _, lateral := range h.ListUnpatrolled(report.segments, report.hasFoundFault()) {
+		h.setUnpatrolled(lateral, true)
+	}
+	for _, segment := range report.segments {
+		h.setUnpatrolled(segment, false)
+		if h.Draft.Segment(segment).FaultFound && !h.isFaultFound(segment) {
+			h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.FaultFound = false })
+		}
+	}
+	// A fault that was found while the trunk had supply explains no later trip.
+	members := zone.Find(h.Model, h.Draft.IsClosed, report.segments[0]).Segments
+	isLive := func(segment grid.SegmentIndex) bool { return !h.Draft.IsDead(segment) }
+	if !report.hasFoundFault() || len(members) == 0 || slices.ContainsFunc(members, isLive) {
+		return
+	}
+	h.Draft.UpdateSegment(report.segments[0], func(record *statepb.Segment) { record.FaultFound = true })
+	for _, member := range members {
+		h.setUnpatrolled(member, false)
+	}
+}
+
+// setUnpatrolled also has the condition of segment derived again.
+func (h *Handler) setUnpatrolled(segment grid.SegmentIndex, isUnpatrolled bool) {
+	if h.Draft.Segment(segment).Unpatrolled != isUnpatrolled {
+		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Unpatrolled = isUnpatrolled })
+		h.WakeSegment(segment)
+	}
+}
