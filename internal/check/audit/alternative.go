@@ -58,7 +58,7 @@ func (r *replay) proposeFault(kind string, segment grid.SegmentIndex, start time
 // fault that promise 1 protects: one that was shown, tested, or energized too often.
 func (r *replay) listAlternatives(segment grid.SegmentIndex) []*alternative {
 	var candidates []*alternative
-	episodes, energizedAt := r.segments[segment].episodes, -forever
+	episodes, energizedAt := r.listRecentEpisodes(segment)
 	for i, e := range episodes {
 		switch {
 		case e.isEnergization():
@@ -86,6 +86,19 @@ func (r *replay) listAlternatives(segment grid.SegmentIndex) []*alternative {
 		return !r.verifyAlternative(a) || (a.shownBy != nil && !a.addedFault.isShown()) ||
 			(a.kind == EnergizationLimit && a.addedFault.energizationCount < maxEnergizationCount)
 	})
+}
+
+// listRecentEpisodes returns the segment's episodes from the end of its last lasting supply, and the start of that supply.
+// Protection would have ended that supply if the segment had held a fault from an earlier episode.
+func (r *replay) listRecentEpisodes(segment grid.SegmentIndex) (episodes []*episode, energizedAt time.Duration) {
+	episodes = r.segments[segment].episodes
+	for i := len(episodes) - 1; i > 0; i-- {
+		supply := episodes[i-1]
+		if supply.isEnergization() && episodes[i].record.T-supply.record.T > r.getTripTime()+maxTripLateness {
+			return episodes[i:], supply.record.T
+		}
+	}
+	return episodes, -forever
 }
 
 // isContradicted reports whether a witness on the boundary of the segment's zone would be wrong if trip t had shown a fault there.

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -17,7 +19,12 @@ const (
 	// evaluated every recheckPeriod, and less often once it is past every time limit.
 	recheckPeriod     = time.Second
 	lateRecheckPeriod = 10 * time.Second
+	// lookaheadAge is the age of an outage from which looking ahead costs less than the rechecks that it saves.
+	lookaheadAge = 3 * time.Second
 )
+
+// lookaheadTimes are the times for which a search tries to prove its result, the longest first.
+var lookaheadTimes = []time.Duration{forever, time.Minute}
 
 // updateBlocking evaluates a dead segment, and with it every dead segment that a path could share.
 func (r *replay) updateBlocking(start grid.SegmentIndex) {
@@ -31,6 +38,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 	if r.findsUndecidable {
 		safe, withoutSuspects = searchSafePaths(search, false), searchSafePaths(search, true)
 	}
+	getStableTime := sync.OnceValue(search.measureStableTime)
 	for _, g := range search.groups {
 		if g.obstacle != "" && g.index > 0 {
 			continue // it only borders the region, and has its own evaluation
@@ -51,7 +59,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 			}
 			r.watchers.isNotified[segment] = false
 			search.subscription.segments = append(search.subscription.segments, segment)
-			r.scheduleRecheck(o)
+			r.scheduleRecheck(o, getStableTime)
 		}
 	}
 }
@@ -75,18 +83,46 @@ func (s *pathSearch) describeBlocking(g *group) string {
 	}
 }
 
-func (r *replay) scheduleRecheck(o *outage) {
-	if o.blockedBy != "" || o.isRecheckScheduled || r.now-o.start >= scenario.Seconds(r.scenario.Load.ColdLoad.RampS) {
+// measureStableTime returns for how long growing cold load takes no path from a finished search. It repeats the search
+// with the cold load of each of lookaheadTimes. Undecidability, and a limit at light load, change with time in other ways.
+func (s *pathSearch) measureStableTime() time.Duration {
+	if s.findsUndecidable || s.isLightLoadLimiting || s.isAbandoned() {
+		return 0
+	}
+	for _, lookahead := range lookaheadTimes {
+		// The first search's subscription covers what could shorten the time.
+		unwatched := *s.region
+		unwatched.subscription = nil
+		later := newPathSearch(&unwatched)
+		later.lookahead = lookahead
+		if later.findPaths(); slices.EqualFunc(s.results, later.results, func(a, b searchResult) bool { return slices.Equal(a.path, b.path) }) {
+			return lookahead
+		}
+	}
+	return 0
+}
+
+func (r *replay) scheduleRecheck(o *outage, getStableTime func() time.Duration) {
+	rampEnd := o.start + scenario.Seconds(r.scenario.Load.ColdLoad.RampS)
+	if o.blockedBy != "" || r.now >= rampEnd {
 		return
 	}
 	period := recheckPeriod
 	if o.unblocked > r.scenario.GetRestoreLimit() {
 		period = lateRecheckPeriod
 	}
-	o.isRecheckScheduled = true
+	if o.recheckAt > r.now && o.recheckAt <= r.now+period {
+		return
+	}
+	stableUntil := r.now
+	if r.now-max(o.start, o.countsFrom) >= lookaheadAge {
+		stableUntil += getStableTime()
+	}
 	// Aligning the times lets the segments of one region share an evaluation.
-	r.setTimer(r.now.Truncate(period)+period, func() {
-		if o.isRecheckScheduled = false; o.restoredBy == nil {
+	recheckAt := stableUntil.Truncate(period) + period
+	o.recheckAt = recheckAt
+	r.setTimer(recheckAt, func() {
+		if o.recheckAt == recheckAt && o.restoredBy == nil {
 			r.watchers.enqueue(o.segment)
 		}
 	})

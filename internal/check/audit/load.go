@@ -39,7 +39,7 @@ func (r *replay) computePickupMultiplier(deadTime time.Duration) float64 {
 func (r *replay) getColdMultiplier(segment grid.SegmentIndex, c *loadCase) float64 {
 	state, multiplier := &r.segments[segment], 1.0
 	if state.outage != nil {
-		multiplier = r.computePickupMultiplier(r.now - state.outage.start)
+		multiplier = r.computePickupMultiplier(r.now - state.outage.start + c.lookahead)
 	} else if slices.Contains(c.interruption.segments, segment) {
 		multiplier = r.computePickupMultiplier(c.interruption.duration)
 	}
@@ -58,7 +58,7 @@ func (r *replay) beginColdLoad(segment grid.SegmentIndex, o *outage) {
 	state.coldLoads = append(state.coldLoads, next)
 	r.setTimer(next.end, func() {
 		r.checkColdLoadEnd(segment)
-		r.notifySegment(segment)
+		r.notifyLoad(segment)
 	})
 }
 
@@ -152,6 +152,8 @@ type loadCase struct {
 	replay *replay
 	variant
 	loadLevel
+	// lookahead prolongs every outage.
+	lookahead time.Duration
 	// coldLoadLag prolongs every cold load.
 	coldLoadLag    time.Duration
 	withUnforecast bool

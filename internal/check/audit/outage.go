@@ -35,8 +35,9 @@ type outage struct {
 	unblocked, accountedAt time.Duration
 	undecidability
 	// isEvaluated: the replay keeps blockedBy up to date.
-	isEvaluated        bool
-	isRecheckScheduled bool
+	isEvaluated bool
+	// recheckAt is the time of the latest timer for growing cold load.
+	recheckAt time.Duration
 
 	end        time.Duration
 	restoredBy *trace.Record // nil if the run ended first
@@ -63,7 +64,7 @@ func (r *replay) beginOutages(lost []grid.SegmentIndex, source grid.SourceIndex,
 	if template.countsFrom > r.now {
 		r.setTimer(template.countsFrom, func() {
 			for _, segment := range lost {
-				r.watchers.notifyKey(watchKey{topicSegment, int32(segment)})
+				r.notifySegment(segment)
 			}
 		})
 	}

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 )
@@ -20,6 +22,8 @@ type pathSearch struct {
 	*region
 	// isAllowed, if not nil, is asked about each path whose prefixes it has accepted.
 	isAllowed func() bool
+	// lookahead prolongs every outage, for its cold load.
+	lookahead time.Duration
 	// results is indexed like groups.
 	results        []searchResult
 	unreachedCount int
@@ -75,7 +79,7 @@ func (s *pathSearch) findPaths() {
 			}
 		}
 	}
-	if s.isAbandoned() {
+	if s.isAbandoned() && s.lookahead == 0 {
 		s.summary.SearchesAbandoned++
 	}
 }
@@ -147,7 +151,21 @@ type rejection struct {
 
 // checkPrefix returns why the first length groups of the present path are not within the limits, or nil.
 func (s *pathSearch) checkPrefix(length int) *rejection {
-	return s.checkPrefixAfter(interruption{}, length)
+	if !s.findsUndecidable {
+		return s.checkPrefixAfter(interruption{}, length)
+	}
+	var key []byte
+	for _, index := range s.pathSwitches[:length] {
+		key = binary.AppendVarint(key, int64(index))
+	}
+	rejected, isKnown := s.rejections[string(key)]
+	if isKnown {
+		s.loadFlowCount++
+	} else {
+		rejected = s.checkPrefixAfter(interruption{}, length)
+		s.rejections[string(key)] = rejected
+	}
+	return rejected
 }
 
 // checkPrefixAfter is checkPrefix with the cold load of interrupted.
@@ -169,7 +187,7 @@ func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rej
 	}
 	picked = append(picked, s.closeSwitchesInDoubt(source, positions)...)
 	c := loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true, interruption: interrupted}
-	c.picked = picked
+	c.picked, c.lookahead = picked, s.lookahead
 	// Most paths fail on their own feeder. With no source impedance, its siblings then need not be solved or watched.
 	if !s.hasImpedance(source) {
 		alone := c

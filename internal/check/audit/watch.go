@@ -51,8 +51,9 @@ func newWatchers(model *grid.Model) watchers {
 	}
 }
 
+// subscribe does nothing if s is nil.
 func (w *watchers) subscribe(s *subscription, key watchKey) {
-	if list := w.byKey[key.topic][key.index]; len(list) == 0 || list[len(list)-1] != s {
+	if list := w.byKey[key.topic][key.index]; s != nil && (len(list) == 0 || list[len(list)-1] != s) {
 		w.byKey[key.topic][key.index] = append(list, s)
 	}
 }
@@ -86,9 +87,14 @@ func appendUnique[T comparable](values []T, value T) []T {
 	return append(values, value)
 }
 
-// notifySegment announces a change to the segment or to its load.
+// notifySegment announces a change to the segment that leaves its load as it is.
 func (r *replay) notifySegment(segment grid.SegmentIndex) {
 	r.watchers.notifyKey(watchKey{topicSegment, int32(segment)})
+}
+
+// notifyLoad announces a change to the segment or to its load.
+func (r *replay) notifyLoad(segment grid.SegmentIndex) {
+	r.notifySegment(segment)
 	r.notifyLoadAdded(r.segments[segment].supplier)
 	r.notifyLoadRemoved(r.segments[segment].supplier)
 }
@@ -108,7 +114,7 @@ func (r *replay) notifyLoadRemoved(feeder grid.FeederIndex) {
 
 func (r *replay) notifySwitch(index grid.SwitchIndex) {
 	for _, segment := range r.model.Switches[index].Segments {
-		r.notifySegment(segment)
+		r.notifyLoad(segment)
 	}
 }
 
