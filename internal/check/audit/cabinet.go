@@ -20,6 +20,9 @@ func (r *replay) listErasedTestTimes(index grid.SwitchIndex, target grid.Segment
 		if noUplink := r.timeline.switches[index].noUplink; noUplink.contains(replacedAt) {
 			silentSince = noUplink.getSuffix(replacedAt)[0].start
 		}
+		if silentSince > dead.end || replacedAt+ReplacementWindow < dead.start {
+			continue
+		}
 		for _, t := range r.listUnansweredCloses(index, interval{silentSince, min(replacedAt+ReplacementWindow, dead.end)}) {
 			// An event that the new cabinet has sensed would date the replacement.
 			unchanged := interval{min(replacedAt, t), t}
@@ -39,13 +42,14 @@ func (r *replay) listUnansweredCloses(index grid.SwitchIndex, period interval) (
 			// A plan drops an unanswered close, so one that is first seen with no step may have had this one.
 			return sighting.State != trace.PlanProposed && (len(sightings[0].Steps) == 0 || slices.Contains(sighting.Steps, step))
 		})
-		if first < 0 || slices.ContainsFunc(r.records, func(record trace.Record) bool {
-			return record.Switch == r.model.Switches[index].ID && record.Plan == id && record.Position != trace.Open
-		}) {
+		if first < 0 {
 			continue
 		}
 		start := max(period.start, sightings[first].T)
-		if end := min(period.end, r.findSightingTime(id, trace.PlanApplied, trace.PlanFailed, trace.PlanCancelled)); start <= end {
+		end := min(period.end, r.findSightingTime(id, trace.PlanApplied, trace.PlanFailed, trace.PlanCancelled))
+		if start <= end && !slices.ContainsFunc(r.records, func(record trace.Record) bool {
+			return record.Switch == r.model.Switches[index].ID && record.Plan == id && record.Position != trace.Open
+		}) {
 			times = append(times, start-TripWindow, end-TripWindow)
 		}
 	}

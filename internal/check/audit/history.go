@@ -2,6 +2,7 @@ package audit
 
 import (
 	"sort"
+	"sync"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -13,6 +14,14 @@ import (
 type history struct {
 	model *grid.Model
 	moves [][]*trace.Record
+	// getAnswers returns, for the id of each switch that moves, the queries that gave it a position, in order.
+	getAnswers func() map[string][]answer
+}
+
+// answer is the position that a query gave one switch.
+type answer struct {
+	query    *trace.Record
+	isClosed bool
 }
 
 func buildHistory(model *grid.Model, records []trace.Record) history {
@@ -23,7 +32,25 @@ func buildHistory(model *grid.Model, records []trace.Record) history {
 			h.moves[index] = append(h.moves[index], record)
 		}
 	}
+	h.getAnswers = sync.OnceValue(func() map[string][]answer { return h.indexAnswers(records) })
 	return h
+}
+
+func (h history) indexAnswers(records []trace.Record) map[string][]answer {
+	answers := map[string][]answer{}
+	for index, moves := range h.moves {
+		if len(moves) > 0 {
+			answers[h.model.Switches[index].ID] = nil
+		}
+	}
+	for i := range records {
+		for _, entry := range records[i].Switches {
+			if list, moves := answers[entry.Switch]; moves && entry.Position != trace.Unknown {
+				answers[entry.Switch] = append(list, answer{&records[i], entry.Position == trace.Closed})
+			}
+		}
+	}
+	return answers
 }
 
 func (h history) getPosition(index grid.SwitchIndex, period int) trace.Position {

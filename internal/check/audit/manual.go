@@ -13,6 +13,9 @@ import (
 // relayTime is how long after a query shows a move it counts as reported.
 const relayTime = 500 * time.Millisecond
 
+// recentReportTime is how long after its report a move by hand stays in replay.recentMoves.
+const recentReportTime = time.Minute
+
 // manualMove is a move by hand.
 type manualMove struct {
 	index         grid.SwitchIndex
@@ -28,13 +31,11 @@ func (d *runData) findReportTime(index grid.SwitchIndex, t time.Duration) time.D
 	reportedAt := d.timeline.findContactEnd(index, move.T)
 	// A stale answer can have the same position from before the previous move. It then has a lower version than the opposite one.
 	oppositeVersion := uint64(math.MaxUint64)
-	first := sort.Search(len(d.records), func(i int) bool { return d.records[i].T >= max(previousAt, move.T-2*stalenessLimit) })
-	for i := first; i < len(d.records) && d.records[i].T+relayTime < reportedAt; i++ {
-		query := &d.records[i]
-		entry := slices.IndexFunc(query.Switches, func(entry trace.SwitchPosition) bool { return entry.Switch == move.Switch })
-		switch {
-		case entry < 0 || query.Switches[entry].Position == trace.Unknown:
-		case query.Switches[entry].Position != move.Position:
+	answers, since := d.history.getAnswers()[move.Switch], max(previousAt, move.T-2*stalenessLimit)
+	first := sort.Search(len(answers), func(i int) bool { return answers[i].query.T >= since })
+	for i := first; i < len(answers) && answers[i].query.T+relayTime < reportedAt; i++ {
+		switch query := answers[i].query; {
+		case trace.PositionOf(answers[i].isClosed) != move.Position:
 			oppositeVersion = min(oppositeVersion, query.Version)
 		case query.T >= move.T && (query.SentT-stalenessLimit > previousAt || query.Version > oppositeVersion):
 			return query.T + relayTime
@@ -43,9 +44,21 @@ func (d *runData) findReportTime(index grid.SwitchIndex, t time.Duration) time.D
 	return reportedAt
 }
 
+// addManualMove records a move by hand at time now.
+func (r *replay) addManualMove(index grid.SwitchIndex, isClose bool) *manualMove {
+	move := &manualMove{index, isClose, r.now, min(r.findReportTime(index, r.now), r.findReplacementReportTime(index))}
+	isOld := func(earlier *manualMove) bool { return earlier.reportedAt < r.now-recentReportTime }
+	r.manualMoves, r.recentMoves = append(r.manualMoves, move), append(slices.DeleteFunc(r.recentMoves, isOld), move)
+	return move
+}
+
 // listUnreportedMoves returns the moves by hand that can exempt a close whose lifetime began at admittedAt.
 func (r *replay) listUnreportedMoves(admittedAt time.Duration) (moves []*manualMove) {
-	for _, move := range r.manualMoves {
+	candidates := r.recentMoves
+	if admittedAt < r.now-recentReportTime {
+		candidates = r.manualMoves
+	}
+	for _, move := range candidates {
 		if admittedAt < move.reportedAt {
 			moves = append(moves, move)
 		}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -64,7 +65,7 @@ type operations struct {
 	// sightings lists the records of each plan, by its id.
 	sightings map[string][]*trace.Record
 
-	// restrictions and returns decide which automatic moves were forbidden.
+	// restrictions and returns decide which automatic moves were forbidden. returns is in order of the answers.
 	restrictions []*restriction
 	returns      []returnRequest
 }
@@ -103,6 +104,7 @@ func (t *timeline) addOperations(d *runData) {
 			t.addMode(d, event, o.addSetting(d, index, scenario.ActionSetMode))
 		}
 	}
+	slices.SortFunc(o.returns, func(a, b returnRequest) int { return compareAnswerTimes(&a.write, &b.write) })
 }
 
 func (t *timeline) collectWrites(d *runData) {

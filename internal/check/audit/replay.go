@@ -32,8 +32,9 @@ type replay struct {
 	isSelected                     outageSelector
 	findsUndecidable, skipsRatings bool
 	// isInformed: the replay's search is told every fault, and has no doubt. What it leaves unblocked is avoidable.
-	isInformed  bool
-	manualMoves []*manualMove
+	isInformed bool
+	// manualMoves is in order of time. recentMoves omits some that were reported long ago.
+	manualMoves, recentMoves []*manualMove
 	// operatorRequests lists each switch's operate_switch events that no move has been matched to.
 	operatorRequests map[grid.SwitchIndex][]int
 	// personMoves holds the moves so far that were made by hand or at an operator's request.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -46,16 +47,24 @@ func (r *replay) isCoveredByReturn(index grid.SwitchIndex, record *trace.Record)
 	if (record.Position == trace.Open) != device.NormallyOpen {
 		return false
 	}
-	return slices.ContainsFunc(r.timeline.operations.returns, func(request returnRequest) bool {
+	// Only a request that was answered after the switch's last move can cover it.
+	requests := r.timeline.operations.returns
+	for _, move := range slices.Backward(r.history.listMovesBetween(index, -forever, r.now)) {
+		if !r.isUnreportedByHand(move, r.getAdmissionTime(index, record)) {
+			requests = requests[sort.Search(len(requests), func(i int) bool { return requests[i].answeredAt >= move.T }):]
+			break
+		}
+	}
+	return slices.ContainsFunc(requests, func(request returnRequest) bool {
+		if !request.mayPrecede(commandT) {
+			return false
+		}
 		period := r.history.findPeriod(index, min(request.answeredAt, r.now-1))
-		if !request.mayPrecede(commandT) || r.history.getPosition(index, period) == r.history.getPosition(index, 0) {
+		if r.history.getPosition(index, period) == r.history.getPosition(index, 0) {
 			return false
 		}
 		isOnFeeder := slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool { return r.model.Segments[side].Feeder == request.feeder })
-		return (isOnFeeder || !r.personMoves[r.history.moves[index][period-1]]) &&
-			!slices.ContainsFunc(r.history.listMovesBetween(index, request.answeredAt, r.now), func(move *trace.Record) bool {
-				return !r.isUnreportedByHand(move, r.getAdmissionTime(index, record))
-			})
+		return isOnFeeder || !r.personMoves[r.history.moves[index][period-1]]
 	})
 }
 

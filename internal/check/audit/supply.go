@@ -178,9 +178,7 @@ func (r *replay) handleMove(record *trace.Record) {
 	r.notePossibleReleases()
 	state.isReportedOpen = state.isReportedOpen && !isClose
 	if state.manualMove = nil; record.Cause == trace.CauseManual {
-		reportedAt := min(r.findReportTime(index, r.now), r.findReplacementReportTime(index))
-		state.manualMove = &manualMove{index, isClose, r.now, reportedAt}
-		r.manualMoves = append(r.manualMoves, state.manualMove)
+		state.manualMove = r.addManualMove(index, isClose)
 	}
 	isRequested := record.Cause == trace.CauseCommand && r.matchOperatorMove(index, record)
 	isAutomatic := record.Cause == trace.CauseCommand && !isRequested
