@@ -48,10 +48,7 @@ func (r *replay) checkOpenDuringShots(index grid.SwitchIndex, record *trace.Reco
 	if r.switches[index].shots = nil; record.Cause != trace.CauseCommand && record.Cause != trace.CauseGrant {
 		return
 	}
-	startedAt := record.CommandT
-	if startedAt == 0 {
-		startedAt = r.now - r.model.Switches[index].GetOpenTime(scenario.Milliseconds(r.scenario.Switching.OpenMS))
-	}
+	startedAt := r.getOpenStart(index, record)
 	for _, s := range shots {
 		if startedAt >= s.firstTripAt && startedAt < r.findShotEnd(s) {
 			r.summary.addViolation(CloseOntoFault, r.now, []string{record.Switch, s.reclose.record.Switch},
@@ -60,4 +57,12 @@ func (r *replay) checkOpenDuringShots(index grid.SwitchIndex, record *trace.Reco
 			return
 		}
 	}
+}
+
+// getOpenStart returns when the mechanism began an open by command or grant. With no command_t, that was open_ms earlier.
+func (d *runData) getOpenStart(index grid.SwitchIndex, record *trace.Record) time.Duration {
+	if record.CommandT != 0 {
+		return record.CommandT
+	}
+	return record.T - d.model.Switches[index].GetOpenTime(scenario.Milliseconds(d.scenario.Switching.OpenMS))
 }

@@ -11,12 +11,12 @@ import (
 type outage struct {
 	segment grid.SegmentIndex
 	start   time.Duration
-	trip    *trip // nil unless protection caused it
+	trip    *trip // nil unless protection caused it, or the earlier outage that it continues
 	// sequence is that of trip, or nil. Its outages of one segment give one sample, which counts from firstLossAt.
 	sequence     *sequenceState
 	firstLossAt  time.Duration
 	isSourceLoss bool
-	// isContinued: the same sequence ended the supply that ended this outage.
+	// isContinued: the segment has a later outage in the same sequence.
 	isContinued bool
 	// countsFrom is the time before which no time limit runs.
 	countsFrom time.Duration
@@ -125,7 +125,7 @@ func (o *outage) getRestoreTime() time.Duration {
 	if o.sequence == nil {
 		return o.unblocked
 	}
-	return min(o.end, o.sequence.settledAt) - o.firstLossAt + o.unblocked
+	return min(o.end, max(o.start, o.sequence.settledAt)) - o.firstLossAt + o.unblocked
 }
 
 func (r *replay) finishOutages() {

@@ -61,6 +61,21 @@ func (r *replay) handleReclose(e *episode) {
 	}
 }
 
+// findUndoneReclose returns the outage of segment that a reclose ended, if the open by command or grant
+// in record was under way by then, and so leaves the segment dead after that reclose. Otherwise it returns nil.
+func (r *replay) findUndoneReclose(index grid.SwitchIndex, record *trace.Record, segment grid.SegmentIndex) *outage {
+	episodes := r.segments[segment].episodes
+	if len(episodes) == 0 || record.Cause != trace.CauseCommand && record.Cause != trace.CauseGrant {
+		return nil
+	}
+	supply := episodes[len(episodes)-1]
+	if sequence := r.switches[supply.root].sequence; sequence != nil && isReclose(supply.record) &&
+		r.getOpenStart(index, record) <= supply.record.T {
+		return sequence.outages[segment]
+	}
+	return nil
+}
+
 // checkRatingsAfterReclose checks promise 3 on the reclose e, if another close has changed the load of its source.
 // It does not blame the reclose for load that a close which is exempt from that promise has added.
 func (r *replay) checkRatingsAfterReclose(e *episode) {

@@ -73,6 +73,12 @@ func TestMeasuresOfMomentaryEvent(t *testing.T) {
 	expectNear(t, "restore_s max", s.RestoreS.Max, 3.4)
 	expectNear(t, "restore_from_lockout_s max", s.RestoreFromLockoutS.Max, 2)
 
+	// An open that was under way at the reclose does the same. A later one begins a transfer.
+	s = story{network: reclosingA, script: momentary + "14 open sA3 command_t=11\n16 close sA3"}.audit(t)
+	expectCounts(t, s, 1, 1, 2)
+	expectNear(t, "restore_s max", s.RestoreS.Max, 5.9)
+	expectCounts(t, story{network: reclosingA, script: momentary + "14 open sA3\n16 close sA3"}.audit(t), 0, 1, 2)
+
 	again := "20 fault a3\n20.1 trip cbA\n20.1 fault_cleared a3\n35.5 reclose cbA\n"
 	expectCounts(t, story{network: reclosingA, script: momentary + again}.audit(t), 0, 1, 0)
 	afterReset := "50 fault a3\n50.1 trip cbA\n50.1 fault_cleared a3\n51.5 reclose cbA\n"

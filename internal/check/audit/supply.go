@@ -222,17 +222,20 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hol
 		}
 		return nil
 	}
+	template := outage{hold: h}
+	if undone := r.findUndoneReclose(index, record, lost[0]); undone != nil && h == nil {
+		template.trip, sequence = undone.trip, undone.sequence
+	}
 	loss := r.addEpisode(record, index, lost[0])
 	if record.Cause == trace.CauseProtection {
 		loss.trip = r.recordTrip(loss, sequence)
-		loss.trip.source = source
+		loss.trip.source, template.trip = source, loss.trip
 	}
 	for _, f := range loss.faults {
 		f.loopMisses = nil
 	}
-	template := outage{trip: loss.trip, hold: h, sequence: sequence}
 	if sequence != nil {
-		template.countsFrom = sequence.settledAt
+		template.sequence, template.countsFrom = sequence, sequence.settledAt
 	}
 	r.beginOutages(lost, source, template)
 	r.holdUnorderedLoss(loss)
