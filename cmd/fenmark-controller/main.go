@@ -43,7 +43,8 @@ func main() {
 		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--replicas is %d, expected 1 to %d", config.ReplicaCount, fieldlink.MaxReplicas))
 	}
 	if !(*senseMS >= 0 && *senseMS <= switchio.MaxSenseMS) {
-		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--sense-ms is %g, expected 0 to %d", *senseMS, switchio.MaxSenseMS))
+		exitstatus.ExitOnError(exitstatus.BadInput,
+			fmt.Errorf("--sense-ms is %g, expected 0 to %d", *senseMS, switchio.MaxSenseMS))
 	}
 	config.SenseTime = time.Duration(*senseMS * float64(time.Millisecond))
 	var err error

@@ -30,12 +30,16 @@ func (r *pandapowerReader) readAsymmetricElements() {
 		b, loads := &r.buses[index], phaseLoadsByBus[index]
 		if excess := 3*boundPhaseLoads(loads) - loads[0] - loads[1] - loads[2]; cmplx.Abs(excess) > minExcessKVA {
 			b.load, b.generation = b.load+excess, b.generation+excess
-			r.addNote("assumed: asymmetric load counts as its worst phase on all three, with the excess offset by generation, at buses", b.id)
+			r.addNote(
+				"assumed: asymmetric load counts as its worst phase on all three, with the excess offset by generation, at buses",
+				b.id,
+			)
 		}
 	}
 }
 
-// boundPhaseLoads returns a power whose active part, reactive part and magnitude are each at least those of every phase.
+// boundPhaseLoads returns a power whose active part, reactive part and magnitude are each at least those of every
+// phase.
 func boundPhaseLoads(loads [3]complex128) complex128 {
 	kvar := max(imag(loads[0]), imag(loads[1]), imag(loads[2]))
 	kw := 0.0

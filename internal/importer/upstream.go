@@ -55,7 +55,7 @@ func (f *circuitFlow) getSeriesCurrent(b *branch, voltages []complex128) complex
 // upstreamUse is how the sources load one branch above them.
 type upstreamUse struct {
 	sources []*source
-	// shares holds the fraction of each source's current that the branch carries, and current their sum in the normal state.
+	// shares holds the fraction of each source's current that the branch carries, and current their normal sum.
 	shares  []float64
 	current complex128
 }

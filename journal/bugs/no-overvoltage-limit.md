@@ -11,7 +11,10 @@ Found by a tester (a model), behind a regulator and beside a capacitor. The limi
 Each outcome is solved at both ends of the forecast, with and without the cold load of capacitors. A bus that is already too high is no violation unless the close raises it.
 More than 32 outcomes are refused, so the planner makes such a plan in rounds.
 
-**Limits.** A later trip or open can still raise a voltage, which raises the `overload` alarm. The check is not monotone, so the planner can miss
+**Measured.** 80 generated networks of 5 feeders got five regulators, two capacitors and three faults each. The audit failed 58 runs before, and 2 after. In those two, a trip or
+a transfer's open had taken load off a feeder that is above the maximum in its normal state, and a falling forecast then raised it by up to 0.003 pu more than normal.
+
+**Limits.** A trip, or the open of a transfer, can still raise a voltage, which raises the `overload` alarm. The check is not monotone, so the planner can miss
 closes that keep the limit only together. The load then waits with the cause `limit`.
 
 **Tests.** `TestCloseKeepsTheMaximumVoltage` in `internal/supervisor/limits`, and `TestPickupKeepsTheMaximumVoltage` in `internal/supervisor/execute`.

@@ -17,8 +17,13 @@ func (a *Advisor) findSupplyTag(sw grid.SwitchIndex) *Reason {
 	}
 	tags := a.current.ListSegmentTags(segment)
 	return &Reason{
-		Cause: CauseTagged, NextAction: adviseRelease(tags[0]),
-		Detail: fmt.Sprintf("its supply passes through segment %s, which carries %s", a.model.SegmentID(segment), nameTags(tags)),
+		Cause:      CauseTagged,
+		NextAction: adviseRelease(tags[0]),
+		Detail: fmt.Sprintf(
+			"its supply passes through segment %s, which carries %s",
+			a.model.SegmentID(segment),
+			nameTags(tags),
+		),
 	}
 }
 

@@ -58,11 +58,18 @@ func TestDryRunShowsTheEffectsOfAForecast(t *testing.T) {
 	expectDryRun := func(f *fixture, scale float64, pattern string) {
 		t.Helper()
 		steps := []*fenmarkv1.SetForecastRequest_Step{{Scale: scale}}
-		f.expectEffects(&fenmarkv1.SetForecastRequest{Options: &fenmarkv1.WriteOptions{DryRun: true}, Profile: steps}, pattern)
+		f.expectEffects(
+			&fenmarkv1.SetForecastRequest{Options: &fenmarkv1.WriteOptions{DryRun: true}, Profile: steps},
+			pattern,
+		)
 	}
 	f := startFixture(t, rateBackup(2200))
 	f.playFault("a3")
-	expectDryRun(f, 0.5, `checked at 1 times nominal load, and now at 1\. \(true\) The feeders measure 1 times nominal load, above`)
+	expectDryRun(
+		f,
+		0.5,
+		`checked at 1 times nominal load, and now at 1\. \(true\) The feeders measure 1 times nominal load, above`,
+	)
 	expectDryRun(f, 1.4, `\(true\) With the load that it has picked up, feeder b would carry 280\d kVA`)
 	f.expectOverload("")
 

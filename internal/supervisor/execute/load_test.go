@@ -182,7 +182,9 @@ func TestReliefDropsAGrownLoadOnce(t *testing.T) {
 	f.expectDead("a3 a4")
 	f.expectReliefCount(1)
 	endLoadChange()
-	discard := &fenmarkv1.SetForecastRequest{Profile: []*fenmarkv1.SetForecastRequest_Step{{Scale: 1}}, DiscardMeasuredLoad: true}
+	discard := &fenmarkv1.SetForecastRequest{
+		Profile: []*fenmarkv1.SetForecastRequest_Step{{Scale: 1}}, DiscardMeasuredLoad: true,
+	}
 	f.sendWrite(discard, "")
 	f.advanceTime(5 * time.Minute)
 	f.setForecast(0, 1)

@@ -13,7 +13,10 @@ import (
 func regulateBackup(ratio float64) func(*grid.Network) {
 	return func(network *grid.Network) {
 		network.Buses = append(network.Buses, grid.BusRecord{ID: "b2"})
-		network.Lines = append(network.Lines, grid.LineRecord{ID: "regulator", From: "b1", To: "b2", XOhm: 0.01, Ratio: ratio})
+		network.Lines = append(
+			network.Lines,
+			grid.LineRecord{ID: "regulator", From: "b1", To: "b2", XOhm: 0.01, Ratio: ratio},
+		)
 		changeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b2" })(network)
 		rateBackup(5000)(network)
 	}
@@ -31,10 +34,13 @@ func TestPickupKeepsTheMaximumVoltage(t *testing.T) {
 	f.closeSwitch("ab", "bus a4 would rise to 1.1200 pu")
 }
 
-// cycleByHandUntilOverload moves a switch every 0.6 s, so that its feeder is never steady, until feeder b has a measured overload.
+// cycleByHandUntilOverload moves a switch every 0.6 s, so that its feeder is never steady, until feeder b has a
+// measured overload.
 func (f *fixture) cycleByHandUntilOverload(id string) {
 	for index := range 20 {
-		f.beginEvent(scenario.Event{Type: scenario.ManualSwitch, Switches: []string{id}, Position: []string{"open", "closed"}[index%2]})
+		f.beginEvent(
+			scenario.Event{Type: scenario.ManualSwitch, Switches: []string{id}, Position: []string{"open", "closed"}[index%2]},
+		)
 		f.advanceTime(600 * time.Millisecond)
 		if overload := f.getTerm().Draft.Feeder(f.model.FeederByID["b"]).Overload; overload != nil && !overload.ForecastOnly {
 			return
@@ -65,7 +71,10 @@ func TestOverloadAfterATripAloneIsLogged(t *testing.T) {
 		network.Buses[len(network.Buses)-1].KVAR = 2000
 		changeSwitch("b12", func(record *grid.SwitchRecord) { record.Kind = "recloser" })(network)
 		network.Buses = append(network.Buses, grid.BusRecord{ID: "capacitor"})
-		network.Lines = append(network.Lines, grid.LineRecord{ID: "cable", From: "b1", To: "capacitor", BMicroS: 10_000, RatingA: 73})
+		network.Lines = append(
+			network.Lines,
+			grid.LineRecord{ID: "cable", From: "b1", To: "capacitor", BMicroS: 10_000, RatingA: 73},
+		)
 	})
 	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
 	f.expectOverload("")

@@ -16,7 +16,10 @@ func extendOnlyBackup(network *grid.Network) {
 	network.Buses = append(network.Buses, grid.BusRecord{ID: "b2", KW: 100})
 	network.Switches = append(network.Switches, grid.SwitchRecord{ID: "b12", From: "b1", To: "b2"})
 	changeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b2" })(network)
-	network.Switches = slices.DeleteFunc(network.Switches, func(record grid.SwitchRecord) bool { return record.ID == "ac" })
+	network.Switches = slices.DeleteFunc(
+		network.Switches,
+		func(record grid.SwitchRecord) bool { return record.ID == "ac" },
+	)
 }
 
 func TestPickupWaitsForATagOnItsSupplyPath(t *testing.T) {

@@ -141,7 +141,8 @@ func (c *Checker) checkOutcomes(
 	return Violation{}
 }
 
-// getNormalHighVoltages returns the cached voltages above the maximum on the normal source of segment, in the normal state.
+// getNormalHighVoltages returns the cached voltages above the maximum on the normal source of segment, in the normal
+// state.
 func (c *Checker) getNormalHighVoltages(segment grid.SegmentIndex, scale float64) map[element]float64 {
 	source := c.getSegmentSource(segment)
 	normal, f := c.getNormalExcesses(source, scale), &c.normalFlow

@@ -4,7 +4,10 @@ import "fenmark.example/fenmark/internal/grid"
 
 // ListSupplySegments returns segment and the segments through which closed switches supply it, nearest first
 // and ending with the source's own. It returns nil if closed switches reach no source.
-func (w *Walker) ListSupplySegments(isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex) []grid.SegmentIndex {
+func (w *Walker) ListSupplySegments(
+	isClosed func(grid.SwitchIndex) bool,
+	segment grid.SegmentIndex,
+) []grid.SegmentIndex {
 	path := w.FindSupplyPath(isClosed, segment)
 	if path == nil && w.model.Segments[segment].Source == grid.None {
 		return nil
@@ -35,7 +38,10 @@ func (w *Walker) FindOnSupplyPaths(
 
 // ListSuppliedSegments returns segment and the segments whose supply passes through it.
 // If segment has no supply, those are all that closed switches join to it.
-func (w *Walker) ListSuppliedSegments(isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex) []grid.SegmentIndex {
+func (w *Walker) ListSuppliedSegments(
+	isClosed func(grid.SwitchIndex) bool,
+	segment grid.SegmentIndex,
+) []grid.SegmentIndex {
 	if w.model.Segments[segment].Source == grid.None {
 		path := w.FindSupplyPath(isClosed, segment)
 		return w.WalkClosed(func(sw grid.SwitchIndex) bool {

@@ -74,7 +74,9 @@ func (r *Reviewer) invalidateFeeder(feeder grid.FeederIndex) {
 
 // findLiveFeeder returns the segments that feeder may supply now. It has none if its breaker is open.
 func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
-	return r.walkFeeder(feeder, func(sw grid.SwitchIndex) bool { return r.Draft.MayBeClosed(sw) && !isStuckOpen(r.Term, sw) })
+	return r.walkFeeder(feeder, func(sw grid.SwitchIndex) bool {
+		return r.Draft.MayBeClosed(sw) && !isStuckOpen(r.Term, sw)
+	})
 }
 
 // walkFeeder is findLiveFeeder with the positions of conducts.

@@ -44,7 +44,7 @@ func (r *Reviewer) checkBreakerCurrent(live liveFeeder) {
 	}
 }
 
-// findBreakerOverload returns the feeder's rating if its breaker has sampled a current above it since a local time, or nil.
+// findBreakerOverload returns the feeder's rating if its breaker has measured more since a local time, or nil.
 func (r *Reviewer) findBreakerOverload(index grid.FeederIndex, since time.Duration) *limits.Violation {
 	feeder := &r.Model.Feeders[index]
 	source := &r.Model.Sources[feeder.Source]

@@ -12,7 +12,8 @@ import (
 // While a feeder is being switched, its currents cannot divide the load among the segments, so nothing is measured
 // or relieved. Its limits are still checked, on the positions that have been read back.
 
-// checkSwitchingFeeder logs a limit that a feeder which is not steady breaks now. Only a steady feeder ends an overload.
+// checkSwitchingFeeder logs a limit that a feeder which is not steady breaks now. Only a steady feeder ends an
+// overload.
 func (r *Reviewer) checkSwitchingFeeder(live liveFeeder) {
 	if logged := r.Draft.Feeder(live.feeder).Overload; logged != nil && !logged.ForecastOnly {
 		return
@@ -52,14 +53,20 @@ func (r *Reviewer) fitSwitchingFeeder(view presentView, feeder grid.FeederIndex)
 			view.fitted[segment] = 0
 		}
 	}
-	meters := slices.DeleteFunc(slices.Clone(live.Parents), func(sw grid.SwitchIndex) bool { return !r.hasSample(sw, movedAt) })
+	meters := slices.DeleteFunc(
+		slices.Clone(live.Parents),
+		func(sw grid.SwitchIndex) bool { return !r.hasSample(sw, movedAt) },
+	)
 	view.fitLoads(feeder, live.Component, meters)
 	return slices.Contains(meters, live.Parents[0])
 }
 
 // listSharedViolations returns the limits of a steady feeder that the load of view breaks, together with that of
 // the sharing feeders that are being switched. isMeasured is false if one of those has only its expected load.
-func (r *Reviewer) listSharedViolations(view presentView, feeder grid.FeederIndex) (violations []limits.Violation, isMeasured bool) {
+func (r *Reviewer) listSharedViolations(
+	view presentView,
+	feeder grid.FeederIndex,
+) (violations []limits.Violation, isMeasured bool) {
 	view.isReadBack, view.fitted, isMeasured = true, maps.Clone(view.fitted), true
 	for _, other := range r.listSharingFeeders(feeder) {
 		if live := r.findLiveFeeder(other); len(live.Segments) > 0 && !r.isSteady(live) {

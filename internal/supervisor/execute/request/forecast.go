@@ -51,7 +51,10 @@ func (h *Handler) SetForecast(steps []ForecastStep, discardsMeasuredLoad bool) {
 			if step.After > 0 {
 				from += term.ExpiryMargin
 			}
-			policy.Forecast = append(policy.Forecast, &statepb.ForecastStep{FromMs: uint64(from.Milliseconds()), Scale: step.Scale})
+			policy.Forecast = append(
+				policy.Forecast,
+				&statepb.ForecastStep{FromMs: uint64(from.Milliseconds()), Scale: step.Scale},
+			)
 		}
 	})
 	h.RefreshForecast()
@@ -101,7 +104,12 @@ func (h *Handler) PreviewForecast(steps []ForecastStep, discardsMeasuredLoad boo
 	backups := h.listBackupFeeders()
 	preview.UncheckedCount = max(0, len(backups)-maxPreviewedFeederCount)
 	for _, feeder := range backups[:len(backups)-preview.UncheckedCount] {
-		if violation := h.Limits.Check(view, feeder, view.PeakScale); violation != nil && !slices.Contains(preview.Violations, *violation) {
+		if violation := h.Limits.Check(
+			view,
+			feeder,
+			view.PeakScale,
+		); violation != nil &&
+			!slices.Contains(preview.Violations, *violation) {
 			preview.Violations = append(preview.Violations, *violation)
 		}
 	}

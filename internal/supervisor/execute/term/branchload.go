@@ -52,7 +52,7 @@ func (t *Term) GetSegmentFraction(segment grid.SegmentIndex) float64 {
 	return min(t.GetConfirmedFraction(t.Model.Segments[segment].Feeder), t.getBranchFraction(segment))
 }
 
-// GetSampledScale returns the present scale of segment by this term's last sample, up to the forecast, or 0 with no sample.
+// GetSampledScale returns the present scale of segment by this term's last sample, up to the forecast, or 0.
 func (t *Term) GetSampledScale(segment grid.SegmentIndex) float64 {
 	return t.computeFraction(t.branchSamples[segment]) * t.GetPresentScale()
 }

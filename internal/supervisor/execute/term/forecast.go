@@ -22,7 +22,7 @@ type forecastCache struct {
 	nearScale float64
 }
 
-// RefreshForecast follows a new forecast, the start of a step or a new confirmed scale, and then has every feeder reviewed.
+// RefreshForecast follows a new forecast, step or confirmed scale, and then has every feeder reviewed.
 // Log time never runs ahead, so no step is dropped early.
 func (t *Term) RefreshForecast() {
 	defer t.refreshNearScale()
