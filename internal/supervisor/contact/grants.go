@@ -2,15 +2,17 @@ package contact
 
 import (
 	"math"
+	"slices"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // maxGrantPeers bounds one side of a grant, so that a grant fits in a datagram.
-// The supervisor alone isolates a segment with more boundary switches.
+// The supervisor alone isolates a zone with more boundary switches.
 const maxGrantPeers = 20
 
 // GetGrantVersion returns the version of the grant that the controller of sw should hold.
@@ -127,35 +129,34 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	return grant
 }
 
+// buildGrantSide returns the grant of sw for the zone on one side, or nil if that zone's controllers cannot locate a
+// fault in it. A zone that is partly live yields no evidence, since only a dead side reports a loss of voltage.
 func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.GrantSide {
-	segment := m.Model.Switches[sw].Segments[side]
-	boundary := m.Model.Segments[segment].Switches
-	if m.Model.Segments[segment].Source != grid.None || len(boundary) > maxGrantPeers+1 || m.Model.Switches[sw].Across(segment) == segment {
+	z := zone.Find(m.Model, m.Committed.IsClosed, m.Model.Switches[sw].Segments[side])
+	hasBadIndicator := func(t zone.Terminal) bool { return m.Committed.Switch(t.Switch).IndicatorBad }
+	headsFeeder := func(joint grid.SwitchIndex) bool { return m.Model.Switches[joint].Heads != grid.None }
+	if !slices.Contains(z.Boundary, zone.Terminal{Switch: sw, Side: side}) || len(z.Boundary) > maxGrantPeers+1 ||
+		slices.ContainsFunc(z.Boundary, hasBadIndicator) || slices.ContainsFunc(z.Joints, headsFeeder) {
 		return nil
 	}
 	grant := &fieldpb.GrantSide{
-		Segment: m.getGrantSegment(segment),
+		Segment: m.getZoneID(z.Boundary),
 		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw) && !m.MayHaveLostTag(m.Committed, sw),
 	}
-	for _, peer := range boundary {
-		device := &m.Model.Switches[peer]
-		switch {
-		case device.Across(segment) == segment || !device.Remote && device.NormallyOpen && !m.Committed.IsClosed(peer):
-		case !device.Remote || m.Committed.Switch(peer).IndicatorBad:
-			return nil
-		case peer != sw:
-			grant.Peers = append(grant.Peers, m.Field.GetPeer(sw, peer))
+	for _, peer := range z.Boundary {
+		if peer.Switch != sw {
+			grant.Peers = append(grant.Peers, m.Field.GetPeer(sw, peer.Switch))
 		}
 	}
 	return grant
 }
 
-// getGrantSegment names a segment by its lowest terminal, counted from 1. Unlike an
+// getZoneID names a zone by the lowest terminal of its boundary, counted from 1. Unlike an
 // index, that survives a change of the model, so old and new grants still agree.
-func (m *Manager) getGrantSegment(segment grid.SegmentIndex) uint32 {
+func (m *Manager) getZoneID(boundary []zone.Terminal) uint32 {
 	lowest := math.MaxInt32
-	for _, sw := range m.Model.Segments[segment].Switches {
-		lowest = min(lowest, 2*m.Model.GetAddress(sw)+int(m.Model.Switches[sw].SideOf(segment)))
+	for _, terminal := range boundary {
+		lowest = min(lowest, 2*m.Model.GetAddress(terminal.Switch)+int(terminal.Side))
 	}
 	return uint32(lowest) + 1
 }

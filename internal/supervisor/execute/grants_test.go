@@ -1,6 +1,8 @@
 package execute_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +63,33 @@ func TestSilentControllerIsNotGranted(t *testing.T) {
 	restoreRadio()
 	f.advanceTime(settleTime)
 	f.expectLocalIsolation()
+}
+
+func TestControllersIsolateAZoneWithFusesAndManualSwitches(t *testing.T) {
+	for name, c := range map[string]struct {
+		switches, steps, faultBus, expected string
+	}{
+		"fused lateral":       {"a1-a2:remote a2-a3:remote a2-a4:fuse", "wait - 1s", "a2", "a1-a2 a2-a3"},
+		"manual switch":       {"a1-a2:remote a2-a3:manual a3-a4:remote", "wait - 1s", "a3", "a1-a2 a3-a4"},
+		"marked open":         {"a1-a2:remote a2-a3:manual a3-a4:remote", "open a2-a3", "a2", "a1-a2"},
+		"fault beyond a zone": {"a1-a2:remote a2-a3:manual a3-a4:remote", "wait - 1s", "a4", "a3-a4"},
+		"blown fuse":          {"a1-a2:remote a2-a3:fuse a3-a4:remote", "wait - 1s", "a3", ""},
+		"marked tie": {
+			"a1-a2:remote a2-a3:remote b1-b2:remote a3-b2:manual-tie", "open a2-a3, close a3-b2", "a3", "b1-b2",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startAfterCrewSteps(t, c.switches+" | true | "+c.steps+", wait - 15s")
+			p.playFault(c.faultBus)
+			var opened []string
+			for _, record := range p.records {
+				if isGrantOpen(record) {
+					opened = append(opened, record.Switch)
+				}
+			}
+			slices.Sort(opened)
+			expectEqual(t, "the switches that opened under a grant", strings.Join(opened, " "), c.expected)
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/contact"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -17,6 +18,7 @@ const (
 
 // Resume takes in what arrived before the term, and marks what the previous leader may have left unfinished.
 func (o *Observer) Resume() {
+	o.replaceSegmentGrants()
 	if o.Draft.Policy().Restored {
 		o.recordRestore()
 	} else if o.UnprovedElection {
@@ -63,4 +65,13 @@ func (o *Observer) examineInherited(count int) {
 		}
 	}
 	o.inherited = o.inherited[count:]
+}
+
+// replaceSegmentGrants raises the version of the grants from format 3, which gave none for a zone of several segments.
+func (o *Observer) replaceSegmentGrants() {
+	if !o.Draft.Policy().GrantsCoverZones && slices.ContainsFunc(o.Model.Switches, func(s grid.Switch) bool { return !s.Remote }) {
+		o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+			policy.GrantsCoverZones, policy.GrantVersion = true, o.Draft.Version
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // IsDeadSwitch reports that both sides of sw are dead.
@@ -78,11 +79,13 @@ func (t *Term) IsUnderWay(sw grid.SwitchIndex) bool {
 	return t.Draft.Switch(sw).Pending != nil && t.Now < t.GetSettledTime(sw)
 }
 
-// ReissueGrants raises the grant version of the feeders at sw. Their controllers are sent the new grants when that commits.
+// ReissueGrants raises the grant version of the feeders of the zones at sw. Their controllers are sent the new grants when that commits.
 func (t *Term) ReissueGrants(sw grid.SwitchIndex) {
-	for _, segment := range t.Model.Switches[sw].Segments {
-		if feeder := t.Model.Segments[segment].Feeder; feeder != grid.None {
-			t.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = t.Draft.Version })
+	for _, side := range t.Model.Switches[sw].Segments {
+		for _, segment := range zone.Find(t.Model, t.Draft.IsClosed, side).Segments {
+			if feeder := t.Model.Segments[segment].Feeder; t.Draft.Feeder(feeder).GrantVersion != t.Draft.Version {
+				t.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = t.Draft.Version })
+			}
 		}
 	}
 }
