@@ -14,7 +14,7 @@ func init() {
 }
 
 type outagesCommand struct {
-	List           listOutagesCommand    `cmd:"" default:"withargs" help:"Print each dead segment and why it is dead."`
+	List           listOutagesCommand    `cmd:"" default:"withargs" help:"Print each segment that is dead or may be, and why."`
 	Repair         repairCommand         `cmd:"" help:"Report that a segment holds no fault any more."`
 	Probe          probeCommand          `cmd:"" help:"Line-test an isolated segment once, in case its fault was temporary."`
 	ReleaseHold    releaseHoldCommand    `cmd:"" help:"Hand held segments back to automatic restoration."`
@@ -36,7 +36,7 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 				printRow(table, "", "", "", "", "", "", tie)
 			}
 			switch {
-			case segment.Cause == advice.CausePossibleTrip: // Its detail says so.
+			case segment.DeadSinceUnixMs == 0: // Its detail says that it may be live.
 			case segment.MayBeLive:
 				printRow(table, "", "", "", "", "", "", "warning: it "+advice.UnsensedSupplyWarning)
 			case segment.Unknown:
@@ -48,6 +48,12 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 			if segment.NextAction != nil {
 				printRow(table, "", "", "", "", "", "", formatNextAction(segment.NextAction))
 			}
+		}
+		for _, incident := range response.LateralIncidents {
+			customers := fmt.Sprintf("%d-%d", incident.MinCustomers, incident.MaxCustomers)
+			printRow(table, fmt.Sprint("incident ", incident.Id), incident.Feeder, "", customers, formatTime(incident.SinceUnixMs),
+				advice.CausePossibleTrip, incident.Text)
+			printRow(table, "", "", "", "", "", "", formatNextAction(incident.NextAction))
 		}
 	})
 }

@@ -88,6 +88,17 @@ func (s surveyor) addUnprovedAlarms() {
 	}
 }
 
+// addLateralAlarms raises one alarm for each lateral incident whose fuse is still sought.
+func (s surveyor) addLateralAlarms() {
+	for _, incident := range s.advisor.ListLateralIncidents() {
+		s.addAlarm(s.model.FeederByID[incident.Feeder], &fenmarkv1.Alarm{
+			Id: fmt.Sprint("lateral/", incident.Id), Priority: medium, Kind: advice.CausePossibleTrip, Incident: incident.Id,
+			Switch: incident.Candidates[0].Switch, SinceUnixMs: incident.SinceUnixMs, Text: incident.Text,
+			NextAction: incident.NextAction, LateralIncident: incident,
+		})
+	}
+}
+
 func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
 	device, record := &s.model.Switches[sw], s.current.Switch(sw)
 	if record.Stuck {
@@ -101,14 +112,6 @@ func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
 			Id: "disk/" + device.ID, Priority: medium, Kind: "controller_disk", Switch: device.ID,
 			Text: "The controller of " + device.ID + " cannot write its state to disk, so it refuses every close", NextAction: s.advisor.AdviseOnFailedDisk(sw),
 		})
-	}
-	if record.MayHaveTripped {
-		behind, reason := s.advisor.ExplainPossibleTrip(sw)
-		text := "Possible outage: " + reason.Detail
-		if len(behind) > 0 {
-			text += ", which supplies " + s.advisor.NameSegments(behind)
-		}
-		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{Id: "trip/" + device.ID, Priority: high, Kind: reason.Cause, Switch: device.ID, Text: text, NextAction: reason.NextAction})
 	}
 	// Automation never closes a switch with no controller, so its hold changes nothing.
 	if record.Held && device.Remote {

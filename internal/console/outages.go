@@ -114,7 +114,7 @@ func (s surveyor) groupDeadSegments() (rows []*outageRow) {
 		key := rowKey{s.model.Segments[segment].Feeder, s.current.Segment(segment).Incident, reason.Detail}
 		row := healthyRows[key]
 		index := slices.IndexFunc(reason.Faults, func(faulted grid.SegmentIndex) bool { return s.model.Segments[faulted].Feeder == key.feeder })
-		if index >= 0 && reason.Cause == plan.CauseNoPath {
+		if index >= 0 && (reason.Cause == plan.CauseNoPath || reason.HasNoOtherSupply) {
 			row = faultRows[reason.Faults[index]]
 		} else if row == nil {
 			row = &outageRow{reason: reason}

@@ -125,6 +125,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.addDangerAlarms()
 	s.addOrderAlarms()
 	s.addRemovedControllerAlarms()
+	s.addLateralAlarms()
 	s.addUnprovedAlarms()
 	s.addRadioAlarms()
 	s.addLineTestAlarms()
@@ -208,12 +209,11 @@ func (s surveyor) surveySettings() {
 	}
 }
 
-// countUnknownCustomers adds the live segments whose voltage no controller reports.
+// countUnknownCustomers adds the segments that count as live, and whose supply is unknown.
 func (s surveyor) countUnknownCustomers() {
-	for _, index := range s.advisor.ListUnobserved(s.links.listSilent()) {
-		if segment := &s.model.Segments[index]; !s.current.IsDead(index) {
-			s.overview.CustomersUnknown += int32(segment.Customers)
-			s.updateSummaries(segment.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.CustomersUnknown += int32(segment.Customers) })
-		}
+	for _, index := range s.advisor.Supply.ListPossiblyDead(s.links.listSilent()) {
+		segment := &s.model.Segments[index]
+		s.overview.CustomersUnknown += int32(segment.Customers)
+		s.updateSummaries(segment.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.CustomersUnknown += int32(segment.Customers) })
 	}
 }

@@ -50,7 +50,9 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 	addIncident(entry, model, 3, statepb.Segment{Held: true})
 	addIncident(entry, model, 4, statepb.Segment{Condition: statepb.Condition_CONDITION_SUSPECT})
 	entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(model.Feeders[4].Breaker), Closed: true, Stuck: true})
-	entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(model.Feeders[5].Breaker), Closed: true, MayHaveTripped: true})
+	entry.LateralIncidents = []*statepb.LateralIncident{{Id: 20, BeforeMs: 1, Candidates: []*statepb.LateralIncident_Candidate{
+		{Switch: int32(model.Feeders[5].Breaker), Segments: []int32{int32(model.Feeders[5].Segments[0])}},
+	}}}
 	for id := range uint64(2) {
 		entry.Plans = append(entry.Plans, &statepb.Plan{
 			Id: 10 + id, Version: 1, Purpose: statepb.Purpose_PURPOSE_RELIEF, State: statepb.PlanState_PLAN_STATE_APPLIED, CreatedWallMs: now.UnixMilli(), Steps: []*statepb.Step{{}},

@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/supply"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -117,6 +118,10 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	}
 	if described.Tagged && record.Dead {
 		described.Unknown = !s.isProvedDead(now, advisor, index)
+	}
+	if described.Supply = advisor.Supply.GetSupply(index).Supply; described.Supply == supply.Unknown && !record.Dead {
+		reason := advisor.ExplainUnknown(index)
+		described.Unknown, described.Cause, described.Detail, described.NextAction = true, reason.Cause, reason.Detail, reason.NextAction
 	}
 	if record.Dead {
 		reason := s.explainSegment(now, advisor, index)

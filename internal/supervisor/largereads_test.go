@@ -11,6 +11,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -91,7 +92,11 @@ func TestPossibleOutagesAreSelectedByBusAndCountAsRows(t *testing.T) {
 	s := newDeadSupervisor(t, feederCount)
 	var entry statepb.Entry
 	for _, feeder := range s.Committed.Model.Feeders {
-		entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(feeder.Breaker), Closed: true, MayHaveTripped: true})
+		entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(feeder.Breaker), Closed: true})
+		entry.LateralIncidents = append(entry.LateralIncidents, &statepb.LateralIncident{
+			Id: uint64(feeder.Breaker) + 1, BeforeMs: 1,
+			Candidates: []*state.Candidate{{Switch: int32(feeder.Breaker), Segments: state.ConvertIndexes[int32](feeder.Segments)}},
+		})
 		for _, segment := range feeder.Segments {
 			entry.Segments = append(entry.Segments, &statepb.Segment{Index: int32(segment)})
 		}
@@ -99,7 +104,7 @@ func TestPossibleOutagesAreSelectedByBusAndCountAsRows(t *testing.T) {
 	s.Committed.Apply(0, &entry)
 	s.Lead(0, 1, false)
 	request := &fenmarkv1.ListOutagesRequest{Buses: []string{"b3-2", "b7-0"}}
-	if list, _ := s.ListOutages(0, &OutageQuery{Request: request}); len(list.Segments) != 2 || list.Segments[0].Id != "b3-2" || list.Segments[1].Id != "b7-0" {
+	if list, _ := s.ListOutages(time.Minute, &OutageQuery{Request: request}); len(list.Segments) != 2 || list.Segments[0].Id != "b3-2" || list.Segments[1].Id != "b7-0" {
 		t.Errorf("the rows are %v, expected those of %v", list.Segments, request.Buses)
 	}
 	if rowCount := s.EstimateRowCount(request); rowCount < feederCount*rowsPerOutage {

@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/supply"
 )
 
 func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
@@ -91,7 +92,7 @@ func (s *Supervisor) PrepareOutages(now time.Duration, query *OutageQuery, maxAr
 	return maxAreaCount
 }
 
-// ListOutages returns the dead segments with their reasons. Only the leader can.
+// ListOutages returns the segments that may be dead, with their reasons. Only the leader can.
 func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmarkv1.ListOutagesResponse, *fenmarkv1.Refusal) {
 	draft, request, validAt := s.Leader.Draft(), query.Request, now
 	if query.leader == s.Leader {
@@ -111,7 +112,10 @@ func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmar
 		}
 		response.Segments = append(response.Segments, row)
 	}
-	response.Segments = append(response.Segments, listPossibleOutages(draft, advisor, request.GetBuses())...)
+	response.Segments = append(response.Segments, s.listPossibleOutages(now, advisor, request.GetBuses())...)
+	if len(request.GetBuses()) == 0 {
+		response.LateralIncidents = advisor.ListLateralIncidents()
+	}
 	return response, nil
 }
 
@@ -122,25 +126,35 @@ func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.
 		Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
 		DeadSinceUnixMs: state.GetOutageStartMS(record), Incident: state.GetIncident(record), Held: record.Held, Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
 		Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction, MayBeLive: advisor.HasUnsensedSupply(index),
+		Supply: advisor.Supply.GetSupply(index).Supply,
 	}
 }
 
-// listPossibleOutages returns the segments that count as live behind a switch that may have tripped: those of buses, or with no buses, all.
-func listPossibleOutages(current *state.State, advisor *advice.Advisor, buses []string) (outages []*fenmarkv1.DeadSegment) {
-	isListed, isRequested := map[grid.SegmentIndex]bool{}, map[grid.SegmentIndex]bool{}
+// listPossibleOutages returns the segments that count as live, and whose supply is unknown: those of buses, or with no buses, all.
+func (s *Supervisor) listPossibleOutages(now time.Duration, advisor *advice.Advisor, buses []string) (outages []*fenmarkv1.DeadSegment) {
+	draft := s.Leader.Draft()
+	var segments []grid.SegmentIndex
 	for _, bus := range buses {
-		isRequested[current.Model.GetSegmentOfBus(bus)] = true
+		if segment := draft.Model.GetSegmentOfBus(bus); !draft.IsDead(segment) && advisor.Supply.GetSupply(segment).Supply == supply.Unknown {
+			segments = append(segments, segment)
+		}
 	}
-	for _, sw := range current.ListPossibleTrips() {
-		behind, reason := advisor.ExplainPossibleTrip(sw)
-		for _, index := range behind {
-			if segment := &current.Model.Segments[index]; !isListed[index] && (len(buses) == 0 || isRequested[index]) {
-				isListed[index], outages = true, append(outages, &fenmarkv1.DeadSegment{
-					Id: current.Model.SegmentID(index), Feeder: GetFeederID(current.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
-					Unknown: true, MayBeLive: true, Cause: reason.Cause, Detail: "it may be dead or live: " + reason.Detail, NextAction: reason.NextAction,
-				})
+	if slices.Sort(segments); len(buses) == 0 {
+		var silent []grid.SwitchIndex
+		for sw := range grid.SwitchIndex(len(draft.Model.Switches)) {
+			if draft.Model.Switches[sw].Remote && s.isSilent(now, sw) {
+				silent = append(silent, sw)
 			}
 		}
+		segments = advisor.Supply.ListPossiblyDead(silent)
+	}
+	for _, index := range slices.Compact(segments) {
+		segment, reason := &draft.Model.Segments[index], advisor.ExplainUnknown(index)
+		outages = append(outages, &fenmarkv1.DeadSegment{
+			Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
+			Supply: supply.Unknown, Unknown: true, MayBeLive: true,
+			Cause: reason.Cause, Detail: "it may be dead or live: " + reason.Detail, NextAction: reason.NextAction,
+		})
 	}
 	return outages
 }

@@ -145,3 +145,20 @@ func TestLayoutAgreesWithOpeningEachFuse(t *testing.T) {
 func sortSegments(segments []grid.SegmentIndex) []grid.SegmentIndex {
 	return slices.Sorted(slices.Values(segments))
 }
+
+func TestOrdinaryLateralsHaveNoControllerAndNoTie(t *testing.T) {
+	model := buildModel(t, "manual a b", "fuse b c", "manual c d", "fuse d e", "fuse a f", "remote f g", "fuse f h",
+		"fuse a i", "manual i j", "manual-tie j g")
+	index, getSegment := zone.IndexLaterals(model), model.GetSegmentOfBus
+	for anchor, expected := range map[string]string{"a": "", "b": "c d e", "f": "h", "i": "", "c": ""} {
+		assertSegments(t, model, "ListSegments of "+anchor, index.ListSegments(getSegment(anchor)), expected)
+	}
+	for bus, expected := range map[string]string{"a": "cb a-b a-f a-i", "b": "a-b", "d": "", "f": "a-f f-g"} {
+		assertSwitches(t, model, "ListOuterSwitches of "+bus, index.ListOuterSwitches(model, getSegment(bus)), expected)
+	}
+	anchors := []grid.SegmentIndex{index.GetAnchor(getSegment("e")), index.GetAnchor(getSegment("j"))}
+	assertSegments(t, model, "the anchors of e and j", anchors, "b j")
+	var path []grid.SwitchIndex
+	index.HasSwitchAbove(model, getSegment("e"), func(sw grid.SwitchIndex) bool { path = append(path, sw); return false })
+	assertSwitches(t, model, "the switches above e", path, "d-e c-d b-c")
+}

@@ -14,6 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/supply"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 	"fenmark.example/fenmark/internal/wording"
 )
@@ -38,6 +39,7 @@ type Advisor struct {
 	isSilent func(grid.SwitchIndex) bool
 	// Admission is nil except at the leader.
 	Admission Admission
+	Supply    *supply.View
 
 	// These caches keep the cost of explaining every dead segment linear.
 	restoringPlans map[grid.SegmentIndex]*statepb.Plan
@@ -51,6 +53,7 @@ type Advisor struct {
 // New returns an Advisor. isSilent is called only for switches that have a controller.
 func New(current *state.State, walker *topology.Walker, isSilent func(grid.SwitchIndex) bool) *Advisor {
 	return &Advisor{
+		Supply:  supply.NewView(current, walker, isSilent),
 		current: current, model: current.Model, walker: walker, isSilent: isSilent, faults: map[grid.SegmentIndex][]grid.SegmentIndex{},
 		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{}, regionReasons: map[grid.SegmentIndex]*Reason{},
 		closeConflicts: map[grid.SourceIndex]map[grid.SwitchIndex]error{}, sourceDigests: map[grid.SourceIndex]uint64{},
@@ -61,6 +64,7 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 func (a *Advisor) MarkSilent(sw grid.SwitchIndex) {
 	isSilent := a.isSilent
 	a.isSilent = func(other grid.SwitchIndex) bool { return other == sw || isSilent(other) }
+	a.Supply = supply.NewView(a.current, a.walker, a.isSilent)
 }
 
 // Reason says why a segment is dead, or why a switch cannot be used.
@@ -73,6 +77,8 @@ type Reason struct {
 	NextAction   *fenmarkv1.NextAction
 	// Faults holds the faulted segments whose repair the segment waits for.
 	Faults []grid.SegmentIndex
+	// HasNoOtherSupply means that no open of a switch could restore the segment before its obstacle ends.
+	HasNoOtherSupply bool
 	// NeedsLeader means that the leader may know a cause that the log does not show. See CompleteReason.
 	NeedsLeader bool
 	// NeedsAdmission means that only the leader's NextAction can advise the close by hand that the log allows.
@@ -173,19 +179,6 @@ func (a *Advisor) IsObserved(segment grid.SegmentIndex, isReporting func(grid.Sw
 		return slices.ContainsFunc(a.model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote && isReporting(sw) })
 	}
 	return hasReport(segment) || slices.ContainsFunc(a.findZone(segment), hasReport)
-}
-
-// ListUnobserved returns the segments whose voltage only the given silent controllers sense.
-func (a *Advisor) ListUnobserved(silent []grid.SwitchIndex) []grid.SegmentIndex {
-	var unobserved []grid.SegmentIndex
-	for _, sw := range silent {
-		for _, side := range a.model.Switches[sw].Segments {
-			if !a.IsObserved(side, a.isReporting) {
-				unobserved = append(unobserved, side)
-			}
-		}
-	}
-	return a.findZone(unobserved...)
 }
 
 func (a *Advisor) isReporting(sw grid.SwitchIndex) bool { return !a.isSilent(sw) }

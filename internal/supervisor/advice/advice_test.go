@@ -72,7 +72,7 @@ func TestExplainSegment(t *testing.T) {
 		{"", "b", "||KIND_UNSPECIFIED"},
 		{"", "a", "faulted|the indications place a fault in it|KIND_PLACE_TAG"},
 		{"a:tagged", "a", "faulted|the indications place a fault in it|KIND_UNSPECIFIED"}, // The tag is not confirmed.
-		{"", "lateral", "inseparable|joined to the fault in a by fuse, which cannot be opened: it has no controller|KIND_MARK_OPEN"},
+		{"", "lateral", "inseparable|joined to the fault in a, and no other supply can reach it|KIND_PLACE_TAG"},
 		{"s1:closed s1:stuck", "b", "inseparable|joined to the fault in a by s1, which cannot be opened: its mechanism is stuck|KIND_MARK_FIXED"},
 		{"tie:closing", "b", "restoring|plan 9 is restoring supply|KIND_UNSPECIFIED"},
 		{"tie:closing closing:stopped", "b", "closing_stopped|automatic closing is stopped|KIND_RESUME_CLOSING"},

@@ -37,6 +37,9 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 	if reason := a.findOwnObstacle(segment); reason != nil {
 		return *reason
 	}
+	if fuse := a.findBlownFuse(segment); fuse != grid.None {
+		return a.explainCandidate(fuse)
+	}
 	restoring := a.FindRestoringPlan(segment)
 	var reason Reason
 	switch {
@@ -69,7 +72,7 @@ var leaderAdvice = map[string]string{
 	"fault_zone":           "Have a crew patrol the zone, then report each of its segments repaired.",
 	"unheard":              "Check the radio links of the switches around it.",
 	"switch_in_doubt":      "Check the radio links of the switches around it.",
-	"position_unknown":     "Have a crew inspect the fuses and manual switches on its supply path, then record each position.",
+	CausePositionUnknown:   "Have a crew inspect the fuses and manual switches on its supply path, then record each position.",
 	causeRefused:           "Remove what the refusal names; the close is then tried again.",
 }
 
@@ -96,6 +99,8 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 	reason.NextAction = Advise("%s", cmp.Or(leaderAdvice[answer.Cause], leaderAdvice[CauseRestoring]))
 	if NeedsLineTest(answer.Cause) {
 		reason.Detail, reason.NextAction = a.explainUntested(segment, answer.Detail)
+	} else if answer.Cause == CausePositionUnknown {
+		reason.NextAction = a.adviseInspection(segment)
 	} else if needsPatrol(answer.Cause) {
 		reason.NextAction.Kind, reason.NextAction.Bus = fenmarkv1.NextAction_KIND_REPORT_REPAIR, a.model.SegmentID(segment)
 		reason.NextAction.Id = a.current.Segment(segment).Incident
@@ -173,14 +178,33 @@ func (a *Advisor) findJoinObstacle(segment grid.SegmentIndex) *Reason {
 		member, sw := joined.Segments[i], joined.Parents[i]
 		parent := a.model.Switches[sw].Across(member)
 		if a.joinReasons[member] = a.joinReasons[parent]; a.mustStayDead(parent) {
-			obstacle := a.findPlanObstacle(sw, false)
-			a.joinReasons[member] = &Reason{
-				Cause: plan.CauseInseparable, NextAction: obstacle.NextAction, Faults: a.selectFaulted(parent), NeedsLeader: true,
-				Detail: fmt.Sprintf("joined to %s by %s, which cannot be opened: %s", a.nameBarrier(parent), a.model.Switches[sw].ID, obstacle.Detail),
-			}
+			a.joinReasons[member] = a.explainJoin(parent, sw)
 		}
 	}
 	return a.joinReasons[segment]
+}
+
+// explainJoin returns the Reason of the segments that sw, which no plan can open, joins to barrier.
+func (a *Advisor) explainJoin(barrier grid.SegmentIndex, sw grid.SwitchIndex) *Reason {
+	reason := &Reason{Cause: plan.CauseInseparable, Faults: a.selectFaulted(barrier)}
+	if !a.model.Switches[sw].Remote && !a.hasSupplyBeyond(barrier, sw) {
+		reason.HasNoOtherSupply, reason.NextAction = true, a.findOwnObstacle(barrier).NextAction
+		reason.Detail = fmt.Sprintf("joined to %s, and no other supply can reach it", a.nameBarrier(barrier))
+		return reason
+	}
+	obstacle := a.findPlanObstacle(sw, false)
+	reason.NextAction, reason.NeedsLeader = obstacle.NextAction, true
+	reason.Detail = fmt.Sprintf("joined to %s by %s, which cannot be opened: %s", a.nameBarrier(barrier), a.model.Switches[sw].ID, obstacle.Detail)
+	return reason
+}
+
+// hasSupplyBeyond reports that switching could join the far side of sw to a live segment, past nothing that must stay dead.
+func (a *Advisor) hasSupplyBeyond(barrier grid.SegmentIndex, sw grid.SwitchIndex) (hasSupply bool) {
+	a.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		hasSupply = hasSupply || other != sw && !a.current.IsDead(far)
+		return other != sw && !hasSupply && !a.mustStayDead(far)
+	}, a.model.Switches[sw].Across(barrier))
+	return hasSupply
 }
 
 // nameBarrier names a dead segment through which no supply may pass.

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/supply"
 )
 
 // Danger is a state that only a person can cause, and that endangers a crew or equipment.
@@ -29,11 +30,7 @@ const UnsensedSupplyWarning = "is joined to a source, and may be LIVE"
 // HasUnsensedSupply reports a segment that is logged as dead although closed switches join it to a source, and that no controller of its own senses.
 // A suspect and the segments behind it stay so after a close by hand, since a closed mark proves no repair.
 func (a *Advisor) HasUnsensedSupply(segment grid.SegmentIndex) bool {
-	return a.current.IsDead(segment) && !a.hasReportingSensor(segment) && a.MayBeLive(segment)
-}
-
-func (a *Advisor) hasReportingSensor(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(a.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote && a.isReporting(sw) })
+	return a.current.IsDead(segment) && a.Supply.GetSupply(segment).Doubt == supply.JoinedToSource
 }
 
 // MayGainSupply reports a segment that switches which are closed or in doubt join to a source.

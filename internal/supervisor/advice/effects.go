@@ -157,7 +157,7 @@ func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects)
 	for _, segment := range segments {
 		left = append(left, a.FindFault(segment)...)
 		switch {
-		case !a.current.IsDead(segment) && a.isBehindPossibleTrip(segment):
+		case !a.current.IsDead(segment) && a.isBehindCandidate(segment):
 			uncertain = append(uncertain, segment)
 		case !a.current.IsDead(segment):
 			live = append(live, segment)

@@ -68,6 +68,9 @@ func (a *Advisor) ListFaults() (faults [][]grid.SegmentIndex) {
 
 // AdviseRepair returns the next step of the work on a fault.
 func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction {
+	if fuse := a.findBlownFuse(fault[0]); fuse != grid.None { // By the recorded positions, the fault is still connected.
+		return a.explainCandidate(fuse).NextAction
+	}
 	for _, segment := range fault {
 		if !a.current.IsSegmentTagged(segment) {
 			return a.adviseOnSegment(fenmarkv1.NextAction_KIND_PLACE_TAG, segment, "Tag %s, then send a crew.")

@@ -52,8 +52,8 @@ func (a *Advisor) adviseBeforeManualClose(sw grid.SwitchIndex, start grid.Segmen
 		obstacle := a.findSupplyTag(sw)
 		obstacle.NextAction.Text = fmt.Sprintf("Do NOT close %s yet: %s. %s", id, obstacle.Detail, obstacle.NextAction.Text)
 		return obstacle.NextAction
-	case a.isBehindPossibleTrip(supply):
-		_, reason := a.ExplainPossibleTrip(a.findPossibleTrip(supply))
+	case a.isBehindCandidate(supply):
+		reason := a.explainCandidate(a.findCandidateAbove(supply))
 		reason.NextAction.Text = fmt.Sprintf("Do NOT close %s yet: %s may be dead and hold a fault. %s", id, a.model.SegmentID(supply), reason.NextAction.Text)
 		return reason.NextAction
 	case len(opens) > 0:
@@ -99,8 +99,8 @@ func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex
 func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 	id := a.model.Switches[sw].ID
 	switch {
-	case !closing && !a.current.IsClosed(sw) && !a.current.Switch(sw).Held && a.current.Switch(sw).Inferred != nil && !a.current.Switch(sw).Inferred.ByPerson:
-		return buildNote("%s is already inferred to be open. The mark holds it, and its dead segments unless the indications prove a trip.", id)
+	case closing && a.current.MayHaveTripped(sw) && a.current.IsClosed(sw):
+		return buildNote("%s is recorded as inspected or replaced. Its segments stay suspect until their repair report, or until another fuse is found blown.", id)
 	case a.current.IsClosed(sw) == closing:
 		return buildNote("%s is already recorded in that position.", id)
 	case !closing:
@@ -138,7 +138,7 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 		}
 	}
 	for _, side := range sides {
-		if a.isBehindPossibleTrip(side) {
+		if a.isBehindCandidate(side) {
 			effects = append(effects, buildWarning("DANGER: %s may be dead and hold a fault, since a switch on its supply path may have tripped.", a.model.SegmentID(side))...)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/wording"
 )
@@ -23,8 +24,10 @@ func (a *Advisor) ExplainLiveUnproved(feeder grid.FeederIndex) (text string, act
 	}
 	var segments []grid.SegmentIndex
 	for _, segment := range a.model.Feeders[feeder].Segments {
-		if record := a.current.Segment(segment); !record.Dead && record.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && record.RepairedMs < record.Finding.LogTimeMs &&
-			!slices.ContainsFunc(a.walker.WalkClosed(isUnmovedJoint, segment).Segments, a.hasReportingSensor) {
+		record := a.current.Segment(segment)
+		isUnproved := record.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && record.RepairedMs < record.Finding.LogTimeMs ||
+			slices.ContainsFunc(a.current.ListSuspectingCandidates(segment), func(c *state.Candidate) bool { return !state.AwaitsMark(c) })
+		if !record.Dead && isUnproved && !slices.ContainsFunc(a.walker.WalkClosed(isUnmovedJoint, segment).Segments, a.Supply.IsSensed) {
 			segments = append(segments, segment)
 		}
 	}

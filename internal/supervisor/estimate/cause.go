@@ -33,6 +33,8 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 		return false
 	case e.isInheritedWithoutCurrent(l):
 		return false
+	case slices.ContainsFunc(boundary, func(b *border) bool { return !b.isReported && !b.IsSilent }) && e.mayHaveLoop(l):
+		return true // Around a loop, the losses of an incomplete boundary may be matched wrongly.
 	}
 	paths := e.listPossibleSupplies(l)
 	if len(paths) == 0 {

@@ -46,6 +46,9 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 		if verdict := e.getVerdictThrough(segment, isOnPath); verdict != Clear && (!hasLineTest || !verdict.AllowsLineTest()) {
 			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
 		}
+		if e.isReachedPastBlownFuse(segment, isOnPath) {
+			return &Refusal{Segment: segment, Verdict: InZone, name: e.model.SegmentID(segment)}
+		}
 		for _, set := range e.ListFailedSets(segment) {
 			if set.restricts(segment) && (!testsLine || !set.IsUnanswered && e.HasFailedAlone(segment)) || !slices.Contains(checked, set) && e.mayRepeat(set, segments) {
 				return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
@@ -59,7 +62,11 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 // CheckJoin returns a Refusal if a dead close that joins segments could join a shown fault.
 func (e *Estimate) CheckJoin(segments []grid.SegmentIndex) error {
 	for _, segment := range segments {
-		if verdict, _ := e.judgeOutages(segment, func(*switchState) bool { return false }); verdict != Clear {
+		verdict, _ := e.judgeOutages(segment, func(*switchState) bool { return false })
+		if e.mayHoldLateralFault(segment, func(s *switchState) bool { return e.settings.Laterals.ContainsSwitch(s.device) }) {
+			verdict = max(verdict, Unproved)
+		}
+		if verdict != Clear {
 			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
 		}
 	}
@@ -74,13 +81,13 @@ func (e *Estimate) NeedsLineTest(segment grid.SegmentIndex) bool {
 // findPath returns the switches through which a close onto segments, the adjacent one first, reaches target, if `open` is open.
 func (e *Estimate) findPath(segments []grid.SegmentIndex, target grid.SegmentIndex, open grid.SwitchIndex) (path []*switchState, isReached bool) {
 	parents := map[grid.SegmentIndex]terminal{}
-	reached, _ := e.walk(segments[0], func(t terminal) bool {
+	reached, _ := e.walkSegments(segments[0], func(t terminal) bool {
 		conducts := t.index != open && slices.Contains(segments, t.getFarSegment()) && t.mayBeClosed()
 		if conducts {
 			parents[t.getFarSegment()] = t
 		}
 		return conducts
-	})
+	}, withLaterals)
 	for t, ok := parents[target]; ok; t, ok = parents[t.device.Segments[t.side]] {
 		path = append(path, t.switchState)
 	}

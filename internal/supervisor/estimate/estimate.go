@@ -54,9 +54,10 @@ func (t terminal) getFarSegment() grid.SegmentIndex { return t.device.Segments[t
 // segmentState is the voltage history of one segment. Its phases are numbered: outage n is
 // phase 2n-1, and the supply that follows it is phase 2n.
 type segmentState struct {
-	mark      visitMark
-	index     grid.SegmentIndex
-	terminals []terminal
+	mark  visitMark
+	index grid.SegmentIndex
+	// terminals omits the switches of ordinary laterals. lateralTerminals caches listLateralTerminals.
+	terminals, lateralTerminals []terminal
 	// firstPhase and phase are the earliest and the latest that a terminal has recorded, or unmeasured.
 	firstPhase, phase int
 	// provedPhase is the latest supply that outlasted a trip, or unmeasured.
@@ -98,7 +99,7 @@ func (e *Estimate) getSegment(index grid.SegmentIndex) *segmentState {
 	if s != nil {
 		return s
 	}
-	boundary := e.model.Segments[index].Switches
+	boundary := e.settings.Laterals.ListOuterSwitches(e.model, index)
 	s = e.memory.segments.NewValue()
 	s.index, s.terminals = index, e.memory.terminals.MakeSlice(0, len(boundary))
 	for _, sw := range boundary {
@@ -116,15 +117,32 @@ func (e *Estimate) getSegment(index grid.SegmentIndex) *segmentState {
 // walk returns start and the segments that the terminals for which conducts holds join to it, in breadth-first
 // order. It stops at a source, and reports whether it reached one.
 func (e *Estimate) walk(start grid.SegmentIndex, conducts func(terminal) bool) (reached []*segmentState, isSupplied bool) {
-	return e.walkSegments(start, conducts, false)
+	return e.walkSegments(start, conducts, withoutLaterals)
 }
 
 // findIsland is walk for a caller that needs the segments only if they have no supply. It ends at the first source.
 func (e *Estimate) findIsland(start grid.SegmentIndex, conducts func(terminal) bool) (island []*segmentState, isSupplied bool) {
-	return e.walkSegments(start, conducts, true)
+	return e.walkSegments(start, conducts, untilSource)
 }
 
-func (e *Estimate) walkSegments(start grid.SegmentIndex, conducts func(terminal) bool, endsAtSource bool) (reached []*segmentState, isSupplied bool) {
+// walkScope limits a walk.
+type walkScope uint8
+
+const (
+	withoutLaterals walkScope = iota
+	// untilSource is withoutLaterals, but ends at the first source.
+	untilSource
+	withLaterals
+)
+
+func (e *Estimate) listTerminals(s *segmentState, scope walkScope) []terminal {
+	if scope == withLaterals && len(e.listLateralTerminals(s)) > 0 {
+		return slices.Concat(s.terminals, s.lateralTerminals)
+	}
+	return s.terminals
+}
+
+func (e *Estimate) walkSegments(start grid.SegmentIndex, conducts func(terminal) bool, scope walkScope) (reached []*segmentState, isSupplied bool) {
 	if e.isSource(start) {
 		return nil, true
 	}
@@ -133,11 +151,11 @@ func (e *Estimate) walkSegments(start grid.SegmentIndex, conducts func(terminal)
 	defer visited.endTraversal()
 	visited.addMember(&reached[0].mark)
 	for i := 0; i < len(reached); i++ {
-		for _, t := range reached[i].terminals {
+		for _, t := range e.listTerminals(reached[i], scope) {
 			far := t.getFarSegment()
 			switch known := e.segments[far]; {
 			case known != nil && known.mark == visited.mark || !conducts(t):
-			case e.isSource(far) && endsAtSource:
+			case e.isSource(far) && scope == untilSource:
 				return nil, true
 			case e.isSource(far):
 				isSupplied = true

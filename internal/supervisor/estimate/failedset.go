@@ -51,12 +51,12 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 	}
 	set := &FailedSet{Test: test, moment: e.dateTest(test), positions: map[grid.SwitchIndex]Position{test.Switch: Open}}
 	e.tests[test.ID] = set
-	possible, _ := e.walk(test.Segments[0], func(t terminal) bool {
+	possible, _ := e.walkSegments(test.Segments[0], func(t terminal) bool {
 		if _, isKnown := set.positions[t.index]; !isKnown {
 			set.positions[t.index] = e.getPositionInTest(set, t)
 		}
 		return set.positions[t.index] != Open
-	})
+	}, withLaterals)
 	set.Possible, set.Reached = listIndexes(possible), e.listReached(set, nil)
 	for _, segment := range test.Certain { // A change of the model may have cut the set in two.
 		if !slices.Contains(set.Possible, segment) {
@@ -188,9 +188,9 @@ func (e *Estimate) wasClosedAcrossCabinets(s *switchState, moment eventorder.Sta
 
 // listReached returns the segments that the test reached if, of the switches whose position is unknown, only those in closed were closed.
 func (e *Estimate) listReached(set *FailedSet, closed []grid.SwitchIndex) []grid.SegmentIndex {
-	reached, _ := e.walk(set.Segments[0], func(t terminal) bool {
+	reached, _ := e.walkSegments(set.Segments[0], func(t terminal) bool {
 		return set.positions[t.index] == Closed || set.positions[t.index] == Unknown && slices.Contains(closed, t.index)
-	})
+	}, withLaterals)
 	return listIndexes(reached)
 }
 
@@ -202,7 +202,7 @@ func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, moment eventorder.
 
 // isConfirmedLive reports a present supply. One that is only derived may have stopped at a fuse, so a switch in contact must confirm it.
 func (e *Estimate) isConfirmedLive(s *segmentState) bool {
-	return !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !s.mayHaveSensor())
+	return !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !s.mayHaveSensor()) && !e.mayAwaitClose(s.index)
 }
 
 // hasHadLastingSupplySince reports that a segment has been live since the test, for longer than a trip takes.
@@ -270,7 +270,7 @@ func (set *FailedSet) IsOpen() bool {
 // HasFailedAlone reports that segment is suspect in a failed test that reached only it, and what switches with no controller join to it.
 func (e *Estimate) HasFailedAlone(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool {
-		node, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && t.isKnownClosed() })
+		node, _ := e.walkSegments(segment, func(t terminal) bool { return !t.device.Remote && t.isKnownClosed() }, withLaterals)
 		return !set.IsUnanswered && set.isSuspect(segment) && isSubset(slices.Concat(set.Reached, set.Suspects, set.repaired), listIndexes(node))
 	})
 }

@@ -23,8 +23,6 @@ type Inference struct {
 	HasStayedOpen bool
 	// IsByPassage means that the proof is fault current which only this switch can have cleared.
 	IsByPassage bool
-	// HasNoCurrent means that a fuse is open, and that the indicators on its supply path flagged no fault current toward it.
-	HasNoCurrent bool
 	// UnsensedZone lists the segments in which that current may have ended, if no sensor can have observed their loss of voltage.
 	UnsensedZone []grid.SegmentIndex
 	// IsAfterCommand means that the outage which proves the switch open began after its unanswered open had expired.
@@ -33,30 +31,25 @@ type Inference struct {
 	Sensors []grid.SwitchIndex
 }
 
-// InferPosition returns what the neighbours of a silent switch, or of one with no controller, prove about it.
+// InferPosition returns what the neighbours of a silent controller prove about its switch.
+// A switch with no controller is where a person last recorded it, whatever they show.
 func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	s := e.getSwitch(sw)
 	sides := s.device.Segments
 	isInDoubt := s.Command != nil && s.Command.CanClose
 	switch {
-	case sides[grid.From] == sides[grid.To]:
+	case sides[grid.From] == sides[grid.To], !s.device.Remote:
 	case isInDoubt && e.hasEnergizedNothing(s):
 		return Inference{Position: Open, HasStayedOpen: s.Sighting == nil || s.Sighting.HasStayedOpen}
 	case (s.isKnownClosed() || isInDoubt) && (e.haveVoltagesDiffered(s) || e.wouldJoinSupplies(s) || e.isOnlyCut(s)):
-		unsensedZone, isOnlyTrip := e.checkOnlyTrip(s)
-		evidence := currentUnknown
-		if !s.device.Remote && s.device.IsProtective() && !isOnlyTrip {
-			evidence = e.judgeFuseCurrent(s)
-		}
-		if evidence != currentAwaited {
-			return Inference{Position: Open, IsAfterCommand: e.hasSupplyOutlastedOpen(s), UnsensedZone: unsensedZone, HasNoCurrent: evidence == currentAbsent}
-		}
+		unsensedZone, _ := e.checkOnlyTrip(s)
+		return Inference{Position: Open, IsAfterCommand: e.hasSupplyOutlastedOpen(s), UnsensedZone: unsensedZone}
 	case s.isKnownClosed():
 		if unsensedZone, isOnlyTrip := e.checkOnlyTrip(s); isOnlyTrip {
 			return Inference{Position: Open, IsByPassage: true, UnsensedZone: unsensedZone}
 		}
 	default:
-		if isSupply, isOnlySupply := e.checkSupply(s); isSupply && (isInDoubt || isOnlySupply && s.device.Remote) {
+		if isSupply, isOnlySupply := e.checkSupply(s); isSupply && (isInDoubt || isOnlySupply) {
 			return Inference{Position: Closed, IsOnlySupply: isOnlySupply}
 		}
 	}
@@ -135,12 +128,12 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 		deads, deadJoints := e.listEquipotential(segment, s)
 		for _, dead := range deads {
 			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
-				if phase < dead.phase && (!s.device.Remote || e.isOnlyKnownSupply(s, dead)) {
-					continue // An unmarked close of s, or one whose log entry is lost, may have ended this outage.
+				if phase < dead.phase && e.isOnlyKnownSupply(s, dead) {
+					continue // A close of s by hand, or one whose log entry is lost, may have ended this outage.
 				}
 				lives, liveJoints := e.listEquipotential(other, s)
 				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
-				if s.Command == nil && e.mayHaveUnmarkedOpen(s, series[1:], dead, phase) || e.mayAwaitMarkedClose(s, dead, phase, lives) {
+				if s.Command == nil && e.mayHaveUnmarkedOpen(series[1:], dead, phase) {
 					continue
 				}
 				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
@@ -159,55 +152,11 @@ func (e *Estimate) isOnlyKnownSupply(s *switchState, segment *segmentState) bool
 	return s.isKnownClosed() && isLivePhase(segment.phase) && !hasOtherSupply
 }
 
-// mayAwaitMarkedClose reports that a crew may have yet to make the close that the mark of s announced, in a dead phase of one side.
-// Only a switch that can trip may instead have closed and opened again, which needs a supply since it was last known to be open.
-// otherSide lists the measured segments that have the voltage of its other side.
-func (e *Estimate) mayAwaitMarkedClose(s *switchState, dead *segmentState, phase int, otherSide []*segmentState) bool {
-	if s.device.Remote || s.Sighting == nil || !s.Sighting.IsClosed {
-		return false
-	}
-	if !s.device.IsProtective() {
-		return true
-	}
-	lostAt := e.getPhaseStart(dead, phase)
-	if slices.ContainsFunc(otherSide, func(other *segmentState) bool { return e.hasAwaitedCloseThrough(s, other, lostAt) }) || e.hasOtherCause(dead, phase, otherSide) {
-		return true
-	}
-	hadBriefSupply := slices.ContainsFunc(dead.losses, func(l *loss) bool { return l.phase == phase-2 && !l.isProved })
-	return !e.isBefore(getLogStamp(s.Sighting.LogTime), lostAt) && (!hadBriefSupply || e.isBefore(lostAt, getLogStamp(s.Sighting.LastOpenAt)))
-}
-
-// hasAwaitedCloseThrough reports that segment was dead at moment, in an outage during which the marked close of s may not have happened.
-func (e *Estimate) hasAwaitedCloseThrough(s *switchState, segment *segmentState, moment eventorder.Stamp) bool {
-	return slices.ContainsFunc(segment.losses, func(l *loss) bool {
-		return e.lastsThrough(l, moment) && e.mayAwaitMarkedClose(s, segment, l.phase, nil)
-	})
-}
-
-// hasOtherCause reports that no fault current from otherSide began the dead phase of dead: its
-// sensors flagged none, and the loss had no sag or follows from the reported open of another switch.
-func (e *Estimate) hasOtherCause(dead *segmentState, phase int, otherSide []*segmentState) bool {
-	return len(otherSide) > 0 && slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool {
-		if l.phase != phase || slices.ContainsFunc(otherSide, func(other *segmentState) bool { return e.mayHavePassageAt(other, e.getLossStamp(l)) }) {
-			return false
-		}
-		_, ends := e.collectTrip(l)
-		return !e.isTrip(l) || slices.ContainsFunc(ends, func(b *border) bool { return b.hasCutSupply })
-	})
-}
-
 // mayHaveUnmarkedOpen reports that a person may have opened one of joints, which are silent, since no trip explains the start of a dead phase.
-// If s has no controller, only its own trip makes it likelier to be open than they are.
-func (e *Estimate) mayHaveUnmarkedOpen(s *switchState, joints []*switchState, dead *segmentState, phase int) bool {
+func (e *Estimate) mayHaveUnmarkedOpen(joints []*switchState, dead *segmentState, phase int) bool {
 	return len(joints) > 0 && slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool {
-		return l.phase == phase && (!e.isTrip(l) || !s.device.Remote && (!s.device.IsProtective() || e.mayHaveReportedCut(l)))
+		return l.phase == phase && !e.isTrip(l)
 	})
-}
-
-// mayHaveReportedCut reports that a switch has reported the open that caused l, or that such events may have been dropped.
-func (e *Estimate) mayHaveReportedCut(l *loss) bool {
-	_, ends := e.collectTrip(l)
-	return slices.ContainsFunc(ends, func(b *border) bool { return b.hasCutSupply || e.mayExtendBeyond(l, b) })
 }
 
 // followsLastCloses reports that no switch of series can have closed after a moment.
@@ -345,7 +294,7 @@ func (e *Estimate) checkOnlyTrip(s *switchState) (unsensedZone []grid.SegmentInd
 					// A controller may count as silent only after a later outage has begun.
 					sensedAt := t.Events[index].Time
 					settledAt := sensedAt + e.settings.MaxTripTime + e.getRecentTripTime()
-					if !e.isLivePassage(t, index) && (!s.device.Remote || !e.isLivePassageUntil(t, index, settledAt)) {
+					if !e.isLivePassage(t, index) && !e.isLivePassageUntil(t, index, settledAt) {
 						continue
 					}
 					p := livePassage{t, e.getEarliestCause(t.switchState, sensedAt), e.getLatestCause(t.switchState, sensedAt)}
@@ -375,6 +324,9 @@ func (e *Estimate) findOnlyTrip(p livePassage) (only terminal) {
 	entry, earliest, latest := p.entry, p.earliest, p.latest
 	region, _ := e.findIsland(entry.device.Segments[entry.side], func(t terminal) bool { return t.index != entry.index && t.mayBeClosed() })
 	for _, member := range region {
+		if len(e.settings.Laterals.ListSegments(member.index)) > 0 {
+			return terminal{} // One of their fuses may have cleared it.
+		}
 		for _, t := range member.terminals {
 			switch {
 			case t.index == entry.index || t.switchState == only.switchState:

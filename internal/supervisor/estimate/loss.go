@@ -286,18 +286,10 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 	if l.isProved && (!b.IsSilent || b.startsAfter(l)) {
 		return false // The switch has dropped the events of an outage that is over, or is about to report them.
 	}
-	if l.origin == nil && b.hasInferredFuseTrip() && e.hasJoinedLiveSensor(far, getLogStamp(b.Sighting.LogTime)) && e.hasJoinedLiveSensor(far, e.getLossStamp(l)) {
-		return false // far is the supply side of the fuse.
-	}
 	if e.isRecordedBesideMark(l, b, far) {
 		return false
 	}
 	return len(far.losses) == 0 && isFirstSharedLoss(l, b) || !e.isKnownBeyond(far, e.getLossStamp(l))
-}
-
-// hasInferredFuseTrip reports a switch with no controller whose latest sighting is a trip.
-func (s *switchState) hasInferredFuseTrip() bool {
-	return !s.device.Remote && s.Sighting != nil && s.Sighting.HasTripped
 }
 
 // listJoinedSensors returns, if s is unmeasured, the nearest measured segments that switches with no controller, for which conducts holds, join to it.
@@ -316,14 +308,6 @@ func (e *Estimate) listJoinedSensors(s *segmentState, conducts func(terminal) bo
 func (e *Estimate) hasJoinedLiveSensor(s *segmentState, moment eventorder.Stamp) bool {
 	sensors := e.listJoinedSensors(s, terminal.isUnmovedJoint)
 	return e.containsLiveBeyond(sensors, moment)
-}
-
-// sharesUnknownSupply reports that s, which has no known supply, is unmeasured, and that switches with no controller that count as closed
-// join it to a segment that is measured live, now or after moment. A crew has then replaced the fuse that supplies both.
-func (e *Estimate) sharesUnknownSupply(s *segmentState, moment eventorder.Stamp) bool {
-	return slices.ContainsFunc(e.listJoinedSensors(s, func(t terminal) bool { return t.isKnownClosed() }), func(member *segmentState) bool {
-		return isLivePhase(member.phase) && (member.hasSensor() && member.phase > 0 || e.isKnownBeyond(member, moment))
-	})
 }
 
 // findTripWhileDead returns the loss that a trip beside a segment implies, if the records still show an earlier outage.
@@ -361,7 +345,7 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
-		if t.hasInferredFuseTrip() && e.sharesUnknownSupply(s, sightedAt) || e.wasClearedByRemovedSensor(s, sightedAt) {
+		if e.wasClearedByRemovedSensor(s, sightedAt) {
 			continue
 		}
 		if _, isSupplied := e.findIsland(s.index, terminal.mayBeClosed); !isSupplied && !e.isKnownBeyond(s, sightedAt) {

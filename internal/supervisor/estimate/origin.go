@@ -188,7 +188,7 @@ func (e *Estimate) isTrip(l *loss) bool {
 func (e *Estimate) isTripExcluded(l *loss, zone *lossZone) bool {
 	return len(zone.boundary) > 0 &&
 		!slices.ContainsFunc(zone.boundary, func(b *border) bool {
-			return b.Sighting == nil || b.Sighting.IsClosed || b.far != nil || e.mayExtendBeyond(l, b)
+			return b.device.Remote && (b.Sighting == nil || b.Sighting.IsClosed) || b.far != nil || e.mayExtendBeyond(l, b)
 		}) &&
 		(!containsBorder(zone.members, border.mayHaveTripped) || e.isUpstreamOfTrips(l))
 }

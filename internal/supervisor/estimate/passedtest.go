@@ -23,7 +23,7 @@ func (e *Estimate) findTestedPhase(s *segmentState) int {
 // The search follows the switches that were closed at that moment, and enters no other segment of path.
 func (e *Estimate) beganWithLineTest(path []grid.SegmentIndex, phase int) bool {
 	segment := path[len(path)-1]
-	return slices.ContainsFunc(e.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(e.settings.Laterals.ListOuterSwitches(e.model, segment), func(sw grid.SwitchIndex) bool {
 		near := terminal{e.getSwitch(sw), e.model.Switches[sw].SideOf(segment)}
 		before, after, isRecorded := e.findPhaseStartWindow(near, phase)
 		if !isRecorded || slices.Contains(path, near.getFarSegment()) {

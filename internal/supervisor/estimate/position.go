@@ -80,8 +80,11 @@ func (e *Estimate) mayHaveOpened(s *switchState) bool {
 }
 
 func (e *Estimate) mayHaveOpenedAlone(s *switchState) bool {
-	if s.IsMoving && s.Command == nil {
+	if s.IsMoving && s.Command == nil || s.MayHaveTripped && !s.device.Remote {
 		return true
+	}
+	if e.settings.Laterals.ContainsSwitch(s.device) {
+		return e.mayHaveLateralOpened(s)
 	}
 	for _, segment := range s.device.Segments {
 		if e.isSource(segment) || s.device.Across(segment) == segment {

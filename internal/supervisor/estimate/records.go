@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // Records supplies the logged observations. All of its times are log times or, where
@@ -22,6 +23,8 @@ type Settings struct {
 	SenseTime time.Duration
 	// Protection clears a fault in MinTripTime to MaxTripTime. Once a supply has outlasted UsualTripTime, a line test may follow.
 	MinTripTime, UsualTripTime, MaxTripTime time.Duration
+	// Laterals indexes the model.
+	Laterals zone.LateralIndex
 }
 
 // Anchor orders one reading of a cabinet clock and one log time.
@@ -37,8 +40,8 @@ type SegmentRecord struct {
 	RepairedAt time.Duration
 	// LostTestBefore, unless 0, follows a line test that may have failed on the segment, and of which no record is left.
 	LostTestBefore time.Duration
-	// PossibleTrips lists the switches that a fault in the segment may have tripped unseen since RepairedAt.
-	PossibleTrips []grid.SwitchIndex
+	// Candidates lists the switches that a fault in the segment may have tripped unseen since RepairedAt.
+	Candidates []Candidate
 	// Carried, unless nil, stands in for events that have been dropped.
 	Carried *CarriedFinding
 }
@@ -84,10 +87,10 @@ type SwitchRecord struct {
 	// HasLineTest is that of the model too. A switch that only reports one may test a line, but is not relied on to.
 	HasLineTest, ReportsLineTest bool
 	HasBadIndicator              bool
-	// MayHaveTripped is a logged result of ListPossibleTrips.
-	MayHaveTripped bool
-	// TripZone is then the Zone of that trip.
-	TripZone []grid.SegmentIndex
+	// MayHaveTripped means that it is an unmarked candidate of a lateral incident, and HasBlown that it is the only one.
+	MayHaveTripped, HasBlown bool
+	// ExaminedSequence is that of the last event whose passage ExaminePassages has examined.
+	ExaminedSequence uint64
 	// IsHeld means that a person opened the switch, and IsHeldByOperator that this was at an operator's request.
 	IsHeld, IsHeldByOperator bool
 	// OperatorOpenEpoch is that of the latest open that an operator commanded, or 0.

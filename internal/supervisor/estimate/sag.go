@@ -136,9 +136,6 @@ func (e *Estimate) traceCurrent(l *loss, chain supplyChain, index int) currentEv
 
 // judgeSag returns the origin of l, which came with a sag, and whose supplies are chains.
 func (e *Estimate) judgeSag(l *loss, zone *lossZone, chains []supplyChain) Origin {
-	if slices.ContainsFunc(chains, e.hasAmbiguousOpenMark) {
-		return OriginPerson
-	}
 	evidence := e.judgeCurrent(l, chains)
 	if evidence == currentPresent {
 		return OriginTrip
@@ -153,23 +150,6 @@ func (e *Estimate) judgeSag(l *loss, zone *lossZone, chains []supplyChain) Origi
 		return OriginUnreported
 	}
 	return OriginTrip
-}
-
-// hasAmbiguousOpenMark reports a fuse of chain that was inferred to have blown and then marked open, and
-// another fuse or silent recloser behind the same indicator. That one may have cleared the current instead.
-func (e *Estimate) hasAmbiguousOpenMark(chain supplyChain) bool {
-	return slices.ContainsFunc(chain, func(fuse terminal) bool {
-		if !fuse.hasInferredFuseTrip() || !fuse.IsHeld {
-			return false
-		}
-		hasSibling := false
-		e.walk(fuse.getFarSegment(), func(t terminal) bool {
-			conducts := t.index != fuse.index && (t.IsSilent || t.HasBadIndicator)
-			hasSibling = hasSibling || conducts && t.IsSilent && t.device.IsProtective() && !chain.containsSwitch(t.index)
-			return conducts && t.mayBeClosed()
-		})
-		return hasSibling
-	})
 }
 
 // checkOtherFault reports whether a switch outside chains, on a feeder of their source, sensed fault current whose sag may
@@ -198,27 +178,4 @@ func (e *Estimate) checkOtherFault(l *loss, chains []supplyChain) (hasFault, may
 		}
 	}
 	return hasFault, mayHaveFault
-}
-
-// judgeFuseCurrent returns the evidence of fault current at the present, observed outages that an open of the fuse s explains.
-func (e *Estimate) judgeFuseCurrent(s *switchState) currentEvidence {
-	var evidence []currentEvidence
-	zones := map[*loss]*lossZone{}
-	for _, member := range e.getSection(s) {
-		for _, l := range e.listPresentLosses(member) {
-			zone := e.getLossZone(l, zones)
-			if l.phase == 0 || !containsBorder(zone.members, func(b border) bool { return b.switchState == s && b.conducts }) {
-				continue
-			}
-			if chains := e.listUncontrolledChains(l, zone); len(chains) == 0 || e.judgeOrigin(l, zone) == OriginTrip {
-				return currentPresent
-			} else if evidence = append(evidence, e.judgeCurrent(l, chains)); zone.hasTrip && e.judgeOrigin(l, zone) == OriginUnreported {
-				evidence = append(evidence, currentUnknown) // The sag may yet prove to be that of a missed passage.
-			}
-		}
-	}
-	if len(evidence) == 0 {
-		return currentUnknown
-	}
-	return slices.Max(evidence)
 }

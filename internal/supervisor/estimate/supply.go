@@ -22,6 +22,9 @@ func (e *Estimate) IsDead(segment grid.SegmentIndex) bool {
 	if e.isSource(segment) {
 		return false
 	}
+	if e.settings.Laterals.Contains(segment) {
+		return e.isLateralDead(segment)
+	}
 	s := e.getMatchedSegment(segment)
 	if s.supply == supplyUndecided {
 		e.spreadSupply(s.section)
@@ -64,7 +67,7 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 	for next := 0; next < len(fronts); next++ {
 		witness := fronts[next].witness
 		for _, t := range fronts[next].segment.terminals {
-			if !t.isKnownClosed() || e.isSource(t.getFarSegment()) {
+			if !t.passesSupply() || e.isSource(t.getFarSegment()) {
 				continue
 			}
 			far := e.getSegment(t.getFarSegment())
@@ -145,14 +148,14 @@ func (e *Estimate) hasUnsensedFault(s *segmentState) bool {
 // hasSupplyFollowed reports that the segment of l, which nothing measures, has had supply since l by the marked positions of its switches.
 func (e *Estimate) hasSupplyFollowed(l *loss) bool { return e.hasSupplyFollowedThrough(l, false) }
 
-// hasSupplyFollowedThrough is hasSupplyFollowed. With includesPossibleTrips, a fuse that may have tripped counts as closed.
-func (e *Estimate) hasSupplyFollowedThrough(l *loss, includesPossibleTrips bool) bool {
+// hasSupplyFollowedThrough is hasSupplyFollowed. With includesCandidates, a fuse that may have tripped counts as closed.
+func (e *Estimate) hasSupplyFollowedThrough(l *loss, includesCandidates bool) bool {
 	if l.segment.phase != unmeasured {
 		return false
 	}
 	var joints []*switchState
 	joined, isSupplied := e.walk(l.segment.index, func(t terminal) bool {
-		isMarkedClosed := !t.device.Remote && t.isKnownClosed() && (includesPossibleTrips || !t.MayHaveTripped) && !e.IsMeasured(t.device.Segments[t.side])
+		isMarkedClosed := !t.device.Remote && t.isKnownClosed() && (includesCandidates || !t.MayHaveTripped) && !e.IsMeasured(t.device.Segments[t.side])
 		if isMarkedClosed {
 			joints = append(joints, t.switchState)
 		}
@@ -235,7 +238,10 @@ func (e *Estimate) boundDuration(elapsed time.Duration) time.Duration {
 
 // GetDeadTime returns an upper bound on how long a dead segment has been so, or false if there is none.
 func (e *Estimate) GetDeadTime(segment grid.SegmentIndex) (time.Duration, bool) {
-	s := e.getMatchedSegment(segment)
+	if e.hasOwnOutage(segment) {
+		return 0, false
+	}
+	s := e.getMatchedSegment(e.settings.Laterals.GetAnchor(segment))
 	// An inherited loss may have been the first, if the supply between them did not reach the segment.
 	index := slices.IndexFunc(s.losses, func(l *loss) bool { return l.phase == s.phase || l.phase == 0 && !l.isProved })
 	if index < 0 {
@@ -283,7 +289,7 @@ func (e *Estimate) ListTripSegments(segment grid.SegmentIndex) (segments []grid.
 
 // IsMeasured reports that some switch of segment has a record.
 func (e *Estimate) IsMeasured(segment grid.SegmentIndex) bool {
-	return e.getSegment(segment).phase != unmeasured
+	return !e.settings.Laterals.Contains(segment) && e.getSegment(segment).phase != unmeasured
 }
 
 // IsMeasuredLive reports that the switches of segment show it live, and that nothing suggests a later loss.

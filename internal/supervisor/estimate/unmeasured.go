@@ -62,12 +62,17 @@ func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
 }
 
 // hasSilentIndicator reports that one of the controllers nearest to segment, through the switches for which conducts holds, may have sensed fault current
-// before moment: it is silent and its record ends earlier, or it has reported a passage that ListPossibleTrips may have yet to examine.
+// before moment: it is silent and its record ends earlier, or it has reported a passage that ExaminePassages has yet to examine.
 func (e *Estimate) hasSilentIndicator(segment grid.SegmentIndex, moment eventorder.Stamp, conducts func(terminal) bool) bool {
+	return e.hasIncompleteIndicator(segment, conducts, func(t terminal) bool { return !e.isCompleteBeyond(t.switchState, moment) })
+}
+
+// hasIncompleteIndicator is hasSilentIndicator, with endsEarlier as the test of a silent controller's record.
+func (e *Estimate) hasIncompleteIndicator(segment grid.SegmentIndex, conducts, endsEarlier func(terminal) bool) bool {
 	zone, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && conducts(t) })
 	return slices.ContainsFunc(zone, func(member *segmentState) bool {
 		return slices.ContainsFunc(member.terminals, func(t terminal) bool {
-			return t.device.Remote && conducts(t) && ((t.IsSilent || t.MayBeSilent) && !e.isCompleteBeyond(t.switchState, moment) || e.containsOutlastedPassage(t))
+			return t.device.Remote && conducts(t) && ((t.IsSilent || t.MayBeSilent) && endsEarlier(t) || e.hasUnexaminedPassage(t))
 		})
 	})
 }
@@ -75,16 +80,6 @@ func (e *Estimate) hasSilentIndicator(segment grid.SegmentIndex, moment eventord
 // MayHaveFedUnseenFault reports that segment has supply, and that fault current may have passed it before logTime, and not have been examined.
 func (e *Estimate) MayHaveFedUnseenFault(segment grid.SegmentIndex, logTime time.Duration) bool {
 	return !e.IsDead(segment) && e.hasSilentIndicator(segment, getLogStamp(logTime), terminal.mayBeClosed)
-}
-
-// containsOutlastedPassage reports that hasOutlastedPassage holds for an event of t.
-func (e *Estimate) containsOutlastedPassage(t terminal) bool {
-	for index := 1; index < len(t.Events); index++ {
-		if e.hasOutlastedPassage(t, index) {
-			return true
-		}
-	}
-	return false
 }
 
 // hasOnlyMarkedSupplies reports that every known supply of s passes a switch with no controller that has a sighting.
@@ -140,28 +135,19 @@ func (e *Estimate) mayHavePassageAt(s *segmentState, moment eventorder.Stamp) bo
 // listUnsensedZone returns the unmeasured segments of the zone that the switch of t cut off at p, except those repaired since.
 // It returns nil if a measured one may have had supply, since its switches report the loss.
 func (e *Estimate) listUnsensedZone(t terminal, p livePassage) []grid.SegmentIndex {
-	zone := e.listTripZone(t, p)
+	zone := e.listProtected(t, p, func(terminal) bool { return true })
 	if slices.ContainsFunc(zone, func(segment grid.SegmentIndex) bool {
 		return e.IsMeasured(segment) && !e.wasDeadBefore(e.getSegment(segment), p.earliest)
 	}) {
 		return nil
 	}
-	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool { return e.IsMeasured(segment) || e.isRepairedAfter(segment, p) })
+	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool {
+		repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
+		return e.IsMeasured(segment) || repairedAt != 0 && e.isBefore(p.latest, getLogStamp(repairedAt))
+	})
 }
 
 // wasDeadBefore reports that the records of s end in an outage that began before any trip that could be sensed together with moment.
 func (e *Estimate) wasDeadBefore(s *segmentState, moment eventorder.Stamp) bool {
 	return isDeadPhase(s.phase) && e.isBeforeBy(e.getPhaseStart(s, s.phase), moment, e.getOverlapTime())
-}
-
-// wasDisconnectedAtSighting reports that nothing observed l, and that an open which was sighted before the trip of fuse divides
-// its segment from that fuse. If the open may have followed the fault current, listUnsensedZone has given the segment a finding.
-func (e *Estimate) wasDisconnectedAtSighting(l *loss, fuse *switchState) bool {
-	if l.origin != nil || fuse.device.Remote {
-		return false
-	}
-	joined, _ := e.walk(l.segment.index, func(t terminal) bool {
-		return e.mayJoin(t) && (t.Sighting == nil || t.Sighting.IsClosed || t.Sighting.LogTime >= fuse.Sighting.LogTime)
-	})
-	return !containsSegment(joined, fuse.device.Segments[grid.From]) && !containsSegment(joined, fuse.device.Segments[grid.To])
 }

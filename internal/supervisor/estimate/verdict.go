@@ -59,8 +59,7 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	verdict, supplyCount := e.judgeOutages(segment, isOnPath)
 	record := e.records.GetSegmentRecord(segment)
-	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore || e.isBehindPossibleTrip(e.getSegment(segment), isOnPath) ||
-		e.isCutFromPossibleTrip(e.getSegment(segment), isOnPath) {
+	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore || e.mayHoldLateralFault(segment, isOnPath) {
 		return max(verdict, Unproved)
 	}
 	return verdict
@@ -322,7 +321,7 @@ func isOverdue(b *border) bool { return !b.isReported && b.IsSilent && !b.IsUnre
 // inferred to have tripped. One that bounds a part with l and an observed loss counts too, since the zone may extend past it into unmeasured segments.
 func (e *Estimate) isCutByUnseenTrip(l *loss, boundary []*border) bool {
 	hasTripped := func(b *border) bool {
-		return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped && !e.wasDisconnectedAtSighting(l, b.switchState)
+		return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped
 	}
 	part, partBoundary := e.collectZone(l, func(b *border) bool { return isUnindicated(b) && !hasTripped(b) })
 	isObserved := slices.ContainsFunc(part, func(member *loss) bool { return member.phase != 0 })

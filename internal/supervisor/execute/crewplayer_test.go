@@ -386,7 +386,13 @@ func (p *crewPlayer) checkSettledState() {
 		}
 	}
 	for segment := range grid.SegmentIndex(len(p.model.Segments)) {
-		if p.isLive(segment) && (draft.IsDead(segment) || draft.HoldsKnownFault(segment)) && (!p.needsReport[segment] || p.isSensed(segment)) {
+		// An ordinary lateral stays listed for as long as the suspect that supplies it.
+		isBehindSuspect := p.needsReport[draft.Laterals.GetAnchor(segment)] ||
+			draft.Laterals.HasSwitchAbove(p.model, segment, func(sw grid.SwitchIndex) bool {
+				return p.needsReport[p.model.Switches[sw].Segments[grid.From]]
+			})
+		if p.isLive(segment) && (draft.IsDead(segment) || draft.HoldsKnownFault(segment)) &&
+			(!p.needsReport[segment] && !isBehindSuspect || p.isSensed(segment)) {
 			p.reportViolation(errLoggedDead, "%s has %v", p.model.SegmentID(segment), draft.Segment(segment).Condition)
 		}
 		if id := p.model.SegmentID(segment); p.isLive(segment) && draft.IsDead(segment) && !isListedAsPossiblyLive[id] {

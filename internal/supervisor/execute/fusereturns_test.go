@@ -34,14 +34,26 @@ func TestUpstreamTripSoonAfterAReplacedFuseRestoresItsLoad(t *testing.T) {
 }
 
 func TestReturnNamesAnUnprovedLateralUntilItsRepairReport(t *testing.T) {
-	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:remote a3-a4:fuse a3-a5:fuse a3-b1:tie | false | fault a2, fault a4, open a3-a4, follow a5, repair a4, close a3-a4, wait - 75s")
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:remote a3-a4:fuse a3-a5:fuse a3-b1:tie | false | fault a2, fault a4")
+	p.markPosition("a3-a4", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.repairAndReturn("a2")
 	p.advanceTime(settleTime)
-	p.expectEffects(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "No sensor rules out a fault in a5, ")
-	p.repairBuses("a5")
+	p.expectEffects(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "No sensor rules out a fault in a4, ")
+	p.repairBuses("a4")
 	p.advanceTime(time.Minute)
-	p.expectOutages("")
+	p.expectOutages("a5:possible_trip")
 	expectEqual(t, "whether a2-a3 is closed", p.getSwitch("a2-a3").Closed, true)
+}
+
+func TestFuseThatIsFoundBlownReleasesAnInspectedOne(t *testing.T) {
+	for _, marks := range []string{"open a3-a4, follow a5", "follow a5, open a3-a4"} {
+		p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:remote a3-a4:fuse a3-a5:fuse a3-b1:tie | false | fault a2, fault a4, "+
+			marks+", repair a4, close a3-a4")
+		p.repairAndReturn("a2")
+		p.advanceTime(time.Minute)
+		p.expectOutages("")
+		expectEqual(t, "whether a2-a3 is closed", p.getSwitch("a2-a3").Closed, true)
+	}
 }
 
 func TestFuseThatBlowsAfterItsRepairReportKeepsItsLateralSuspect(t *testing.T) {

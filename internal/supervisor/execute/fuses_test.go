@@ -42,7 +42,7 @@ func TestUnexplainedFaultCurrentListsTheFusesThatIndicatorsAllow(t *testing.T) {
 	f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.restartReplica()
 	f.advanceTime(compactionTime)
-	f.expectOutages("x:possible_trip")
+	f.expectOutages("x:possible_trip y:possible_trip") // The mark may be that of a replacement.
 	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.advanceTime(compactionTime)
 	f.expectOutages("x:faulted")
@@ -71,7 +71,7 @@ func TestMarkClosedDoesNotHideASecondTripOfAFuse(t *testing.T) {
 		f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 		f.advanceTime(settleTime)
 		f.expectTripsAndFailedTests(2, 0)
-		f.expectOutages("x:possible_trip")
+		f.expectOutages("x:faulted")
 	}
 }
 
@@ -100,5 +100,5 @@ func TestFuseThatBlowsJustBeforeAnOutageIsListed(t *testing.T) {
 	f.advanceTime(400 * time.Millisecond)
 	f.cycleByHand("a-cb", 1)
 	f.advanceTime(settleTime)
-	expectEqual(t, "whether the fuse is taken as intact", f.getSwitch("s-x").Closed && !f.getSwitch("s-x").MayHaveTripped, false)
+	expectEqual(t, "whether the fuse is taken as intact", f.getSwitch("s-x").Closed && !f.getTerm().Draft.MayHaveTripped(f.model.SwitchByID["s-x"]), false)
 }

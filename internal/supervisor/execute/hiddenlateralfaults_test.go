@@ -40,7 +40,7 @@ func TestSecondFuseTripKeepsTheFirstListed(t *testing.T) {
 	p.playFault("a3")
 	p.advanceTime(time.Minute)
 	p.checkError(p.checkListedCause("a3", "faulted"))
-	if !p.getSwitch("a2-a4").MayHaveTripped {
+	if !p.getTerm().Draft.MayHaveTripped(p.model.SwitchByID["a2-a4"]) {
 		p.checkError(p.checkLoggedDead("a4"))
 	}
 }

@@ -119,6 +119,7 @@ func TestOpenOfManualSwitchIsHeld(t *testing.T) {
 				f.advanceTime(settleTime)
 				f.expectHeld(c.expected)
 				f.expectNoClose()
+				f.markPosition(c.id, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 				f.releaseHold("a4")
 				f.expectDead("")
 			})

@@ -151,7 +151,7 @@ func TestOutageBehindBlownFuseStaysLogged(t *testing.T) {
 	restoreRadio()
 	f.advanceTime(settleTime)
 	f.expectDead("a4")
-	expectEqual(t, "whether a34 is closed", f.getSwitch("a34").Closed, false)
+	expectEqual(t, "the switch to inspect", f.getNextAction("a4").Switch, "a34")
 }
 
 func TestSilentTripIsInferredFromThePassage(t *testing.T) {

@@ -89,7 +89,7 @@ func TestFuseThatIsMarkedOpenBeforeItsPassageIsExaminedIsFaulted(t *testing.T) {
 
 func TestClosedMarkOfAPossibleTripKeepsADisconnectedSuspect(t *testing.T) {
 	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a3-a4:manual a2-a5:fuse | true | fault a4, open a3-a4, close a2-a3, wait - 60s")
-	p.expectOutages("a4:faulted a5:possible_trip")
+	p.expectOutages("a4:faulted a3:possible_trip a5:possible_trip")
 }
 
 func TestFuseTripSoonAfterATieMarkIsLocated(t *testing.T) {

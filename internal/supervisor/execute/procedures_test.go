@@ -44,13 +44,14 @@ func TestEarlyClosedMarkOfAFuseThatBlewTwiceStands(t *testing.T) {
 	f.moveByHand("a23", scenario.PositionClosed)
 	f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.advanceTime(settleTime)
-	expectEqual(t, "whether a23 is closed after its second trip", f.getSwitch("a23").Closed, false)
+	expectEqual(t, "whether a23 has blown again", f.getTerm().Draft.HasBlown(f.model.SwitchByID["a23"]), true)
 	removeFault()
 	f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.advanceTime(settleTime)
 	f.moveByHand("a23", scenario.PositionClosed)
 	f.advanceTime(settleTime)
 	expectEqual(t, "whether a23 is closed", f.getSwitch("a23").Closed, true)
+	f.checkError(f.checkLoggedLive("a3"))
 }
 
 func TestFailedOpenDoesNotHoldALaterTrip(t *testing.T) {

@@ -119,7 +119,7 @@ func TestPulledFuseIsNotListedAsBlown(t *testing.T) {
 	f.moveByHand("a34", scenario.PositionOpen)
 	f.advanceTime(compactionTime)
 	f.expectOutages("a4:unproved")
-	expectEqual(t, "whether a34 is closed or tripped", f.getSwitch("a34").Closed || f.getSwitch("a34").Tripped, false)
+	expectEqual(t, "the number of lateral incidents", len(f.getTerm().Draft.ListLateralIncidents()), 0)
 }
 
 func TestFuseThatMayBePulledIsNotProbed(t *testing.T) {
@@ -129,7 +129,7 @@ func TestFuseThatMayBePulledIsNotProbed(t *testing.T) {
 	}
 	f.moveByHand("a34", scenario.PositionOpen)
 	f.advanceTime(settleTime)
-	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a4"}, "a person may have opened a switch")
-	f.expectEffects(&fenmarkv1.MarkSwitchRequest{Switch: "a34", Mark: fenmarkv1.MarkSwitchRequest_MARK_OPEN}, "The mark holds")
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a4"}, "not marked as faulted")
+	f.markPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	expectEqual(t, "whether a34 and a4 are held", f.getSwitch("a34").Held && f.getSegment("a4").Held, true)
 }

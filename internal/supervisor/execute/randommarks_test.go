@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -30,8 +29,7 @@ func startMarkPlayer(t *testing.T, c crewCase) markPlayer {
 }
 
 func (p markPlayer) isInTripZone(segment grid.SegmentIndex) bool {
-	draft := p.getTerm().Draft
-	return slices.ContainsFunc(draft.ListPossibleTrips(), func(sw grid.SwitchIndex) bool { return slices.Contains(draft.Switch(sw).TripZone, int32(segment)) })
+	return len(p.getTerm().Draft.ListSuspectingCandidates(segment)) > 0
 }
 
 func (p markPlayer) playMarkStep(step string) error {
@@ -151,18 +149,19 @@ func TestReportEndsAFaultThatAnInferredSupplyKept(t *testing.T) {
 		p.moveByHand("a0-a1", scenario.PositionClosed)
 		p.advanceTime(time.Minute)
 		p.expectOutages("a2:faulted")
+		expected := ""
 		if isRepairReported {
 			p.repairBuses("a2")
+			expected = "a2:unobserved"
 		} else {
 			restoreRadio()
 		}
 		p.advanceTime(settleTime)
-		p.expectOutages("")
+		p.expectOutages(expected)
 	}
 }
 
 func TestEarlyClosedMarkKeepsAPossibleTrip(t *testing.T) {
-	knownbug.ExpectFailure(t, "early-fuse-mark-erases-possible-trip", func() error {
-		return playMarkCase(t, parseCrewCase("a1-a2:fuse a2-a3:manual a2-a4:fuse | false | fault a3, premark a1-a2"))
-	})
+	p := startAfterMarkSteps(t, "a1-a2:fuse a2-a3:manual a2-a4:fuse | false | fault a3, premark a1-a2, wait - 60s, restart -")
+	p.expectOutages("a2:possible_trip a3:possible_trip a4:possible_trip")
 }

@@ -1,11 +1,9 @@
 package execute_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
@@ -74,15 +72,11 @@ func TestLatePassageListsAPossibleTripAfterMarks(t *testing.T) {
 }
 
 func TestLateReportWithNoPassageClearsAMarkedLateral(t *testing.T) {
-	knownbug.ExpectFailure(t, "silence-across-marks-leaves-lateral-unproved", func() error {
-		p := startAfterMarkSteps(t, "a1-a2:remote a2-a3:fuse | false | wait - 1s")
-		restoreRadio := p.cutRadio("a1-a2")
-		p.playMarkSteps("wait - 15s", "open a2-a3", "close a2-a3")
-		restoreRadio()
-		p.advanceTime(time.Minute)
-		if verdict := p.getVerdict("a3"); verdict != estimate.Clear {
-			return fmt.Errorf("the verdict of a3 is %v, expected clear", verdict)
-		}
-		return nil
-	})
+	p := startAfterMarkSteps(t, "a1-a2:remote a2-a3:fuse | false | wait - 1s")
+	restoreRadio := p.cutRadio("a1-a2")
+	p.playMarkSteps("wait - 15s", "open a2-a3", "close a2-a3", "wait - 60s")
+	expectEqual(t, "the verdict of a3 during the silence", p.getVerdict("a3"), estimate.Unproved)
+	restoreRadio()
+	p.advanceTime(time.Minute)
+	expectEqual(t, "the verdict of a3", p.getVerdict("a3"), estimate.Clear)
 }

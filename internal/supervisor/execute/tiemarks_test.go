@@ -48,7 +48,8 @@ func TestTieMarkKeepsAVerdictBehindASilentIndicator(t *testing.T) {
 		p.checkError(p.closeMarkedTie(markLead))
 	}
 	p := startAfterMarkSteps(t, "a1-a3:fuse a3-a4:fuse a3-b1:manual-tie | true | silence a0-a1, fault a4, open a1-a3, premark a3-b1")
-	expectEqual(t, "the verdict of a4", p.getVerdict("a4"), estimate.Unproved)
+	// Only its own fuse leads to a4, and that has blown if the fault lies there.
+	expectEqual(t, "the verdict of a3", p.getVerdict("a3"), estimate.Unproved)
 }
 
 func TestEarlyTieMarkHidesNoLaterFault(t *testing.T) {

@@ -26,6 +26,9 @@ func (f *fixture) checkLoggedLive(bus string) error {
 func TestReplacedFuseLeavesItsLateralLive(t *testing.T) {
 	f := startFixture(t, convertToFuse("a12"), removeController("a23"), addFusedLateral("a2", "x"))
 	f.playFault("a4")
+	expectEqual(t, "the switch to inspect", f.getNextAction("a2").Switch, "a12")
+	f.markPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.releaseHold("a2")
 	expectEqual(t, "the next action for a2", f.getNextAction("a2").Kind, fenmarkv1.NextAction_KIND_MARK_CLOSED)
 	f.moveByHand("a12", scenario.PositionClosed)
 	f.advanceTime(2 * time.Second)

@@ -1,13 +1,12 @@
 package execute_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
@@ -75,22 +74,17 @@ func TestCollectorReturnKeepsASuspectBesideASilentController(t *testing.T) {
 }
 
 func TestDeadSegmentBehindASilentSwitchIsListed(t *testing.T) {
-	checkListed := func(t *testing.T, text, bus string) error {
+	for bus, text := range map[string]string{
+		"a1": "a1-a2:manual a2-a3:remote | false | silence a0-a1, fault a1, wait - 30s",
+		"a3": "a1-a2:remote a2-a3:remote | true | silence a2-a3, fault a3, repair a3, repair a2, wait - 30s",
+	} {
 		p := startAfterMarkSteps(t, text)
 		expectEqual(t, "whether the plant supplies "+bus, p.isLive(p.model.GetSegmentOfBus(bus)), false)
-		if len(p.sendRequest(&fenmarkv1.ListOutagesRequest{Buses: []string{bus}}).(*fenmarkv1.ListOutagesResponse).Segments) == 0 {
-			return fmt.Errorf("dead segment %s is not listed", bus)
+		for _, buses := range [][]string{nil, {bus}} {
+			rows := p.sendRequest(&fenmarkv1.ListOutagesRequest{Buses: buses}).(*fenmarkv1.ListOutagesResponse).Segments
+			expectEqual(t, "whether "+bus+" is listed as unknown", slices.ContainsFunc(rows, func(row *fenmarkv1.DeadSegment) bool {
+				return row.Id == bus && row.Supply == fenmarkv1.Supply_SUPPLY_UNKNOWN
+			}), true)
 		}
-		return nil
 	}
-	t.Run("trip", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "silent-breaker-trip-omits-first-segment", func() error {
-			return checkListed(t, "a1-a2:manual a2-a3:remote | false | silence a0-a1, fault a1, wait - 30s", "a1")
-		})
-	})
-	t.Run("grant", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "repair-unlists-outage-behind-silent-switch", func() error {
-			return checkListed(t, "a1-a2:remote a2-a3:remote | true | silence a2-a3, fault a3, repair a3, repair a2, wait - 30s", "a3")
-		})
-	})
 }

@@ -63,6 +63,9 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 	for _, tag := range snapshot.Tags {
 		c.convertTag(tag)
 	}
+	for _, incident := range snapshot.LateralIncidents {
+		c.convertLateralIncident(incident)
+	}
 	for _, test := range snapshot.FailedTests {
 		c.convertFailedTest(test)
 	}
@@ -121,7 +124,6 @@ func (c *conversion) convertSwitches() {
 		exists := earlier != grid.None
 		if exists {
 			record = c.current.Switch(earlier).CloneVT()
-			record.TripZone = c.listSuccessors(record.TripZone)
 		}
 		switch wasRemote := exists && c.base.Switches[earlier].Remote; {
 		case device.Remote && wasRemote:

@@ -48,11 +48,7 @@ func (c *conversion) isSwitchAffected(sw int32) bool {
 func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	device, record, later := &c.base.Switches[sw], c.current.Switch(sw), c.switches[sw]
 	isKept := later != grid.None && c.next.Switches[later].Remote
-	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](record.TripZone) {
-		if len(c.successors[segment]) == 0 {
-			c.addObstacle("segment %q may hold a fault that tripped switch %q, and would be removed; have that switch inspected first", c.base.SegmentID(segment), device.ID)
-		}
-	}
+	c.checkCandidate(sw)
 	switch {
 	// An open to a broken controller stays unresolved, and must not block every change to its feeder.
 	case record.Pending != nil && !isKept,
@@ -74,7 +70,7 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 // hasUnconfirmedSupply reports that sw is open beside a dead segment, may have tripped, or has a closed mark that may precede its close.
 func (c *conversion) hasUnconfirmedSupply(sw grid.SwitchIndex) bool {
 	record := c.current.Switch(sw)
-	return record.MayHaveTripped || record.Closed && record.Inferred.GetByPerson() || !record.Closed && slices.ContainsFunc(c.base.Switches[sw].Segments[:], c.current.IsDead)
+	return c.current.MayHaveTripped(sw) || record.Closed && record.Inferred.GetByPerson() || !record.Closed && slices.ContainsFunc(c.base.Switches[sw].Segments[:], c.current.IsDead)
 }
 
 // mayRejoinSides reports that each side of the removed device gains a switch with no controller, which counts as closed from the start.

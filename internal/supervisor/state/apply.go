@@ -67,6 +67,9 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	for _, test := range entry.FailedTests {
 		s.putFailedTest(test)
 	}
+	for _, incident := range entry.LateralIncidents {
+		s.putLateralIncident(incident)
+	}
 	for _, id := range entry.RemovedIds {
 		s.remove(id)
 	}
@@ -89,13 +92,7 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 	return s
 }
 
-func (s *State) putSwitch(record *statepb.Switch) {
-	if previous := s.switches[record.Index].TripZone; !slices.Equal(previous, record.TripZone) {
-		removeFromIndex(s.tripsBySegment, previous, uint64(record.Index))
-		addToIndex(s.tripsBySegment, record.TripZone, uint64(record.Index))
-	}
-	s.switches[record.Index] = *record
-}
+func (s *State) putSwitch(record *statepb.Switch) { s.switches[record.Index] = *record }
 
 func (s *State) putSegment(record *statepb.Segment) {
 	if s.segments[record.Index] = s.resolveOrigin(*record); record.Dead {
@@ -162,6 +159,7 @@ func (s *State) putFailedTest(test *statepb.FailedTest) {
 }
 
 func (s *State) remove(id uint64) {
+	s.removeLateralIncident(id)
 	if tag := s.tags[id]; tag != nil {
 		s.updateTagLists(tag, tagList.removeTag)
 		s.tagReasonBytes -= len(tag.Reason)
@@ -194,18 +192,18 @@ func (s *State) putReceipt(receipt *statepb.Receipt) {
 }
 
 // addToIndex and removeFromIndex replace the id lists, which clones share, and keep them sorted.
-func addToIndex(index map[grid.SegmentIndex][]uint64, segments []int32, id uint64) {
-	for _, segment := range ConvertIndexes[grid.SegmentIndex](segments) {
-		index[segment] = append(slices.Clone(index[segment]), id)
-		slices.Sort(index[segment])
+func addToIndex[Key ~int32](index map[Key][]uint64, keys []int32, id uint64) {
+	for _, key := range ConvertIndexes[Key](keys) {
+		index[key] = append(slices.Clone(index[key]), id)
+		slices.Sort(index[key])
 	}
 }
 
-func removeFromIndex(index map[grid.SegmentIndex][]uint64, segments []int32, id uint64) {
-	for _, segment := range ConvertIndexes[grid.SegmentIndex](segments) {
-		index[segment] = slices.DeleteFunc(slices.Clone(index[segment]), func(other uint64) bool { return other == id })
-		if len(index[segment]) == 0 {
-			delete(index, segment)
+func removeFromIndex[Key ~int32](index map[Key][]uint64, keys []int32, id uint64) {
+	for _, key := range ConvertIndexes[Key](keys) {
+		index[key] = slices.DeleteFunc(slices.Clone(index[key]), func(other uint64) bool { return other == id })
+		if len(index[key]) == 0 {
+			delete(index, key)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 type Findings struct {
 	Segments []SegmentFinding
 	Tests    []*statepb.FailedTest
-	// PendingPassages lists, for a change of the model, the switches whose events may yet show a possible trip.
+	// PendingPassages lists, for a change of the model, the switches whose events may yet show a lateral incident.
 	PendingPassages []grid.SwitchIndex
 }
 

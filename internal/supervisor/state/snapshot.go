@@ -26,6 +26,7 @@ func (s *State) buildUnindexedRecords() *statepb.Entry {
 		Plans:  slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
 		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts, ExpiredKeys: s.expiredKeys,
 		Model: s.modelRecord, ModelDigest: s.ModelDigest(), TimeAnchor: s.timeAnchor, WallReference: s.wallReference,
+		LateralIncidents: s.ListLateralIncidents(),
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // Never is a local time before every event.
@@ -36,6 +37,8 @@ type State struct {
 	Model *grid.Model
 	// Version is the index of the last entry applied.
 	Version uint64
+	// Laterals indexes the ordinary laterals of Model.
+	Laterals zone.LateralIndex
 
 	modelRecord *statepb.Model
 	partial     *partialSnapshot
@@ -63,13 +66,16 @@ type State struct {
 	receipts      []*statepb.Receipt
 	expiredKeys   keyFilter
 
+	lateralIncidents map[uint64]*statepb.LateralIncident
+
 	// Indexes derived from the records above.
 	maxFeederGrantVersion uint64
 	deadSegments          map[grid.SegmentIndex]struct{}
 	planBySwitch          []uint64
 	plansBySegment        map[grid.SegmentIndex][]uint64
 	testsBySegment        map[grid.SegmentIndex][]uint64
-	tripsBySegment        map[grid.SegmentIndex][]uint64 // the switches whose TripZone holds the segment
+	incidentsBySegment    map[grid.SegmentIndex][]uint64
+	incidentsBySwitch     map[grid.SwitchIndex][]uint64
 	segmentTags           map[grid.SegmentIndex]tagList
 	switchTags            map[grid.SwitchIndex]tagList
 	sortedTags            tagList
@@ -95,11 +101,12 @@ func New(model *grid.Model, now time.Duration) *State {
 		planBySwitch:   make([]uint64, len(model.Switches)),
 		plansBySegment: map[grid.SegmentIndex][]uint64{},
 		testsBySegment: map[grid.SegmentIndex][]uint64{},
-		tripsBySegment: map[grid.SegmentIndex][]uint64{},
 		segmentTags:    map[grid.SegmentIndex]tagList{},
 		switchTags:     map[grid.SwitchIndex]tagList{},
 		receiptByKey:   map[receiptKey]*statepb.Receipt{},
 	}
+	s.Laterals, s.lateralIncidents = zone.IndexLaterals(model), map[uint64]*statepb.LateralIncident{}
+	s.incidentsBySegment, s.incidentsBySwitch = map[grid.SegmentIndex][]uint64{}, map[grid.SwitchIndex][]uint64{}
 	for i := range s.switches {
 		s.switches[i] = statepb.Switch{Index: int32(i), Closed: !model.Switches[i].NormallyOpen}
 	}
@@ -120,7 +127,9 @@ func (s *State) clone(pool workers.Pool) *State {
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
 	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), slices.Clone(s.planBySwitch)
-	c.plansBySegment, c.testsBySegment, c.tripsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment), maps.Clone(s.tripsBySegment)
+	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
+	c.lateralIncidents = maps.Clone(s.lateralIncidents)
+	c.incidentsBySegment, c.incidentsBySwitch = maps.Clone(s.incidentsBySegment), maps.Clone(s.incidentsBySwitch)
 	c.receiptByKey, c.expiredKeys = maps.Clone(s.receiptByKey), slices.Clone(s.expiredKeys)
 	c.sortedTags, c.segmentTags, c.switchTags = slices.Clone(s.sortedTags), cloneTagLists(s.segmentTags), cloneTagLists(s.switchTags)
 	return &c
@@ -190,26 +199,6 @@ func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
 
 // DeadSegments returns the dead segments in ascending order.
 func (s *State) DeadSegments() []grid.SegmentIndex { return slices.Sorted(maps.Keys(s.deadSegments)) }
-
-// ListPossibleTrips returns the switches that may have tripped unseen, in ascending order.
-func (s *State) ListPossibleTrips() (switches []grid.SwitchIndex) {
-	for index := range s.switches {
-		if s.switches[index].MayHaveTripped {
-			switches = append(switches, grid.SwitchIndex(index))
-		}
-	}
-	return switches
-}
-
-// ListPossibleTripsOf returns the switches that a fault in segment may have tripped unseen since its last repair report, in ascending order.
-func (s *State) ListPossibleTripsOf(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
-	for _, sw := range s.tripsBySegment[segment] {
-		if s.segments[segment].RepairedMs < s.switches[sw].TripBeforeMs {
-			switches = append(switches, grid.SwitchIndex(sw))
-		}
-	}
-	return switches
-}
 
 // CountDeadSegments returns the number of dead segments.
 func (s *State) CountDeadSegments() int { return len(s.deadSegments) }

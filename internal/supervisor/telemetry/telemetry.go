@@ -56,6 +56,14 @@ type Link struct {
 	BeforeMove PositionSample
 	// Replaced is from the last status of the previous cabinet, or zero.
 	Replaced CabinetEnd
+	// CurrentDrop is that of the last passage which was the only event between two statuses, or zero.
+	CurrentDrop CurrentDrop
+}
+
+// CurrentDrop holds the currents of the statuses before and after the passage in the event with Sequence.
+type CurrentDrop struct {
+	Sequence        uint64
+	BeforeA, AfterA uint32
 }
 
 // CabinetEnd states that a cabinet had sensed no event after Sequence by the cabinet time Time.
@@ -263,6 +271,10 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 	if len(report.Events) > 0 && link.addEvents(report.Events) || changes != 0 {
 		link.ChangeCount++
 		link.FirstRetained = max(report.Sequence, switchio.RetainedEventCount) - switchio.RetainedEventCount + 1
+		if last := len(report.Events) - 1; last >= 0 && report.Events[last].Passage != switchio.NoPassage &&
+			link.IsHeard() && report.Sequence == link.Status.Sequence+1 {
+			link.CurrentDrop = CurrentDrop{report.Sequence, link.Status.CurrentA, report.CurrentA}
+		}
 		if link.IsHeard() && report.Closed != link.Status.Closed {
 			link.BeforeMove = PositionSample{link.SampledAfter, link.DatedFrom, link.MovedSequence, link.Status.Epoch}
 			link.MovedSequence, link.MovedAt = report.Sequence, now

@@ -17,12 +17,13 @@ import (
 func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 	record, status := o.Draft.Switch(sw), &link.Status
 	// A new leader may hold a status from before the trip, and has yet to find the controller silent.
-	if record.MayHaveTripped && !o.Contacts.IsSilent(sw) && (!status.Closed || link.SampledAfter >= o.ToLocalTime(record.TripBeforeMs)) {
-		if !status.Closed || slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool { return !event.Closed }) {
-			o.clearPossibleTrip(sw)
-		} else {
-			o.removePossibleTrip(sw)
-		}
+	precedesIncident := func(incident *statepb.LateralIncident) bool {
+		return link.SampledAfter < o.ToLocalTime(incident.BeforeMs)
+	}
+	if incidents := o.Draft.ListIncidentsOfSwitch(sw); len(incidents) > 0 && !o.Contacts.IsSilent(sw) &&
+		(!status.Closed || !slices.ContainsFunc(incidents, precedesIncident)) {
+		isOpen := func(event switchio.Event) bool { return !event.Closed }
+		o.removeCandidate(sw, !status.Closed || slices.ContainsFunc(o.Draft.Observation(sw).Events, isOpen))
 	}
 	if status.Local != record.Local {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Local = status.Local })

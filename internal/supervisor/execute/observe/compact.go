@@ -27,6 +27,10 @@ const (
 
 // compactEvents drops the events of sw that no estimate needs any more.
 func (o *Observer) compactEvents(sw grid.SwitchIndex) {
+	if o.Draft.Laterals.ContainsSwitch(&o.Model.Switches[sw]) {
+		o.compactLateralMark(sw)
+		return
+	}
 	sides, e, eventCount := o.Model.Switches[sw].Segments, o.NewEstimate(), len(o.Draft.Observation(sw).Events)
 	if eventCount > maxEventCount {
 		o.overflows.Schedule(sw, o.Now)
@@ -51,8 +55,7 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 		o.putFindings(findings)
 		defer o.restoreChangedVerdicts(o.carryNearbyFindings(sw))
 		defer o.freezeFindings(findings)
-		nowMS := term.RoundUpMS(o.StampLogTime())
-		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred, record.SightingDroppedMs = nil, nowMS })
+		o.dropSighting(sw)
 	case !o.IsLogged(sw) || o.Contacts.IsSilent(sw):
 	case e.IsMisaligned(sw):
 		o.startRecord(sw)
@@ -63,6 +66,11 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 			o.dropEvents([]grid.SwitchIndex{sw}, 1)
 		}
 	}
+}
+
+func (o *Observer) dropSighting(sw grid.SwitchIndex) {
+	nowMS := term.RoundUpMS(o.StampLogTime())
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred, record.SightingDroppedMs = nil, nowMS })
 }
 
 // compactOverflows shortens every record with more than maxEventCount events. That cannot wait for a
@@ -102,8 +110,9 @@ func (o *Observer) listSides(switches []grid.SwitchIndex) (segments []grid.Segme
 // needsClosedMark reports that nothing shows the close of sw yet, and that the estimate must not assume it:
 // no supply depends on sw, or that of a suspect does, and no sensor behind sw is live.
 func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bool {
-	dependent := slices.Clone(o.FindInterrupted(sw))
-	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) || slices.ContainsFunc(dependent, e.IsUnprovedBehindMark) || o.containsTripSuspect(dependent)
+	dependent := slices.DeleteFunc(slices.Clone(o.FindInterrupted(sw)), o.Draft.Laterals.Contains)
+	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) || slices.ContainsFunc(dependent, e.IsUnprovedBehindMark) ||
+		slices.ContainsFunc(dependent, func(segment grid.SegmentIndex) bool { return len(o.Draft.ListSuspectingCandidates(segment)) > 0 })
 	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsSensedLive)
 }
 
@@ -115,7 +124,7 @@ func (o *Observer) listLoopDependents(e *estimate.Estimate, sw grid.SwitchIndex)
 // listAdjacentSegments returns both sides of every switch around members, with duplicates.
 func (o *Observer) listAdjacentSegments(members []grid.SegmentIndex) (segments []grid.SegmentIndex) {
 	for _, member := range members {
-		segments = append(segments, o.listSides(o.Model.Segments[member].Switches)...)
+		segments = append(segments, o.listSides(o.Draft.Laterals.ListOuterSwitches(o.Model, member))...)
 	}
 	return segments
 }

@@ -39,14 +39,9 @@ func (o *Observer) carrySettledFindings(sw grid.SwitchIndex) {
 	o.putFindings(findings)
 }
 
-// carryInferredFault logs the finding of a new suspect beside an inferred trip. It rests on an order
-// of events that the present statuses prove, and that later ones may not, since the clocks drift.
-// A suspect that only a closed mark joins to a source needs one too, since a neighbour's next supply would clear it.
-func (o *Observer) carryInferredFault(segment grid.SegmentIndex) {
-	hasMarkedSupply := o.Walker.WalkClosed(o.Draft.MayBeClosed, segment).IsSupplied() && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied()
-	if hasMarkedSupply || slices.ContainsFunc(o.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return o.Draft.Switch(sw).Inferred != nil && o.Draft.Switch(sw).Tripped && !o.Model.Switches[sw].Remote
-	}) {
+// carryMarkedFault logs the finding of a new suspect that only a closed mark joins to a source, since a neighbour's next supply would clear it.
+func (o *Observer) carryMarkedFault(segment grid.SegmentIndex) {
+	if o.Walker.WalkClosed(o.Draft.MayBeClosed, segment).IsSupplied() && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied() {
 		findings := o.CarryFindings([]grid.SegmentIndex{segment}).Segments
 		o.putFindings(state.Findings{Segments: slices.DeleteFunc(findings, func(f state.SegmentFinding) bool { return f.Finding.GetVerdict() < statepb.Finding_VERDICT_IN_ZONE })})
 	}
@@ -127,7 +122,9 @@ func (o *Observer) carryNearbyFindings(switches ...grid.SwitchIndex) []state.Seg
 	for range maxOpenSwitchCount {
 		nearby = o.Walker.WalkClosed(o.Draft.MayBeClosed, o.listAdjacentSegments(nearby)...).Segments
 	}
-	return o.CarryFindings(slices.DeleteFunc(nearby, func(segment grid.SegmentIndex) bool { return !o.Draft.IsDead(segment) })).Segments
+	return o.CarryFindings(slices.DeleteFunc(nearby, func(segment grid.SegmentIndex) bool {
+		return !o.Draft.IsDead(segment) || o.Draft.Laterals.Contains(segment)
+	})).Segments
 }
 
 // restoreChangedVerdicts follows a drop of events. It logs those of the earlier findings whose verdicts the drop has changed, with the rest of their sections.
@@ -212,7 +209,7 @@ func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 			if o.wasJudgedAsClosed(sw, side) && o.wasJudgedAsClosed(sw, segment) {
 				continue
 			}
-			if record.Dead && record.Finding.GetVerdict() < verdict && e.MayShareFault(segment, side) {
+			if record.Dead && !o.Draft.Laterals.Contains(segment) && record.Finding.GetVerdict() < verdict && e.MayShareFault(segment, side) {
 				finding := cmp.Or(record.Finding.CloneVT(), &statepb.Finding{})
 				o.raiseFinding(finding, verdict)
 				extended.Segments = append(extended.Segments, state.SegmentFinding{Segment: segment, Finding: finding})
@@ -264,7 +261,7 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 			continue
 		}
 		for _, segment := range slices.Clone(o.Walker.WalkClosed(isManualJoint, side).Segments) {
-			if e := o.NewEstimate(); hasOnlyMarkedSupply(segment) && !e.IsDead(segment) && !e.IsSensed(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
+			if e := o.NewEstimate(); hasOnlyMarkedSupply(segment) && !o.Draft.Laterals.Contains(segment) && !e.IsDead(segment) && !e.IsSensed(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
 				finding := o.newUnprovedFinding(e, segment)
 				finding.CanRise = true
 				o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment, Finding: finding}}})
@@ -334,4 +331,18 @@ func (o *Observer) RecordPassedSegments(segment grid.SegmentIndex) {
 			o.Draft.PutFailedTest(test)
 		}
 	}
+}
+
+// markUnsensedUnproved makes the next close onto segment need a line test or a repair report, unless a sensor shows its supply. It lowers no verdict.
+func (o *Observer) markUnsensedUnproved(segment grid.SegmentIndex) {
+	if e := o.NewEstimate(); !e.IsSensedLive(segment) && e.GetCarriedVerdict(segment) <= estimate.Unproved {
+		o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment, Finding: o.newUnprovedFinding(e, segment)}}})
+	}
+}
+
+func (o *Observer) markInZone(segment grid.SegmentIndex) {
+	finding := &statepb.Finding{Verdict: statepb.Finding_VERDICT_IN_ZONE, LogTimeMs: term.RoundUpMS(o.StampLogTime())}
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Finding = finding })
+	o.changed = append(o.changed, segment)
+	o.WakeSegment(segment)
 }

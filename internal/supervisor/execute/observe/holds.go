@@ -23,6 +23,9 @@ type originChange struct {
 func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.SegmentIndex) (changes []originChange) {
 	unsettled := slices.DeleteFunc(slices.Clone(dead), func(segment grid.SegmentIndex) bool {
 		record := t.Draft.Segment(segment)
+		if t.Draft.Laterals.Contains(segment) {
+			return true
+		}
 		// A release covers one outage, and lost events may hide that a later one followed it.
 		if record.Origin == statepb.Origin_ORIGIN_RELEASED && slices.Contains(renewed, segment) && !e.IsLastSupplyRecorded(segment) {
 			return false
@@ -129,7 +132,7 @@ func (o *Observer) isReleasedBySupply(sw grid.SwitchIndex, segment grid.SegmentI
 }
 
 func (o *Observer) putOrigin(change originChange) {
-	if !o.Draft.IsDead(change.segment) {
+	if !o.Draft.IsDead(change.segment) || change.isHeld && o.isConnectedLateral(change.segment) {
 		return
 	}
 	o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) {
@@ -137,6 +140,7 @@ func (o *Observer) putOrigin(change originChange) {
 			record.HeldMs = term.RoundUpMS(o.StampLogTime())
 		}
 	})
+	o.shareOutageCause(change.segment)
 	o.WakeSegment(change.segment)
 }
 
@@ -147,7 +151,7 @@ func (o *Observer) HoldSegment(segment grid.SegmentIndex) {
 
 // holdPossiblyDeadSegment is HoldSegment for a segment whose outage may be unreported. If it is logged as live, its hold is suspended.
 func (o *Observer) holdPossiblyDeadSegment(segment grid.SegmentIndex) {
-	if o.HoldSegment(segment); !o.Draft.IsDead(segment) {
+	if o.HoldSegment(segment); !o.Draft.IsDead(segment) && !o.Draft.Laterals.Contains(segment) {
 		nowMS := term.RoundUpMS(o.StampLogTime())
 		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 			record.Origin, record.HeldMs = statepb.Origin_ORIGIN_HOLD_SUSPENDED, nowMS
@@ -200,16 +204,16 @@ func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentInde
 		return slices.ContainsFunc(t.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote })
 	}
 	if !hasSensor(segment) {
-		isBehindPossibleTrip := false
+		isBehindCandidate := false
 		joined := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-			if record := t.Draft.Switch(sw); record.Closed && slices.Contains(record.TripZone, int32(t.Model.Switches[sw].Across(far))) {
-				isBehindPossibleTrip = true
+			if t.Draft.IsClosed(sw) && t.Draft.IsProtectedByCandidate(t.Model.Switches[sw].Across(far), sw) {
+				isBehindCandidate = true
 				return false
 			}
 			return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) && (t.Draft.Segment(far).Held || isHoldSuspended(t.Draft.Segment(far)))
 		}, segment).Segments
 		sensed := slices.DeleteFunc(joined, func(member grid.SegmentIndex) bool { return !hasSensor(member) })
-		return len(sensed) == 0 && !isBehindPossibleTrip || slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
+		return len(sensed) == 0 && !isBehindCandidate || slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
 	}
 	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
 	return e.IsMeasuredLive(segment) && (hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {

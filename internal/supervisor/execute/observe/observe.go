@@ -80,6 +80,11 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 			o.recordState(sw, link)
 		}
 	}
+	for _, side := range o.Model.Switches[sw].Segments {
+		if len(o.Draft.ListIncidentsOfSegment(side)) > 0 {
+			o.changed = append(o.changed, side)
+		}
+	}
 	if record := o.Draft.Switch(sw); record.Pending != nil || record.Unverified {
 		o.inferences.Schedule(sw, o.Now)
 	}
@@ -93,7 +98,7 @@ func (o *Observer) Step() []Outcome {
 	o.unconfirmed.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
-	o.passages.RunDue(o.Now, nil, o.recordPossibleTrips)
+	o.passages.RunDue(o.Now, nil, o.examinePassages)
 	o.anchorChecks.RunDue(o.Now, o.StartEstimateBudget(), o.recordDecisiveAnchors)
 	compactionCount, hasBudget := 0, o.StartEstimateBudget()
 	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep && hasBudget() }, o.compactEvents)

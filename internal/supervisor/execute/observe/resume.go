@@ -28,6 +28,9 @@ func (o *Observer) Resume() {
 		if record := o.Draft.Switch(sw); record.Unverified && record.UnverifiedUntilMs == 0 {
 			o.markUnverified(sw)
 		}
+		if o.Draft.Switch(sw).MayHaveTripped {
+			o.convertPossibleTrip(sw)
+		}
 		o.RecordStatus(sw)
 		o.inherited = append(o.inherited, sw)
 	}
@@ -37,7 +40,7 @@ func (o *Observer) Resume() {
 // mayBeUnfinished is false for a switch at rest between live segments, whose status adds nothing to the log. It changes nothing.
 func (o *Observer) mayBeUnfinished(sw grid.SwitchIndex) bool {
 	record, link := o.Draft.Switch(sw), o.Links.Link(sw)
-	if record.Pending != nil || record.Unverified || record.WitnessInDoubt || record.MayHaveTripped || o.hasEarlierEvents(sw) ||
+	if record.Pending != nil || record.Unverified || record.WitnessInDoubt || record.MayHaveTripped || o.Draft.MayHaveTripped(sw) || o.hasEarlierEvents(sw) ||
 		slices.ContainsFunc(o.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return o.Draft.IsDead(side) || len(o.Draft.FailedTestsOf(side)) > 0 }) {
 		return true
 	}

@@ -26,11 +26,12 @@ func (o *Observer) watchForSilentTrip(sw grid.SwitchIndex, events []switchio.Eve
 	if !slices.ContainsFunc(events, func(event switchio.Event) bool { return event.Passage != switchio.NoPassage }) {
 		return
 	}
-	if o.passages.Schedule(sw, o.Now+o.getPassageReportTime(sw)); events[len(events)-1].Live != [2]bool{true, true} {
+	if o.schedulePassages(sw); events[len(events)-1].Live != [2]bool{true, true} {
 		return
 	}
 	for _, other := range o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[sw].Segments[:]...).Parents {
-		if other != grid.None && o.Model.Switches[other].IsProtective() && o.Links.Link(other).SampledAfter < o.Links.Link(sw).SampledAfter {
+		if other != grid.None && o.Model.Switches[other].Remote && o.Model.Switches[other].IsProtective() &&
+			o.Links.Link(other).SampledAfter < o.Links.Link(sw).SampledAfter {
 			o.inferUntil[other] = o.Now + 2*o.Contacts.GetHeartbeatTimeout(sw)
 			o.inferences.Schedule(other, o.Now+inferenceInterval)
 		}
@@ -83,7 +84,7 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	}
 	isClosed, previous := inference.Position == estimate.Closed, *o.Draft.Switch(sw)
 	o.Logger.Debug("position inferred", "switch", o.Model.Switches[sw].ID, "closed", isClosed)
-	o.clearPossibleTrip(sw)
+	o.removeCandidate(sw, true)
 	cause := switchio.CauseNone
 	switch {
 	case isClosed && !o.Draft.IsInDoubt(sw):
@@ -97,7 +98,7 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 		if previous.Unverified && previous.Cabinet != 0 && o.MayTestLine(sw) && !o.IsLogProvedComplete() {
 			o.assumeLostTestBy(sw)
 		}
-		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() && !inference.HasNoCurrent {
+		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() {
 			cause = switchio.CauseProtection
 		}
 	}
@@ -127,54 +128,4 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 		o.noteFreedCapacity(sw)
 	}
 	o.noteChange(sw)
-}
-
-// MarkPosition records where a crew has left a switch that has no controller.
-func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
-	if !isClosed {
-		defer o.reinstateFaults(sw)
-	}
-	mayHaveTripped := o.Draft.Switch(sw).MayHaveTripped
-	o.resolvePossibleTrip(sw, isClosed)
-	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
-		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
-		mark := &statepb.Sighting{ByPerson: true}
-		var dropped []grid.SegmentIndex
-		confirmsOpen := !isClosed && !record.Closed
-		if !record.Closed {
-			mark.LastOpenMs = record.Inferred.GetLogTimeMs()
-		}
-		if isClosed {
-			o.extendFindings(sw)
-		} else if record.Closed && !mayHaveTripped {
-			dropped = o.listPossiblySupplied(sw)
-		}
-		o.setPosition(sw, isClosed, switchio.CauseManual)
-		o.putSighting(sw, mark)
-		o.ReissueGrants(sw)
-		o.deriveSupply()
-		for _, segment := range dropped {
-			o.holdPossiblyDeadSegment(segment)
-		}
-		if confirmsOpen {
-			o.holdUnexplainedOutages(sw)
-		}
-	} else if record.Tripped && !record.Held {
-		// The trip is only inferred, so the crew may have pulled the fuse. The fault stays listed.
-		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.MovedByAutomation = true, false })
-		o.MovedSwitches = append(o.MovedSwitches, sw)
-		o.noteChange(sw)
-		o.deriveSupply()
-	} else if isClosed && record.Inferred == nil {
-		// The crew may be about to undo an unmarked open, which the voltages could yet prove.
-		o.carrySettledFindings(sw)
-		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
-	}
-}
-
-// listPossiblySupplied returns the segments whose supply an open of sw may end. One with no sensor may be live although it is logged as dead.
-// A close in doubt may not have happened, so it is no second supply.
-func (o *Observer) listPossiblySupplied(sw grid.SwitchIndex) []grid.SegmentIndex {
-	e := o.NewEstimate()
-	return slices.DeleteFunc(o.FindInterruptedWith(sw, o.Draft.IsClosed), func(segment grid.SegmentIndex) bool { return o.Draft.IsDead(segment) && e.IsMeasured(segment) })
 }

@@ -16,6 +16,13 @@ func (o *Observer) deriveSupply() {
 	if len(o.changed) == 0 {
 		return
 	}
+	var anchors []grid.SegmentIndex
+	o.changed = slices.DeleteFunc(o.changed, func(segment grid.SegmentIndex) bool {
+		if o.Draft.Laterals.Contains(segment) {
+			anchors = append(anchors, o.Draft.Laterals.GetAnchor(segment))
+		}
+		return o.Draft.Laterals.Contains(segment)
+	})
 	sections := make([]*sectionSupply, len(o.changed))
 	firstIndexes := make(map[grid.SegmentIndex]int, len(o.changed))
 	for index, segment := range slices.Backward(o.changed) {
@@ -39,6 +46,15 @@ func (o *Observer) deriveSupply() {
 		}
 	}
 	o.changed = o.changed[:0]
+	slices.Sort(anchors)
+	for _, anchor := range slices.Compact(anchors) {
+		o.recordLaterals(anchor)
+	}
+	for _, section := range slices.DeleteFunc(sections, func(section *sectionSupply) bool { return section == nil }) {
+		for _, segment := range section.proved {
+			o.recordProvedSegment(segment)
+		}
+	}
 	o.holdDroppedSegments()
 }
 
@@ -57,7 +73,9 @@ type sectionSupply struct {
 	unrefuted []grid.SegmentIndex
 	// supplied lists the segments whose hold ends.
 	supplied []grid.SegmentIndex
-	origins  []originChange
+	// proved lists the segments of lateral incidents whose controllers report their supply, or no fault in them.
+	proved []grid.SegmentIndex
+	origins    []originChange
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
@@ -69,6 +87,9 @@ func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIn
 		}
 		if needsFaultFinding(t, e, segment) {
 			s.unrefuted = append(s.unrefuted, segment)
+		}
+		if len(t.Draft.ListIncidentsOfSegment(segment)) > 0 && (e.HasReportedSupply(segment) || e.IsClearedByOwnReports(segment)) {
+			s.proved = append(s.proved, segment)
 		}
 		record := t.Draft.Segment(segment)
 		isHeldLive := (record.Held || isHoldSuspended(record)) && !isDead(t, e, segment)
@@ -127,6 +148,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 		}
 	}
 	for _, segment := range s.segments {
+		if len(s.ended) > 0 || slices.Contains(s.changed, segment) {
+			o.recordLaterals(segment)
+		}
 		if o.Draft.IsDead(segment) && s.estimate.IsMeasured(segment) {
 			o.LogLossClocks(segment)
 		}
@@ -145,6 +169,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 
 // isDead reports that segment has no supply. One that holds a known fault, or was probed, counts as dead until it has outlasted a trip.
 func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	if t.Draft.Laterals.Contains(segment) {
+		return isLateralDead(t, segment)
+	}
 	return e.IsDead(segment) || hasUnrefutedFault(t, e, segment) || (t.Draft.HoldsKnownFault(segment) || t.Draft.IsDead(segment) && t.Draft.Segment(segment).Probed) && !e.IsSettled(segment)
 }
 
@@ -159,7 +186,7 @@ func hasUnrefutedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentI
 
 // needsFaultFinding reports that the verdict of an unrefuted fault, against which every close is checked, needs a finding to keep it.
 func needsFaultFinding(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	if !hasUnrefutedFault(t, e, segment) {
+	if !hasUnrefutedFault(t, e, segment) || t.Draft.HasBlownItsFuse(segment) || t.Draft.Laterals.Contains(segment) {
 		return false
 	}
 	if verdict := e.GetVerdict(segment); verdict < estimate.InZone {
@@ -187,11 +214,15 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 }
 
 func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
-	incident := o.assignIncident(e, segment)
+	o.startOutage(segment, o.assignIncident(e, segment))
+}
+
+// startOutage logs segment as dead from now on.
+func (o *Observer) startOutage(segment grid.SegmentIndex, incident uint64) {
 	load := o.BuildOutageSample(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs, record.LossClocks = true, incident, o.Draft.WallMS(), nil
-		record.LowLoad = load
+		record.LowLoad, record.OutageOffsetMs = load, 0
 		if isHoldSuspended(record) {
 			record.Held, record.Origin = true, statepb.Origin_ORIGIN_UNSPECIFIED
 		}
@@ -225,29 +256,36 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if e.IsUnprovedBehindMark(segment) {
 		unproved = o.newUnprovedFinding(e, segment)
 	}
-	load := o.EndOutageSample(segment)
-	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
-		record.LostTestBeforeMs, record.LowLoad = 0, load
-		record.Unpatrolled, record.FaultFound = false, false
+	o.endOutage(segment, func(record *statepb.Segment) {
 		if record.Held {
 			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED
 		} else {
 			record.HeldMs, record.Origin = 0, statepb.Origin_ORIGIN_UNSPECIFIED
 		}
 		// The supply may yet end in a trip, so the estimator decides when a numbered finding ends.
-		if record.Condition = statepb.Condition_CONDITION_NONE; unproved != nil || e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
+		if unproved != nil || e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
 			record.Finding = unproved
 		}
 	})
-	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}
 	o.removeVoidTests(e, segment)
-	for _, id := range o.Draft.PlansServing(segment) {
-		o.DuePlans.Schedule(id, o.Now)
-	}
-	for _, sw := range o.Model.Segments[segment].Switches {
+	for _, sw := range o.Draft.Laterals.ListOuterSwitches(o.Model, segment) {
 		o.WakeSwitch(sw)
 		o.compactions.Schedule(sw, o.Now+compactionDelay)
+	}
+}
+
+// endOutage logs segment as live. update ends its hold and its finding.
+func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Segment)) {
+	load := o.EndOutageSample(segment)
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
+		record.LostTestBeforeMs, record.LowLoad, record.Condition = 0, load, statepb.Condition_CONDITION_NONE
+		record.Unpatrolled, record.FaultFound = false, false
+		update(record)
+	})
+	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}
+	for _, id := range o.Draft.PlansServing(segment) {
+		o.DuePlans.Schedule(id, o.Now)
 	}
 	if feeder := o.Model.Segments[segment].Feeder; o.Draft.Feeder(feeder).ReturnRequested {
 		o.DueFeeders.Schedule(feeder, o.Now)

@@ -68,7 +68,7 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 		if e.IsLostTestRefuted(segment) {
 			survey.untested = append(survey.untested, segment)
 		}
-		for _, sw := range t.Model.Segments[segment].Switches {
+		for _, sw := range t.Draft.Laterals.ListOuterSwitches(t.Model, segment) {
 			switch {
 			case t.Contacts.IsSilent(sw) && t.Draft.MayBeClosed(sw):
 				examine(sw)
@@ -93,7 +93,7 @@ func listSilentSuppliers(t *term.Term, segment grid.SegmentIndex) (suppliers []g
 	island := t.Walker.WalkToSource(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return t.Draft.MayBeClosed(sw) }, segment)
 	for _, member := range island.Segments {
 		for _, sw := range t.Model.Segments[member].Switches {
-			if !island.IsSupplied() && t.Contacts.IsSilent(sw) && !t.Draft.MayBeClosed(sw) {
+			if !island.IsSupplied() && t.Model.Switches[sw].Remote && t.Contacts.IsSilent(sw) && !t.Draft.MayBeClosed(sw) {
 				suppliers = append(suppliers, sw)
 			}
 		}
@@ -115,7 +115,7 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 		return statepb.Condition_CONDITION_FAULTED
 	case verdict >= estimate.InZone && record.Finding != nil && record.Condition == statepb.Condition_CONDITION_FAULTED:
 		return record.Condition
-	case verdict >= estimate.InZone || record.Unpatrolled:
+	case verdict >= estimate.InZone || record.Unpatrolled || t.Draft.HasBlownItsFuse(segment):
 		return statepb.Condition_CONDITION_SUSPECT
 	case verdict == estimate.Pending:
 		return record.Condition
@@ -145,7 +145,7 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 		o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) { record.Condition = change.condition })
 		o.Logger.Debug("segment condition changed", "segment", o.Model.SegmentID(change.segment), "condition", change.condition)
 		if change.condition == statepb.Condition_CONDITION_SUSPECT {
-			o.carryInferredFault(change.segment)
+			o.carryMarkedFault(change.segment)
 			o.markLateralsUnproved(change.segment)
 		}
 	}

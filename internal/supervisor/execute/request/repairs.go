@@ -118,6 +118,7 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 			h.WakeSwitch(sw)
 		}
 	}
+	h.observer.RecordLateralRepair(report.segments, report.Finding)
 	e := h.NewEstimate()
 	uncleared = slices.DeleteFunc(slices.Clone(report.segments), func(segment grid.SegmentIndex) bool {
 		if h.Draft.IsDead(segment) {

@@ -15,6 +15,7 @@ import (
 // changes, and its memory is reused in the next step.
 func (t *Term) NewEstimate() *estimate.Estimate {
 	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.GetLongestTripSetting() + usualTripDelay, MaxTripTime: t.Settings.GetMaxTripTime()}
+	settings.Laterals = t.Draft.Laterals
 	if t.areEstimatesVoid {
 		t.areEstimatesVoid = false
 		t.estimates.Reset()
@@ -29,14 +30,13 @@ type records struct{ *Term }
 func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
 	record := estimate.SwitchRecord{
-		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), MayHaveTripped: logged.MayHaveTripped, IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
+		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
 		OperatorOpenEpoch: logged.OperatorOpenEpoch,
 		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
-	if logged.MayHaveTripped {
-		record.TripZone = state.ConvertIndexes[grid.SegmentIndex](logged.TripZone)
-	}
+	record.ExaminedSequence = logged.ExaminedSequence
+	record.MayHaveTripped, record.HasBlown = r.Draft.MayHaveTripped(sw), r.Draft.HasBlown(sw)
 	record.MayBeSilent = r.Contacts.MayBeSilent(sw)
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
 	record.MayHaveLostCommand = (!r.Contacts.IsWitnessChecked(sw) || !r.IsLogged(sw)) && r.Model.Switches[sw].Remote && !r.IsLogProvedComplete()
@@ -93,9 +93,15 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 
 func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRecord {
 	logged := r.Draft.Segment(segment)
-	return estimate.SegmentRecord{
-		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs), PossibleTrips: r.Draft.ListPossibleTripsOf(segment), Carried: decodeFinding(logged.Finding),
+	record := estimate.SegmentRecord{
+		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs), Carried: decodeFinding(logged.Finding),
 	}
+	for _, candidate := range r.Draft.ListSuspectingCandidates(segment) {
+		record.Candidates = append(record.Candidates, estimate.Candidate{
+			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate), HasBlown: candidate.State == state.CandidateBlown,
+		})
+	}
+	return record
 }
 
 func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {

@@ -1,0 +1,84 @@
+package estimate
+
+import (
+	"cmp"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// Fault location omits the ordinary laterals, so its cost does not depend on their number: their segments have no
+// terminals and no losses. A lateral's supply follows from its anchor's and from the recorded positions. Its verdict
+// follows from what is logged against it: a finding, a failed test, or a lateral incident.
+
+// listLateralTerminals returns the terminals of s at the switches of ordinary laterals.
+func (e *Estimate) listLateralTerminals(s *segmentState) []terminal {
+	switches := e.model.Segments[s.index].Switches
+	if s.lateralTerminals == nil && len(e.settings.Laterals.ListOuterSwitches(e.model, s.index)) < len(switches) {
+		for _, sw := range switches {
+			if device := &e.model.Switches[sw]; e.settings.Laterals.ContainsSwitch(device) {
+				s.lateralTerminals = append(s.lateralTerminals, terminal{e.getSwitch(sw), device.SideOf(s.index)})
+			}
+		}
+	}
+	return s.lateralTerminals
+}
+
+func (e *Estimate) hasSwitchAbove(lateral grid.SegmentIndex, isMatch func(*switchState) bool) bool {
+	return e.settings.Laterals.HasSwitchAbove(e.model, lateral, func(sw grid.SwitchIndex) bool {
+		return isMatch(e.getSwitch(sw))
+	})
+}
+
+// passesSupply reports a switch that is known to be closed, and that has not blown since.
+func (s *switchState) passesSupply() bool { return s.isKnownClosed() && !s.HasBlown }
+
+func (e *Estimate) isLateralDead(lateral grid.SegmentIndex) bool {
+	return e.IsDead(e.settings.Laterals.GetAnchor(lateral)) ||
+		e.hasSwitchAbove(lateral, func(s *switchState) bool { return !s.passesSupply() })
+}
+
+// hasOwnOutage reports that a switch of its lateral may have cut a segment off, at a time that nothing recorded.
+func (e *Estimate) hasOwnOutage(lateral grid.SegmentIndex) bool {
+	return e.hasSwitchAbove(lateral, func(s *switchState) bool { return s.Sighting != nil || s.HasBlown })
+}
+
+// mayAwaitClose reports that a switch of its lateral was marked closed after an open. The mark may precede the close.
+func (e *Estimate) mayAwaitClose(lateral grid.SegmentIndex) bool {
+	return e.hasSwitchAbove(lateral, func(s *switchState) bool { return s.Sighting != nil && s.Sighting.LastOpenAt != 0 })
+}
+
+// mayHaveLateralOpened reports that a switch of an ordinary lateral may have blown, by an incident or an unexamined passage.
+func (e *Estimate) mayHaveLateralOpened(s *switchState) bool {
+	anchor := e.settings.Laterals.GetAnchor(s.device.Segments[grid.From])
+	return s.device.IsProtective() && e.hasIncompleteIndicator(anchor, terminal.mayBeClosed, func(terminal) bool { return true })
+}
+
+// IsMarkUnexamined reports that a person has marked sw, a switch of an ordinary lateral, and that
+// the controllers of its zone have yet to show whether fault current preceded that mark.
+func (e *Estimate) IsMarkUnexamined(sw grid.SwitchIndex) bool {
+	s := e.getSwitch(sw)
+	anchor := e.settings.Laterals.GetAnchor(s.device.Segments[grid.From])
+	return s.Sighting != nil && e.hasSilentIndicator(anchor, getLogStamp(s.Sighting.LogTime), e.mayJoin)
+}
+
+// mayHoldLateralFault reports that segment may hold the fault of a lateral incident, and that a
+// supply through the switches for which isOnPath holds may reach that fault.
+//
+// If the fault is there, its candidate has opened. That switch stops the supply until a person closes it.
+func (e *Estimate) mayHoldLateralFault(segment grid.SegmentIndex, isOnPath func(*switchState) bool) bool {
+	record := e.records.GetSegmentRecord(segment)
+	return slices.ContainsFunc(record.Candidates, func(c Candidate) bool {
+		return c.IsMarked || !isOnPath(e.getSwitch(c.Switch))
+	}) || e.hasSwitchAbove(segment, func(s *switchState) bool {
+		return s.Sighting != nil && record.RepairedAt < cmp.Or(s.Sighting.LastOpenAt, s.Sighting.LogTime) &&
+			e.IsMarkUnexamined(s.index)
+	})
+}
+
+// isReachedPastBlownFuse reports that a fault is located in segment by its blown fuse, and that a supply need not pass that fuse.
+func (e *Estimate) isReachedPastBlownFuse(segment grid.SegmentIndex, isOnPath func(*switchState) bool) bool {
+	return slices.ContainsFunc(e.records.GetSegmentRecord(segment).Candidates, func(c Candidate) bool {
+		return c.HasBlown && !isOnPath(e.getSwitch(c.Switch))
+	})
+}

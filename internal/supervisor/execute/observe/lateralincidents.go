@@ -1,0 +1,425 @@
+package observe
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
+)
+
+// A lateral incident is a logged restriction. It says two things of each candidate: that it may be open, until its mark,
+// and that its segments may hold a fault, until their repair reports or their measured supply. One passage is cleared
+// by one switch, so a person's finding at one candidate releases the others. The ranking releases none.
+
+// getPassageReportTime returns how long the switches beyond sw have to explain fault current that passed it.
+func (o *Observer) getPassageReportTime(sw grid.SwitchIndex) time.Duration {
+	return min(o.Contacts.GetHeartbeatTimeout(sw), compactionDelay/2)
+}
+
+// schedulePassages follows new fault current at sw. An incident behind a fuse that heads no ordinary lateral restricts
+// closes, so it is sought at once. The other ones wait for the controllers' own reports.
+func (o *Observer) schedulePassages(sw grid.SwitchIndex) {
+	delay := o.getPassageReportTime(sw)
+	o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		device := &o.Model.Switches[other]
+		if device.Remote || o.Draft.Laterals.Contains(far) {
+			return false
+		}
+		if zone.IsFuse(device) {
+			delay = 0
+		}
+		return o.Draft.IsClosed(other)
+	}, o.Model.Switches[sw].Segments[:]...)
+	o.passages.Schedule(sw, o.Now+delay)
+}
+
+// ListPendingPassages returns the switches with fault current that examinePassages has yet to examine. It changes nothing.
+func (o *Observer) ListPendingPassages() (switches []grid.SwitchIndex) {
+	for sw := range grid.SwitchIndex(len(o.Model.Switches)) {
+		if o.passages.IsScheduled(sw) {
+			switches = append(switches, sw)
+		}
+	}
+	return switches
+}
+
+// examinePassages opens an incident for each passage of sw that no exit and no reported trip explains.
+func (o *Observer) examinePassages(sw grid.SwitchIndex) {
+	reportTime := o.getPassageReportTime(sw)
+	if o.Now < o.Since+reportTime { // No controller could report to this leader before its term.
+		reportTime = math.MaxInt64
+	}
+	result := o.NewEstimate().ExaminePassages(sw, reportTime)
+	if inContact := slices.DeleteFunc(result.Awaited, o.Contacts.IsSilent); len(inContact) > 0 {
+		o.pollSensors(inContact)
+		o.passages.Schedule(sw, o.Now+inferenceInterval)
+	} else if result.IsIncomplete {
+		o.passages.Schedule(sw, o.Now+5*inferenceInterval)
+	}
+	if result.ExaminedSequence != 0 {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ExaminedSequence = result.ExaminedSequence })
+		o.WakeSwitch(sw)
+	}
+	for _, passage := range result.Passages {
+		o.openIncident(sw, passage)
+	}
+}
+
+func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPassage) {
+	incident := &statepb.LateralIncident{
+		Id: o.Draft.AllocateID(), BeforeMs: o.boundPassageTime(sw, passage), WallMs: o.Draft.WallMS() - passage.Age.Milliseconds(),
+		LoadDropKw: o.measureLoadDrop(sw, passage),
+	}
+	for _, found := range passage.Candidates {
+		candidate := &state.Candidate{Switch: int32(found.Switch), Segments: state.ConvertIndexes[int32](found.Segments)}
+		candidate.Kw = o.sumNominalKW(o.Draft.ListSegmentsBehind(o.Walker, candidate, func(grid.SwitchIndex) bool { return true }))
+		incident.Candidates = append(incident.Candidates, candidate)
+	}
+	slices.SortStableFunc(incident.Candidates, func(a, b *state.Candidate) int {
+		return cmp.Compare(getLoadMismatch(incident, a), getLoadMismatch(incident, b))
+	})
+	o.Logger.Debug("lateral incident opened", "id", incident.Id, "switch", o.Model.Switches[sw].ID, "candidates", len(incident.Candidates))
+	for _, found := range passage.Candidates {
+		if found.HasBlown {
+			// The controllers behind it have reported the same outage.
+			if id := o.Draft.Segment(found.Segments[0]).Incident; id != 0 && o.Draft.GetLateralIncident(id) == nil &&
+				areClose(state.GetOutageStartMS(o.Draft.Segment(found.Segments[0])), incident.WallMs) {
+				incident.Id = id
+			}
+			o.recordBlownFuse(incident, state.FindCandidate(incident, found.Switch))
+		}
+	}
+	for _, found := range passage.Candidates {
+		record, candidate := o.Draft.Switch(found.Switch), state.FindCandidate(incident, found.Switch)
+		// A fuse that is recorded open can have cleared the current only after a close with no mark.
+		if found.IsMarked || found.HasBlown && !record.Closed {
+			age := o.Draft.LogTime(o.Now) - term.FromMS(record.Inferred.GetLogTimeMs())
+			o.applyMark(incident, candidate, mark{record.Closed, o.Draft.WallMS() - age.Milliseconds()}, true)
+		}
+	}
+	o.putIncident(incident)
+}
+
+// boundPassageTime returns a log time after passage, so that a repair report which arrived before the examination counts.
+func (o *Observer) boundPassageTime(sw grid.SwitchIndex, passage estimate.LateralPassage) uint64 {
+	logged, bound := o.Draft.Observation(sw), o.StampLogTime()
+	for _, event := range logged.Events {
+		for _, anchor := range logged.Anchors {
+			if event.Sequence == passage.Sequence && anchor.IsArrival && anchor.CabinetTime >= event.Time {
+				bound = min(bound, anchor.LogTime)
+			}
+		}
+	}
+	return term.RoundUpMS(bound)
+}
+
+// measureLoadDrop converts the drop in the current of sw at passage to nominal load. It returns nil if none was measured.
+func (o *Observer) measureLoadDrop(sw grid.SwitchIndex, passage estimate.LateralPassage) *float64 {
+	drop := o.Links.Link(sw).CurrentDrop
+	if drop.Sequence != passage.Sequence || drop.BeforeA == 0 {
+		return nil
+	}
+	supplied := o.Walker.Walk(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		return other != sw && o.Draft.IsClosed(other) && !o.Draft.HasBlown(other)
+	}, passage.Entry).Segments
+	return new(o.sumNominalKW(supplied) * max(0, 1-float64(drop.AfterA)/float64(drop.BeforeA)))
+}
+
+func (o *Observer) sumNominalKW(segments []grid.SegmentIndex) (kw float64) {
+	for _, segment := range segments {
+		kw += o.Model.Segments[segment].KW
+	}
+	return kw
+}
+
+// getLoadMismatch returns by how much the load of candidate differs from the measured drop, or 0 with no measurement.
+func getLoadMismatch(incident *statepb.LateralIncident, candidate *state.Candidate) float64 {
+	if incident.LoadDropKw == nil {
+		return 0
+	}
+	return math.Abs(candidate.Kw - *incident.LoadDropKw)
+}
+
+// putIncident logs incident, which the caller must not change afterwards, or its end.
+func (o *Observer) putIncident(incident *statepb.LateralIncident) {
+	for _, candidate := range slices.Concat(incident.Candidates, o.Draft.GetLateralIncident(incident.Id).GetCandidates()) {
+		o.changed = append(o.changed, state.ConvertIndexes[grid.SegmentIndex](candidate.Segments)...)
+		o.WakeSwitch(grid.SwitchIndex(candidate.Switch))
+	}
+	incident.Candidates = slices.DeleteFunc(incident.Candidates, func(candidate *state.Candidate) bool {
+		return candidate.State == state.CandidateClosed && incident.Explained
+	})
+	restricts := func(candidate *state.Candidate) bool {
+		return state.AwaitsMark(candidate) || candidate.State == state.CandidateClosed && len(o.listSuspects(incident, candidate)) > 0
+	}
+	if slices.ContainsFunc(incident.Candidates, restricts) {
+		o.Draft.PutLateralIncident(incident)
+	} else if o.Draft.GetLateralIncident(incident.Id) != nil {
+		o.Draft.Remove(incident.Id)
+	}
+}
+
+// recordDisconnectedSuspects precedes the closed mark of candidate. A crew may have disconnected the fault and replaced
+// the fuse, so the mark says nothing about a segment beyond a marked or a silent switch.
+func (o *Observer) recordDisconnectedSuspects(incident *statepb.LateralIncident, candidate *state.Candidate) {
+	suspects, sides := o.listSuspects(incident, candidate), o.Model.Switches[candidate.Switch].Segments
+	joined := o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return o.Draft.IsClosed(sw) && !o.Model.Switches[sw].Remote && o.Draft.Switch(sw).Inferred.GetLastOpenMs() == 0 &&
+			slices.Contains(candidate.Segments, int32(far))
+	}, slices.DeleteFunc(slices.Clone(sides[:]), func(side grid.SegmentIndex) bool {
+		return !slices.Contains(candidate.Segments, int32(side))
+	})...).Segments
+	for _, segment := range suspects {
+		switch {
+		case slices.Contains(sides[:], segment) || o.NewEstimate().IsSensedLive(segment):
+		case slices.Contains(joined, segment):
+			o.recordAssumedSupply(segment) // The open of a switch between them may await its mark.
+		default:
+			o.markInZone(segment)
+		}
+	}
+}
+
+// listSuspects returns the segments of candidate that have had no repair report since incident.
+func (o *Observer) listSuspects(incident *statepb.LateralIncident, candidate *state.Candidate) []grid.SegmentIndex {
+	return slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](candidate.Segments), func(segment grid.SegmentIndex) bool {
+		return o.Draft.IsRepairedSince(segment, incident)
+	})
+}
+
+// recordBlownFuse notes in incident that candidate has cleared it, and logs the outage behind it from the time of the passage.
+func (o *Observer) recordBlownFuse(incident *statepb.LateralIncident, candidate *state.Candidate) {
+	candidate.State, incident.Explained = state.CandidateBlown, true
+	o.startUnsensedOutages(o.listSegmentsBehind(candidate), incident.Id, incident.WallMs)
+}
+
+// startUnsensedOutages logs those of segments that no controller senses as dead since startMS, or earlier.
+func (o *Observer) startUnsensedOutages(segments []grid.SegmentIndex, incident uint64, startMS int64) {
+	e := o.NewEstimate()
+	for _, segment := range segments {
+		if !o.Draft.IsDead(segment) && !e.IsSensed(segment) {
+			o.startOutage(segment, incident)
+		}
+		if record := o.Draft.Segment(segment); record.Dead && !e.IsMeasured(segment) && startMS < state.GetOutageStartMS(record) {
+			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.OutageOffsetMs = startMS - record.DeadSinceWallMs })
+		}
+	}
+}
+
+// mark is a person's report of a position, with its wall time.
+type mark struct {
+	isClosed bool
+	wallMS   int64
+}
+
+// minReplacementTime is less than any crew takes to replace a blown fuse. An earlier closed mark reports the close that blew it.
+const minReplacementTime = 5 * time.Second
+
+// applyMark changes candidate for m. explains means that an open accounts for incident.
+func (o *Observer) applyMark(incident *statepb.LateralIncident, candidate *state.Candidate, m mark, explains bool) {
+	switch {
+	case m.isClosed && m.wallMS < incident.WallMs+minReplacementTime.Milliseconds(), candidate.State == state.CandidateOpened:
+	case m.isClosed && candidate.State == state.CandidateClosed:
+	case m.isClosed && candidate.State == state.CandidateUninspected:
+		// The fuse may be intact, or have been replaced, or be about to be.
+		o.recordDisconnectedSuspects(incident, candidate)
+		candidate.State, candidate.ClosedWallMs = state.CandidateClosed, m.wallMS
+	default:
+		if explains && candidate.State != state.CandidateBlown {
+			o.recordBlownFuse(incident, candidate)
+		}
+		// A finding outlasts the incident, and forbids every close.
+		candidate.State = state.CandidateOpened
+		for _, segment := range o.listSuspects(incident, candidate) {
+			if !o.NewEstimate().IsSensedLive(segment) {
+				o.markInZone(segment)
+			}
+		}
+	}
+}
+
+// findLikeliestIncident returns the one of incidents that candidate sw accounts for, or nil.
+// That is one which it already explains, or else the unexplained one whose drop in load it matches best.
+func findLikeliestIncident(incidents []*statepb.LateralIncident, sw grid.SwitchIndex) (likeliest *statepb.LateralIncident) {
+	for _, incident := range incidents {
+		switch candidate := state.FindCandidate(incident, sw); {
+		case incident.Explained && (candidate.State == state.CandidateBlown || candidate.State == state.CandidateOpened):
+			return incident
+		case incident.Explained:
+		case likeliest == nil || getLoadMismatch(incident, candidate) < getLoadMismatch(likeliest, state.FindCandidate(likeliest, sw)):
+			likeliest = incident
+		}
+	}
+	return likeliest
+}
+
+// recordCandidateMark precedes a person's report of the position of sw.
+func (o *Observer) recordCandidateMark(sw grid.SwitchIndex, isClosed bool) {
+	incidents := o.Draft.ListIncidentsOfSwitch(sw)
+	likeliest := findLikeliestIncident(incidents, sw)
+	for _, logged := range incidents {
+		incident := logged.CloneVT()
+		o.applyMark(incident, state.FindCandidate(incident, sw), mark{isClosed, o.Draft.WallMS()}, logged == likeliest)
+		o.putIncident(incident)
+	}
+}
+
+// RepairFinding is what a repair report says about a fault.
+type RepairFinding = fenmarkv1.ReportRepairRequest_Finding
+
+const (
+	foundFault = fenmarkv1.ReportRepairRequest_FINDING_FOUND
+	foundNothing = fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
+)
+
+// RecordLateralRepair follows the repair report of segments. A found fault applies to the first of them.
+func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, finding RepairFinding) {
+	var incidents []*statepb.LateralIncident
+	for _, segment := range segments {
+		o.changed = append(o.changed, segment)
+		for _, incident := range o.Draft.ListIncidentsOfSegment(segment) {
+			if o.Draft.IsRepairedSince(segment, incident) && !slices.Contains(incidents, incident) {
+				incidents = append(incidents, incident)
+			}
+		}
+	}
+	fuse, explained := o.findReportedFuse(incidents, segments[0], finding)
+	for _, logged := range incidents {
+		incident := logged.CloneVT()
+		isPatrolled := func(candidate *state.Candidate) bool {
+			return !slices.ContainsFunc(candidate.Segments, func(s int32) bool { return !slices.Contains(segments, grid.SegmentIndex(s)) })
+		}
+		switch isUnpatrolled := func(candidate *state.Candidate) bool { return !isPatrolled(candidate) }; {
+		case logged == explained:
+			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse))
+		case finding == foundNothing && len(incident.Candidates) > 1 && !slices.ContainsFunc(incident.Candidates, isUnpatrolled):
+			// The crew has passed every fuse, and marks each one that it finds open.
+			incident.Candidates = slices.DeleteFunc(incident.Candidates, o.isUninspectedFuse)
+		}
+		o.putIncident(incident)
+	}
+}
+
+func (o *Observer) isUninspectedFuse(candidate *state.Candidate) bool {
+	return candidate.State == state.CandidateUninspected && !o.Model.Switches[candidate.Switch].Remote
+}
+
+// findReportedFuse returns the fuse of segment and the one of incidents that a report shows it to have cleared, or nil.
+// A report shows that by a found fault, or by any stated finding behind a fuse that was found open.
+func (o *Observer) findReportedFuse(
+	incidents []*statepb.LateralIncident, segment grid.SegmentIndex, finding RepairFinding,
+) (grid.SwitchIndex, *statepb.LateralIncident) {
+	for _, incident := range incidents {
+		for _, candidate := range incident.Candidates {
+			if sw := grid.SwitchIndex(candidate.Switch); slices.Contains(candidate.Segments, int32(segment)) && !o.Model.Switches[sw].Remote &&
+				(finding == foundFault || finding == foundNothing && candidate.State == state.CandidateOpened) {
+				return sw, findLikeliestIncident(slices.DeleteFunc(slices.Clone(incidents), func(other *statepb.LateralIncident) bool {
+					return state.FindCandidate(other, sw) == nil
+				}), sw)
+			}
+		}
+	}
+	return grid.None, nil
+}
+
+// recordFoundFuse leaves found as the only candidate of incident.
+func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate) {
+	switch found.State {
+	case state.CandidateUninspected:
+		o.recordBlownFuse(incident, found)
+	case state.CandidateClosed:
+		for _, segment := range o.listSegmentsBehind(found) {
+			if !o.NewEstimate().IsMeasured(segment) {
+				o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
+				o.Draft.AddOutageCorrection(statepb.OutageCorrection{
+					Segment: int32(segment), Incident: incident.Id, StartWallMs: incident.WallMs, EndWallMs: found.ClosedWallMs,
+				})
+			}
+		}
+	default:
+		for _, segment := range o.listSegmentsBehind(found) { // The fault began the outage, and not the crew.
+			if o.Draft.Laterals.Contains(segment) && o.Draft.Segment(segment).Held {
+				o.ReleaseSegment(segment)
+			}
+		}
+	}
+	incident.Candidates = []*state.Candidate{found}
+}
+
+// recordProvedSegment takes segment out of its incidents if its controllers clear it, or have measured a lasting supply
+// since. That supply also proves the segments that share it, and the candidate through which it came is closed.
+func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
+	for _, logged := range o.Draft.ListIncidentsOfSegment(segment) {
+		e, incident := o.NewEstimate(), logged.CloneVT()
+		hasSupply := func(member int32) bool {
+			return e.HasLastingSupplySince(grid.SegmentIndex(member), term.FromMS(incident.BeforeMs))
+		}
+		if e.IsClearedByOwnReports(segment) {
+			for _, candidate := range incident.Candidates {
+				candidate.Segments = slices.DeleteFunc(candidate.Segments, func(member int32) bool { return member == int32(segment) })
+			}
+			// The fault is not behind a candidate that protects nothing else.
+			incident.Candidates = slices.DeleteFunc(incident.Candidates, func(c *state.Candidate) bool { return len(c.Segments) == 0 })
+			o.putIncident(incident)
+			continue
+		}
+		if !hasSupply(int32(segment)) {
+			o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
+			continue
+		}
+		for _, candidate := range incident.Candidates {
+			sw := grid.SwitchIndex(candidate.Switch)
+			if slices.Contains(candidate.Segments, int32(segment)) && state.AwaitsMark(candidate) &&
+				slices.Contains(o.Walker.FindSupplyPath(o.Draft.IsClosed, segment), sw) {
+				candidate.State, candidate.ClosedWallMs = state.CandidateClosed, o.Draft.WallMS()
+			}
+			for _, member := range o.listSuspects(incident, candidate) {
+				if hasSupply(int32(member)) && !e.IsMeasured(member) {
+					o.recordAssumedSupply(member) // The open of a switch between it and its sensor may await its mark.
+				}
+			}
+			candidate.Segments = slices.DeleteFunc(candidate.Segments, hasSupply)
+		}
+		o.putIncident(incident)
+	}
+}
+
+// removeCandidate follows a report or a proof of the position of sw, which has a controller. If sw has opened, the events
+// decide. They may no longer lead to its unmeasured suspects, since marks have changed the positions, so those stay unproved.
+func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
+	for _, logged := range o.Draft.ListIncidentsOfSwitch(sw) {
+		incident := logged.CloneVT()
+		candidate := state.FindCandidate(incident, sw)
+		for _, segment := range o.listSuspects(incident, candidate) {
+			if e := o.NewEstimate(); hasOpened && !e.IsMeasured(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
+				o.markUnsensedUnproved(segment)
+			}
+		}
+		incident.Candidates = slices.DeleteFunc(incident.Candidates, func(other *state.Candidate) bool { return other == candidate })
+		o.putIncident(incident)
+	}
+}
+
+// convertPossibleTrip replaces the possible trip that format 3 logged for sw by an incident of its own.
+// That format did not count the passages, so a finding at one switch may release no other.
+func (o *Observer) convertPossibleTrip(sw grid.SwitchIndex) {
+	record := *o.Draft.Switch(sw)
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.MayHaveTripped, record.TripZone, record.TripBeforeMs = false, nil, 0
+	})
+	candidate := &state.Candidate{Switch: int32(sw), Segments: record.TripZone}
+	candidate.Kw = o.sumNominalKW(o.listSegmentsBehind(candidate))
+	age := o.Draft.LogTime(o.Now) - term.FromMS(record.TripBeforeMs)
+	o.putIncident(&statepb.LateralIncident{
+		Id: o.Draft.AllocateID(), BeforeMs: record.TripBeforeMs, WallMs: o.Draft.WallMS() - age.Milliseconds(),
+		Candidates: []*state.Candidate{candidate},
+	})
+}

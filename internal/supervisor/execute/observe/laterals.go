@@ -1,0 +1,137 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Nothing senses an ordinary lateral, so its records follow from those of its anchor and its switches, with no estimate.
+
+// isLateralDead reports that a segment of an ordinary lateral counts as dead, given the record of its parent.
+// A suspect does until its repair report, since a closed mark proves no repair.
+func isLateralDead(t *term.Term, segment grid.SegmentIndex) bool {
+	supply, record := t.Draft.Laterals.GetSupplySwitch(segment), t.Draft.Segment(segment)
+	return t.Draft.IsDead(t.Model.Switches[supply].Across(segment)) || !t.Draft.IsClosed(supply) || t.Draft.HasBlown(supply) ||
+		record.Finding.GetVerdict() >= statepb.Finding_VERDICT_IN_ZONE && record.RepairedMs < record.Finding.LogTimeMs
+}
+
+// recordLaterals brings the records of the ordinary laterals of anchor up to date with its own.
+func (o *Observer) recordLaterals(anchor grid.SegmentIndex) {
+	for _, segment := range o.Draft.Laterals.ListSegments(anchor) {
+		switch dead, wasDead := isLateralDead(o.Term, segment), o.Draft.IsDead(segment); {
+		case dead && !wasDead && o.Draft.IsDead(anchor):
+			record := o.Draft.Segment(anchor)
+			o.SetLossTime(segment, o.Times[anchor].LostAfter)
+			o.startOutage(segment, record.Incident)
+		case dead && !wasDead:
+			parent := o.Model.Switches[o.Draft.Laterals.GetSupplySwitch(segment)].Across(segment)
+			incident := o.Draft.Segment(parent).Incident
+			if incident == 0 {
+				incident = o.Draft.AllocateID()
+			}
+			o.startOutage(segment, incident)
+		case !dead && wasDead:
+			o.endLateralOutage(segment, anchor)
+		case !dead:
+			o.shareColdLoads(segment, anchor)
+		}
+	}
+	o.shareOutageCause(anchor)
+}
+
+// shareOutageCause gives the ordinary laterals that lost supply with anchor its incident, and tells whether a command began it.
+func (o *Observer) shareOutageCause(anchor grid.SegmentIndex) {
+	shared, origin := o.Draft.Segment(anchor), statepb.Origin_ORIGIN_UNSPECIFIED
+	if shared.Origin == statepb.Origin_ORIGIN_COMMAND {
+		origin = shared.Origin
+	}
+	for _, segment := range o.Draft.Laterals.ListSegments(anchor) {
+		if record := o.Draft.Segment(segment); shared.Dead && record.DeadSinceWallMs == shared.DeadSinceWallMs &&
+			!isOriginSettled(record) && (record.Incident != shared.Incident || record.Origin != origin) && !o.hasMarkAbove(segment) {
+			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Incident, record.Origin = shared.Incident, origin })
+		}
+	}
+}
+
+// hasMarkAbove reports that a switch between a segment of an ordinary lateral and its anchor has a mark.
+func (o *Observer) hasMarkAbove(segment grid.SegmentIndex) bool {
+	return o.Draft.Laterals.HasSwitchAbove(o.Model, segment, func(sw grid.SwitchIndex) bool {
+		return o.Draft.Switch(sw).Inferred != nil
+	})
+}
+
+// isConnectedLateral reports a segment of an ordinary lateral that is recorded as joined to its anchor.
+// A hold of the anchor covers it, so it needs none of its own.
+func (o *Observer) isConnectedLateral(segment grid.SegmentIndex) bool {
+	return o.Draft.Laterals.Contains(segment) &&
+		!o.Draft.Laterals.HasSwitchAbove(o.Model, segment, func(sw grid.SwitchIndex) bool { return !o.Draft.IsClosed(sw) })
+}
+
+// endLateralOutage logs the supply of a segment of an ordinary lateral. Nothing dates an outage of its own.
+func (o *Observer) endLateralOutage(segment, anchor grid.SegmentIndex) {
+	hasMark := o.hasMarkAbove(segment)
+	if hasMark || o.Draft.Segment(segment).DeadSinceWallMs != o.Draft.Segment(anchor).DeadSinceWallMs {
+		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
+	}
+	o.endOutage(segment, func(record *statepb.Segment) {
+		record.ColdLoads = o.mergeColdLoads(record.ColdLoads, o.Draft.Segment(anchor).ColdLoads)
+		record.Held, record.HeldMs, record.Origin = false, 0, statepb.Origin_ORIGIN_UNSPECIFIED
+		if !hasMark { // A closed mark may precede its close, so it ends no finding.
+			record.Finding = nil
+		}
+	})
+	if len(o.Draft.FailedTestsOf(segment)) > 0 {
+		o.removeVoidTests(o.NewEstimate(), segment)
+	}
+	if supply := o.Draft.Laterals.GetSupplySwitch(segment); o.Draft.Switch(supply).Inferred != nil {
+		o.compactions.Schedule(supply, o.Now+compactionDelay)
+	}
+}
+
+// shareColdLoads gives a live segment of an ordinary lateral the cold load of an outage that only its anchor's switches recorded.
+func (o *Observer) shareColdLoads(segment, anchor grid.SegmentIndex) {
+	own := o.Draft.Segment(segment).ColdLoads
+	if merged := o.mergeColdLoads(own, o.Draft.Segment(anchor).ColdLoads); !slices.Equal(merged, own) {
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.ColdLoads = merged })
+	}
+}
+
+// mergeColdLoads returns own with those of added that none of them covers. It drops the ended ones only if it adds one.
+func (o *Observer) mergeColdLoads(own, added []*statepb.ColdLoad) []*statepb.ColdLoad {
+	hasEnded := func(cold *statepb.ColdLoad) bool { return o.Draft.LogTime(o.Now) >= term.FromMS(cold.UntilMs) }
+	for _, cold := range added {
+		covers := func(other *statepb.ColdLoad) bool {
+			return other.Factor >= cold.Factor && other.UntilMs >= cold.UntilMs
+		}
+		if !hasEnded(cold) && !slices.ContainsFunc(own, covers) {
+			own = append(slices.DeleteFunc(slices.Clone(own), func(other *statepb.ColdLoad) bool {
+				return hasEnded(other) || other.Factor <= cold.Factor && other.UntilMs <= cold.UntilMs
+			}), cold)
+		}
+	}
+	return own
+}
+
+// compactLateralMark drops the closed mark of a switch of an ordinary lateral, once no restriction rests on it.
+func (o *Observer) compactLateralMark(sw grid.SwitchIndex) {
+	sides := o.Model.Switches[sw].Segments[:]
+	isRestricted := func(segment grid.SegmentIndex) bool {
+		return o.Draft.Laterals.Contains(segment) && len(o.Draft.FailedTestsOf(segment))+len(o.Draft.ListSuspectingCandidates(segment)) > 0
+	}
+	switch {
+	case o.Draft.Switch(sw).Inferred == nil || slices.ContainsFunc(sides, o.Draft.IsDead):
+	case slices.ContainsFunc(sides, isRestricted) || o.NewEstimate().IsMarkUnexamined(sw):
+		o.compactions.Schedule(sw, o.Now+compactionDelay)
+	default:
+		o.dropSighting(sw)
+	}
+}
+
+// listSegmentsBehind returns the segments of its zone that candidate supplies, by the recorded positions.
+func (o *Observer) listSegmentsBehind(candidate *state.Candidate) []grid.SegmentIndex {
+	return o.Draft.ListSegmentsBehind(o.Walker, candidate, func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote })
+}
