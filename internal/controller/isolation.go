@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -24,8 +25,8 @@ const (
 	grantCheckTimeout = 2 * time.Second
 )
 
-// isolation locates a fault in an adjacent segment from the evidence of that
-// segment's boundary controllers.
+// isolation locates a fault in an adjacent zone, here called a segment, from the evidence of its
+// boundary controllers.
 //
 // A peer's report is evidence only if it echoes a reading that this controller
 // sent after the segment last became live. It was then sampled after that
@@ -48,6 +49,8 @@ type segmentView struct {
 	// than the segment's latest energization.
 	liveReading uint64
 	hasActed    bool
+	// isZoneChanged means that a grant has named other peers since the present loss of voltage.
+	isZoneChanged bool
 	// own is this switch's evidence about the present outage.
 	own   indication
 	peers []peer
@@ -107,14 +110,20 @@ func (c *Controller) resetIsolation(now time.Duration) {
 		for _, p := range granted.GetPeers() {
 			view.peers = append(view.peers, peer{address: fieldlink.Address(p.GetAddress())})
 		}
+		previous := c.isolation.sides[side]
 		c.isolation.sides[side] = view
 		c.forgetOutage(side)
+		// A switch moved by hand has changed the zone, so its controllers may have lost voltage in different outages.
+		hasSamePeers := slices.EqualFunc(previous.peers, view.peers, func(a, b peer) bool { return a.address == b.address })
+		c.isolation.sides[side].isZoneChanged = !c.sensor.Event.Live[side] &&
+			(previous.isZoneChanged || previous.segment != 0 && view.segment != 0 && !hasSamePeers)
 		c.schedulePeerReports(now, side)
 	}
 }
 
 func (c *Controller) forgetOutage(side int) {
 	view := &c.isolation.sides[side]
+	view.isZoneChanged = false
 	view.liveReading, view.hasActed, view.own = c.sensor.Number, false, c.sensor.getIndication(side)
 	for i := range view.peers {
 		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
@@ -190,7 +199,7 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	lossIndex, moveIndex := s.findLoss(side), s.findMove()
-	if lossIndex < 0 || !view.mayIsolate || c.isInhibited() || view.hasActed || !s.Event.Closed {
+	if lossIndex < 0 || !view.mayIsolate || c.isInhibited() || view.hasActed || view.isZoneChanged || !s.Event.Closed {
 		return false
 	}
 	loss := &s.events[lossIndex]
