@@ -63,7 +63,7 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 	for _, alarm := range overview.Alarms {
 		ids = append(ids, fmt.Sprint(int(alarm.Priority), " ", alarm.Kind))
 	}
-	expected := []string{"1 closing_stopped", "1 not_isolated", "1 possible_trip", "1 unrestored", "1 unrestored", "2 held", "2 line_test_mismatch", "2 relief", "2 repair", "2 stuck_switch"}
+	expected := []string{"1 closing_stopped", "1 not_isolated", "1 unrestored", "1 unrestored", "2 held", "2 line_test_mismatch", "2 possible_trip", "2 relief", "2 repair", "2 stuck_switch"}
 	isRanked := slices.IsSortedFunc(overview.Alarms, func(a, b *fenmarkv1.Alarm) int { return int(a.Priority - b.Priority) }) && ids[0] == expected[0]
 	if !isRanked || !slices.Equal(slices.Sorted(slices.Values(ids)), expected) {
 		t.Errorf("the alarms are %q, expected %q by priority, with the system's first", ids, expected)
