@@ -37,7 +37,7 @@ func (f *fixture) expectIncidents(expected string) {
 	expectEqual(f.t, "the lateral incidents", strings.Join(rows, ", "), expected)
 }
 
-func (f *fixture) reportFinding(finding fenmarkv1.ReportRepairRequest_Finding, buses ...string) {
+func (f *fixture) reportWithFinding(finding fenmarkv1.ReportRepairRequest_Finding, buses ...string) {
 	f.t.Helper()
 	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: buses[0], MoreBuses: buses[1:], Finding: finding}, "")
 	f.advanceTime(time.Second)
@@ -65,7 +65,7 @@ func TestBlownFuseIsOneIncidentWithRankedCandidates(t *testing.T) {
 func TestInterruptionIsDatedFromThePassage(t *testing.T) {
 	for name, identifyFuse := range map[string]func(*fixture){
 		"open mark":   func(f *fixture) { f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_OPEN) },
-		"found fault": func(f *fixture) { f.reportFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "y") },
+		"found fault": func(f *fixture) { f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "y") },
 	} {
 		f := startFixture(t, addThreeLaterals)
 		faultMS := f.getTerm().Draft.WallMS()
@@ -85,17 +85,17 @@ func TestFoundFaultEndsTheSearchForTheFuse(t *testing.T) {
 		playWork func(*fixture)
 		expected string
 	}{
-		"report only":              {func(f *fixture) { f.reportFinding(found, "y") }, "y:possible_trip"},
-		"report, then replacement": {func(f *fixture) { f.reportFinding(found, "y"); f.replaceFuse("s-y") }, ""},
-		"replacement, then report": {func(f *fixture) { f.replaceFuse("s-y"); f.reportFinding(found, "y") }, ""},
+		"report only":              {func(f *fixture) { f.reportWithFinding(found, "y") }, "y:possible_trip"},
+		"report, then replacement": {func(f *fixture) { f.reportWithFinding(found, "y"); f.replaceFuse("s-y") }, ""},
+		"replacement, then report": {func(f *fixture) { f.replaceFuse("s-y"); f.reportWithFinding(found, "y") }, ""},
 		"temporary fault": {func(f *fixture) {
 			f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
-			f.reportFinding(nothingFound, "y")
+			f.reportWithFinding(nothingFound, "y")
 			f.replaceFuse("s-y")
 		}, ""},
-		"patrol of every lateral": {func(f *fixture) { f.replaceFuse("s-y"); f.reportFinding(nothingFound, "x", "y", "z") }, ""},
+		"patrol of every lateral": {func(f *fixture) { f.replaceFuse("s-y"); f.reportWithFinding(nothingFound, "x", "y", "z") }, ""},
 		"patrol of another lateral": {
-			func(f *fixture) { f.reportFinding(nothingFound, "x") }, "x:possible_trip y:possible_trip z:possible_trip",
+			func(f *fixture) { f.reportWithFinding(nothingFound, "x") }, "x:possible_trip y:possible_trip z:possible_trip",
 		},
 		"report with no finding": {func(f *fixture) { f.reportRepair("y"); f.replaceFuse("s-y") }, "x:possible_trip z:possible_trip"},
 	} {
@@ -114,8 +114,8 @@ func TestFoundFaultEndsOnlyOneOfTwoIncidents(t *testing.T) {
 	f := startFixture(t, addThreeLaterals)
 	f.playFault("z")
 	f.playFault("y")()
-	f.reportFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "y")
-	f.reportFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "y")
+	f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "y")
+	f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "y")
 	f.replaceFuse("s-y")
 	f.expectIncidents("s-z s-x 0-40")
 }
@@ -149,7 +149,7 @@ func TestFuseThatBlowsJustBeforeATripIsListed(t *testing.T) {
 				f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "y"})
 				f.advanceTime(delay)
 				f.playFault(trunkBus)()
-				f.reportFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, trunkBus)
+				f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, trunkBus)
 				f.advanceTime(settleTime)
 				f.sendWrite(&fenmarkv1.ListOutagesRequest{}, "")
 				expectEqual(t, "whether y is listed", slices.ContainsFunc(f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments,
@@ -183,7 +183,7 @@ func TestLateralSharesTheColdLoadOfItsAnchor(t *testing.T) {
 	removeFault := f.playFault("a2")
 	f.advanceTime(5 * time.Minute)
 	removeFault()
-	f.reportFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "a2")
+	f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "a2")
 	f.advanceTime(settleTime)
 	view := f.getTerm().NewLoadView(f.getTerm().Now)
 	anchor, lateral := view.GetColdFactor(f.model.GetSegmentOfBus("a2")), view.GetColdFactor(f.model.GetSegmentOfBus("x"))

@@ -98,7 +98,7 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 		case slices.Contains(sensed, segment):
 		case isDead && isJoined:
 			answer.Doubt = JoinedToSource
-		case isDead && slices.ContainsFunc(z.OpenJoints, v.isUnsettled):
+		case isDead && slices.ContainsFunc(z.OpenJoints, v.current.IsUnsettled):
 			answer.Doubt = BehindOrder
 		}
 		v.answers[segment] = answer
@@ -118,9 +118,6 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 		v.answers[segment] = answer
 	}
 }
-
-// isUnsettled reports that an open switching order may have moved sw.
-func (v *View) isUnsettled(grid.SwitchIndex) bool { return false }
 
 // markContradicted marks the unsensed segments around each sensed dead one that the recorded positions join to a source.
 // A switch between them is open, and nothing shows which.
@@ -182,7 +179,7 @@ func (v *View) markBehindDoubtfulSwitches(z *zone.Zone) {
 		}
 	}
 	for _, joint := range z.Joints {
-		if !v.isUnsettled(joint) {
+		if !v.current.IsUnsettled(joint) {
 			continue
 		}
 		for _, side := range v.model.Switches[joint].Segments {
@@ -226,6 +223,11 @@ func (v *View) ListPossiblyDead(silent []grid.SwitchIndex) (segments []grid.Segm
 			for _, segment := range candidate.Segments {
 				v.GetSupply(grid.SegmentIndex(segment))
 			}
+		}
+	}
+	for _, order := range v.current.ListOrders() {
+		for _, segment := range order.Segments {
+			v.GetSupply(grid.SegmentIndex(segment))
 		}
 	}
 	for _, segment := range v.current.DeadSegments() {
