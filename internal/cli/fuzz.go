@@ -31,7 +31,8 @@ type fuzzCommand struct {
 	Workers     int      `placeholder:"N" help:"Cases to run at once (default: one a core)."`
 	Without     []string `placeholder:"FEATURE" xor:"features" help:"Features never to draw (docs/simulation.md)."`
 	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
-	SingleFault bool     `help:"Draw one fault and no other failure, on every kind of equipment and radio."`
+	Ordinary    bool     `xor:"draw" help:"Also draw reclosing, fuses, lost sources and imperfect devices. Most such cases fail, since the supervisor does not handle them yet."`
+	SingleFault bool     `xor:"draw" help:"Draw one fault and no other failure, on every kind of equipment and radio."`
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
 	Shrink      int      `default:"1" help:"Number of seeds to shrink in each class of failure."`
 	Out         string   `default:"fuzz-out" placeholder:"DIR" help:"Directory for the shrunk cases."`
@@ -82,6 +83,7 @@ func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
 		}
 	}
 	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, IsSingleFault: c.SingleFault, MaxFailures: c.MaxFailures}
+	search.IsOrdinary = c.Ordinary || slices.ContainsFunc(c.Only, fuzz.IsOrdinaryFeature)
 	if len(c.Only) > 0 {
 		search.Excluded = slices.DeleteFunc(features, func(name string) bool { return slices.Contains(c.Only, name) })
 	}
@@ -106,6 +108,9 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 	replay := fmt.Sprintf("fenmark fuzz --seed %d --seeds 1", group[0].Seed)
 	if c.SingleFault {
 		replay += " --single-fault"
+	}
+	if c.Ordinary {
+		replay += " --ordinary"
 	}
 	if len(c.Without) > 0 {
 		replay += " --without " + strings.Join(c.Without, ",")

@@ -87,9 +87,9 @@ var features = []feature{
 
 // ListFeatures returns the names that Draw can exclude.
 func ListFeatures() []string {
-	names := make([]string, len(features))
-	for i, f := range features {
-		names[i] = f.name
+	var names []string
+	for _, f := range listAllFeatures() {
+		names = append(names, f.name)
 	}
 	return names
 }
@@ -106,15 +106,15 @@ type drawer struct {
 
 // Draw returns the case of a seed, without the excluded features.
 func Draw(seed uint64, excluded []string) (*Case, error) {
-	return drawFeatures(seed, excluded, func(f feature) float64 { return f.probability })
+	return drawFeatures(seed, features, excluded, func(f feature) float64 { return f.probability })
 }
 
 // DrawSingleFault is Draw for one fault and no other failure, with the equipment and the radio varied more often.
 func DrawSingleFault(seed uint64, excluded []string) (*Case, error) {
-	return drawFeatures(seed, excluded, func(f feature) float64 { return f.singleFaultProbability })
+	return drawFeatures(seed, features, excluded, func(f feature) float64 { return f.singleFaultProbability })
 }
 
-func drawFeatures(seed uint64, excluded []string, getProbability func(feature) float64) (*Case, error) {
+func drawFeatures(seed uint64, features []feature, excluded []string, getProbability func(feature) float64) (*Case, error) {
 	d := &drawer{scenario: scenario.Default(), options: virtual.Options{Seed: seed}}
 	isEnabled := func(f feature) bool {
 		d.selectStream(f.name)
@@ -141,7 +141,7 @@ func drawFeatures(seed uint64, excluded []string, getProbability func(feature) f
 		}
 	}
 	d.scenario.Name = fmt.Sprintf("fuzz seed %d", seed)
-	d.scenario.DurationS = d.findQuietTime() + d.getSlowTravelAllowance() + quietTailS
+	d.scenario.DurationS = d.findQuietTime() + d.getSlowTravelAllowance() + d.getSequenceAllowance() + quietTailS
 	if err := d.scenario.Validate(d.model); err != nil {
 		return nil, err
 	}

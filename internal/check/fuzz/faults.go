@@ -82,7 +82,7 @@ func (d *drawer) drawRepairs() {
 func (d *drawer) drawTags() {
 	for range d.drawCount(3) {
 		e, near := d.placeEvent(scenario.Tag)
-		e.Bus = d.drawBus(seeded.DrawElement(d, d.model.Feeders[d.model.Segments[near].Feeder].Segments...))
+		e.Bus = d.drawBusOnFeederOf(near)
 		d.addEvent(e)
 	}
 }

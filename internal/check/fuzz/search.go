@@ -20,6 +20,8 @@ type Search struct {
 	Excluded []string
 	// IsSingleFault selects DrawSingleFault instead of Draw.
 	IsSingleFault bool
+	// IsOrdinary selects DrawOrdinary instead of Draw.
+	IsOrdinary bool
 	// MaxFailures, unless 0, stops the search early once that many seeds have failed.
 	MaxFailures int
 	// OnProgress, if set, is called after each case, by one goroutine at a time.
@@ -85,6 +87,9 @@ func (s *Search) Run(ctx context.Context) (*Report, error) {
 func (s *Search) DrawCase(seed uint64) (*Case, error) {
 	if s.IsSingleFault {
 		return DrawSingleFault(seed, s.Excluded)
+	}
+	if s.IsOrdinary {
+		return DrawOrdinary(seed, s.Excluded)
 	}
 	return Draw(seed, s.Excluded)
 }

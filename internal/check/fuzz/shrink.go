@@ -113,6 +113,7 @@ func (s *shrinker) simplifySettings(ctx context.Context) (isSmaller bool) {
 		func(c *Case) { c.Scenario.Switching.TravelSpread = 0 },
 		func(c *Case) { c.Scenario.LineTestMismatch = nil },
 		func(c *Case) { c.Scenario.Load = reference.Load },
+		func(c *Case) { c.Scenario.ReplicaSites, c.Scenario.SiteRoundTripMS = nil, 0 },
 		func(c *Case) { c.Scenario.Replicas = reference.Replicas },
 	} {
 		isSmaller = s.tryChange(ctx, change) || isSmaller
