@@ -11,37 +11,42 @@ import (
 	"fenmark.example/fenmark/internal/input"
 )
 
-// switchFields holds each unsupported setting of a switch with a controller.
+// switchFields holds each unsupported setting of a switch.
 var switchFields = []struct {
 	name, hazard string
 	isSet        func(*grid.Switch) bool
 }{
+	{
+		`kind "fuse"`, `it would energize the zone of a tag behind a blown fuse that nobody has attested`,
+		func(s *grid.Switch) bool { return s.Kind == grid.Fuse },
+	},
 	{
 		"reclose_s", "it would confirm a tag without blocking reclosing, and switch during a dead time",
 		func(s *grid.Switch) bool { return s.HasReclosing() },
 	},
 	{
 		`indicator "undirected"`, "it would take the flag as directed, and could close onto a fault",
-		func(s *grid.Switch) bool { return s.Indicator == grid.IndicatorUndirected },
+		func(s *grid.Switch) bool { return s.Remote && s.Indicator == grid.IndicatorUndirected },
 	},
 	{
 		`indicator "none"`, "it would take the lack of a flag as proof that no fault current passed",
-		func(s *grid.Switch) bool { return s.Indicator == grid.IndicatorNone },
+		func(s *grid.Switch) bool { return s.Remote && s.Indicator == grid.IndicatorNone },
 	},
 	{
 		`interlock "start"`, "it would rely on a move to abort when a voltage changes",
-		func(s *grid.Switch) bool { return s.Interlock == grid.InterlockStart },
+		func(s *grid.Switch) bool { return s.Remote && s.Interlock == grid.InterlockStart },
 	},
 	{
-		"battery_s", "it would not allow for the fault passages that an empty battery loses",
-		func(s *grid.Switch) bool { return s.BatteryS != 0 },
+		"battery_s", "it does not allow for the events that an empty battery loses",
+		func(s *grid.Switch) bool { return s.Remote && s.BatteryS != 0 },
 	},
 }
 
 // CheckRequest refuses an API request that asks for something unsupported.
 func CheckRequest(request any) error {
-	if tag, isTag := request.(*fenmarkv1.PlaceTagRequest); isTag && tag.Kind != fenmarkv1.PlaceTagRequest_KIND_UNSPECIFIED {
-		return errors.New("kind live_line is not supported: the supervisor would confirm the tag without blocking reclosing")
+	tag, isTag := request.(*fenmarkv1.PlaceTagRequest)
+	if isTag && tag.Kind != fenmarkv1.PlaceTagRequest_KIND_UNSPECIFIED {
+		return errors.New("kind live_line is not supported: the supervisor cannot block reclosing")
 	}
 	return nil
 }
@@ -52,7 +57,7 @@ func CheckRequest(request any) error {
 func CheckNetwork(name string, model, inForce *grid.Model) error {
 	problems := &input.Error{File: name}
 	for _, field := range switchFields {
-		isSet := func(s grid.Switch) bool { return s.Remote && field.isSet(&s) }
+		isSet := func(s grid.Switch) bool { return field.isSet(&s) }
 		index := slices.IndexFunc(model.Switches, isSet)
 		if index < 0 || inForce != nil && slices.ContainsFunc(inForce.Switches, isSet) {
 			continue

@@ -13,8 +13,8 @@ func parseNetwork(t *testing.T, fields string) *grid.Model {
 	model, err := grid.Parse("network", fmt.Appendf(nil, `{"format": "fenmark-network/1", "max_voltage_pu": 1.05,
 	 "sources": [{"id": "t", "bus": "s", "kv": 10}], "feeders": [{"id": "f", "breaker": "cb"}],
 	 "buses": [{"id": "s"}, {"id": "a"}, {"id": "b"}],
-	 "switches": [{"id": "fuse", "kind": "fuse", "from": "a", "to": "b", "indicator": "none"},
-	  {"id": "cb", "kind": "breaker", "from": "s", "to": "a", "line_test": false, %s}]}`, fields))
+	 "switches": [{"id": "cb", "kind": "breaker", "from": "s", "to": "a", "remote": false, "indicator": "none"},
+	  {"id": "sw", "from": "a", "to": "b", "line_test": false, %s}]}`, fields))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,17 +24,18 @@ func parseNetwork(t *testing.T, fields string) *grid.Model {
 func TestEachUnsupportedFieldIsRefusedByNameUnlessInForce(t *testing.T) {
 	plain := parseNetwork(t, `"indicator": "directional"`)
 	if err := CheckNetwork("network", plain, nil); err != nil {
-		t.Errorf("a network with only a fuse and a voltage limit was refused: %v", err)
+		t.Errorf("a network with no unsupported field was refused: %v", err)
 	}
 	for fields, expected := range map[string]string{
-		`"reclose_s": [1]`: "reclose_s", `"battery_s": 5`: "battery_s", `"interlock": "start"`: `interlock "start"`,
+		`"kind": "recloser", "reclose_s": [1]`: "reclose_s", `"kind": "fuse"`: `kind "fuse"`,
+		`"battery_s": 5`: "battery_s", `"interlock": "start"`: `interlock "start"`,
 		`"indicator": "none"`: `indicator "none"`, `"indicator": "undirected"`: `indicator "undirected"`,
 	} {
 		model := parseNetwork(t, fields)
 		for _, inForce := range []*grid.Model{nil, plain} {
 			if message := fmt.Sprint(CheckNetwork("network", model, inForce)); !strings.Contains(message, expected) ||
-				!strings.Contains(message, `switch "cb" (1 in all)`) {
-				t.Errorf("with %s: error is %s, expected it to name cb and %s", fields, message, expected)
+				!strings.Contains(message, `switch "sw" (1 in all)`) {
+				t.Errorf("with %s: error is %s, expected it to name sw and %s", fields, message, expected)
 			}
 		}
 		if err := CheckNetwork("network", model, model); err != nil {
