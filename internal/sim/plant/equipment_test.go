@@ -18,7 +18,8 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// s1 -cb1- a1 -rec- a2 -sw- a3 -tie- b1 -cb2- s2, with a2 -fuse- x1 -fuse2- x2, and s1 -cb3- c1. Nothing tests the line.
+// s1 -cb1- a1 -rec- a2 -sw- a3 -tie- b1 -cb2- s2, with a2 -fuse- x1 -fuse2- x2, and s1 -cb3- c1.
+// Nothing tests the line.
 const equipmentNetwork = `{"format": "fenmark-network/1",
  "sources": [{"id": "t1", "bus": "s1", "kv": 10}, {"id": "t2", "bus": "s2", "kv": 10}],
  "feeders": [{"id": "f1", "breaker": "cb1"}, {"id": "f2", "breaker": "cb2"}, {"id": "f3", "breaker": "cb3"}],
@@ -66,7 +67,8 @@ func TestScripts(t *testing.T) {
 					actual = append(actual, formatRecord(record))
 				}
 				if !slices.Equal(actual, expected) {
-					t.Errorf("%s: records are\n> %s\nexpected\n> %s", path, strings.Join(actual, "\n> "), strings.Join(expected, "\n> "))
+					t.Errorf("%s: records are\n> %s\nexpected\n> %s",
+						path, strings.Join(actual, "\n> "), strings.Join(expected, "\n> "))
 				}
 			})
 		}
@@ -155,7 +157,8 @@ func TestReclosingIsSensedWithTheContacts(t *testing.T) {
 
 func TestIndicatorKinds(t *testing.T) {
 	f, _ := playScript(t, time.Minute, `with rec "indicator": "undirected"`, `with sw "indicator": "none"`,
-		`with tie "indicator": "undirected"`, `at 0 event "type": "indicator_fail", "switches": ["sw", "tie"], "mode": "false"`,
+		`with tie "indicator": "undirected"`,
+		`at 0 event "type": "indicator_fail", "switches": ["sw", "tie"], "mode": "false"`,
 		`at 1 event "type": "fault", "bus": "a3"`)
 	f.expectPassages(map[string]switchio.Direction{
 		"cb1": switchio.Forward, "rec": switchio.Undirected, "tie": switchio.Undirected,
@@ -163,7 +166,8 @@ func TestIndicatorKinds(t *testing.T) {
 }
 
 func TestEmptyBatteryLosesTheEventsAndKeepsTheBlock(t *testing.T) {
-	f, _ := playScript(t, 200*time.Second, `with rec "reclose_s": [1], "battery_s": 100`, `at 1 block rec`, `at 2 open cb1`)
+	f, _ := playScript(t, 200*time.Second, `with rec "reclose_s": [1], "battery_s": 100`,
+		`at 1 block rec`, `at 2 open cb1`)
 	before := f.getReading("rec")
 	if late := before.BatteryEmptyAt - 102100*time.Millisecond; !before.OnBattery || late.Abs() > time.Millisecond {
 		t.Errorf("the reading is %+v, expected a battery that is empty at 102.1 s", before)

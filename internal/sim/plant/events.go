@@ -36,7 +36,8 @@ func (t *Translator) Translate(e *scenario.Event, begin bool) Effects {
 		if begin {
 			kind = OperationFault
 		}
-		return t.translateBusEvent(e.Bus, Operation{Kind: kind, Event: t.getEventNumber(e, begin), ClearsAfter: e.ClearsAfter})
+		operation := Operation{Kind: kind, Event: t.getEventNumber(e, begin), ClearsAfter: e.ClearsAfter}
+		return t.translateBusEvent(e.Bus, operation)
 	case scenario.Repair:
 		if begin {
 			return t.translateBusEvent(e.Bus, Operation{Kind: OperationRepair})

@@ -60,7 +60,8 @@ func NewFeeders(settings Settings, feeders []Feeder) *Feeders {
 		f.scheduleProfileStep(feeder.Layout, 0)
 		for index, s := range feeder.State.Switches {
 			if s.Battery.IsDraining {
-				f.timers.Push(s.Battery.getDeadline(), Operation{Kind: OperationBattery, Target: Ref{feeder.Layout.Index, int32(index)}})
+				target := Ref{feeder.Layout.Index, int32(index)}
+				f.timers.Push(s.Battery.getDeadline(), Operation{Kind: OperationBattery, Target: target})
 			}
 		}
 	}

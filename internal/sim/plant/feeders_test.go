@@ -34,6 +34,24 @@ type testLink struct {
 	queued  int
 }
 
+func newCluster(t *testing.T, index *Index, seed uint64) *cluster {
+	model := index.model
+	c := &cluster{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Minute,
+		sensed: map[grid.SwitchIndex]SwitchState{}, isMoving: map[grid.SwitchIndex]bool{},
+	}
+	for _, feeder := range index.BuildFeeders(func(s grid.SwitchIndex) bool { return !model.Switches[s].NormallyOpen }) {
+		machine := NewFeeders(NewSettings(scenario.Default(), seed), []Feeder{feeder})
+		machine.SetTimeZero(time.Duration(c.random.IntN(300)) * time.Millisecond)
+		c.machines = append(c.machines, machine)
+		for range model.Feeders {
+			buffer := new(bytes.Buffer)
+			c.links = append(c.links, &testLink{encoder: gob.NewEncoder(buffer), decoder: gob.NewDecoder(buffer)})
+		}
+	}
+	return c
+}
+
 func (c *cluster) flushMachine(index int) {
 	output := c.machines[index].Flush(c.now)
 	c.records = append(c.records, output.Records...)
@@ -146,16 +164,7 @@ func TestConcurrentTransactionsGiveSerialTrace(t *testing.T) {
 			r.closed = append(r.closed, !model.Switches[index].NormallyOpen)
 		}
 		index := NewIndex(model, scenario.Default())
-		c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Minute, sensed: map[grid.SwitchIndex]SwitchState{}, isMoving: map[grid.SwitchIndex]bool{}}
-		for _, feeder := range index.BuildFeeders(func(s grid.SwitchIndex) bool { return r.closed[s] }) {
-			machine := NewFeeders(NewSettings(scenario.Default(), seed), []Feeder{feeder})
-			machine.SetTimeZero(time.Duration(c.random.IntN(300)) * time.Millisecond)
-			c.machines = append(c.machines, machine)
-			for range model.Feeders {
-				buffer := new(bytes.Buffer)
-				c.links = append(c.links, &testLink{encoder: gob.NewEncoder(buffer), decoder: gob.NewDecoder(buffer)})
-			}
-		}
+		c := newCluster(t, index, seed)
 		requestCount := 0
 		for range operationCount {
 			operation := drawOperation(c.random, index)

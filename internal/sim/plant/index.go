@@ -54,7 +54,8 @@ func (x *Index) BuildFeeders(isClosed func(grid.SwitchIndex) bool) []Feeder {
 		}
 		for _, s := range layout.Switches {
 			device := &x.model.Switches[s.Index]
-			initial := SwitchState{Closed: isClosed(s.Index), Live: [2]bool{live[device.Segments[0]], live[device.Segments[1]]}}
+			sides := device.Segments
+			initial := SwitchState{Closed: isClosed(s.Index), Live: [2]bool{live[sides[0]], live[sides[1]]}}
 			initial.Battery = Battery{IsDraining: s.BatteryTime > 0 && initial.Live == [2]bool{}, Remaining: s.BatteryTime}
 			if device.HasReclosing() && !initial.Closed && !device.NormallyOpen {
 				initial.Reclosing.State = switchio.RecloseLockedOut

@@ -34,7 +34,9 @@ func (t *transaction) startMove(s *regionSwitch) {
 		t.endTravel(s, switchio.OutcomeDead, t.time)
 	default:
 		state := s.feeder.State
-		state.Travels = append(state.Travels, Travel{Switch: s.ref.Index, TravelNumber: t.operation.TravelNumber, StartedAt: t.time, Live: s.Live})
+		state.Travels = append(state.Travels, Travel{
+			Switch: s.ref.Index, TravelNumber: t.operation.TravelNumber, StartedAt: t.time, Live: s.Live,
+		})
 	}
 }
 
@@ -54,7 +56,8 @@ func (s *regionSwitch) findTravel() *Travel {
 }
 
 func (s *regionSwitch) removeTravel() {
-	s.feeder.State.Travels = slices.DeleteFunc(s.feeder.State.Travels, func(c Travel) bool { return c.Switch == s.ref.Index })
+	state := s.feeder.State
+	state.Travels = slices.DeleteFunc(state.Travels, func(c Travel) bool { return c.Switch == s.ref.Index })
 }
 
 // checkCloseSupply latches the first change of either voltage during a close.
@@ -148,7 +151,8 @@ func (t *transaction) moveContacts(s *regionSwitch, cause switchio.Cause, record
 	t.addRecord(record)
 }
 
-// testLine returns the segments with a fault that closed switches join to a dead side of s, or none if s has no line test.
+// testLine returns the segments with a fault that closed switches join to a dead side of s,
+// or none if s has no line test.
 func (s *regionSwitch) testLine(side grid.Side) (faulted []*regionSegment) {
 	if !s.layout.LineTest || s.Live[side] {
 		return nil

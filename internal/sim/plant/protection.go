@@ -68,7 +68,8 @@ func (t *transaction) tripProtection(faulted *regionSegment) {
 // working protection toward the source, unless a breaker or recloser saves that fuse.
 func (t *transaction) findProtected(faulted *regionSegment) *regionSegment {
 	nearest := faulted.findSupply(func(s *regionSwitch) bool { return s.layout.Protective && !s.layout.IsFuse })
-	if s := nearest.supply; s.layout.FuseSaving && s.ProtectionFailureCount == 0 && !s.isInSequence() && s.hasShot(t.time) {
+	s := nearest.supply
+	if s.layout.FuseSaving && s.ProtectionFailureCount == 0 && !s.isInSequence() && s.hasShot(t.time) {
 		return nearest
 	}
 	return faulted.findSupply(func(s *regionSwitch) bool { return s.layout.Protective && s.ProtectionFailureCount == 0 })
