@@ -155,7 +155,7 @@ func (e *explainer) explainSample(sample Sample) Sample {
 
 // splitTime walks back from the restoring close until it has accounted for restore_s.
 func (e *explainer) splitTime(outage *audit.OutageSample, feeder grid.FeederIndex) Breakdown {
-	parts := Breakdown{RestoreS: outage.RestoreS, TripS: outage.LossT - outage.FaultT}
+	parts := Breakdown{RestoreS: outage.RestoreS, TripS: max(outage.LossT-outage.FaultT, 0)}
 	start, cursor := outage.EndT-outage.RestoreS, outage.EndT
 	consumeUntil := func(part *float64, t float64) {
 		t = min(cursor, max(t, start))

@@ -41,7 +41,8 @@ func IsOrdinaryFeature(name string) bool {
 // addFuses moves the load of some buses onto fused laterals, which can be in series.
 // Sometimes it also turns a switch into a fuse, which can then have controllers and ties behind it.
 func (d *drawer) addFuses(network *grid.Network) {
-	if s := &network.Switches[d.IntN(len(network.Switches))]; d.DrawBool(0.3) && s.Kind != grid.Breaker.String() && !s.NormallyOpen {
+	s := &network.Switches[d.IntN(len(network.Switches))]
+	if d.DrawBool(0.3) && s.Kind != grid.Breaker.String() && !s.NormallyOpen {
 		*s = grid.SwitchRecord{ID: s.ID, Kind: grid.Fuse.String(), From: s.From, To: s.To}
 	}
 	for number := range d.DrawInteger(2, 12) {
@@ -187,7 +188,8 @@ func (d *drawer) drawSubstationRadio() {
 		radio.UplinkMS = scenario.DelayOverride{Median: &medianMS, P99: new(5 * medianMS)}
 		radio.CommandLifetimeS = float64(d.DrawInteger(scenario.DefaultCommandLifetimeS, scenario.MaxCommandLifetimeS))
 	}
-	d.scenario.Radio.Substations = map[string]scenario.RadioOverride{seeded.DrawElement(d, d.model.Substations...).ID: radio}
+	substation := seeded.DrawElement(d, d.model.Substations...)
+	d.scenario.Radio.Substations = map[string]scenario.RadioOverride{substation.ID: radio}
 }
 
 // drawSites spreads the replicas over two or three sites, and often fails the leader's.

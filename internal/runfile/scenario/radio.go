@@ -69,7 +69,8 @@ func (r *Radio) HasPeers(id string) bool { return applyDefault(r.Substations[id]
 
 // GetCommandLifetime returns the `command_lifetime_s` of the controllers of the substation with that id.
 func (s *Scenario) GetCommandLifetime(id string) time.Duration {
-	return Seconds(cmp.Or(s.Radio.Substations[id].CommandLifetimeS, s.Switching.CommandLifetimeS, DefaultCommandLifetimeS))
+	override := s.Radio.Substations[id]
+	return Seconds(cmp.Or(override.CommandLifetimeS, s.Switching.CommandLifetimeS, DefaultCommandLifetimeS))
 }
 
 func (v validator) checkRadio(radio *Radio) {

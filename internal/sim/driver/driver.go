@@ -67,7 +67,8 @@ func New(config Config) *Driver {
 		plans:    plans{byID: map[uint64]*seenPlan{}},
 		repairs:  repairs{faulted: map[grid.BusIndex]bool{}, positions: map[grid.SwitchIndex]trace.Position{}},
 		fuses: fuses{
-			blown: map[grid.SwitchIndex]bool{}, unreported: map[grid.SwitchIndex]bool{}, tagCounts: map[grid.SegmentIndex]int{},
+			blown: map[grid.SwitchIndex]bool{}, unreported: map[grid.SwitchIndex]bool{},
+			tagCounts: map[grid.SegmentIndex]int{},
 		},
 		tags: map[int][]*tag{},
 	}

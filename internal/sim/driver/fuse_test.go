@@ -42,8 +42,9 @@ func TestCrewReplacesBlownFuses(t *testing.T) {
 		tripped, faulted, expected []string
 		events                     string
 	}{
-		"on the supply path only": {[]string{"fuse1", "fuse2", "fuse3"}, []string{"y"}, []string{"2 fuse1", "2 fuse2"}, repairY},
-		"with the breaker open":   {[]string{"cb", "fuse2"}, nil, []string{"2 fuse2"}, repairY},
+		"on the supply path only": {[]string{"fuse1", "fuse2", "fuse3"}, []string{"y"}, []string{"2 fuse1", "2 fuse2"},
+			repairY},
+		"with the breaker open": {[]string{"cb", "fuse2"}, nil, []string{"2 fuse2"}, repairY},
 		"not with another fault behind": {[]string{"fuse1", "fuse2"}, []string{"y", "z"}, []string{"2 fuse2", "5 fuse1"},
 			repairY + `, {"at_s": 5, "type": "repair", "bus": "z"}`},
 		"after two repairs at once": {[]string{"fuse1"}, []string{"y", "z"}, []string{"2 fuse1"},

@@ -61,7 +61,9 @@ func (d *Driver) repeatUncleared(answer result) {
 // listManualZone returns start and the segments that closed switches with no controller
 // join to it. No indicator divides that zone, so a crew patrols all of it to find a fault.
 func (d *Driver) listManualZone(start grid.SegmentIndex) []grid.SegmentIndex {
-	zone, _ := d.searchSegments(start, func(s grid.SwitchIndex) bool { return !d.Model.Switches[s].Remote && d.isClosed(s) })
+	zone, _ := d.searchSegments(start, func(s grid.SwitchIndex) bool {
+		return !d.Model.Switches[s].Remote && d.isClosed(s)
+	})
 	return append(zone[:1], slices.DeleteFunc(zone[1:], d.isSource)...)
 }
 
@@ -88,7 +90,8 @@ func (d *Driver) sendPatrolReport(segment grid.SegmentIndex, handleAccepted func
 }
 
 func (d *Driver) holdsFault(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(d.Model.Segments[segment].Buses, func(b grid.BusIndex) bool { return d.repairs.faulted[b] })
+	buses := d.Model.Segments[segment].Buses
+	return slices.ContainsFunc(buses, func(b grid.BusIndex) bool { return d.repairs.faulted[b] })
 }
 
 func (d *Driver) getBusFeeder(bus grid.BusIndex) grid.FeederIndex {

@@ -21,7 +21,8 @@ func (f *Fleet) ListResumedMoves() (moves []trace.Record) {
 	for id, saved := range f.saved.Switches {
 		if _, ok := f.config.Model.SwitchByID[id]; ok {
 			moves = append(moves, trace.Record{
-				Type: trace.TypeSwitch, Switch: id, Position: trace.PositionOf(saved.Closed), Cause: plant.TraceCauses[saved.Cause],
+				Type: trace.TypeSwitch, Switch: id, Position: trace.PositionOf(saved.Closed),
+				Cause: plant.TraceCauses[saved.Cause],
 			})
 		}
 	}

@@ -129,7 +129,9 @@ func (w *weather) drawLossGroups() (events []scenario.Event) {
 	for group := range groupCount {
 		center := locateBus(w.model, w.getBus(seeded.DrawElement(r, substations...)))
 		getDistance := func(s grid.Substation) float64 { return squareDistance(locateBus(w.model, w.getBus(s)), center) }
-		slices.SortStableFunc(substations, func(a, b grid.Substation) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+		slices.SortStableFunc(substations, func(a, b grid.Substation) int {
+			return cmp.Compare(getDistance(a), getDistance(b))
+		})
 		var sources []string
 		for _, substation := range substations {
 			if len(sources) > len(w.model.Sources)/12 {

@@ -30,7 +30,7 @@ func (o *NetworkOptions) validateOrdinary() error {
 		return fmt.Errorf("feeder count is %d, expected at most %d in the ordinary family",
 			o.FeederCount, maxSwitchCount/ordinarySwitchCount)
 	case o.SwitchCount != o.GetDefaultSwitchCount():
-		return fmt.Errorf("switch count is %d, expected %d: an ordinary feeder has %d switches, %d of them with a controller",
+		return fmt.Errorf("switch count is %d, expected %d: an ordinary feeder has %d switches and %d controllers",
 			o.SwitchCount, o.GetDefaultSwitchCount(), ordinarySwitchCount, ordinaryControllerCount)
 	case o.LineTests != "" || o.SectionalizerMS != 0:
 		return errors.New("the ordinary family draws its own line tests and travel times, so neither can be given")
@@ -72,7 +72,8 @@ func (b *networkBuilder) addOrdinaryFeeder(substation int, sourceBus string, ori
 
 // drawOrdinaryLayout returns a feeder's tree, and the switch that supplies each segment.
 func drawOrdinaryLayout(r seeded.Random, tieCount int) (*feederLayout, []grid.SwitchRecord) {
-	devices := slices.Repeat([]grid.SwitchRecord{{Remote: new(false), LineTest: new(false), RatingA: 630}}, ordinaryManualCount)
+	manual := grid.SwitchRecord{Remote: new(false), LineTest: new(false), RatingA: 630}
+	devices := slices.Repeat([]grid.SwitchRecord{manual}, ordinaryManualCount)
 	for range ordinaryMotorCount - tieCount {
 		devices = append(devices, drawMotorSwitch(r))
 	}

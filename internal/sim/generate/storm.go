@@ -81,7 +81,7 @@ func (o *StormOptions) validate() error {
 	case o.Kind != "" && !isKnown:
 		problems = append(problems, fmt.Errorf("kind is %q, expected hurricane, derecho, ice or grid-loss", o.Kind))
 	case o.Kind != "" && (o.MinPassage != 0 || o.BurstFaultCount != 0):
-		problems = append(problems, fmt.Errorf("kind %s places faults by line length, so it takes no minimum passage or burst", o.Kind))
+		problems = append(problems, fmt.Errorf("a storm of kind %s takes no minimum passage or burst", o.Kind))
 	}
 	return errors.Join(problems...)
 }

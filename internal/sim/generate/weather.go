@@ -148,7 +148,8 @@ func listExposures(model *grid.Model) (candidates []fault, cumulativeKM []float6
 }
 
 func estimateLengthKM(model *grid.Model, line *grid.Line) float64 {
-	if from, to := &model.Buses[line.Buses[grid.From]], &model.Buses[line.Buses[grid.To]]; from.HasCoordinates && to.HasCoordinates {
+	from, to := &model.Buses[line.Buses[grid.From]], &model.Buses[line.Buses[grid.To]]
+	if from.HasCoordinates && to.HasCoordinates {
 		return math.Hypot(from.X-to.X, from.Y-to.Y)
 	}
 	return math.Hypot(line.ROhm, line.XOhm) / ohmsPerKM

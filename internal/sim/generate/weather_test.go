@@ -89,10 +89,13 @@ func TestHurricaneHasItsProportions(t *testing.T) {
 func TestWindowKeepsTheWorstPartAndTheEarlierDamage(t *testing.T) {
 	model := generateOrdinary(t, 100, 1)
 	storm := generateWeather(t, model, KindHurricane, 2*time.Hour)
-	earlier := selectEvents(storm, func(e scenario.Event) bool { return e.Type == scenario.Fault && e.AtS < storm.MeasureFromS })
+	earlier := selectEvents(storm, func(e scenario.Event) bool {
+		return e.Type == scenario.Fault && e.AtS < storm.MeasureFromS
+	})
 	if storm.DurationS != 600+7200+240 || len(earlier) < 200 || earlier[len(earlier)-1].AtS > 420 ||
 		slices.ContainsFunc(earlier, func(e scenario.Event) bool { return e.ClearsAfter > 0 }) {
-		t.Errorf("duration_s is %g, with %d earlier faults; expected 8040, and permanent ones by 420 s", storm.DurationS, len(earlier))
+		t.Errorf("duration_s is %g, with %d earlier faults; expected 8040, and permanent ones by 420 s",
+			storm.DurationS, len(earlier))
 	}
 	expectCount(t, "permanent faults in the window", len(selectEvents(storm, isPermanentFault))-len(earlier), 520, 80)
 }
@@ -101,12 +104,14 @@ func TestIceEndsWithEverythingRepaired(t *testing.T) {
 	storm := generateWeather(t, generateOrdinary(t, 30, 1), KindIce, 0)
 	faulted := map[string]bool{}
 	for _, e := range storm.Events {
-		if e.Type == scenario.Fault {
+		switch e.Type {
+		case scenario.Fault:
 			faulted[e.Bus] = true
-		} else if e.Type == scenario.Repair {
+		case scenario.Repair:
 			delete(faulted, e.Bus)
 		}
-		if isFailure := e.ForS > 0 && len(e.Replicas) == 0; (isFailure || e.Type == scenario.Repair) && e.AtS+e.ForS > 0.93*72*3600 {
+		isFailure := e.ForS > 0 && len(e.Replicas) == 0
+		if (isFailure || e.Type == scenario.Repair) && e.AtS+e.ForS > 0.93*72*3600 {
 			t.Errorf("%+v ends after the return to normal begins", e)
 		}
 	}
@@ -120,8 +125,9 @@ func TestGridLossStaysBelowTheThreshold(t *testing.T) {
 		losses := selectType(generateWeather(t, model, KindGridLoss, 0), scenario.SourceLoss)
 		expectCount(t, "groups", len(losses), 3, 0)
 		for index, loss := range losses {
-			if count := len(loss.Sources); count > max(10, len(model.Sources)/10) || index > 0 && loss.AtS-losses[index-1].AtS <= 60 {
-				t.Errorf("%d feeders: the loss of %d sources at %g s would stop automatic closing", feederCount, count, loss.AtS)
+			count := len(loss.Sources)
+			if count > max(10, len(model.Sources)/10) || index > 0 && loss.AtS-losses[index-1].AtS <= 60 {
+				t.Errorf("%d feeders: the loss of %d sources at %g s would stop closing", feederCount, count, loss.AtS)
 			}
 		}
 	}

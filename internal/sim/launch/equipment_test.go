@@ -67,7 +67,8 @@ func TestOrdinaryEquipmentActsAlikeInEveryRuntime(t *testing.T) {
 			if !slices.Equal(actual, expected) {
 				t.Errorf("records are %q, expected %q", actual, expected)
 			}
-			if positions := slices.Compact(batteryPositions); !slices.Equal(positions, []trace.Position{trace.Unknown, trace.Closed}) {
+			positions := slices.Compact(batteryPositions)
+			if !slices.Equal(positions, []trace.Position{trace.Unknown, trace.Closed}) {
 				t.Errorf("cb3 was seen as %v, expected unknown with an empty battery, and then closed", positions)
 			}
 			if summary.QueryS.P50 < 0.06 {
@@ -91,10 +92,12 @@ func TestUpReplacesAFuseThatBlewBeforeARestart(t *testing.T) {
 		}
 	}
 	first := startProgram(t, arguments...)
-	connectConsole(t, first).injectEvent(t, `{"at_s": 0, "type": "fault", "bus": "x", "clears_after": 1}`, http.StatusAccepted)
+	console := connectConsole(t, first)
+	console.injectEvent(t, `{"at_s": 0, "type": "fault", "bus": "x", "clears_after": 1}`, http.StatusAccepted)
 	waitForFuse("false")
 	_ = first.Process.Signal(os.Interrupt)
 	first.waitForExit(t, 0)
-	connectConsole(t, startProgram(t, arguments...)).injectEvent(t, `{"at_s": 0, "type": "repair", "bus": "x"}`, http.StatusAccepted)
+	console = connectConsole(t, startProgram(t, arguments...))
+	console.injectEvent(t, `{"at_s": 0, "type": "repair", "bus": "x"}`, http.StatusAccepted)
 	waitForFuse("true")
 }

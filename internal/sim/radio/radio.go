@@ -155,7 +155,8 @@ func New(config Config) *Radio {
 		if !isOverridden {
 			settings = SubstationSettings{config.Settings, true}
 		}
-		substations[index] = substation{SubstationSettings: settings, coherence: scenario.Milliseconds(settings.CoherenceMS)}
+		coherence := scenario.Milliseconds(settings.CoherenceMS)
+		substations[index] = substation{SubstationSettings: settings, coherence: coherence}
 	}
 	return &Radio{
 		config:          config,
