@@ -88,7 +88,8 @@ func (r *replay) listAlternatives(segment grid.SegmentIndex) []*alternative {
 	})
 }
 
-// listRecentEpisodes returns the segment's episodes from the end of its last lasting supply, and the start of that supply.
+// listRecentEpisodes returns the segment's episodes from the end of its last lasting supply, and the
+// start of that supply.
 // Protection would have ended that supply if the segment had held a fault from an earlier episode.
 func (r *replay) listRecentEpisodes(segment grid.SegmentIndex) (episodes []*episode, energizedAt time.Duration) {
 	episodes = r.segments[segment].episodes

@@ -38,7 +38,8 @@ func TestDirectoryWritesEverySummaryField(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name := range strings.FieldsSeq(`faults reports process_count isolate_s restore_s outage_s transfer_s restored_kw
-		unrestored_kw stranded_kw undecidable_kw faults_energized switch_operations customer_minutes_interrupted queries queries_refused
+		unrestored_kw stranded_kw undecidable_kw faults_energized switch_operations
+		customer_minutes_interrupted queries queries_refused
 		restore_from_lockout_s momentary_count needless_operations avoidable_customer_minutes`) {
 		if fields[name] == nil {
 			t.Errorf("summary.json lacks %q", name)

@@ -36,7 +36,8 @@ func (r *replay) checkAuthority(index grid.SwitchIndex, record *trace.Record) {
 	isTest, elements := record.Type == trace.TypeLineTestFailed, []string{record.Switch}
 	if isReclose(record) {
 		if !r.isInDeadTime(index) {
-			r.summary.addViolation(NoMajorityNoClose, r.now, elements, "switch %q reclosed outside a sequence", record.Switch)
+			r.summary.addViolation(NoMajorityNoClose, r.now, elements, "switch %q reclosed outside a sequence",
+				record.Switch)
 		}
 		return
 	}

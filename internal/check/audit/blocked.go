@@ -84,7 +84,8 @@ func (s *pathSearch) describeBlocking(g *group) string {
 }
 
 // measureStableTime returns for how long growing cold load takes no path from a finished search. It repeats the search
-// with the cold load of each of lookaheadTimes. Undecidability, and a limit at light load, change with time in other ways.
+// with the cold load of each of lookaheadTimes. Undecidability, and a limit at light load, change with
+// time in other ways.
 func (s *pathSearch) measureStableTime() time.Duration {
 	if s.findsUndecidable || s.isLightLoadLimiting || s.isAbandoned() {
 		return 0
@@ -95,7 +96,9 @@ func (s *pathSearch) measureStableTime() time.Duration {
 		unwatched.subscription = nil
 		later := newPathSearch(&unwatched)
 		later.lookahead = lookahead
-		if later.findPaths(); slices.EqualFunc(s.results, later.results, func(a, b searchResult) bool { return slices.Equal(a.path, b.path) }) {
+		if later.findPaths(); slices.EqualFunc(s.results, later.results, func(a, b searchResult) bool {
+			return slices.Equal(a.path, b.path)
+		}) {
 			return lookahead
 		}
 	}
@@ -128,7 +131,8 @@ func (r *replay) scheduleRecheck(o *outage, getStableTime func() time.Duration) 
 	})
 }
 
-// isHeld reports whether a hold, which may be nil, blocks a path. An informed search respects only what promise 8 requires.
+// isHeld reports whether a hold, which may be nil, blocks a path. An informed search respects only
+// what promise 8 requires.
 func (r *replay) isHeld(h *hold) bool { return h.isStanding() || h != nil && !r.isInformed }
 
 // findObstacle returns why no path may include a dead segment, or "".

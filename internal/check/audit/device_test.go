@@ -23,7 +23,8 @@ func TestUndirectedIndicatorIsCorrectUnlessTwoDevicesTripped(t *testing.T) {
 	// The fault on a4 trips sA3, and the one on x, if there is one, trips cbA.
 	run := func(indicator, script string) story {
 		return story{
-			network: slices.Concat(addLateral("a1", "x", `"kind": "sectionalizer"`), equip("tieB", `"line_test": false`),
+			network: slices.Concat(addLateral("a1", `"kind": "sectionalizer"`),
+				equip("tieB", `"line_test": false`),
 				equip("sA3", `"kind": "recloser", "indicator": "`+indicator+`"`)),
 			script: "10 fault a4\n10.1 trip sA3\n12 close tieB\n" + script,
 		}

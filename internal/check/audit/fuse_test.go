@@ -6,12 +6,12 @@ import (
 	"testing"
 )
 
-// addLateral returns the replacements that add the segment bus, of 1,000 kW, behind the switch "f"+bus from trunk.
+// addLateral returns the replacements that add the segment x, of 1,000 kW, behind the switch fx from trunk.
 // fields are that switch's further members.
-func addLateral(trunk, bus, fields string) []string {
+func addLateral(trunk, fields string) []string {
 	return []string{
-		`{"id": "sub1"}`, fmt.Sprintf(`{"id": "sub1"}, {"id": %q, "kw": 1000, "customers": 6}`, bus),
-		`"switches": [`, fmt.Sprintf(`"switches": [{"id": "f%s", "from": %q, "to": %q, %s}, `, bus, trunk, bus, fields),
+		`{"id": "sub1"}`, `{"id": "sub1"}, {"id": "x", "kw": 1000, "customers": 6}`,
+		`"switches": [`, fmt.Sprintf(`"switches": [{"id": "fx", "from": %q, "to": "x", %s}, `, trunk, fields),
 	}
 }
 
@@ -22,15 +22,16 @@ func TestLoadBehindBlownFuseCountsUntilReported(t *testing.T) {
 	const script = "1 fault x\n1.1 trip fx" + isolation + "10.9 close cbA\n"
 	mark := makeOperation(20, `"mark_switch", "switches": ["fx"], "mode": "open"`)
 	for _, trunk := range []string{"b1", "a4"} {
-		network := func(kind string) []string { return slices.Concat(addLateral(trunk, "x", kind), limitFeederB(2500)) }
+		network := func(kind string) []string { return slices.Concat(addLateral(trunk, kind), limitFeederB(2500)) }
 		expectBlocked(t, story{network: network(fuse), script: script}.audit(t), "a4", `feeder "B"`)
-		expectBlocked(t, story{network: network(fuse), events: mark, script: script + "20.1 operator 0"}.audit(t), "a4", "")
+		expectBlocked(t, story{network: network(fuse), events: mark, script: script + "20.1 operator 0"}.audit(t),
+			"a4", "")
 		expectBlocked(t, story{network: network(manualRecloser), script: script}.audit(t), "a4", "")
 	}
 }
 
 func TestFuseSavingSequenceIsMomentary(t *testing.T) {
-	network := slices.Concat(addLateral("a2", "x", fuse), equip("cbA", `"reclose_s": [1], "fuse_saving": true`))
+	network := slices.Concat(addLateral("a2", fuse), equip("cbA", `"reclose_s": [1], "fuse_saving": true`))
 	s := story{network: network, script: "10 fault x\n10.1 trip cbA\n11.5 reclose cbA\n11.6 trip fx"}.audit(t)
 	expectNoViolations(t, s)
 	expectCounts(t, s, 0, 1, 0)
@@ -49,8 +50,9 @@ func TestFaultBehindFailedFuseStopsBeingShown(t *testing.T) {
 	)
 	run := func(script string) story {
 		return story{
-			network: slices.Concat(addLateral("a2", "x", fuse), equip("sA1", `"line_test": false`)), script: tripped + script,
-			events: failSwitch("protection_fail", "fx") + `, {"at_s": 20, "type": "repair", "bus": "a2"}`,
+			network: slices.Concat(addLateral("a2", fuse), equip("sA1", `"line_test": false`)),
+			script:  tripped + script,
+			events:  failSwitch("protection_fail", "fx") + `, {"at_s": 20, "type": "repair", "bus": "a2"}`,
 		}
 	}
 	const shown = "which the indicators had shown"
@@ -59,7 +61,8 @@ func TestFaultBehindFailedFuseStopsBeingShown(t *testing.T) {
 		{"trunk not reported", shown, run(found + closing)},
 		{"no fault found", shown, run(reported + closing)},
 		{"found and reported", "", run(found + reported + closing)},
-		{"after the next trip", shown, run(found + reported + closing + "30.1 trip cbA\n31 grant sA1\n32 close cbA\n33 close sA1")},
+		{"after the next trip", shown, run(found + reported + closing +
+			"30.1 trip cbA\n31 grant sA1\n32 close cbA\n33 close sA1")},
 	})
 }
 
@@ -67,8 +70,9 @@ func TestReplacedFuseIsReported(t *testing.T) {
 	// The lateral takes the room on feeder B that a3 and a4 need.
 	run := func(closeAt string) story {
 		return story{
-			network: slices.Concat(addLateral("b1", "x", fuse), limitFeederB(3500)),
-			script:  "1 fault x\n1.1 trip fx" + isolation + "20 fault_cleared x\n20 manual fx closed\n" + closeAt + " close tieB",
+			network: slices.Concat(addLateral("b1", fuse), limitFeederB(3500)),
+			script: "1 fault x\n1.1 trip fx" + isolation + "20 fault_cleared x\n20 manual fx closed\n" + closeAt +
+				" close tieB",
 		}
 	}
 	runPromiseCases(t, Ratings, []promiseCase{{"unreported", "", run("23")}, {"reported", `feeder "B"`, run("25")}})
@@ -77,7 +81,7 @@ func TestReplacedFuseIsReported(t *testing.T) {
 func TestZoneWithFuseIsIsolatedWithoutMajority(t *testing.T) {
 	run := func(kind, grants string) story {
 		return story{
-			network: addLateral("a2", "x", kind), events: killReplicas("kept"),
+			network: addLateral("a2", kind), events: killReplicas("kept"),
 			script: "1 failure_start 0 0 1\n10 fault a2\n10.1 trip cbA\n" + grants,
 		}
 	}

@@ -245,7 +245,8 @@ func (r *replay) checkHolds(index grid.SwitchIndex, record *trace.Record) {
 	for _, segment := range r.collectComponent(target, r.undoMoves(r.listUnreportedMoves(record.CommandT-lifetime))) {
 		h := r.getSegmentHold(segment)
 		if h.isStanding() && h.opened != nil &&
-			(record.CommandT >= h.getBindingTime(lifetime) || record.CommandT >= h.opened.T && r.isUnexplained(h, lifetime)) {
+			(record.CommandT >= h.getBindingTime(lifetime) ||
+				record.CommandT >= h.opened.T && r.isUnexplained(h, lifetime)) {
 			r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
 				"plan %s energized segment %q, which a person de-energized through switch %q at t=%.3f and did not release",
 				record.Plan, r.model.SegmentID(segment), h.opened.Switch, h.opened.T.Seconds())
@@ -266,7 +267,8 @@ func (h *hold) getBindingTime(commandLifetime time.Duration) time.Duration {
 func (r *replay) isUnexplained(h *hold, commandLifetime time.Duration) bool {
 	return h.isByHand() && !slices.ContainsFunc(h.island, func(segment grid.SegmentIndex) bool {
 		return slices.ContainsFunc(r.segments[segment].episodes, func(e *episode) bool {
-			return e.record.Position == trace.Open && e.record.Cause != trace.CauseManual && r.findEpisodeReportTime(e)+commandLifetime >= h.opened.T
+			return e.record.Position == trace.Open && e.record.Cause != trace.CauseManual &&
+				r.findEpisodeReportTime(e)+commandLifetime >= h.opened.T
 		})
 	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
-	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // indicatorMark is an operator's mark of a switch's indicator as bad. It has no effect on a trip after end.
@@ -59,13 +58,16 @@ func (r *replay) hasFalseEntry(segment grid.SegmentIndex, t time.Duration) bool 
 
 // lacksIndicator reports a switch whose indicator is none, or whose battery is empty at time t.
 func (d *runData) lacksIndicator(index grid.SwitchIndex, t time.Duration) bool {
-	return d.model.Switches[index].Indicator == grid.IndicatorNone || d.timeline.switches[index].batteryEmpty.contains(t)
+	return d.model.Switches[index].Indicator == grid.IndicatorNone ||
+		d.timeline.switches[index].batteryEmpty.contains(t)
 }
 
-// listAmbiguousIndicators returns the undirected indicators that flag passage in the trip t, if a second device tripped too.
+// listAmbiguousIndicators returns the undirected indicators that flag passage in the trip t, if a
+// second device tripped too.
 func (r *replay) listAmbiguousIndicators(t *trip) (ambiguous []grid.SwitchIndex) {
 	for _, segment := range t.segments {
-		if entry := t.entries[segment]; r.model.Switches[entry].Indicator == grid.IndicatorUndirected && t.isFlagged(entry) {
+		entry := t.entries[segment]
+		if r.model.Switches[entry].Indicator == grid.IndicatorUndirected && t.isFlagged(entry) {
 			ambiguous = append(ambiguous, entry)
 		}
 	}
@@ -85,8 +87,6 @@ func (r *replay) hasSecondTrip(t *trip) bool {
 	isInner := func(other *trip) bool { return slices.Contains(other.upstream, t.root) }
 	return slices.ContainsFunc(r.listTrips(t.t-window, t.t), isInner) ||
 		slices.ContainsFunc(t.upstream, func(index grid.SwitchIndex) bool {
-			return slices.ContainsFunc(r.history.listMovesBetween(index, t.t-1, t.t+window), func(move *trace.Record) bool {
-				return move.Cause == trace.CauseProtection
-			})
+			return slices.ContainsFunc(r.history.listMovesBetween(index, t.t-1, t.t+window), isTrip)
 		})
 }

@@ -25,7 +25,8 @@ func (r *replay) noteShots(e *episode) {
 	}
 	for _, f := range e.faults {
 		for _, index := range r.listSupplyPath(f.segment) {
-			if device := &r.model.Switches[index]; device.Kind == grid.Sectionalizer && device.Interlock == grid.InterlockStart {
+			device := &r.model.Switches[index]
+			if device.Kind == grid.Sectionalizer && device.Interlock == grid.InterlockStart {
 				r.switches[index].shots = append(r.switches[index].shots, shot{e, f, sequence.start})
 			}
 		}
@@ -52,14 +53,16 @@ func (r *replay) checkOpenDuringShots(index grid.SwitchIndex, record *trace.Reco
 	for _, s := range shots {
 		if startedAt >= s.firstTripAt && startedAt < r.findShotEnd(s) {
 			r.summary.addViolation(CloseOntoFault, r.now, []string{record.Switch, s.reclose.record.Switch},
-				"switch %q, which cannot abort a move, had been opening since t=%.3f when the reclose of switch %q at t=%.3f "+
-					"drove fault current through it", record.Switch, startedAt.Seconds(), s.reclose.record.Switch, s.reclose.record.T.Seconds())
+				"switch %q had been opening since t=%.3f, with a start interlock, "+
+					"when the reclose of switch %q at t=%.3f drove fault current through it",
+				record.Switch, startedAt.Seconds(), s.reclose.record.Switch, s.reclose.record.T.Seconds())
 			return
 		}
 	}
 }
 
-// getOpenStart returns when the mechanism began an open by command or grant. With no command_t, that was open_ms earlier.
+// getOpenStart returns when the mechanism began an open by command or grant. With no command_t, that
+// was open_ms earlier.
 func (d *runData) getOpenStart(index grid.SwitchIndex, record *trace.Record) time.Duration {
 	if record.CommandT != 0 {
 		return record.CommandT

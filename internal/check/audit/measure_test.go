@@ -27,7 +27,8 @@ func TestCleanTraceGivesEveryMeasure(t *testing.T) {
 	expectNear(t, "customer_minutes_interrupted", s.CustomerMinutesInterrupted, 0.8+89.9+1+1)
 	expectNear(t, "unknown_share", s.UnknownShare, 1.0/40)
 	expectNear(t, "query_s.p99", s.QueryS.P99, 0.01)
-	expected := OutageSample{Segment: "a1", KW: 1000, FaultBus: "a2", FaultT: 10, LossT: 10.1, Switch: "cbA", Plan: "auto5", CommandT: 10.5, EndT: 10.9, RestoreS: 0.8, RestoreFromLockoutS: 0.8}
+	expected := OutageSample{Segment: "a1", KW: 1000, FaultBus: "a2", FaultT: 10, LossT: 10.1, Switch: "cbA",
+		Plan: "auto5", CommandT: 10.5, EndT: 10.9, RestoreS: 0.8, RestoreFromLockoutS: 0.8}
 	if s.OutageSamples[0] != expected {
 		t.Errorf("first sample = %+v, expected %+v", s.OutageSamples[0], expected)
 	}

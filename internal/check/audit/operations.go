@@ -226,7 +226,9 @@ func (r *replay) scheduleOperations() {
 		case event.Action == scenario.ActionMarkSwitch && (event.Mode == scenario.PositionOpen || event.Mode == scenario.PositionClosed) && !w.hasNoEffect:
 			for _, target := range event.ResolveSwitches(r.model) {
 				r.setTimer(w.sentAt, func() { r.handlePositionMark(target, event.Mode == scenario.PositionOpen, w) })
-				r.setTimer(w.getAcceptanceTime(), func() { r.handleFuseReport(target, event.Mode == scenario.PositionOpen) })
+				r.setTimer(w.getAcceptanceTime(), func() {
+					r.handleFuseReport(target, event.Mode == scenario.PositionOpen)
+				})
 			}
 		case event.Action == scenario.ActionMarkSwitch && event.Mode == "indicator_bad" && !w.hasNoEffect:
 			r.setTimer(w.sentAt, func() {

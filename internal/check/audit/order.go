@@ -5,8 +5,8 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// scheduleOrders makes each switching order cover its zones from the sending of its opening until the answer to its end.
-// A zone is that of the opening, with its blown fuses closed.
+// scheduleOrders makes each switching order cover its zones from the sending of its opening until the
+// answer to its end. A zone is that of the opening, with its blown fuses closed.
 func (r *replay) scheduleOrders() {
 	covered := map[string][]grid.SegmentIndex{}
 	count := func(segments []grid.SegmentIndex, change int) {

@@ -4,7 +4,8 @@ import "testing"
 
 func TestOpenOrderBlocksItsZone(t *testing.T) {
 	run := func(script string) story {
-		return story{network: addLateral("a3", "x", fuse), script: isolation + "10.9 close cbA\n5 order x open id=7\n" + script}
+		return story{network: addLateral("a3", fuse),
+			script: isolation + "10.9 close cbA\n5 order x open id=7\n" + script}
 	}
 	s, err := Directory(writeRun(t, run("")))
 	if err != nil {

@@ -102,7 +102,8 @@ func (r *replay) endOutage(segment grid.SegmentIndex, restoredBy *trace.Record) 
 
 func (o *outage) isTransfer() bool { return o.trip == nil && !o.isSourceLoss }
 
-// isRestoredBeforeRepair reports that supply came before the repair of the trip's faults, or not by the source's return.
+// isRestoredBeforeRepair reports that supply came before the repair of the trip's faults, or not by
+// the source's return.
 func (o *outage) isRestoredBeforeRepair() bool {
 	if o.restoredBy == nil || o.isTransfer() {
 		return false
@@ -153,7 +154,8 @@ func (r *replay) finishOutages() {
 		if o.isTransfer() {
 			transferTimes = append(transferTimes, o.unblocked)
 		} else {
-			restoreTimes, fromLockoutTimes = append(restoreTimes, o.getRestoreTime()), append(fromLockoutTimes, o.unblocked)
+			restoreTimes = append(restoreTimes, o.getRestoreTime())
+			fromLockoutTimes = append(fromLockoutTimes, o.unblocked)
 		}
 		r.summary.OutageSamples = append(r.summary.OutageSamples, r.makeOutageSample(o))
 	}

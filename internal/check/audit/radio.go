@@ -13,7 +13,8 @@ func findWorseRadios(model *grid.Model, s *scenario.Scenario) []bool {
 	for index := range isWorse {
 		id := model.Substations[index].ID
 		actual := s.Radio.ResolveSubstation(id)
-		isWorse[index] = actual.UplinkMS.Median > reference.UplinkMS.Median || actual.UplinkMS.P99 > reference.UplinkMS.P99 ||
+		isWorse[index] = actual.UplinkMS.Median > reference.UplinkMS.Median ||
+			actual.UplinkMS.P99 > reference.UplinkMS.P99 ||
 			actual.PeerMS.Median > reference.PeerMS.Median || actual.PeerMS.P99 > reference.PeerMS.P99 ||
 			actual.Loss > reference.Loss || actual.Duplicate > reference.Duplicate || !s.Radio.HasPeers(id) ||
 			actual.CoherenceMS > reference.CoherenceMS || actual.CollectorKbitS < reference.CollectorKbitS

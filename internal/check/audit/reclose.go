@@ -47,7 +47,7 @@ func (r *replay) handleReclose(e *episode) {
 				return nil
 			}
 			return newHazard([]string{e.record.Switch, f.bus},
-				"switch %q reclosed onto the fault on bus %q, which commands had connected and already energized %d times",
+				"switch %q reclosed onto the fault on bus %q, which commands had already energized %d times",
 				e.record.Switch, f.bus, f.energizationCount)
 		})
 	}

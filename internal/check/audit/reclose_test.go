@@ -42,13 +42,14 @@ func expectCounts(t *testing.T, s *Summary, restoreCount, momentaryCount, needle
 	t.Helper()
 	actual := []int{s.RestoreS.Count, s.RestoreFromLockoutS.Count, s.MomentaryCount, s.NeedlessOperations}
 	if expected := []int{restoreCount, restoreCount, momentaryCount, needlessCount}; !slices.Equal(actual, expected) {
-		t.Errorf("counts of restore_s, restore_from_lockout_s, momentary events and needless operations = %v, expected %v",
+		t.Errorf("counts of both kinds of sample, momentary events and needless operations = %v, expected %v",
 			actual, expected)
 	}
 }
 
 func TestMeasuresOfLockout(t *testing.T) {
-	s := story{network: reclosingA, script: lockout + "28 grant sA1\n28.1 grant sA2\n29.1 close cbA\n30.1 close tieB"}.audit(t)
+	s := story{network: reclosingA, script: lockout +
+		"28 grant sA1\n28.1 grant sA2\n29.1 close cbA\n30.1 close tieB"}.audit(t)
 	expectNoViolations(t, s)
 	expectCounts(t, s, 3, 0, 0)
 	expectNear(t, "restore_s max", s.RestoreS.Max, 20)
@@ -68,7 +69,8 @@ func TestMeasuresOfMomentaryEvent(t *testing.T) {
 	expectNear(t, "customer_minutes_interrupted", s.CustomerMinutesInterrupted, 4*1.4)
 
 	// The grant leaves a4 dead after the last reclose. The last open follows the end of the sequence.
-	s = story{network: reclosingA, script: momentary + "11 grant sA3\n13.5 close sA3\n50 open sA3\n51 close sA3"}.audit(t)
+	s = story{network: reclosingA, script: momentary +
+		"11 grant sA3\n13.5 close sA3\n50 open sA3\n51 close sA3"}.audit(t)
 	expectCounts(t, s, 1, 1, 2)
 	expectNear(t, "restore_s max", s.RestoreS.Max, 3.4)
 	expectNear(t, "restore_from_lockout_s max", s.RestoreFromLockoutS.Max, 2)
@@ -100,15 +102,19 @@ func TestLimitsCountFromLockout(t *testing.T) {
 	runPromiseCases(t, TimeLimit, []promiseCase{
 		{"in time", "", story{network: reclosingA, script: isolated + "57 close tieB"}},
 		{"late", "restore_from_lockout_s 30.1", story{network: reclosingA, script: isolated + "57.2 close tieB"}},
-		{"late isolation", "isolated after 3.1", story{network: reclosingA, script: lockout + "28 grant sA1\n30.2 grant sA2"}},
+		{"late isolation", "isolated after 3.1",
+			story{network: reclosingA, script: lockout + "28 grant sA1\n30.2 grant sA2"}},
 		{"a dead time isolates nothing", "not isolated", story{
 			network: slices.Concat(equip("sA3", `"kind": "recloser", "reclose_s": [1]`)),
 			script:  "10 fault a4\n10.1 trip sA3\n11.5 reclose sA3",
 		}},
-		{"lockout with the fault gone", "never restored", story{network: reclosingA, script: lockout + "27.1 fault_cleared a2"}},
-		{"no majority", "hear each other", story{network: reclosingA, events: noMajority, script: "1 failure_start 0 0 1" + lockout}},
+		{"lockout with the fault gone", "never restored",
+			story{network: reclosingA, script: lockout + "27.1 fault_cleared a2"}},
+		{"no majority", "hear each other",
+			story{network: reclosingA, events: noMajority, script: "1 failure_start 0 0 1" + lockout}},
 		{"no majority, tripped device unheard", "",
-			story{network: reclosingA, events: noMajority, script: "1 failure_start 0 0 1\n1 failure_start 1" + lockout}},
+			story{network: reclosingA, events: noMajority,
+				script: "1 failure_start 0 0 1\n1 failure_start 1" + lockout}},
 		{"run ends in a dead time", "", story{network: reclosingA, script: "10 fault a2\n10.1 trip cbA\n20 end"}},
 	})
 }
@@ -121,7 +127,8 @@ func TestSequenceNeedsItsEnd(t *testing.T) {
 }
 
 func TestRecloseIsExemptOnlyForFaults(t *testing.T) {
-	const failedTests = "10 fault a2\n10.1 trip cbA\n11.5 reclose_test_failed cbA\n27 reclose_test_failed cbA\n27 lockout cbA\n"
+	const failedTests = "10 fault a2\n10.1 trip cbA\n11.5 reclose_test_failed cbA\n" +
+		"27 reclose_test_failed cbA\n27 lockout cbA\n"
 	runPromiseCases(t, CloseOntoFault, []promiseCase{
 		{"onto a located fault", "", story{network: reclosingA, script: lockout}},
 		{"failed tests", "", story{network: reclosingA, script: failedTests}},
@@ -134,7 +141,8 @@ func TestRecloseIsExemptOnlyForFaults(t *testing.T) {
 		}},
 	})
 	runPromiseCases(t, NoMajorityNoClose, []promiseCase{
-		{"no majority", "", story{network: reclosingA, events: killReplicas("kept"), script: "1 failure_start 0 0 1" + lockout}},
+		{"no majority", "", story{network: reclosingA, events: killReplicas("kept"),
+			script: "1 failure_start 0 0 1" + lockout}},
 		{"after the lockout", "outside a sequence", story{network: reclosingA, script: lockout + "40 reclose cbA"}},
 		{"no reclose_s", "outside a sequence", story{script: momentary}},
 	})

@@ -29,10 +29,13 @@ func (r *replay) listReclosingDevices(g *tag, v *variant) (devices []grid.Switch
 			}
 		}
 	}
-	return slices.DeleteFunc(devices, func(index grid.SwitchIndex) bool { return !r.model.Switches[index].HasReclosing() })
+	return slices.DeleteFunc(devices, func(index grid.SwitchIndex) bool {
+		return !r.model.Switches[index].HasReclosing()
+	})
 }
 
-// checkRecloseBlocks checks that reclosing is blocked in each device that could energize the confirmed tag g after occasion.
+// checkRecloseBlocks checks that reclosing is blocked in each device that could energize the confirmed
+// tag g after occasion.
 func (r *replay) checkRecloseBlocks(g *tag, occasion string) {
 	if !r.hasReclosing {
 		return
@@ -49,7 +52,8 @@ func (r *replay) checkRecloseBlock(g *tag, index grid.SwitchIndex, occasion stri
 			return nil
 		}
 		id := r.model.Switches[index].ID
-		return newHazard([]string{id, g.bus}, "switch %q could reclose onto the tag on bus %q after %s", id, g.bus, occasion)
+		return newHazard([]string{id, g.bus}, "switch %q could reclose onto the tag on bus %q after %s", id, g.bus,
+			occasion)
 	})
 }
 
@@ -66,7 +70,8 @@ func (r *replay) handleRecloseBlock(record *trace.Record) {
 		return
 	}
 	sides := r.model.Switches[index].Segments
-	joined := append(r.collectComponent(sides[grid.From], &variant{}), r.collectComponent(sides[grid.To], &variant{})...)
+	joined := append(r.collectComponent(sides[grid.From], &variant{}),
+		r.collectComponent(sides[grid.To], &variant{})...)
 	for _, g := range r.listConfirmedTags(joined, &variant{}) {
 		r.checkRecloseBlock(g, index, "its block ended")
 	}

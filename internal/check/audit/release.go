@@ -108,7 +108,8 @@ func (r *replay) wasKnownLive(h *hold) bool {
 	return h.island != nil && !slices.ContainsFunc(r.model.Switches[r.model.SwitchByID[h.opened.Switch]].Segments[:], func(side grid.SegmentIndex) bool {
 		return slices.ContainsFunc(r.segments[side].episodes, func(e *episode) bool {
 			if e.record.T < h.opened.T {
-				return e.isEnergization() && r.findEpisodeReportTime(e) > h.opened.T && e.record.Switch != h.opened.Switch
+				return e.isEnergization() && r.findEpisodeReportTime(e) > h.opened.T &&
+					e.record.Switch != h.opened.Switch
 			}
 			return e.record != h.opened && e.record.Position == trace.Open && e.record.T < h.reportedAt
 		})

@@ -50,7 +50,7 @@ func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record,
 	if stops := r.timeline.operations.gridStops.getSuffix(r.getCommandTime(index, record)); move.isClose &&
 		len(stops) > 0 && stops[0].start < r.getAdmissionTime(index, record) {
 		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
-			"plan %s operated switch %q, although a loss of the transmission grid had stopped automatic closing by t=%.3f",
+			"plan %s operated switch %q, although a lost transmission grid had stopped closing by t=%.3f",
 			record.Plan, record.Switch, stops[0].start.Seconds())
 		return
 	}

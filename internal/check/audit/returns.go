@@ -51,7 +51,8 @@ func (r *replay) isCoveredByReturn(index grid.SwitchIndex, record *trace.Record)
 	requests := r.timeline.operations.returns
 	for _, move := range slices.Backward(r.history.listMovesBetween(index, -forever, r.now)) {
 		if !r.isUnreportedByHand(move, r.getAdmissionTime(index, record)) {
-			requests = requests[sort.Search(len(requests), func(i int) bool { return requests[i].answeredAt >= move.T }):]
+			first := sort.Search(len(requests), func(i int) bool { return requests[i].answeredAt >= move.T })
+			requests = requests[first:]
 			break
 		}
 	}

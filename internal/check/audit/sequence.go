@@ -18,6 +18,10 @@ type sequence struct {
 	lastTripAt time.Duration
 }
 
+func isTrip(record *trace.Record) bool {
+	return record.Cause == trace.CauseProtection && record.Position == trace.Open
+}
+
 // collectSequences returns the sequences of each device, in order.
 func collectSequences(d *runData) map[grid.SwitchIndex][]sequence {
 	sequences := map[grid.SwitchIndex][]sequence{}
@@ -28,16 +32,15 @@ func collectSequences(d *runData) map[grid.SwitchIndex][]sequence {
 		}
 		index := d.model.SwitchByID[record.Switch]
 		device, list := &d.model.Switches[index], sequences[index]
-		isTrip := record.Cause == trace.CauseProtection && record.Position == trace.Open
 		if len(list) == 0 || list[len(list)-1].end <= record.T {
-			if !isTrip || !device.HasReclosing() {
+			if !isTrip(record) || !device.HasReclosing() {
 				continue
 			}
 			list = append(list, sequence{interval: interval{start: record.T}, device: index})
 			sequences[index] = list
 		}
 		switch current := &list[len(list)-1]; {
-		case isTrip:
+		case isTrip(record):
 			current.lastTripAt, current.settledAt, current.end = record.T, forever, forever
 		case record.Type == trace.TypeLockout:
 			current.settledAt, current.end = record.T, record.T
@@ -112,7 +115,8 @@ func (s *sequenceState) addOutage(o *outage) {
 // A fault that vanishes in the trip that locks out was still there.
 func (s *sequenceState) isSustained() bool {
 	return slices.ContainsFunc(s.causes, func(f *fault) bool {
-		return f.clearedAt+maxTripLateness >= s.end && (f.blownAt == forever || f.blownAt < s.start || f.blownAt > s.end)
+		return f.clearedAt+maxTripLateness >= s.end &&
+			(f.blownAt == forever || f.blownAt < s.start || f.blownAt > s.end)
 	})
 }
 

@@ -4,7 +4,8 @@ import "testing"
 
 func TestCommandLifetimeReplacesTwoSeconds(t *testing.T) {
 	majorityLoss := func(settings string) story {
-		return story{settings: settings, events: killReplicas("kept"), script: isolation + "11 failure_start 0 0 1\n16 close tieB"}
+		return story{settings: settings, events: killReplicas("kept"),
+			script: isolation + "11 failure_start 0 0 1\n16 close tieB"}
 	}
 	lifetimeAt := func(substation string) string {
 		return `"radio": {"substations": {"` + substation + `": {"command_lifetime_s": 5}}}`
@@ -37,11 +38,13 @@ func TestRestoreLimitAndRadioBySubstation(t *testing.T) {
 	runPromiseCases(t, TimeLimit, []promiseCase{
 		{"storm", "the limit is 60 s", story{script: storm + late}},
 		{"storm within restore_limit_s", "", story{settings: `"restore_limit_s": 70`, script: storm + late}},
-		{"storm beyond restore_limit_s", "the limit is 65 s", story{settings: `"restore_limit_s": 65`, script: storm + late}},
+		{"storm beyond restore_limit_s", "the limit is 65 s",
+			story{settings: `"restore_limit_s": 65`, script: storm + late}},
 		{"single fault", "the limit is 30 s", story{settings: `"restore_limit_s": 70`, script: late}},
 		{"worse radio", "", story{settings: slowAt("t1"), script: late}},
 		{"worse radio elsewhere", "the limit is 30 s", story{settings: slowAt("t2"), script: late}},
-		{"worse radio within restore_limit_s", "", story{settings: slowAt("t1") + `, "restore_limit_s": 70`, script: late}},
+		{"worse radio within restore_limit_s", "",
+			story{settings: slowAt("t1") + `, "restore_limit_s": 70`, script: late}},
 		{"worse radio beyond restore_limit_s", "the limit is 65 s",
 			story{settings: slowAt("t1") + `, "restore_limit_s": 65`, script: late}},
 		{"site round trip is no excuse", "the limit is 30 s",
@@ -55,7 +58,8 @@ func TestMeasureFromDropsEarlierSamples(t *testing.T) {
 	if count := early.RestoreS.Count + early.OutageS.Count + early.IsolateS.Count; count != 0 {
 		t.Errorf("sample count = %d, expected 0", count)
 	}
-	if s := (story{settings: `"measure_from_s": 10`, script: restoration}).audit(t); s.RestoreS.Count != 3 || s.IsolateS.Count != 1 {
+	if s := (story{settings: `"measure_from_s": 10`, script: restoration}).audit(t); s.RestoreS.Count != 3 ||
+		s.IsolateS.Count != 1 {
 		t.Errorf("restore_s = %+v, isolate_s = %+v; expected 3 samples and 1", s.RestoreS, s.IsolateS)
 	}
 }

@@ -58,7 +58,8 @@ func newMeasuringReplay(d *runData) *replay {
 	return r
 }
 
-// measureAvoidableMinutes returns the customer-minutes of the selected outages in which an informed search finds a path.
+// measureAvoidableMinutes returns the customer-minutes of the selected outages in which an informed
+// search finds a path.
 func measureAvoidableMinutes(d *runData, isSelected outageSelector) (minutes float64) {
 	r := newMeasuringReplay(d)
 	r.isInformed = true

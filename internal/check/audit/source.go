@@ -9,7 +9,8 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// breakerOpenLimit is how long a breaker must be operable, with a majority, for the return of its source not to be exempt.
+// breakerOpenLimit is how long a breaker must be operable, with a majority, for the return of its
+// source not to be exempt.
 const breakerOpenLimit = 30 * time.Second
 
 // sourceLoss is a period in which a source supplies nothing.
@@ -53,7 +54,8 @@ func (r *replay) handleSource(record *trace.Record) {
 		breaker, first := r.model.Feeders[feeder].Breaker, r.model.Feeders[feeder].Segments[0]
 		if r.switches[breaker].closed && len(r.updateSupply(first)) > 0 {
 			change := *record
-			change.Switch, change.Position, change.CommandT = r.model.Switches[breaker].ID, trace.PositionOf(record.Live), r.now
+			change.Switch, change.CommandT = r.model.Switches[breaker].ID, r.now
+			change.Position = trace.PositionOf(record.Live)
 			episodes = append(episodes, r.addEpisode(&change, breaker, first))
 		}
 	}
@@ -82,7 +84,9 @@ func (r *replay) handleSourceReturn(episodes []*episode, lostAt time.Duration) {
 		case r.skipsRatings:
 		case r.couldOpenBreaker(e.root, lostAt):
 			r.checkRatingsAfterClose(e)
-			r.reportHazard(CloseOntoFault, e.root, e.record, func(v *variant) *hazard { return r.findReturnHazard(e, v) })
+			r.reportHazard(CloseOntoFault, e.root, e.record, func(v *variant) *hazard {
+				return r.findReturnHazard(e, v)
+			})
 		case r.findLaterOverload(e, &variant{}) != nil:
 			r.switches[e.root].isLoadExempt = true
 		}
@@ -103,7 +107,7 @@ func (r *replay) findReturnHazard(e *episode, v *variant) *hazard {
 	for _, segment := range r.collectComponent(e.segments[0], v) {
 		if id := r.model.SegmentID(segment); r.hasConfirmedTag(segment) {
 			return newHazard([]string{e.record.Switch, id},
-				"the return of source %q energized segment %q, which is under a confirmed tag, with breaker %q left closed",
+				"the return of source %q energized the confirmed tag on segment %q, with breaker %q left closed",
 				e.record.Source, id, e.record.Switch)
 		}
 	}

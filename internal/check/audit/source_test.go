@@ -33,7 +33,8 @@ func TestLimitsCoverLostSource(t *testing.T) {
 		{"late", "the limit is 30 s", story{script: restoredAt("46")}},
 		{"longer delay", "", story{settings: `"switching": {"source_loss_delay_s": 6}`, script: restoredAt("46")}},
 		{"storm", "", story{script: restoredAt("46") + "5 fault c1\n5.1 trip cbC"}},
-		{"stuck breaker", "", story{events: failSwitch("switch_stuck", "cbB"), script: "1 failure_start 0\n" + lossOfT2}},
+		{"stuck breaker", "", story{events: failSwitch("switch_stuck", "cbB"),
+			script: "1 failure_start 0\n" + lossOfT2}},
 		{"backup lost too", "", story{script: lossOfT2 + "11 source_lost t1"}},
 	})
 }
@@ -42,7 +43,8 @@ func TestLostSourceCountsAsSource(t *testing.T) {
 	runPromiseCases(t, CloseOntoFault, []promiseCase{
 		{"breaker open", "", story{script: lossOfT2 + "16 open cbB\n17 close tieB"}},
 		{"through its breaker", "joined sources", story{script: lossOfT2 + "17 close tieB"}},
-		{"test through its breaker", "joined sources", story{script: lossOfT2 + "11 fault b1\n17 line_test_failed tieB"}},
+		{"test through its breaker", "joined sources",
+			story{script: lossOfT2 + "11 fault b1\n17 line_test_failed tieB"}},
 		{"its breaker", "joined sources", story{script: lossOfT2 + "16 open cbB\n17 close tieB\n18 close cbB"}},
 		{"two lost sources", "joined sources", story{script: lossOfT2 + "11 source_lost t1\n17 close tieB dead"}},
 		{"dead close of its breaker", "", story{script: lossOfT2 + "16 open cbB\n18 close cbB dead"}},
@@ -51,9 +53,11 @@ func TestLostSourceCountsAsSource(t *testing.T) {
 
 func TestSourceReturnIsExemptOnlyIfBreakerCouldNotOpen(t *testing.T) {
 	const coldLoad = `"load": {"cold_load": {"factor": 2, "ramp_s": 10}}`
-	for kind, message := range map[Kind]string{Ratings: `left closed, left feeder "B"`, CloseOntoFault: "confirmed tag"} {
+	for kind, message := range map[Kind]string{Ratings: `left closed, left feeder "B"`,
+		CloseOntoFault: "confirmed tag"} {
 		run := func(events, script string) story {
-			return story{network: limitFeederB(1500), settings: coldLoad, events: events, script: "5 tag_confirmed b1\n" + lossOfT2 + script}
+			return story{network: limitFeederB(1500), settings: coldLoad, events: events,
+				script: "5 tag_confirmed b1\n" + lossOfT2 + script}
 		}
 		mode := makeOperation(1, `"set_mode", "feeder": "B", "mode": "disabled"`)
 		runPromiseCases(t, kind, []promiseCase{
@@ -95,7 +99,8 @@ func TestLostGridStopsClosing(t *testing.T) {
 		{"eleven in the window", "transmission grid", run(60, "", closing)},
 		{"ten in the window", "", run(62, "", closing)},
 		{"resumed", "", run(60, resume, closing+"90.1 operator 0")},
-		{"one new loss after the resume", "", run(2, makeOperation(20, `"resume_closing"`), closing+"20.1 operator 0\n30 source_lost t2")},
+		{"one new loss after the resume", "",
+			run(2, makeOperation(20, `"resume_closing"`), closing+"20.1 operator 0\n30 source_lost t2")},
 	})
 	expectBlocked(t, run(60, "", "").audit(t), "a1", "transmission grid")
 	expectBlocked(t, run(62, "", "").audit(t), "a1", "")

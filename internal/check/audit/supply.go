@@ -88,7 +88,8 @@ func (r *replay) countLiveSides(index grid.SwitchIndex) (count int) {
 	return count
 }
 
-// findClosedBreaker returns the breaker of a live source, on the boundary of segments and closed in the state v, or None.
+// findClosedBreaker returns the breaker of a live source, on the boundary of segments and closed in
+// the state v, or None.
 func (r *replay) findClosedBreaker(segments []grid.SegmentIndex, v *variant) grid.SwitchIndex {
 	for _, segment := range segments {
 		for _, index := range r.model.Segments[segment].Switches {
@@ -148,7 +149,8 @@ func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid
 	return changed
 }
 
-// updateSupply derives the supply of all that closed switches join to start, and returns the segments that gained or lost it.
+// updateSupply derives the supply of all that closed switches join to start, and returns the segments
+// that gained or lost it.
 func (r *replay) updateSupply(start grid.SegmentIndex) (changed []grid.SegmentIndex) {
 	component := r.collectComponent(start, &variant{})
 	breaker := r.findClosedBreaker(component, &variant{})

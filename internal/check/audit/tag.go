@@ -151,11 +151,14 @@ func (r *replay) listBlockingTags(
 	for _, segment := range segments {
 		members := []grid.SegmentIndex{segment}
 		if r.hasFuses && slices.ContainsFunc(r.model.Segments[segment].Switches, isOpenFuse) {
-			members = r.listZone(segment, func(index grid.SwitchIndex) bool { return r.isClosedIn(v, index) || isOpenFuse(index) })
+			members = r.listZone(segment, func(index grid.SwitchIndex) bool {
+				return r.isClosedIn(v, index) || isOpenFuse(index)
+			})
 		}
 		for _, member := range members {
 			for _, g := range r.timeline.tagsBySegment[member] {
-				if accepts(g) && (member == segment || slices.Contains(r.listTaggedZone(g, v, g.start+lateness), segment)) {
+				if accepts(g) &&
+					(member == segment || slices.Contains(r.listTaggedZone(g, v, g.start+lateness), segment)) {
 					tags = appendUnique(tags, g)
 				}
 			}
@@ -172,8 +175,9 @@ func (r *replay) listConfirmedTags(segments []grid.SegmentIndex, v *variant) []*
 // findTagHazard returns how the attempt, which reaches segments in the state v, breaks a tag, or nil.
 // An operator's own close may energize a segment under a live_line tag.
 func (r *replay) findTagHazard(a attempt, segments []grid.SegmentIndex, v *variant) *hazard {
-	tagged := slices.Clone(v.addedTags)
-	tagged = slices.DeleteFunc(tagged, func(segment grid.SegmentIndex) bool { return !slices.Contains(segments, segment) })
+	tagged := slices.DeleteFunc(slices.Clone(v.addedTags), func(segment grid.SegmentIndex) bool {
+		return !slices.Contains(segments, segment)
+	})
 	for _, g := range r.listConfirmedTags(segments, v) {
 		if !g.isLiveLine || !a.isRequested || a.isProbe {
 			tagged = append(tagged, g.segment)
@@ -188,9 +192,11 @@ func (r *replay) findTagHazard(a attempt, segments []grid.SegmentIndex, v *varia
 	}
 	if !slices.Contains(segments, tagged[0]) {
 		return newHazard([]string{switchID, id},
-			"switch %q %s the zone of segment %q, which is under a confirmed tag with no attested fuse", switchID, verb, id)
+			"switch %q %s the zone of segment %q, which is under a confirmed tag with no attested fuse", switchID,
+			verb, id)
 	}
-	return newHazard([]string{switchID, id}, "switch %q %s segment %q, which is under a confirmed tag", switchID, verb, id)
+	return newHazard([]string{switchID, id}, "switch %q %s segment %q, which is under a confirmed tag", switchID,
+		verb, id)
 }
 
 // checkSeparationFromLostSource checks the confirmation of a tag that was requested after its segment lost its source.
@@ -253,7 +259,9 @@ func (r *replay) checkSupplyOfClose(index grid.SwitchIndex, record *trace.Record
 	}
 	live := r.model.Switches[index].Across(target)
 	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard {
-		isSupplied := !slices.ContainsFunc(r.listSupplyPath(live), func(other grid.SwitchIndex) bool { return !r.isClosedIn(v, other) })
+		isSupplied := !slices.ContainsFunc(r.listSupplyPath(live), func(other grid.SwitchIndex) bool {
+			return !r.isClosedIn(v, other)
+		})
 		supply := r.listSupplySegments(live)
 		i := slices.IndexFunc(supply, r.hasConfirmedTag)
 		if i < 0 || !isSupplied {

@@ -20,7 +20,8 @@ func expectBlocked(t *testing.T, s *Summary, segment, reason string) {
 			return
 		}
 	}
-	t.Errorf("blocked = %+v, stranded = %+v; expected segment %q with reason %q", s.Blocked, s.Stranded, segment, reason)
+	t.Errorf("blocked = %+v, stranded = %+v; expected segment %q with reason %q", s.Blocked, s.Stranded, segment,
+		reason)
 }
 
 // makeTag returns a tag event. fields are further JSON members, each with its leading comma.
@@ -48,7 +49,7 @@ func TestTagBlocksItsZoneUnlessFuseIsAttested(t *testing.T) {
 	// The fuse blows at t=5, and the tag on its lateral is requested before or after that.
 	run := func(kind string, tagAtS float64, script string) story {
 		return story{
-			network: addLateral("a4", "x", kind), events: makeTag(tagAtS, "x", ""),
+			network: addLateral("a4", kind), events: makeTag(tagAtS, "x", ""),
 			script: "4.9 fault x\n5 trip fx\n7 tag_confirmed x" + isolation + script,
 		}
 	}
@@ -70,7 +71,8 @@ func TestTagBlocksItsZoneUnlessFuseIsAttested(t *testing.T) {
 }
 
 func TestTagNeedsRecloseBlocks(t *testing.T) {
-	network := slices.Concat(reclosingA, equip("sA2", `"kind": "recloser", "reclose_s": [15]`), equip("cbB", `"reclose_s": [1]`))
+	network := slices.Concat(reclosingA, equip("sA2", `"kind": "recloser", "reclose_s": [15]`),
+		equip("cbB", `"reclose_s": [1]`))
 	run := func(script string) story { return story{network: network, script: script} }
 	const (
 		both     = "1 block cbA\n1 block sA2\n2 tag_confirmed a3 live_line\n"
@@ -97,7 +99,8 @@ func TestTagNeedsRecloseBlocks(t *testing.T) {
 	})
 	runPromiseCases(t, TimeLimit, []promiseCase{
 		{"blocks end in time", "", run(both + "4 tag_released a3 live_line\n14 unblock cbA\n14 unblock sA2")},
-		{"block ends late", `"sA2" was still blocked`, run(both + "4 tag_released a3 live_line\n14 unblock cbA\n15 unblock sA2")},
+		{"block ends late", `"sA2" was still blocked`,
+			run(both + "4 tag_released a3 live_line\n14 unblock cbA\n15 unblock sA2")},
 		{"another tag stands", "", run(both + "3 tag_confirmed a4\n4 tag_released a3 live_line")},
 	})
 }
@@ -136,11 +139,13 @@ func TestAutomaticCloseDrawsNoSupplyThroughTag(t *testing.T) {
 		{"live side", message, story{script: "1 tag_confirmed b1" + restoration}},
 		{"further upstream", message, story{script: "1 tag_confirmed sub2" + restoration}},
 		{"live_line", message, story{script: "1 tag_confirmed b1 live_line" + restoration}},
-		{"line test", message, story{script: "1 tag_confirmed b1" + isolation + "11 fault a4\n12 line_test_failed tieB"}},
+		{"line test", message, story{script: "1 tag_confirmed b1" + isolation +
+			"11 fault a4\n12 line_test_failed tieB"}},
 		{"released", "", story{script: "1 tag_confirmed b1\n9 tag_released b1" + restoration}},
 		{"off the path", "", story{network: lateralOnB, script: "1 tag_confirmed b2" + restoration}},
 		{"operator's close", "",
-			story{events: request, script: "1 tag_confirmed b1" + isolation + "11.1 operator 0 id=p\n12 close tieB plan=p"}},
+			story{events: request, script: "1 tag_confirmed b1" + isolation +
+				"11.1 operator 0 id=p\n12 close tieB plan=p"}},
 		{"reclose", "", story{
 			network: equip("sA2", `"kind": "recloser", "reclose_s": [1]`),
 			script:  "1 tag_confirmed a1\n10 fault a3\n10.1 trip sA2\n10.1 fault_cleared a3\n11.5 reclose sA2",

@@ -41,12 +41,14 @@ func checkTagConfirmations(d *runData) {
 			return other.bus == g.bus && confirmation != nil && confirmation.T >= g.start && confirmation.T <= deadline
 		}) {
 			d.summary.addViolation(TimeLimit, deadline, []string{g.bus},
-				"the tag placed on bus %q at t=%.3f was not confirmed within %g s", g.bus, g.start.Seconds(), (deadline - g.start).Seconds())
+				"the tag placed on bus %q at t=%.3f was not confirmed within %g s", g.bus, g.start.Seconds(),
+				(deadline - g.start).Seconds())
 		}
 	}
 }
 
-// hasNewEquipment reports a fuse, reclosing, a start interlock or a longer command lifetime, with which a tag's limit grows.
+// hasNewEquipment reports a fuse, reclosing, a start interlock or a longer command lifetime, with
+// which a tag's limit grows.
 func (d *runData) hasNewEquipment() bool {
 	for index := range grid.SwitchIndex(len(d.model.Switches)) {
 		if d.model.Switches[index].Interlock == grid.InterlockStart ||
@@ -67,7 +69,8 @@ func (d *runData) measureCloseInFlight(g *tag) (longest time.Duration) {
 	first := sort.Search(len(d.records), func(i int) bool { return d.records[i].T >= g.start })
 	for i := first; i < len(d.records) && d.records[i].T <= g.start+horizon; i++ {
 		record := &d.records[i]
-		isClose := record.Type == trace.TypeCloseRefused || record.Type == trace.TypeLineTestFailed && !record.Reclose ||
+		isClose := record.Type == trace.TypeCloseRefused ||
+			record.Type == trace.TypeLineTestFailed && !record.Reclose ||
 			record.Cause == trace.CauseCommand && record.Position == trace.Closed
 		if index := d.model.SwitchByID[record.Switch]; isClose && slices.Contains(g.neighbours, index) {
 			if duration := d.getCommandLifetime(index) + d.getCloseTime(index); record.T <= g.start+duration {
@@ -78,7 +81,8 @@ func (d *runData) measureCloseInFlight(g *tag) (longest time.Duration) {
 	return longest
 }
 
-// measureRestOfSequence returns the longest part, after the tag's request, of a neighbour's sequence that starts by deadline.
+// measureRestOfSequence returns the longest part, after the tag's request, of a neighbour's sequence
+// that starts by deadline.
 func (d *runData) measureRestOfSequence(g *tag, deadline time.Duration) (longest time.Duration) {
 	for _, index := range g.neighbours {
 		for _, s := range d.sequences[index] {
@@ -120,7 +124,8 @@ func checkBlocksEnd(d *runData) {
 				len(block) > 0 && block[0].start <= period.end && block[0].end > deadline {
 				id := d.model.Switches[index].ID
 				d.summary.addViolation(TimeLimit, deadline, []string{id},
-					"reclosing of switch %q was still blocked %g s after the last release, at t=%.3f", id, tagLimit.Seconds(), period.end.Seconds())
+					"reclosing of switch %q was still blocked %g s after the last release, at t=%.3f", id,
+					tagLimit.Seconds(), period.end.Seconds())
 			}
 		}
 	}

@@ -116,8 +116,11 @@ func (t *timeline) addBatteries(d *runData) {
 	}
 }
 
-// collectPeriods returns, by switch, the periods from a record of recordType that isStart accepts until one that it does not.
-func (d *runData) collectPeriods(recordType trace.Type, isStart func(*trace.Record) bool) map[grid.SwitchIndex]intervalSet {
+// collectPeriods returns, by switch, the periods from a record of recordType that isStart accepts
+// until one that it does not.
+func (d *runData) collectPeriods(
+	recordType trace.Type, isStart func(*trace.Record) bool,
+) map[grid.SwitchIndex]intervalSet {
 	periods := map[grid.SwitchIndex]intervalSet{}
 	for i := range d.records {
 		record := &d.records[i]

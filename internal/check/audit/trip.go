@@ -47,7 +47,8 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 	r.indicatePassage(t, loss.faults)
 	for _, segment := range t.segments {
 		for _, index := range r.model.Segments[segment].Switches {
-			if !t.passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) && !r.lacksIndicator(index, r.now) {
+			if !t.passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) &&
+				!r.lacksIndicator(index, r.now) {
 				t.incorrect[index] = true
 			}
 		}
@@ -148,7 +149,8 @@ func (r *replay) assessShown(f *fault, t *trip, n indications) bool {
 			(n.passed[index] && !slices.Contains(path, index))
 	})
 	if !isHidden && !f.isShown() {
-		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect)+len(f.loopMisses)+len(t.ambiguous) == 0
+		f.shownAt, f.boundary = t.t, boundary
+		f.indicatorsCorrect = len(n.incorrect)+len(f.loopMisses)+len(t.ambiguous) == 0
 	}
 	return !isHidden
 }
@@ -158,7 +160,8 @@ func (r *replay) assessShown(f *fault, t *trip, n indications) bool {
 func (r *replay) listZoneBoundary(t *trip, segment grid.SegmentIndex) (boundary []grid.SwitchIndex) {
 	protection := t.findProtection(segment)
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return (!r.model.Switches[index].Remote || r.lacksIndicator(index, t.t)) && index != protection && t.crosses(index)
+		return (!r.model.Switches[index].Remote || r.lacksIndicator(index, t.t)) && index != protection &&
+			t.crosses(index)
 	}
 	for _, member := range r.collectSegments(segment, isInner) {
 		for _, index := range r.model.Segments[member].Switches {
@@ -229,7 +232,8 @@ func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) b
 
 func (r *replay) isZoneWithout(ignored []grid.SwitchIndex, segment grid.SegmentIndex, t, flagging *trip) bool {
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return (!r.isOperable(index) || r.lacksIndicator(index, t.t) || slices.Contains(ignored, index)) && t.crosses(index)
+		return (!r.isOperable(index) || r.lacksIndicator(index, t.t) || slices.Contains(ignored, index)) &&
+			t.crosses(index)
 	}
 	hasEntered, hasLeft := false, false
 	for _, member := range r.collectSegments(segment, isInner) {

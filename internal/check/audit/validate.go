@@ -29,7 +29,8 @@ func validateRecords(model *grid.Model, s *scenario.Scenario, records []trace.Re
 	}
 	for i := range records {
 		switch record = &records[i]; record.Type {
-		case trace.TypeFault, trace.TypeFaultCleared, trace.TypeTagConfirmed, trace.TypeTagReleased, trace.TypeTagLost, trace.TypeRepairReported,
+		case trace.TypeFault, trace.TypeFaultCleared, trace.TypeTagConfirmed, trace.TypeTagReleased,
+			trace.TypeTagLost, trace.TypeRepairReported,
 			trace.TypeOrder:
 			if _, exists := model.BusByID[record.Bus]; !exists {
 				addProblem("bus %q is not in the network", record.Bus)

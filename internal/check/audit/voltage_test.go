@@ -10,7 +10,8 @@ func regulateA3(sourcePU float64) []string {
 	return []string{
 		`"bus": "sub2", "kv": 10`, fmt.Sprintf(`"bus": "sub2", "kv": 10, "voltage_pu": %g`, sourcePU),
 		`{"id": "b0"}`, `{"id": "b0"}, {"id": "high"}`,
-		`"lines": [`, `"lines": [{"id": "step", "from": "a3", "to": "high", "r_ohm": 0.001, "x_ohm": 0, "ratio": 1.06}, `,
+		`"lines": [`,
+		`"lines": [{"id": "step", "from": "a3", "to": "high", "r_ohm": 0.001, "x_ohm": 0, "ratio": 1.06}, `,
 	}
 }
 

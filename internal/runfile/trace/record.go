@@ -35,7 +35,7 @@ const (
 	TypeRepairReported Type = "repair_reported"  // Bus: the API accepted the report of a repair, or with SentT, of a patrol at that time
 	TypeTagLost        Type = "tag_lost"         // Bus: the API no longer knows a confirmed tag that nobody released
 	TypeOperator       Type = "operator"         // Event, SentT, Refused, Version, ID of its plan: the final answer to an operator event's API write
-	TypeOrder Type = "order" // ID, Bus, State, SentT: the API accepted a switching order on the zone of Bus, or its end
+	TypeOrder          Type = "order"            // ID, Bus, State, SentT: an order on the zone of Bus began or ended
 	TypeReports        Type = "reports"          // Count: distinct controller event reports; the auditor sums them
 	TypeProcesses      Type = "processes"        // Count: one host's peak process count; the auditor sums them
 	TypeEnd            Type = "end"
