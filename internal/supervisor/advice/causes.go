@@ -60,11 +60,14 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 	return reason
 }
 
+const limitAdvice = "Repair the fault, or lower the forecast if the measured load has fallen and will stay below it. " +
+	"After a load spike, `fenmark forecast --discard-measured` drops the measurements of segments dead for 5 minutes."
+
 // leaderAdvice holds the next action for the causes that only the leader knows.
 var leaderAdvice = map[string]string{
 	CauseRestoring:         "Wait a few seconds.",
 	CauseLocating:          "Wait a few seconds, then check the radio.",
-	plan.CauseLimit:        "Repair the fault, or lower the forecast if load will stay below it. A new forecast also replaces the measured load of a segment that has been dead for 5 minutes.",
+	plan.CauseLimit:        limitAdvice,
 	plan.CauseInseparable:  "Repair the fault, or have the switches between it and the fault opened.",
 	plan.CauseNoPath:       "Repair the fault, or restore the dead segments around it.",
 	"failed_line_test":     "Have a crew patrol the tested segments, then report each one repaired.",
