@@ -1,4 +1,4 @@
-# A plan whose steps were all reached stays `failed` (open)
+# A plan whose steps were all reached stays `failed`
 
 Found by `fuzz`, in two seeds with the reference radio.
 
@@ -14,4 +14,4 @@ In the second, the model change drops the failed step of the removed tie, so the
 
 **Fix of the second.** A finished plan keeps the steps of removed switches, with their ids, in `removed_steps`, and the API lists them in their original order.
 
-**Open.** No fix was tried for the first seed. The regression case `seed-400158081` is expected to fail.
+**Fix of the first.** See [its entry](bugs/trip-before-failure-is-seen.md).

@@ -71,7 +71,10 @@ func (l *Leader) Draft() *state.State { return l.shared.Draft.State }
 func (l *Leader) HandleStatus(sw grid.SwitchIndex) { l.Contacts.HandleStatus(sw) }
 
 // HandleCommit has the commands that entry releases sent, and its events acknowledged.
-func (l *Leader) HandleCommit(entry *statepb.Entry) { l.Contacts.HandleCommit(entry) }
+func (l *Leader) HandleCommit(entry *statepb.Entry) {
+	l.Contacts.HandleCommit(entry)
+	l.releaser.HandleCommit(entry)
+}
 
 // SendCommitted sends, between two steps, what the commits since the last one have made due.
 func (l *Leader) SendCommitted(now time.Duration) {

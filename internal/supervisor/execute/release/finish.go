@@ -23,6 +23,13 @@ import (
 // completionWindow is how long after its end a failed or cancelled plan can become applied.
 const completionWindow = 5 * time.Minute
 
+const (
+	// failureNoticeTime is how long a client takes to see a committed failure. A trip until then completes an operator's open.
+	failureNoticeTime = 400 * time.Millisecond
+	// uncommittedTailTime bounds the span of the entries that a leader appends and fails to commit, before it steps down.
+	uncommittedTailTime = 3 * time.Second
+)
+
 // finishPlan logs the final state of a plan that has no unfinished step.
 func (r *Releaser) finishPlan(active *statepb.Plan) {
 	finished := active.CloneVT()
@@ -35,6 +42,9 @@ func (r *Releaser) finishPlan(active *statepb.Plan) {
 			finished.State = statepb.PlanState_PLAN_STATE_CANCELLED
 		}
 		r.watchPlan(finished)
+		if finished.Purpose == statepb.Purpose_PURPOSE_OPERATOR {
+			r.failureCommitTimes[finished.Id] = term.NoDeadline
+		}
 	}
 	r.putFinishedPlan(finished)
 	delete(r.blockedSince, finished.Id)
@@ -133,8 +143,14 @@ func (r *Releaser) unwatchPlan(sw grid.SwitchIndex, finished *statepb.Plan) {
 // Resume watches the plans that failed in earlier terms, and completes those whose events this term has logged already.
 func (r *Releaser) Resume() {
 	for _, finished := range r.Draft.FinishedPlans(0) {
-		if r.mayBeCompleted(finished) {
-			r.watchPlan(finished)
+		if !r.mayBeCompleted(finished) {
+			continue
+		}
+		r.watchPlan(finished)
+		// The last entries of an earlier term may have committed only in this one.
+		if finished.Purpose == statepb.Purpose_PURPOSE_OPERATOR &&
+			term.FromMS(finished.FailedMs)+uncommittedTailTime > term.FromMS(r.Committed.GetEntryTimeMS()) {
+			r.failureCommitTimes[finished.Id] = r.Now
 		}
 	}
 	for _, sw := range slices.Sorted(maps.Keys(r.failedPlans)) {
@@ -146,11 +162,22 @@ func (r *Releaser) mayBeCompleted(finished *statepb.Plan) bool {
 	return finished.FailedMs != 0 && r.Now < r.ToLocalTime(finished.FailedMs)+completionWindow
 }
 
-// isAutomaticMoveAfter reports a trip, or an open under a grant, that provably followed the log time logTimeMS, or that no status dates yet.
-func (r *Releaser) isAutomaticMoveAfter(sw grid.SwitchIndex, move *switchio.Event, logTimeMS uint64) bool {
-	link := r.Links.Link(sw)
+// HandleCommit dates the failures of operators' plans that entry holds.
+func (r *Releaser) HandleCommit(entry *statepb.Entry) {
+	for _, committed := range entry.Plans {
+		if committed.FailedMs != 0 && r.failureCommitTimes[committed.Id] == term.NoDeadline {
+			r.failureCommitTimes[committed.Id] = r.Now
+			maps.DeleteFunc(r.failureCommitTimes, func(_ uint64, at time.Duration) bool { return at < r.Now-completionWindow })
+		}
+	}
+}
+
+// isUnrelatedMove reports a trip, or an open under a grant, that no status dates yet, or that provably
+// followed the time from which the operator could see the failure of failed.
+func (r *Releaser) isUnrelatedMove(sw grid.SwitchIndex, move *switchio.Event, failed *statepb.Plan) bool {
+	link, committedAt := r.Links.Link(sw), max(r.ToLocalTime(failed.FailedMs), cmp.Or(r.failureCommitTimes[failed.Id], state.Never))
 	return (move.Cause == switchio.CauseProtection || move.Cause == switchio.CauseGrant) && (link.SampledAfter == state.Never ||
-		link.SampledAfter-telemetry.Lengthen(link.Status.Time-move.Time)-r.Settings.SenseTime > r.ToLocalTime(logTimeMS))
+		link.SampledAfter-telemetry.Lengthen(link.Status.Time-move.Time)-r.Settings.SenseTime-failureNoticeTime > committedAt)
 }
 
 // CompleteFailedPlan follows new events of sw. If they supply the last missing move of a failed plan, it logs that plan as applied.
@@ -171,7 +198,7 @@ func (r *Releaser) completePlan(sw grid.SwitchIndex, failed *statepb.Plan) {
 	completed := failed.CloneVT()
 	isReached := func(step *statepb.Step) bool {
 		move := cmp.Or(r.findPlannedMove(step, failed.Version), r.findMoveAcrossCabinets(step, failed.Version))
-		return move != nil && (failed.Purpose != statepb.Purpose_PURPOSE_OPERATOR || !r.isAutomaticMoveAfter(grid.SwitchIndex(step.Switch), move, failed.FailedMs))
+		return move != nil && (failed.Purpose != statepb.Purpose_PURPOSE_OPERATOR || !r.isUnrelatedMove(grid.SwitchIndex(step.Switch), move, failed))
 	}
 	if markReached(completed, isReached); completed.State != statepb.PlanState_PLAN_STATE_APPLIED {
 		return

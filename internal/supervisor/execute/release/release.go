@@ -21,6 +21,8 @@ type Releaser struct {
 	requestDeadlines map[uint64]time.Duration
 	// failedPlans holds, for each switch, the finished plans in which its step failed, oldest first.
 	failedPlans map[grid.SwitchIndex][]*statepb.Plan
+	// failureCommitTimes holds when the failure of an operator's plan committed in this term, or term.NoDeadline until it has.
+	failureCommitTimes map[uint64]time.Duration
 	// replacedRecords holds the last record that a new cabinet replaced while its switch was in failedPlans.
 	replacedRecords map[grid.SwitchIndex]*replacedRecord
 }
@@ -40,7 +42,7 @@ func New(t *term.Term) *Releaser {
 	return &Releaser{
 		Term: t, blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
 		stepFailures: map[grid.SwitchIndex]stepFailure{}, replacedRecords: map[grid.SwitchIndex]*replacedRecord{},
-		failedPlans: map[grid.SwitchIndex][]*statepb.Plan{},
+		failedPlans: map[grid.SwitchIndex][]*statepb.Plan{}, failureCommitTimes: map[uint64]time.Duration{},
 	}
 }
 
