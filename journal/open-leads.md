@@ -10,7 +10,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once: after an early closed mark, the report ended a sensed outage 3 s early. It did not repeat in 20 simulated variants.
 - Seen: `238b796` logged no fault zone of several segments, so an upgrade line-tests one again. Once, such a zone on a disabled feeder was listed as `mode`. That cause still hides `unproved`, so its advice now asks for a patrol before a close by hand.
 - No alarm names a removed controller that may still hold a grant. A model change that moves a manual switch's id onto a removed remote switch's buses forgets that controller.
-- Seen: a renaming model change or a restart added one or two empty cancelled plans.
 
 ## Switching
 
@@ -19,6 +18,5 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once, and not in 584 variants: a late open mark above a `possible_trip` fuse made its healthy lateral `faulted`.
 - Seen in 3 of 1,000 seeds of `TestRandomCrewSequences`: a live segment with no sensor stays a suspect, as in the crew case `a1-a3:fuse a3-a4:manual a4-a5:remote | false | fault a4, repair a4, close a1-a3, open a3-a4`.
 - From the code: a closed mark just after an election extends no finding across a controller that has yet to be found silent (`extendFindings`).
-- Seen on a busy machine: eight returns or transfers were cancelled after their open, three with no injected failure.
 - Seen once: with the breaker silent, a fuse marked open was replaced with no mark and blew again. The late passage was blamed on the only other fuse.
 - Seen: with fuses in series, a faulted lateral shows as `position_unknown`, and its next action has no command.

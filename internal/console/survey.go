@@ -130,6 +130,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.addRadioAlarms()
 	s.addLineTestAlarms()
 	s.addPlanAlarms()
+	s.addOffNormalAlarms()
 	s.addOverloadAlarms()
 	s.addSystemAlarms()
 	s.rankAlarms()

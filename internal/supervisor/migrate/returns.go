@@ -9,6 +9,7 @@ import (
 // convertReturns keeps a switch covered by a return to normal only if its move means what it did at the request.
 // Each covered switch then belongs to a feeder with a pending return, by which it is listed and withdrawn.
 func (c *conversion) convertReturns() {
+	c.convertDisplacedFeeders()
 	var ties []grid.SwitchIndex
 	hasCoveredClose := map[grid.FeederIndex]bool{}
 	for i, record := range c.Entry.Switches {
@@ -33,6 +34,17 @@ func (c *conversion) convertReturns() {
 	for _, tie := range ties {
 		if !slices.ContainsFunc(c.next.Switches[tie].Segments[:], func(side grid.SegmentIndex) bool { return hasCoveredClose[c.next.Segments[side].Feeder] }) {
 			c.removeFromReturn(tie)
+		}
+	}
+}
+
+// convertDisplacedFeeders keeps what each feeder's next return covers, whichever of the feeders is renamed.
+func (c *conversion) convertDisplacedFeeders() {
+	for i := range c.base.Feeders {
+		if displaced := c.current.Feeder(grid.FeederIndex(i)).DisplacedFeeders; len(displaced) > 0 {
+			for _, id := range c.convertFeederIDs([]string{c.base.Feeders[i].ID}) {
+				c.Entry.Feeders[c.next.FeederByID[id]].DisplacedFeeders = c.convertFeederIDs(displaced)
+			}
 		}
 	}
 }

@@ -23,3 +23,16 @@ func (s *State) ListReturning(feeder grid.FeederIndex) (switches []grid.SwitchIn
 	slices.Sort(switches)
 	return slices.Compact(switches)
 }
+
+// ListUncoveredOpens returns the normally closed switches of feeder that automation has left open
+// between two live segments, and that no return to normal covers.
+func (s *State) ListUncoveredOpens(feeder grid.FeederIndex) (switches []grid.SwitchIndex) {
+	for _, sw := range s.Model.Feeders[feeder].Switches {
+		device, record := &s.Model.Switches[sw], s.Switch(sw)
+		if !record.Closed && record.MovedByAutomation && !record.Returning && device.Remote && !device.NormallyOpen &&
+			!slices.ContainsFunc(device.Segments[:], s.IsDead) {
+			switches = append(switches, sw)
+		}
+	}
+	return switches
+}

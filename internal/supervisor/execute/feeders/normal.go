@@ -16,7 +16,9 @@ func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 	switches := r.Model.Feeders[feeder].Switches
 	isAbnormalOpen := func(sw grid.SwitchIndex) bool { return !r.Model.Switches[sw].NormallyOpen && r.Draft.IsReturning(sw) }
 	if !slices.ContainsFunc(switches, isAbnormalOpen) {
-		r.releaser.CompleteReturn(feeder)
+		if len(r.Draft.ListUncoveredOpens(feeder)) == 0 { // Otherwise it stays listed, until another request covers them.
+			r.releaser.CompleteReturn(feeder)
+		}
 		return
 	}
 	r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)

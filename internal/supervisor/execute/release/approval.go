@@ -70,7 +70,8 @@ func (r *Releaser) isApprovedByReturn(active *statepb.Plan) bool {
 		return r.Draft.IsClosed(sw)
 	}
 	return !slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
-		return IsWaiting(step) && !isApprovedByOperator(step) && (!step.Close || !r.Draft.IsReturning(grid.SwitchIndex(step.Switch)))
+		sw := grid.SwitchIndex(step.Switch)
+		return IsWaiting(step) && !isApprovedByOperator(step) && (!step.Close || !r.Draft.IsReturning(sw) || !r.IsNormalClose(sw))
 	}) && !slices.ContainsFunc(active.Pickups, func(segment int32) bool {
 		return !r.Walker.WalkClosed(willConductNormally, grid.SegmentIndex(segment)).IsSupplied()
 	})

@@ -85,12 +85,14 @@ func (r *Releaser) CheckSwitchModes(sw grid.SwitchIndex, closing bool, authority
 func (r *Releaser) ListSupplyModes(sw grid.SwitchIndex) (modes []state.Mode) {
 	for _, side := range r.Model.Switches[sw].Segments {
 		// A dead side gets its supply from closes that are under way.
-		conducts := func(other grid.SwitchIndex) bool {
-			return other != sw && (r.Draft.IsClosed(other) || r.Draft.Switch(other).Pending.GetClose())
-		}
+		conducts := func(other grid.SwitchIndex) bool { return other != sw && r.isClosedOrClosing(other) }
 		for _, passed := range r.Walker.FindSupplyPath(conducts, side) {
 			modes = r.Draft.AppendSwitchModes(modes, passed)
 		}
 	}
 	return modes
+}
+
+func (r *Releaser) isClosedOrClosing(sw grid.SwitchIndex) bool {
+	return r.Draft.IsClosed(sw) || r.Draft.Switch(sw).Pending.GetClose()
 }

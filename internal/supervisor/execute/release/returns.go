@@ -11,7 +11,7 @@ import (
 // mark, so the request never covers a position that a person, or a later restoration, has chosen since.
 
 // ListReturnScope returns the switches that a request to return feeder to normal would cover now: its open switches and the
-// ties that supply it. A backup may have shed live load to make room, so the transfers that automation made there are covered too.
+// ties that supply it. The switches that automation has moved on its backups, and on the feeders that it has displaced, are covered too.
 func (r *Releaser) ListReturnScope(feeder grid.FeederIndex) (scope []grid.SwitchIndex) {
 	for index, feeders := 0, []grid.FeederIndex{feeder}; index < len(feeders); index++ {
 		isCovered := func(sw grid.SwitchIndex) bool {
@@ -23,6 +23,14 @@ func (r *Releaser) ListReturnScope(feeder grid.FeederIndex) (scope []grid.Switch
 		for _, sw := range r.Model.Feeders[feeders[index]].Switches {
 			if !r.Model.Switches[sw].NormallyOpen && isCovered(sw) {
 				scope = append(scope, sw)
+			}
+		}
+		if len(scope) == earlierCount && index > 0 {
+			continue
+		}
+		for _, id := range r.Draft.Feeder(feeders[index]).DisplacedFeeders {
+			if displaced, exists := r.Model.FeederByID[id]; exists && !slices.Contains(feeders, displaced) {
+				feeders = append(feeders, displaced)
 			}
 		}
 		if len(scope) == earlierCount {
@@ -92,6 +100,27 @@ func (r *Releaser) RequestReturn(feeder grid.FeederIndex) {
 			r.DueFeeders.Schedule(device.Feeder, r.Now)
 		}
 	}
+	if !r.Draft.Feeder(feeder).ReturnRequested { // Its own switches are normal already.
+		r.clearDisplacedFeeders(feeder)
+	}
+}
+
+// RecordDisplacement logs that automation moves the load of the segment displaced because of a fault or an outage
+// in the segment cause. The next return to normal of the feeder of cause then covers the feeder of displaced.
+func (r *Releaser) RecordDisplacement(cause, displaced grid.SegmentIndex) {
+	origin, other := r.Model.Segments[cause].Feeder, r.Model.Segments[displaced].Feeder
+	if origin == grid.None || other == grid.None || origin == other {
+		return
+	}
+	if id, ids := r.Model.Feeders[other].ID, r.Draft.Feeder(origin).DisplacedFeeders; !slices.Contains(ids, id) {
+		r.Draft.UpdateFeeder(origin, func(record *statepb.Feeder) { record.DisplacedFeeders = append(slices.Clone(ids), id) })
+	}
+}
+
+func (r *Releaser) clearDisplacedFeeders(feeder grid.FeederIndex) {
+	if len(r.Draft.Feeder(feeder).DisplacedFeeders) > 0 {
+		r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.DisplacedFeeders = nil })
+	}
 }
 
 // SetReturning sets whether a return to normal may move sw.
@@ -104,6 +133,7 @@ func (r *Releaser) SetReturning(sw grid.SwitchIndex, isReturning bool) {
 // CompleteReturn ends a return to normal of feeder that has no switch left to move. A later one covers none of its former backups.
 func (r *Releaser) CompleteReturn(feeder grid.FeederIndex) {
 	r.EndReturn(feeder)
+	r.clearDisplacedFeeders(feeder)
 	for _, supply := range r.listReopenedTies(feeder) {
 		r.Draft.UpdateSwitch(supply.tie, func(record *statepb.Switch) { record.SuppliedFeeder = "" })
 	}
@@ -167,11 +197,11 @@ func (r *Releaser) withdrawPendingReturn(feeder grid.FeederIndex, keepsNamed boo
 	}
 }
 
-// IsNormalClose reports that sw is normally closed, and that no tie supplies either of its sides.
+// IsNormalClose reports that sw is normally closed, and that no tie supplies either of its sides or is about to.
 func (r *Releaser) IsNormalClose(sw grid.SwitchIndex) bool {
 	isTie := func(other grid.SwitchIndex) bool { return r.Model.Switches[other].NormallyOpen }
 	return !isTie(sw) && !slices.ContainsFunc(r.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
-		return slices.ContainsFunc(r.Walker.FindSupplyPath(r.Draft.IsClosed, side), isTie)
+		return slices.ContainsFunc(r.Walker.FindSupplyPath(r.isClosedOrClosing, side), isTie)
 	})
 }
 

@@ -166,6 +166,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		return
 	}
 	r.ShareEstimate(d.area, d.estimate)
+	r.recordFaultEffects(d)
 	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	for _, poll := range d.polls {

@@ -1,0 +1,87 @@
+package advice
+
+import (
+	"fmt"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// ExplainPendingReturn returns a clause that says why the return to normal of feeder has not ended.
+func (a *Advisor) ExplainPendingReturn(feeder grid.FeederIndex) string {
+	covered := a.current.ListReturning(feeder)
+	switch uncovered := a.current.ListUncoveredOpens(feeder); {
+	case slices.ContainsFunc(covered, a.current.IsReserved):
+		return "one of its plans is under way"
+	case len(uncovered) > 0:
+		return fmt.Sprintf("switching since the request has left %s open, so it needs another request", a.nameSwitches(uncovered))
+	case a.current.Policy().ClosingStopped:
+		return "automatic closing is stopped"
+	case a.current.FeederMode(feeder) > state.Advisory:
+		return "the feeder's mode forbids it"
+	}
+	for _, sw := range covered {
+		if obstacle := a.findReturnObstacle(sw); obstacle != "" {
+			return obstacle
+		}
+	}
+	if text, action := a.ExplainLiveUnproved(feeder); action != nil {
+		return "a segment of the feeder needs a line test or a repair report (" + text + ")"
+	}
+	return "no transfer to the normal supply is admitted at present, as when that would break a limit"
+}
+
+// findReturnObstacle returns a clause on what keeps a return to normal from moving sw, or "".
+func (a *Advisor) findReturnObstacle(sw grid.SwitchIndex) string {
+	device := &a.model.Switches[sw]
+	reason := a.findPlanObstacle(sw, !device.NormallyOpen)
+	if reason != nil && (reason.Cause != CauseHeld || !a.current.Switch(sw).HeldByOperator) {
+		return fmt.Sprintf("switch %s cannot move, since %s", device.ID, reason.Detail)
+	}
+	for _, side := range device.Segments {
+		switch id := a.model.SegmentID(side); {
+		case a.current.IsSegmentTagged(side):
+			return fmt.Sprintf("segment %s carries a tag", id)
+		case a.current.NeedsRelease(side):
+			return fmt.Sprintf("segment %s is held", id)
+		case a.current.HoldsKnownFault(side):
+			return fmt.Sprintf("segment %s awaits a repair", id)
+		case a.current.IsDead(side):
+			return fmt.Sprintf("segment %s has no supply", id)
+		}
+	}
+	return ""
+}
+
+// OffNormalFeeder is a feeder that stays off normal until an operator requests its return.
+type OffNormalFeeder struct {
+	Feeder     grid.FeederIndex
+	Text       string
+	NextAction *fenmarkv1.NextAction
+}
+
+// ListOffNormalFeeders returns the feeders on which automation has left a switch open
+// that no return covers, apart from those that have an outage or are displaced by one.
+func (a *Advisor) ListOffNormalFeeders() (feeders []OffNormalFeeder) {
+	servesOutage := map[string]bool{}
+	for feeder := range grid.FeederIndex(len(a.model.Feeders)) {
+		if slices.ContainsFunc(a.model.Feeders[feeder].Segments, a.current.IsDead) {
+			servesOutage[a.model.Feeders[feeder].ID] = true
+			for _, id := range a.current.Feeder(feeder).DisplacedFeeders {
+				servesOutage[id] = true
+			}
+		}
+	}
+	for feeder := range grid.FeederIndex(len(a.model.Feeders)) {
+		id := a.model.Feeders[feeder].ID
+		if open := a.current.ListUncoveredOpens(feeder); len(open) > 0 && !servesOutage[id] {
+			feeders = append(feeders, OffNormalFeeder{
+				feeder, fmt.Sprintf("Feeder %s is off normal: automation has left %s open, and no return covers that", id, a.nameSwitches(open)),
+				Advise("Request its return with `fenmark outages return-to-normal %s`. That briefly interrupts the customers of each tie.", id),
+			})
+		}
+	}
+	return feeders
+}
