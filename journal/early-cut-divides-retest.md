@@ -7,5 +7,4 @@
 - **Fix.** A segment that waits for a retest or a transfer gets no [early cut](early-cuts.md).
 - **Cost.** None known.
 - **Test.** `TestRegressions/early-cut-divides-retest` in `internal/check/fuzz`: that scenario under seed 70, which showed the race.
-- **Open.** `TestRegressions/seed-320018814` is still expected to fail, first under seed 123 (127 with ideal sensors). Under seed 123, a retest is cancelled before its last close.
-  The restoration that replaces it opens four switches with no line test, and three retests by one switch follow. The reason for those opens was not traced.
+- **Remainder.** Under seed 123, three retests by one switch still followed a cancelled one. A search now gets [two interruptions](two-interruptions-per-search.md).

@@ -7,14 +7,10 @@ Found by `fuzz --seed 600000001 --seeds 195000` at `57aa468`.
 | 600014611 | `applied_means_done` | at 19.956 s: every step of plan 3 was reached at t=5.415, but it was not seen as applied within 5 s (last seen as applied) |
 | 600018359 | `wrong_estimate` | at 36.994 s: segment "f1-b8" needed nothing, and with no new observation or report needs a line test |
 | 600034627 | `fresh_or_refused` | at 124.000 s: members of a majority refused 1260 of 1260 queries outside failure transitions; the limit is 5% |
-| 600040510 | `applied_means_done` | at 57.715 s: every step of plan 100005 was reached at t=37.297, but it was not seen as applied within 5 s (last seen as failed) |
 | 600059135 | `wrong_estimate` | at 66.859 s: segment "f1-b7" needed nothing, and with no new observation or report needs a line test |
 | 600060119 | `applied_means_done` | at 8.860 s: every step of plan 2 was reached at t=3.502, but it was not seen as applied within 5 s (last seen as applied) |
-| 600067889 | `forbidden_move` | at 4.539 s: plan 9 operated switch "f3-s4", although mode advisory was in force since t=3.701 |
 | 600089129 | `applied_means_done` | at 16.065 s: every step of plan 100006 was reached at t=11.065, but it was not seen as applied within 5 s (last seen as applied) |
 | 600094875 | `wrong_estimate` | at 44.630 s: segment "f3-b1" needed a repair report, and with no new observation or report needs nothing |
-| 600111288 | `oscillation` | at 36.858 s: switch "f3-cb" has closed 4 times since the last event |
-| 600125287 | `applied_means_done` | at 27.689 s: every step of plan 8 was reached at t=16.874, but it was not seen as applied within 5 s (last seen as failed) |
 | 600139276 | `wrong_estimate` | at 47.006 s: segment "f3-b3" needed a repair report, and with no new observation or report needs nothing |
 | 600142865 | `wrong_estimate` | at 48.101 s: segment "f1-b1" needed a line test, and with no new observation or report needs nothing |
 | 600172796 | `wrong_estimate` | at 58.156 s: the estimate clears the fault on bus "f4-b10", which was shown at 23.897 s |

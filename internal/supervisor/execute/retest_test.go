@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
@@ -11,9 +12,9 @@ import (
 
 // startWithUntestableSuspects hides a fault on bus, and lets the line test of a2 to a4 through the tie ab fail. That tie then goes
 // into local mode, which leaves the tie ac, with no line test, as the only supply.
-func startWithUntestableSuspects(t *testing.T, bus string) *fixture {
+func startWithUntestableSuspects(t *testing.T, bus string, changes ...func(*grid.Network)) *fixture {
 	addLineTest := func(record *grid.SwitchRecord) { record.LineTest = nil }
-	f := startFixture(t, removeLineTests, changeSwitch("ab", addLineTest), changeSwitch("c-cb", addLineTest))
+	f := startFixture(t, append(changes, removeLineTests, changeSwitch("ab", addLineTest), changeSwitch("c-cb", addLineTest))...)
 	restoreRadio := f.cutRadio("ac")
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
 	f.waitUntil(func() bool { return f.getSegment("a4").Dead })
@@ -32,7 +33,7 @@ func TestRetestFindsTheFaultWithoutEnergizingIt(t *testing.T) {
 	for _, test := range []struct {
 		bus, expectedDead string
 		failedTestCount   int
-	}{{"a2", "a1 a2", 1}, {"a3", "a1 a2 a3", 2}, {"a4", "a1 a2 a3 a4", 2}} {
+	}{{"a2", "a1 a2", 1}, {"a3", "a1 a2 a3", 2}, {"a4", "a1 a2 a3 a4", 3}} {
 		t.Run(test.bus, func(t *testing.T) {
 			f := startWithUntestableSuspects(t, test.bus)
 			f.advanceTime(3 * settleTime)
@@ -67,4 +68,55 @@ func TestRetestSurvivesARestartDuringItsDeadClose(t *testing.T) {
 	f.advanceTime(3 * settleTime)
 	f.expectDead("a1 a2")
 	f.expectTripsAndFailedTests(1, 1)
+}
+
+// addSuspectBranches gives a2 and a3 a tap each.
+func addSuspectBranches(network *grid.Network) {
+	for _, from := range []string{"a2", "a3"} {
+		network.Buses = append(network.Buses, grid.BusRecord{ID: from + "x", KW: 100})
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: from + "x", From: from, To: from + "x"})
+	}
+}
+
+func TestSearchInterruptsTheSameCustomersAtMostTwice(t *testing.T) {
+	for bus, expectedDead := range map[string]string{
+		"a2": "a1 a2 a2x", "a2x": "a1 a2x", "a3x": "a1 a3x", "a3": "a1 a2 a2x a3 a3x",
+	} {
+		t.Run(bus, func(t *testing.T) {
+			f := startWithUntestableSuspects(t, bus, addSuspectBranches)
+			f.advanceTime(time.Minute)
+			f.expectDead(expectedDead)
+			if count := f.countInterruptions("c-cb"); count > 2 {
+				t.Errorf("c-cb opened %d times, expected at most 2", count)
+			}
+		})
+	}
+}
+
+func (f *fixture) countInterruptions(id string) int {
+	return f.countRecords(func(r trace.Record) bool { return r.Switch == id && r.Position == trace.Open && r.Type == trace.TypeSwitch })
+}
+
+func TestExhaustedSearchResumesAfterARepairReport(t *testing.T) {
+	f := startWithUntestableSuspects(t, "a2")
+	f.getTerm().Draft.UpdateSegment(f.model.GetSegmentOfBus("c1"), func(record *statepb.Segment) {
+		record.RetestInterruptions = []*statepb.RetestInterruptions{{Incident: f.getSegment("a4").Incident, Count: 2, ReleasedMs: 1}}
+	})
+	f.advanceTime(3 * settleTime)
+	expectEqual(t, "the number of opens of c-cb", f.countInterruptions("c-cb"), 0)
+	f.reportRepair("a3")
+	f.advanceTime(3 * settleTime)
+	f.expectDead("a1 a2")
+}
+
+func TestRetestOutlastsABriefSilenceOfItsJoint(t *testing.T) {
+	f := startWithUntestableSuspects(t, "a2")
+	f.waitUntil(func() bool { return f.getSwitch("c-cb").Pending != nil })
+	restoreRadio := f.cutRadio("ac")
+	f.waitUntil(func() bool { return f.getTerm().Contacts.IsSilent(f.model.SwitchByID["ac"]) })
+	f.advanceTime(200 * time.Millisecond)
+	restoreRadio()
+	f.advanceTime(3 * settleTime)
+	f.expectDead("a1 a2")
+	expectEqual(t, "the number of opens of c-cb", f.countInterruptions("c-cb"), 1)
 }

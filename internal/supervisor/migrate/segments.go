@@ -51,6 +51,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.LossClocks = nil // Those of one predecessor may follow the loss of another.
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 		merged.LostTestBeforeMs = max(merged.LostTestBeforeMs, other.LostTestBeforeMs)
+		merged.RetestInterruptions = slices.Concat(merged.RetestInterruptions, other.RetestInterruptions)
 	}
 	if !c.isReshaped[segment] {
 		// A measurement is of power, so a higher nominal load does not raise it. A lower one lowers it only where it can be measured again.

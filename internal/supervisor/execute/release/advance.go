@@ -75,7 +75,7 @@ func (r *Releaser) advanceRestoration(active *statepb.Plan) {
 // advanceSequence releases the next step of an ordered plan. If the plan cannot go
 // on, it is cancelled, and restoration picks up whatever it has interrupted.
 func (r *Releaser) advanceSequence(active *statepb.Plan) {
-	index := slices.IndexFunc(active.Steps, func(step *statepb.Step) bool { return !isDone(step) })
+	index := findNextStep(active)
 	if index > 0 && isFailed(active.Steps[index]) {
 		r.preventRepeat(active)
 	}
@@ -94,7 +94,8 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 		r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 	default:
 		var err error
-		if step.UnderLoad && active.Purpose == statepb.Purpose_PURPOSE_RETEST {
+		startsRetest := step.UnderLoad && active.Purpose == statepb.Purpose_PURPOSE_RETEST
+		if startsRetest {
 			err = r.prepareRetest(active)
 		} else if step.UnderLoad && index+1 < len(active.Steps) {
 			err = r.prepareTransfer(sw, grid.SwitchIndex(active.Steps[index+1].Switch), active.Purpose)
@@ -102,11 +103,25 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 		if err == nil {
 			err = r.releaseStep(active, step)
 		}
+		if err == nil && startsRetest && step.Epoch == 0 {
+			r.recordInterruptions(active)
+		}
 		// Contact is renewed more often than BlockedTimeout, so waiting for it must not restart that timeout.
 		if !errors.Is(err, errAwaitingStatus) && r.isBlockedTooLong(active.Id, err != nil) {
 			r.cancelSequence(active, err.Error())
 		}
 	}
+}
+
+// findNextStep returns the index of the step that an ordered plan waits for, or -1. Consecutive dead closes travel in parallel.
+func findNextStep(active *statepb.Plan) int {
+	first := slices.IndexFunc(active.Steps, func(step *statepb.Step) bool { return !isDone(step) })
+	for index := first; first >= 0 && index < len(active.Steps) && active.Steps[index].Dead; index++ {
+		if step := active.Steps[index]; IsWaiting(step) || isFailed(step) {
+			return index
+		}
+	}
+	return first
 }
 
 // cancelSequence cancels an ordered plan.
@@ -137,9 +152,13 @@ func (r *Releaser) isBlockedTooLong(id uint64, isBlocked bool) bool {
 	return false
 }
 
-// IsStalled reports that a plan waits for a silent controller.
+// IsStalled reports that a plan waits for a silent controller. A retest that has
+// interrupted customers outlasts a brief silence, since its search has few interruptions.
 func (r *Releaser) IsStalled(active *statepb.Plan) bool {
+	hasInterrupted := active.Purpose == statepb.Purpose_PURPOSE_RETEST && len(active.Steps) > 0 && isDone(active.Steps[0])
 	return slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
-		return state.IsUnfinished(step) && r.Contacts.IsSilent(grid.SwitchIndex(step.Switch))
+		sw := grid.SwitchIndex(step.Switch)
+		return state.IsUnfinished(step) && r.Contacts.IsSilent(sw) &&
+			(!hasInterrupted || r.Now-r.Contacts.GetSilentSince(sw) >= term.BlockedTimeout)
 	})
 }

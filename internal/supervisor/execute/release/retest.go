@@ -12,53 +12,97 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// Retest tests dead segments through Joint, an open switch with no line test. Tester, which has
-// one and supplies Joint, opens under load. Joint then closes dead, and Tester closes again.
-type Retest struct{ Tester, Joint grid.SwitchIndex }
+// Retest tests dead segments through Joints, open switches with no line test. Tester, which has
+// one and supplies the first of them, opens under load. Joints then close dead, and Tester closes again.
+type Retest struct {
+	Tester grid.SwitchIndex
+	Joints []grid.SwitchIndex
+}
 
 // ListSteps returns the steps of the retest, in order.
 func (t Retest) ListSteps() []plan.Step {
-	return []plan.Step{{Switch: t.Tester, UnderLoad: true}, {Switch: t.Joint, Close: true, Dead: true}, {Switch: t.Tester, Close: true}}
+	steps := []plan.Step{{Switch: t.Tester, UnderLoad: true}}
+	for _, joint := range t.Joints {
+		steps = append(steps, plan.Step{Switch: joint, Close: true, Dead: true})
+	}
+	return append(steps, plan.Step{Switch: t.Tester, Close: true})
 }
 
 // retestView is the state in which the tester of a retest closes, after the dead switches in opens have opened.
 type retestView struct {
 	admissionView
-	joint grid.SwitchIndex
-	opens []grid.SwitchIndex
+	joints, opens []grid.SwitchIndex
 }
 
 func (v retestView) IsClosed(sw grid.SwitchIndex) bool {
-	return sw == v.joint || v.admissionView.IsClosed(sw) && !slices.Contains(v.opens, sw)
+	return slices.Contains(v.joints, sw) || v.admissionView.IsClosed(sw) && !slices.Contains(v.opens, sw)
 }
 
-// CheckRetest checks that both closes of t would be admitted, once the dead switches in opens have opened.
+// CheckRetest checks that every close of t would be admitted, once the dead switches in opens have opened.
 func (r *Releaser) CheckRetest(t Retest, opens []grid.SwitchIndex) error {
-	if err := cmp.Or(r.CheckOperable(t.Tester, false, Automatic), r.CheckOperable(t.Tester, true, Automatic), r.CheckOperable(t.Joint, true, Automatic)); err != nil {
-		return err
+	for _, step := range t.ListSteps() {
+		if err := r.CheckOperable(step.Switch, step.Close, Automatic); err != nil {
+			return err
+		}
 	}
-	view := retestView{r.newInterruptedView(t.Tester, Automatic), t.Joint, opens}
-	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool { return !r.CanResupply(t.Joint, segment) }) {
+	view := retestView{r.newInterruptedView(t.Tester, Automatic), t.Joints, opens}
+	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool { return !r.CanResupply(t.Joints[0], segment) }) {
 		return errSilentRecloser
 	}
 	tested, err := r.Admission.CheckClose(view, t.Tester, view.PeakScale)
 	if err != nil {
 		return err
 	}
-	if len(tested) == len(view.interrupted) || slices.ContainsFunc(view.interrupted, r.Draft.IsDead) {
-		return fmt.Errorf("switch %s no longer supplies switch %s", r.Model.Switches[t.Tester].ID, r.Model.Switches[t.Joint].ID)
+	for _, joint := range t.Joints {
+		device := &r.Model.Switches[joint]
+		if !slices.Contains(tested, device.Segments[grid.From]) || slices.ContainsFunc(view.interrupted, r.Draft.IsDead) {
+			return fmt.Errorf("switch %s no longer supplies switch %s", r.Model.Switches[t.Tester].ID, device.ID)
+		}
+		if err := view.CheckJoin(joint, tested); err != nil {
+			return err
+		}
 	}
-	return view.CheckJoin(t.Joint, tested)
+	return nil
 }
 
-// prepareRetest allows the interruption only when the closes would be admitted, and both controllers have just
+// prepareRetest allows the interruption only when the closes would be admitted, and every controller has just
 // answered. It first lets a supply that preceded the plan outlast a trip, so that its segments are no longer suspects.
 func (r *Releaser) prepareRetest(active *statepb.Plan) error {
 	if ageMS := r.Draft.WallMS() - active.CreatedWallMs; ageMS >= 0 && ageMS < r.Settings.GetMaxTripTime().Milliseconds() {
 		return errAwaitingStatus
 	}
-	t := Retest{grid.SwitchIndex(active.Steps[0].Switch), grid.SwitchIndex(active.Steps[1].Switch)}
-	return cmp.Or(r.CheckRetest(t, nil), r.checkContact(t.Tester, t.Joint))
+	var switches []grid.SwitchIndex
+	for _, step := range active.Steps[:len(active.Steps)-1] {
+		switches = append(switches, grid.SwitchIndex(step.Switch))
+	}
+	return cmp.Or(r.CheckRetest(Retest{switches[0], switches[1:]}, nil), r.checkContact(switches...))
+}
+
+// maxRecordedSearches bounds the searches whose interruptions the record of one segment holds.
+const maxRecordedSearches = 4
+
+// recordInterruptions follows the first release of a retest's open. It counts that for each incident that active serves.
+func (r *Releaser) recordInterruptions(active *statepb.Plan) {
+	tester := grid.SwitchIndex(active.Steps[0].Switch)
+	var incidents []uint64
+	for _, segment := range active.Segments {
+		if incident := r.Draft.Segment(grid.SegmentIndex(segment)).Incident; !slices.Contains(incidents, incident) {
+			incidents = append(incidents, incident)
+		}
+	}
+	for _, segment := range r.FindInterrupted(tester) {
+		searches := slices.Clone(r.Draft.Segment(segment).RetestInterruptions)
+		for _, incident := range incidents {
+			counted := &statepb.RetestInterruptions{Incident: incident, Count: 1, ReleasedMs: r.Draft.Switch(tester).Pending.ReleasedMs}
+			if index := slices.IndexFunc(searches, func(search *statepb.RetestInterruptions) bool { return search.Incident == incident }); index >= 0 {
+				counted.Count += searches[index].Count
+				searches = slices.Delete(searches, index, index+1)
+			}
+			searches = append(searches, counted)
+		}
+		searches = searches[max(0, len(searches)-max(maxRecordedSearches, len(incidents))):]
+		r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RetestInterruptions = searches })
+	}
 }
 
 // admitDeadClose admits a dead close, and completes its command.

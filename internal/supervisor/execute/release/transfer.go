@@ -32,13 +32,18 @@ func (r *Releaser) prepareTransfer(opened, closed grid.SwitchIndex, purpose stat
 	return r.checkContact(opened, closed)
 }
 
-// checkContact polls the controllers of two switches, and returns errAwaitingStatus unless both have just answered.
-func (r *Releaser) checkContact(opened, closed grid.SwitchIndex) error {
-	maxContactAge := minContactAge + 2*max(r.Links.RoundTrip(opened), r.Links.RoundTrip(closed))
-	if isOpenReady, isCloseReady := r.Contacts.IsReady(opened, maxContactAge), r.Contacts.IsReady(closed, maxContactAge); !isOpenReady || !isCloseReady {
-		return errAwaitingStatus
+// checkContact polls the controllers of switches, and returns errAwaitingStatus unless all have just answered.
+func (r *Releaser) checkContact(switches ...grid.SwitchIndex) (err error) {
+	var roundTrip time.Duration
+	for _, sw := range switches {
+		roundTrip = max(roundTrip, r.Links.RoundTrip(sw))
 	}
-	return nil
+	for _, sw := range switches {
+		if !r.Contacts.IsReady(sw, minContactAge+2*roundTrip) {
+			err = errAwaitingStatus
+		}
+	}
+	return err
 }
 
 // newInterruptedView returns the state after opened has opened under load.

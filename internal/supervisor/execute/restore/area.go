@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
@@ -43,11 +44,39 @@ func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex
 	return joined.Segments
 }
 
-// findArea returns the dead segments that any switches or a shared plan join to seeds, in ascending order.
+// mayNeedRetest reports a dead segment that holds no known fault, and has an open switch with no line test.
+func (r *Restorer) mayNeedRetest(segment grid.SegmentIndex) bool {
+	return r.Draft.IsDead(segment) && !r.Draft.HoldsKnownFault(segment) &&
+		slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return r.Model.Switches[sw].Remote && !r.Draft.IsClosed(sw) && !r.MayTestLine(sw)
+		})
+}
+
+// listSharedSuspects returns the segments outside area that may need a retest for the same failed test as one in it.
+// Planned apart, each would cost the same customers an interruption.
+func (r *Restorer) listSharedSuspects(area []grid.SegmentIndex) (shared []grid.SegmentIndex) {
+	var seen []uint64
+	for _, segment := range area {
+		for _, test := range r.Draft.FailedTestsOf(segment) {
+			if slices.Contains(seen, test.Id) || !r.mayNeedRetest(segment) {
+				continue
+			}
+			seen = append(seen, test.Id)
+			for _, member := range state.ConvertIndexes[grid.SegmentIndex](test.Segments) {
+				if _, isInArea := slices.BinarySearch(area, member); !isInArea && r.mayNeedRetest(member) {
+					shared = append(shared, member)
+				}
+			}
+		}
+	}
+	return shared
+}
+
+// findArea returns the dead segments that any switches, a shared plan or a shared retest join to seeds, in ascending order.
 func (r *Restorer) findArea(seeds []grid.SegmentIndex) []grid.SegmentIndex {
 	for {
 		area := r.findJoinedDead(seeds)
-		seeds = slices.Clip(area)
+		seeds = append(slices.Clip(area), r.listSharedSuspects(area)...)
 		var seen []uint64
 		for _, segment := range area {
 			for _, id := range r.Draft.PlansServing(segment) {

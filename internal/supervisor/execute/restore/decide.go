@@ -38,7 +38,7 @@ func (d *decision) chooseSteps() {
 	if d.approvalFrom = len(d.steps); d.Draft.Policy().ClosingStopped || !d.excludeAwaitingTransfer() {
 		return
 	}
-	d.reopenJoints()
+	d.divideFailedSets()
 	// What can be restored without an approval does not wait for one.
 	mayNeedApproval := slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder)
 	d.isAutomaticOnly, d.keepsStuckClosed = true, true

@@ -14,40 +14,47 @@ import (
 // A switch with no line test never energizes a suspect of a failed test. Where no other switch
 // reaches the suspects, a retest divides them from further upstream. journal/retests.md has the measurements.
 
-// maxRetestsPerOutage is enough to divide a failed set, and bounds the interruptions if retests keep failing.
-const maxRetestsPerOutage = 8
+const (
+	// maxInterruptionsPerSearch is how often retests may interrupt one segment for the suspects of one incident. A repair
+	// report starts a new search. One interruption finds a fault, and the next restores the suspects that it has cut off.
+	maxInterruptionsPerSearch = 2
+	// After maxRetestsPerOutage retests have started for one segment, whatever they interrupted, the next ones are paced.
+	maxRetestsPerOutage = 8
+)
 
-// retestCandidate is a retest whose joint leads to the suspect target, and the live segments that it interrupts.
+// retestCandidate is a switch that can test dead segments, and the live segments that its open interrupts.
 type retestCandidate struct {
-	release.Retest
-	target        grid.SegmentIndex
+	tester        grid.SwitchIndex
 	interrupted   []grid.SegmentIndex
 	customerCount int
+	// repairedMS is the log time of the latest repair report in the area or among interrupted.
+	repairedMS uint64
 }
 
-// retestSuspects starts a retest, or adds to d the opens that one needs, for each failed set
-// that no step divides, and for the unproved segments that no step tests.
+// retestSuspects starts retests, or adds to d the opens that they need, for the suspects that no step tests.
 func (r *Restorer) retestSuspects(d *decision) {
 	if d.approvalFrom < len(d.steps) {
 		return
 	}
-	isBusy := func(segment grid.SegmentIndex) bool {
-		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || r.Now < r.findPace(selectRetests, segment).notBefore
-	}
+	var suspects, lastSuspects []grid.SegmentIndex
 	for _, set := range d.failedSets {
+		switch {
+		case !set.IsOpen() || len(set.Awaited) > 0:
+		case len(set.Suspects) > 1:
+			suspects = append(suspects, set.Suspects...)
 		// The last suspect is healthy only if the fault was temporary. It gets a retest only if the outage has had none.
-		if set.IsOpen() && (len(set.Suspects) > 1 || r.findPace(selectRetests, set.Suspects[0]).count == 0) &&
-			len(set.Awaited) == 0 && !slices.ContainsFunc(set.Suspects, isBusy) {
-			r.retestSegments(d, set.Suspects, max(1, len(set.Suspects)/2))
+		case r.findPace(selectRetests, set.Suspects[0]).count == 0:
+			lastSuspects = append(lastSuspects, set.Suspects[0])
 		}
 	}
-	var unproved []grid.SegmentIndex
 	for index, segment := range d.area {
-		if (d.segments[index].verdict == estimate.Unproved || d.isRemainingSuspect(segment)) && !isBusy(segment) {
-			unproved = append(unproved, segment)
+		if d.segments[index].verdict == estimate.Unproved || d.isRemainingSuspect(segment) {
+			suspects = append(suspects, segment)
 		}
 	}
-	r.retestSegments(d, unproved, len(unproved))
+	if isPending := r.retestSegments(d, suspects); !isPending {
+		r.retestSegments(d, lastSuspects)
+	}
 }
 
 // isRemainingSuspect reports a suspect that is probably healthy, since a known fault or a repair explains each of its tests, or they are unanswered.
@@ -59,12 +66,33 @@ func (v *planView) isRemainingSuspect(segment grid.SegmentIndex) bool {
 }
 
 // startRetest paces the retests for one segment as transfers are paced, once there have been maxRetestsPerOutage.
-func (r *Restorer) startRetest(retest release.Retest, suspects []grid.SegmentIndex) {
+func (r *Restorer) startRetest(candidate retestCandidate, selected retestSelection) {
 	r.Counters["retest_started"]++
-	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, retest.ListSteps(), slices.Sorted(slices.Values(suspects)))
-	for _, segment := range suspects {
+	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, selected.ListSteps(), slices.Sorted(slices.Values(selected.tested)))
+	for _, segment := range selected.tested {
 		r.putPace(selectRetests, segment, r.getPace(r.findPace(selectRetests, segment).count+1, maxRetestsPerOutage))
 	}
+	for _, segment := range candidate.interrupted {
+		if searches := r.Draft.Segment(segment).RetestInterruptions; slices.ContainsFunc(searches, candidate.precedesRepair) {
+			r.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+				record.RetestInterruptions = slices.DeleteFunc(slices.Clone(searches), candidate.precedesRepair)
+			})
+		}
+	}
+}
+
+func (c retestCandidate) precedesRepair(search *statepb.RetestInterruptions) bool {
+	return search.ReleasedMs < c.repairedMS
+}
+
+// isSearchExhausted reports that candidate may not interrupt its customers again for the incident of target.
+func (v *planView) isSearchExhausted(candidate retestCandidate, target grid.SegmentIndex) bool {
+	return slices.ContainsFunc(candidate.interrupted, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(v.Draft.Segment(segment).RetestInterruptions, func(search *statepb.RetestInterruptions) bool {
+			return search.Incident == v.Draft.Segment(target).Incident && search.Count >= maxInterruptionsPerSearch &&
+				!candidate.precedesRepair(search)
+		})
+	})
 }
 
 // bordersStep reports that a step has been decided or logged for a switch of segment whose controller answers.
@@ -75,52 +103,99 @@ func (v *planView) bordersStep(segment grid.SegmentIndex) bool {
 	})
 }
 
-// retestSegments tests up to maxCount of suspects or, if those cannot be tested together, one.
-func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex, maxCount int) {
+// retestSegments tests as many of suspects as it can, in one retest for each tester. Joints that have
+// failed to move come last. It reports whether a retest has started, or waits for other steps.
+func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex) (isPending bool) {
 	d.allowsApproval, d.isAutomaticOnly = false, true
-	for _, candidate := range d.listRetestCandidates(suspects) {
-		for _, suspectCount := range slices.Compact([]int{maxCount, 1}) {
-			tested, opens := d.selectTested(suspects, candidate.target, suspectCount)
-			if !d.canRetest(tested, candidate.interrupted) || d.releaser.CheckRetest(candidate.Retest, opens) != nil {
+	candidates := d.listRetestCandidates(suspects)
+	if len(candidates) == 0 {
+		return false
+	}
+	searched := d.listSearchedSegments()
+	isBusy := func(segment grid.SegmentIndex) bool {
+		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || slices.Contains(searched, segment) ||
+			r.Now < r.findPace(selectRetests, segment).notBefore
+	}
+	for _, retriesJoints := range []bool{false, true} {
+		for _, candidate := range candidates {
+			// A retest that started before its region has settled would leave a part of it to another interruption.
+			scope := retestScope{retestCandidate: candidate, suspects: suspects, retriesJoints: retriesJoints}
+			region := d.findRetestRegion(scope)
+			if slices.ContainsFunc(candidate.interrupted, d.bordersStep) ||
+				slices.ContainsFunc(region, func(edge retestEdge) bool { return isBusy(edge.segment) }) {
+				isPending = true
 				continue
 			}
-			if len(opens) == 0 {
-				r.startRetest(candidate.Retest, suspects)
+			selected := d.selectRetest(scope, region)
+			if !slices.ContainsFunc(selected.tested, func(segment grid.SegmentIndex) bool { return slices.Contains(suspects, segment) }) {
+				continue
 			}
-			for _, sw := range opens {
+			if len(selected.opens) == 0 {
+				r.startRetest(candidate, selected)
+			}
+			for _, sw := range selected.opens {
 				d.addSteps(plan.Step{Switch: sw})
 			}
-			d.approvalFrom = len(d.steps)
-			d.proposals = d.listProposals()
-			return
+			d.approvalFrom, isPending = len(d.steps), true
+			d.proposals, searched = d.listProposals(), d.listSearchedSegments()
 		}
 	}
+	return isPending
 }
 
-// listRetestCandidates returns the retests that reach one of suspects, by ascending number of interrupted customers. Those with a defective joint come last.
+// listSearchedSegments returns the suspects of each failed set whose search goes on with no new interruption.
+func (v *planView) listSearchedSegments() (searched []grid.SegmentIndex) {
+	isInProgress := func(segment grid.SegmentIndex) bool {
+		if !v.Draft.IsDead(segment) { // Its supply is about to clear it.
+			return v.Now < v.Times[segment].ChangedBefore+v.Settings.GetMaxTripTime()+v.Links.RoundTrip(v.Model.Segments[segment].Switches[0])
+		}
+		return v.getSegment(segment).awaitsEvidence || v.awaitsTestExtent(segment) || slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			_, isDecided := v.positions[sw]
+			active, step := v.Draft.FindStep(sw)
+			return isDecided || step != nil && !release.IsAwaitingApproval(active, step) && !v.Contacts.IsSilent(sw)
+		})
+	}
+	for _, set := range v.failedSets {
+		if slices.ContainsFunc(set.Suspects, isInProgress) {
+			searched = append(searched, set.Suspects...)
+		}
+	}
+	return searched
+}
+
+// listRetestCandidates returns the testers that supply a joint to one of suspects, by ascending number of interrupted customers.
 func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidates []retestCandidate) {
 	for _, target := range suspects {
 		for _, joint := range v.Model.Segments[target].Switches {
 			supply := v.Model.Switches[joint].Across(target)
-			if v.Draft.IsDead(supply) || v.MayTestLine(joint) || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) ||
-				v.Draft.HasDefect(joint, true) && !v.canRetryJoint(joint, target) {
+			if v.Draft.IsDead(supply) || !v.isJoint(joint) {
 				continue
 			}
 			for _, tester := range v.listTesters(supply) {
-				candidate := retestCandidate{Retest: release.Retest{Tester: tester, Joint: joint}, target: target, interrupted: v.FindInterrupted(tester)}
-				for _, segment := range candidate.interrupted {
-					candidate.customerCount += v.Model.Segments[segment].Customers
-				}
-				if !slices.ContainsFunc(candidate.interrupted, v.bordersStep) {
-					candidates = append(candidates, candidate)
+				if !slices.ContainsFunc(candidates, func(other retestCandidate) bool { return other.tester == tester }) {
+					candidates = append(candidates, v.newRetestCandidate(tester))
 				}
 			}
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b retestCandidate) int { return cmp.Compare(a.customerCount, b.customerCount) })
-	hasDefect := func(candidate retestCandidate) bool { return v.Draft.HasDefect(candidate.Joint, true) }
-	working := slices.DeleteFunc(slices.Clone(candidates), hasDefect)
-	return append(working, slices.DeleteFunc(candidates, func(candidate retestCandidate) bool { return !hasDefect(candidate) })...)
+	return candidates
+}
+
+func (v *planView) newRetestCandidate(tester grid.SwitchIndex) retestCandidate {
+	candidate := retestCandidate{tester: tester, interrupted: v.FindInterrupted(tester)}
+	for _, segment := range candidate.interrupted {
+		candidate.customerCount += v.Model.Segments[segment].Customers
+	}
+	for _, segment := range slices.Concat(v.area, candidate.interrupted) {
+		candidate.repairedMS = max(candidate.repairedMS, v.Draft.Segment(segment).RepairedMs)
+	}
+	return candidate
+}
+
+// isJoint reports an open switch with no line test that a retest may close dead.
+func (v *planView) isJoint(sw grid.SwitchIndex) bool {
+	return !v.MayTestLine(sw) && !v.Draft.MayBeClosed(sw) && v.CanClose(sw)
 }
 
 // canRetryJoint reports that a retest of target may rely on a joint that has failed to move. Only the first of an outage may, since it can interrupt customers in vain.
@@ -139,61 +214,4 @@ func (v *planView) listTesters(segment grid.SegmentIndex) (testers []grid.Switch
 		}
 	}
 	return testers
-}
-
-// selectTested returns up to suspectCount suspects that closed switches join to target, with
-// the segments that no operable switch separates from them, and the opens that enclose them.
-func (v *planView) selectTested(suspects []grid.SegmentIndex, target grid.SegmentIndex, suspectCount int) (tested []grid.SegmentIndex, opens []grid.SwitchIndex) {
-	tested = v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		if !v.IsClosed(sw) {
-			return false
-		}
-		if v.CanOpen(sw) && (suspectCount <= 1 || !slices.Contains(suspects, far) || !v.CanEnergize(far)) {
-			opens = append(opens, sw)
-			return false
-		}
-		suspectCount--
-		return true
-	}, target).Segments
-	return tested, opens
-}
-
-// canRetest reports that the segments may be energized, and that no failed set proves that their test would fail.
-func (v *planView) canRetest(tested, interrupted []grid.SegmentIndex) bool {
-	reached := slices.Concat(tested, interrupted)
-	isUnreached := func(segment grid.SegmentIndex) bool { return !slices.Contains(reached, segment) }
-	return !slices.ContainsFunc(reached, func(segment grid.SegmentIndex) bool { return !v.CanEnergize(segment) }) &&
-		!slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
-			// Leaving out a member that has passed, and has lost its supply since, does not change the outcome.
-			changesOutcome := func(segment grid.SegmentIndex) bool {
-				return isUnreached(segment) && (!v.Draft.IsDead(segment) || !slices.Contains(set.Exonerated, segment))
-			}
-			return set.IsRepeatable() && !slices.ContainsFunc(set.Reached, changesOutcome) || set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
-		})
-}
-
-// reopenJoints opens each switch with no line test that divides the suspects of a failed set into those that were suspect
-// before it, and the others. After a failed retest, the interrupted customers then get their supply back in one close.
-func (v *planView) reopenJoints() {
-	for _, set := range v.failedSets {
-		if !set.IsOpen() {
-			continue
-		}
-		for _, segment := range set.Suspects {
-			for _, sw := range v.Model.Segments[segment].Switches {
-				far := v.Model.Switches[sw].Across(segment)
-				if !v.MayTestLine(sw) && slices.Contains(set.Suspects, far) &&
-					v.wasSuspectBefore(segment, set) && !v.wasSuspectBefore(far, set) && v.IsClosed(sw) && v.CanOpen(sw) {
-					v.addSteps(plan.Step{Switch: sw})
-				}
-			}
-		}
-	}
-}
-
-// wasSuspectBefore reports a reason, other than the set later, to expect a fault in segment.
-func (v *planView) wasSuspectBefore(segment grid.SegmentIndex, later *estimate.FailedSet) bool {
-	return v.getSegment(segment).verdict == estimate.Unproved || v.estimate.HasHadBriefSupply(segment) || slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
-		return set.ID < later.ID && slices.Contains(set.Suspects, segment)
-	})
 }
