@@ -32,3 +32,7 @@ An empty battery stops its controller through the driver, as one more hold of `c
 
 - With fuses and temporary faults added, 1 of 600 seeds energized the zone of a tag behind a blown fuse that nobody had attested.
 - In 3,000 seeds, a fifth of them with batteries, one had admission count a closed switch as open. It passes without the batteries.
+
+## Time 0 on slow radios
+
+1,500 ordinary feeders never became ready. All 12,000 controllers held their grants within 40 s, but 3 to 20 on narrowband links were silent at every sample for five minutes, and a silent controller did not count as holding its grant. On a link with a round trip of 500 ms or more, the last report now counts for 30 s.

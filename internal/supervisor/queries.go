@@ -231,10 +231,11 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 			for sw := grid.SwitchIndex(start); int(sw) < end; sw++ {
 				if link := s.Links.Link(sw); switches[sw].Remote {
 					count.controllers++
-					if !link.IsHeard() || s.isSilent(now, sw) {
+					if link.IsHeard() && !s.isSilent(now, sw) {
+						count.heard++
+					} else if !link.IsHeard() || !s.isBrieflySilent(now, sw) {
 						continue
 					}
-					count.heard++
 					if version := link.Status.GrantVersion; version == contact.GetGrantVersion(s.Committed, sw) && !s.Committed.IsIndexReused(version) &&
 						link.Status.GrantConflict.InhibitVersion == 0 {
 						count.granted++
