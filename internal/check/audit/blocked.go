@@ -118,7 +118,9 @@ func (r *replay) scheduleRecheck(o *outage, getStableTime func() time.Duration) 
 		return
 	}
 	stableUntil := r.now
-	if r.now-max(o.start, o.countsFrom) >= lookaheadAge {
+	if lost := r.timeline.majority.unreachable; !r.isInformed && lost.contains(r.now) { // No time counts until it ends.
+		stableUntil = max(r.now, min(lost.getSuffix(r.now)[0].end-period, rampEnd))
+	} else if r.now-max(o.start, o.countsFrom) >= lookaheadAge {
 		stableUntil += getStableTime()
 	}
 	// Aligning the times lets the segments of one region share an evaluation.

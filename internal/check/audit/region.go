@@ -32,13 +32,14 @@ type region struct {
 	groupOf map[grid.SegmentIndex]*group
 	// subscription covers all that the region's evaluation has read.
 	subscription *subscription
-	// rejections holds the result of each path, by its switches, for the searches that undecidability repeats.
-	rejections map[string]*rejection
+	// The searches for undecidability share the result of each path, by its switches, and the other histories.
+	alternatives map[grid.SegmentIndex][]*alternative
+	rejections   map[string]*rejection
 }
 
 func newRegion(r *replay, start grid.SegmentIndex) *region {
 	s := &region{replay: r, groupOf: map[grid.SegmentIndex]*group{}, subscription: &subscription{}}
-	s.rejections = map[string]*rejection{}
+	s.rejections, s.alternatives = map[string]*rejection{}, map[grid.SegmentIndex][]*alternative{}
 	s.addGroup(start)
 	for i := 0; i < len(s.groups); i++ {
 		if s.groups[i].obstacle != "" {

@@ -47,7 +47,6 @@ type safeSearch struct {
 	*pathSearch
 	// avoidsSuspects also forbids the closes that closesOntoSuspect reports, and those that need a line test which the model denies.
 	avoidsSuspects bool
-	alternatives   map[grid.SegmentIndex][]*alternative
 	// closers[i] indexes the switch of the present path whose close ends a safe sequence to pathGroups[i].
 	closers         []int
 	counterexamples []*Counterexample
@@ -57,7 +56,7 @@ type safeSearch struct {
 
 // searchSafePaths repeats a finished search, unless nothing in its region could forbid a close.
 func searchSafePaths(feasible *pathSearch, avoidsSuspects bool) *safeSearch {
-	s := &safeSearch{pathSearch: feasible, avoidsSuspects: avoidsSuspects, alternatives: map[grid.SegmentIndex][]*alternative{}, kinds: map[grid.SwitchIndex]string{}}
+	s := &safeSearch{pathSearch: feasible, avoidsSuspects: avoidsSuspects, kinds: map[grid.SwitchIndex]string{}}
 	mayForbid := false
 	for i, g := range s.groups {
 		if g.obstacle != "" {
