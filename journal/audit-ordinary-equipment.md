@@ -59,3 +59,7 @@ Nothing is then restored, so every healthy outage is late, which is the auditor'
 The four changes were timed only together. A change that moves no load no longer wakes the searches of its source. A search that keeps its paths at full cold
 load needs no recheck each second. The three searches for undecidability share their load flows. Other histories begin after the segment's last lasting supply.
 Growing cold load is now sampled at other moments, so a wait of hours can differ by a few seconds.
+
+With the kill left in the trace, the worst ten minutes on 1,500 feeders (11,235 faults, 63,000 switches) did not finish in 100 s. Each waiting segment was
+rechecked every second, although no time counts without a majority. With that recheck deferred, and the other histories derived once for both searches, it takes
+20 s, 64 CPU seconds and 3.6 GB. The 200 feeders then take 25 s and 55 CPU seconds. The memory is that of up to 12 replays at once.
