@@ -355,7 +355,7 @@ func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *sta
 }
 
 // recordProvedSegment takes segment out of its incidents if its controllers clear it, or have measured a lasting supply
-// since. That supply also proves the segments that share it, and the candidate through which it came is closed.
+// since. That supply also proves the segments that share it, and a candidate through which alone it can have come is closed.
 func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 	for _, logged := range o.Draft.ListIncidentsOfSegment(segment) {
 		e, incident := o.NewEstimate(), logged.CloneVT()
@@ -378,7 +378,7 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 		for _, candidate := range incident.Candidates {
 			sw := grid.SwitchIndex(candidate.Switch)
 			if slices.Contains(candidate.Segments, int32(segment)) && state.AwaitsMark(candidate) &&
-				slices.Contains(o.Walker.FindSupplyPath(o.Draft.IsClosed, segment), sw) {
+				slices.Contains(o.FindInterrupted(sw), segment) {
 				candidate.State, candidate.ClosedWallMs = state.CandidateClosed, o.Draft.WallMS()
 			}
 			for _, member := range o.listSuspects(incident, candidate) {
