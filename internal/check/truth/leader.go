@@ -42,7 +42,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		f := &m.faults[i]
 		// The estimate assumes no unreported close by hand, and promise 1 exempts what only such a close made unsafe.
 		f.handCloses = slices.DeleteFunc(f.handCloses, func(h handClose) bool { return !m.switches[h.sw].isCloseUnlogged })
-		if !f.isGone && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
+		if !f.isGone && !c.isBehindUnrecordedOpenFuse(f.bus) && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
 			clearing := difference{at: now}
 			for _, h := range f.handCloses {
 				clearing.exemptions = append(clearing.exemptions, h.exemption)
@@ -141,6 +141,16 @@ func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
 	return count > 0 && !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
 		events := c.leader.Draft.Observation(sw).Events
 		return len(events) > 0 && events[len(events)-1].LossCounts[c.leader.Model.Switches[sw].SideOf(index)] == count
+	})
+}
+
+// isBehindUnrecordedOpenFuse reports a bus on an ordinary lateral whose fuse has blown, and is recorded closed.
+// No command can energize it, and no close by hand is advised, until a person closes or marks that fuse.
+func (c comparison) isBehindUnrecordedOpenFuse(bus string) bool {
+	model, draft := c.leader.Model, c.leader.Draft
+	return draft.Laterals.HasSwitchAbove(model, model.GetSegmentOfBus(bus), func(index grid.SwitchIndex) bool {
+		sw, exists := c.model.SwitchByID[model.Switches[index].ID]
+		return exists && draft.IsClosed(index) && !c.switches[sw].isClosed && c.switches[sw].cause == trace.CauseProtection
 	})
 }
 
