@@ -188,7 +188,7 @@ func (e *Estimate) hasCurrentLeft(l *loss, boundary []*border, own flow) bool {
 // hasSingleTrip reports that one reported trip cut the only supply of the segments of l, and that no other switch around them can have tripped.
 func (e *Estimate) hasSingleTrip(l *loss) bool {
 	lost, ends := e.collectTrip(l)
-	return len(ends) == 1 && ends[0].hasCutSupply && ends[0].hasTripped && ends[0].isFinal &&
+	return len(ends) == 1 && ends[0].hasCutSupply && ends[0].hasTripped && ends[0].isFinal && !e.containsAnchor(lost) &&
 		!containsBorder(lost, func(b border) bool { return b.index != ends[0].index && (b.hasTrippedRecently || b.mayHaveTripped()) })
 }
 
@@ -257,7 +257,13 @@ func (e *Estimate) mayHaveLoopBehind(b border) bool {
 
 // hasCertainExit reports an exit that no trip further out can have caused.
 func (e *Estimate) hasCertainExit(boundary []*border) bool {
-	return slices.ContainsFunc(boundary, func(b *border) bool { return e.hasFinalExit(b) && !e.mayMatchBeyond(b, border.mayHaveTripped) })
+	return slices.ContainsFunc(boundary, func(b *border) bool {
+		return e.hasFinalExit(b) && !e.mayMatchBeyond(b, func(other border) bool {
+			// The current may have ended at the fuse of an ordinary lateral on the far side.
+			return other.mayHaveTripped() || other.switchState != b.switchState && e.hasLaterals(other.device.Segments[other.side]) ||
+				e.hasLaterals(b.getFarSegment())
+		})
+	})
 }
 
 // mayMatchBeyond reports that isMatch holds for start or for a border behind it, or that the loss was not followed to every end there.

@@ -324,7 +324,7 @@ func (e *Estimate) findOnlyTrip(p livePassage) (only terminal) {
 	entry, earliest, latest := p.entry, p.earliest, p.latest
 	region, _ := e.findIsland(entry.device.Segments[entry.side], func(t terminal) bool { return t.index != entry.index && t.mayBeClosed() })
 	for _, member := range region {
-		if len(e.settings.Laterals.ListSegments(member.index)) > 0 {
+		if e.hasLaterals(member.index) {
 			return terminal{} // One of their fuses may have cleared it.
 		}
 		for _, t := range member.terminals {

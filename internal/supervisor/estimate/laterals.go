@@ -24,6 +24,15 @@ func (e *Estimate) listLateralTerminals(s *segmentState) []terminal {
 	return s.lateralTerminals
 }
 
+// hasLaterals reports the anchor of an ordinary lateral. Its fuse may have cleared any current that reached segment.
+func (e *Estimate) hasLaterals(segment grid.SegmentIndex) bool {
+	return len(e.settings.Laterals.ListSegments(segment)) > 0
+}
+
+func (e *Estimate) containsAnchor(losses []*loss) bool {
+	return slices.ContainsFunc(losses, func(l *loss) bool { return e.hasLaterals(l.segment.index) })
+}
+
 func (e *Estimate) hasSwitchAbove(lateral grid.SegmentIndex, isMatch func(*switchState) bool) bool {
 	return e.settings.Laterals.HasSwitchAbove(e.model, lateral, func(sw grid.SwitchIndex) bool {
 		return isMatch(e.getSwitch(sw))

@@ -133,7 +133,7 @@ func (e *Estimate) mayHaveTwoTrips(l *loss) bool {
 		}
 	}
 	lost, _ := e.collectTrip(l)
-	return containsBorder(lost, func(b border) bool {
+	return e.containsAnchor(lost) || containsBorder(lost, func(b border) bool {
 		return e.hasTwoPassages(b) || b.mayHaveTripped() && containsBorder(lost, func(other border) bool { return other.index != b.index && other.mayHaveTripped() })
 	})
 }
