@@ -14,4 +14,6 @@ That also ends restoration after a crew has divided a failed set at a manual swi
 If it opened at 17.0 s and A holds the fault, a test of A is a repeat. If it opened at 20.4 s and B holds the fault, A must be restored.
 The two logs are identical, so a fix needs the time of the move in the mark.
 
-**Open.** `TestRegressions/late-open-mark-widens-failed-test` is expected to fail.
+**Fix.** The safe history wins. An open mark removes the far side from the segments that the test certainly reached, so the near side gets no
+second test, and waits for its repair report. A switching order that was opened after the test declares that the open had yet to happen, so it
+keeps the set whole. The two tests above now divide their sets under an order, and `TestLateOpenMarkRepeatsNoFailedTest` has the other history.

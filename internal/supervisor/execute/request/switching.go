@@ -89,7 +89,7 @@ func (h *Handler) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
 
 // MarkPosition records where a crew has left a switch that has no controller.
 func (h *Handler) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
-	h.observer.MarkPosition(sw, isClosed)
+	h.recordMark(sw, isClosed)
 	h.markOrderStep(sw, isClosed)
 }
 
