@@ -39,11 +39,10 @@ func TestOrderSurvivesAFailoverAndAModelChange(t *testing.T) {
 
 	u.injectFault("a1")
 	u.waitForOutput(`a2 .* switching_order +switching order `+id, "outages")
+	u.waitForOutput(`sa2 +open`, "switches")
 	u.moveByHand("sa3", "open")
 	u.moveByHand("tab", "closed")
-	expectMatch(t, u.runCommand("switches", "--switch", "sa2"), `sa2 +closed`)
 	expectMatch(t, u.runCommand("orders", "complete", id, "--at", "2020-02-03T04:05:06Z"), "switch tab is CLOSED")
-	u.waitForOutput(`sa2 +open`, "switches")
 	u.waitForOutput(`(?s)renamed .*last known open.*tab .*last known closed`, "switches")
 	u.waitForOutput("completed switching order "+id+"; the work was done at 2020-02-03T04:05:06Z", "history")
 	expectMatch(t, u.runCommand("history"), `opened switching order \d+ \(open sa3, close tab\)`)

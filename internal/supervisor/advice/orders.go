@@ -43,8 +43,8 @@ func explainOrder(order *statepb.Order) *Reason {
 
 // PredictOrder returns the effects of opening order. refusals has, for each step, why it would be unsafe, or nil.
 func (a *Advisor) PredictOrder(order *statepb.Order, refusals []error) Effects {
-	effects := buildWarning("Until the order ends, automation neither isolates nor restores %s, and supplies no "+
-		"other load through that zone.", a.nameLoad(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))
+	effects := buildWarning("Until the order ends, automation neither interrupts nor restores %s. It moves "+
+		"no switch of a step, and supplies no further load through one.", a.nameLoad(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))
 	for index, refusal := range refusals {
 		if refusal != nil {
 			effects = append(effects, buildWarning("Step %d (%s) is UNSAFE as things stand: %v.",

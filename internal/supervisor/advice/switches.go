@@ -31,6 +31,10 @@ func (a *Advisor) findCommandObstacle(sw grid.SwitchIndex, closing bool) *Reason
 
 // findPlanObstacle returns why no automatic plan moves sw, or nil.
 func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
+	if a.current.IsOrdered(sw) {
+		order := a.current.FindSwitchOrder(sw)
+		return &Reason{Cause: CauseOrder, Detail: NameOrder(order) + " has a step for it", NextAction: AdviseOnOrder(order)}
+	}
 	if reason := a.findCommandObstacle(sw, closing); reason != nil {
 		return reason
 	}
@@ -43,7 +47,7 @@ func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
 		return &Reason{Cause: CauseHeld, Detail: "it is held open since a person opened it", NextAction: a.AdviseOnHeldSwitch(sw)}
 	}
 	for _, side := range a.model.Switches[sw].Segments {
-		if a.current.SegmentMode(side) == state.Disabled {
+		if a.current.FeederMode(a.model.Segments[side].Feeder) == state.Disabled {
 			return a.explainMode(side)
 		}
 	}

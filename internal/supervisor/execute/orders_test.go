@@ -61,34 +61,50 @@ func addDonorFeeder(network *grid.Network) {
 		grid.SwitchRecord{ID: "db", From: "d2", To: "b2", NormallyOpen: true, Remote: new(false)})
 }
 
-func TestAutomationStaysOutOfAnOrdersZones(t *testing.T) {
+func TestOrdersZoneIsIsolatedAndNotRestored(t *testing.T) {
 	f := startFixture(t, addLateral("a3", "x"), removeController("s-x"))
 	id := f.openOrder("open s-x")
 	expectEqual(t, "the segments", fmt.Sprint(f.listOrders()[0].Segments), "[a3 x]")
 	f.restartReplica()
 	f.advanceTime(settleTime)
 	f.playFault("a2")
-	expectEqual(t, "the moves of a23 and a34", f.countAutomaticMoves("a23")+f.countAutomaticMoves("a34"), 0)
-	f.expectOutages("a2:faulted a3:switching_order a4:inseparable x:switching_order")
+	f.expectOutages("a2:faulted a3:switching_order x:switching_order")
 	f.sendWrite(&fenmarkv1.CancelOrderRequest{Id: id}, "")
 	f.advanceTime(settleTime)
 	f.expectDead("a2")
 	expectEqual(t, "the number of orders", len(f.listOrders()), 0)
 }
 
-func TestNoAutomaticCloseDrawsItsSupplyThroughAnOrdersZone(t *testing.T) {
+func TestAutomationMovesNoSwitchOfAnOrder(t *testing.T) {
 	f := startFixture(t)
-	f.sendWrite(&fenmarkv1.OpenOrderRequest{Buses: []string{"a1"}}, "")
-	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
-	f.openSwitch("a34")
-	f.sendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED, Feeder: "b"}, "")
-	f.sendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED, Feeder: "c"}, "")
-	f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a4"}, "")
-	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
-	f.advanceTime(settleTime)
-	f.expectDead("a4")
+	f.openOrder("open a23")
+	f.playFault("a2")
+	expectEqual(t, "the moves of a23", f.countAutomaticMoves("a23"), 0)
+	f.expectOutages("a2:faulted a3:switching_order")
+}
+
+func TestReturnToNormalInterruptsNoZoneOfAnOrder(t *testing.T) {
+	f := startFixture(t)
+	f.playFault("a2")()
+	f.sendWrite(&fenmarkv1.OpenOrderRequest{Buses: []string{"a3"}}, "")
+	countTieMoves := func() int { return f.countAutomaticMoves("ab") + f.countAutomaticMoves("ac") }
+	f.repairAndReturn("a2")
+	expectEqual(t, "the moves of the ties", countTieMoves(), 1)
 	f.completeOrder(f.listOrders()[0].Id)
+	f.advanceTime(settleTime)
+	expectEqual(t, "the moves of the ties", countTieMoves(), 2)
 	f.expectDead("")
+}
+
+func TestNoAutomaticCloseDrawsItsSupplyThroughAnOrderedSwitch(t *testing.T) {
+	for step, expectedDead := range map[string]string{"open b-cb": "a3 a4", "open s-x": "a3"} {
+		f := startFixture(t, removeTieAC, addLateral("b1", "x"), removeController("s-x"))
+		id := f.openOrder(step)
+		f.playFault("a3")
+		f.expectDead(expectedDead)
+		f.completeOrder(id)
+		expectEqual(t, "whether a4 is dead", f.getSegment("a4").Dead, false)
+	}
 }
 
 func TestOrderReservesItsLoadOnTheOtherFeeder(t *testing.T) {

@@ -37,12 +37,12 @@ func (s *State) ListFeederModes(feeder grid.FeederIndex) [3]Mode {
 }
 
 // AppendSwitchModes appends each mode other than Automatic that applies to a side of sw, unless modes holds it.
-// A side under a switching order counts as Disabled.
+// An ordered switch counts as Disabled.
 func (s *State) AppendSwitchModes(modes []Mode, sw grid.SwitchIndex) []Mode {
+	if s.IsOrdered(sw) && !slices.Contains(modes, Disabled) {
+		modes = append(modes, Disabled)
+	}
 	for _, side := range s.Model.Switches[sw].Segments {
-		if s.IsUnderOrder(side) && !slices.Contains(modes, Disabled) {
-			modes = append(modes, Disabled)
-		}
 		for _, mode := range s.ListFeederModes(s.Model.Segments[side].Feeder) {
 			if mode != Automatic && !slices.Contains(modes, mode) {
 				modes = append(modes, mode)
@@ -66,8 +66,11 @@ func (s *State) SegmentMode(segment grid.SegmentIndex) Mode {
 	return s.FeederMode(s.Model.Segments[segment].Feeder)
 }
 
-// SwitchMode returns the more restrictive mode of the two segments at sw.
+// SwitchMode returns the more restrictive mode of the feeders at sw, or Disabled if it is ordered.
 func (s *State) SwitchMode(sw grid.SwitchIndex) Mode {
-	segments := s.Model.Switches[sw].Segments
-	return max(s.SegmentMode(segments[grid.From]), s.SegmentMode(segments[grid.To]))
+	if s.IsOrdered(sw) {
+		return Disabled
+	}
+	sides := s.Model.Switches[sw].Segments
+	return max(s.FeederMode(s.Model.Segments[sides[grid.From]].Feeder), s.FeederMode(s.Model.Segments[sides[grid.To]].Feeder))
 }

@@ -74,7 +74,7 @@ func (h *Handler) OpenOrder(order *statepb.Order, holder, reason string) uint64 
 // EndOrder removes order, and records moves, which are of switches with no controller, in sequence.
 func (h *Handler) EndOrder(order *statepb.Order, moves []*statepb.OrderStep) {
 	for _, move := range moves {
-		h.observer.MarkPosition(grid.SwitchIndex(move.Switch), move.Close)
+		h.recordMark(grid.SwitchIndex(move.Switch), move.Close)
 	}
 	h.Draft.Remove(order.Id)
 	h.noteOrderChange(order)
@@ -97,13 +97,11 @@ func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
 // noteOrderChange renews the grants and plans that depend on order. Its reservations can bind a dead area on any feeder
 // of the sources around it.
 func (h *Handler) noteOrderChange(order *statepb.Order) {
-	var feeders []grid.FeederIndex
+	for _, step := range order.Steps {
+		h.ReissueGrants(grid.SwitchIndex(step.Switch))
+	}
 	for _, segment := range order.Segments {
-		if feeder := h.Model.Segments[segment].Feeder; !slices.Contains(feeders, feeder) {
-			feeders = append(feeders, feeder)
-			h.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = h.Draft.Version })
-			h.DueFeeders.Schedule(feeder, h.Now)
-		}
+		h.DueFeeders.Schedule(h.Model.Segments[segment].Feeder, h.Now)
 	}
 	h.WakeAllAreas()
 }
