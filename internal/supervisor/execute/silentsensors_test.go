@@ -14,7 +14,7 @@ func TestEarlyMarkKeepsAFaultWhileItsOnlySensorIsSilent(t *testing.T) {
 			p.openSwitch("a1-a2")
 			p.playFault("a3")
 			p.completeClose("a1-a2")
-			p.checkError(p.playSteps("open a2-a3"))
+			p.openUnderOrder("a2-a3")
 			p.releaseHold("a2")
 		},
 	} {
