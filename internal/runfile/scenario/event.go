@@ -82,6 +82,7 @@ const (
 	ActionResumeClosing  = "resume_closing"
 	ActionOperateSwitch  = "operate_switch"
 	ActionTagSwitch      = "tag_switch"
+	ActionOpenOrder      = "open_order"
 	ActionApprovePlan    = "approve_plan"
 	ActionRejectPlan     = "reject_plan"
 	ActionAbortPlan      = "abort_plan"

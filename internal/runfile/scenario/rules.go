@@ -66,6 +66,9 @@ var actionRules = map[string]eventRule{
 	ActionReportRepair:   {required: []string{"bus"}},
 	ActionReturnToNormal: {optional: []string{"bus", "feeder"}},
 	ActionSetForecast:    {optional: []string{"factor"}},
+	ActionOpenOrder: {
+		[]string{"switches", "position"}, []string{"for_s"}, map[string][]string{"position": positions},
+	},
 	ActionMarkSwitch: {
 		required: []string{"switches", "mode"},
 		keywords: map[string][]string{"mode": {"indicator_bad", "indicator_good", "fixed", "open", "closed"}},

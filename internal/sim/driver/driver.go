@@ -55,6 +55,7 @@ type Driver struct {
 	repairs  repairs
 	fuses    fuses
 	tags     map[int][]*tag // by event index
+	orders   map[int]*order // by event index
 }
 
 // New returns a driver at time 0.
@@ -70,7 +71,7 @@ func New(config Config) *Driver {
 			blown: map[grid.SwitchIndex]bool{}, unreported: map[grid.SwitchIndex]bool{},
 			tagCounts: map[grid.SegmentIndex]int{},
 		},
-		tags: map[int][]*tag{},
+		tags: map[int][]*tag{}, orders: map[int]*order{},
 	}
 	d.scheduleEvents()
 	if !config.Passive && !config.KeepsForecast {

@@ -98,6 +98,7 @@ func (d *Driver) startEvent(index int, due time.Duration, replicas []int) {
 		d.timers.Push(action.Due, func() {
 			d.emitAction(action)
 			d.endTags(index)
+			d.endOrder(index)
 			d.followFuseEvent(action)
 		})
 	}

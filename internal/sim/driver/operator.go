@@ -17,6 +17,10 @@ import (
 // startOperation makes the API write of an operator event, once for each of its
 // switches, and records whether any was refused.
 func (d *Driver) startOperation(index int, event *scenario.Event) {
+	if event.Action == scenario.ActionOpenOrder {
+		d.openOrder(index, event)
+		return
+	}
 	record := trace.Record{Type: trace.TypeOperator, Event: index, SentT: d.now}
 	targets := event.Switches
 	if len(targets) == 0 {
