@@ -21,6 +21,9 @@ func TestRejectedPlanIsShownConsistently(t *testing.T) {
 	b.clickElement(".plan button", "Reject")
 	b.confirmDialog("backup is under inspection")
 
+	b.waitForElement(`.plan[data-state="cancelled"] li .chip`, "cancelled")
+	b.expectAbsent(`.plan[data-state="cancelled"] li .chip`, "failed")
+
 	const alarm = `#alarms [data-key="fault/b0"]`
 	b.waitForElement(alarm+" .repair", "more needs the release of the hold on")
 	u.waitForOutput(

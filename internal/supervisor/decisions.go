@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -12,6 +13,13 @@ import (
 
 // cancellationPrefix begins the failure of each step that a person or a restore has cancelled.
 const cancellationPrefix = "cancelled by "
+
+func describeStepState(step *statepb.Step) fenmarkv1.Step_State {
+	if step.State == statepb.StepState_STEP_STATE_FAILED && strings.HasPrefix(step.Failure, cancellationPrefix) {
+		return fenmarkv1.Step_STATE_CANCELLED
+	}
+	return fenmarkv1.Step_State(step.State)
+}
 
 var decisionVerbs = map[fenmarkv1.DecidePlanRequest_Decision]string{
 	fenmarkv1.DecidePlanRequest_DECISION_APPROVE: "approved",

@@ -121,7 +121,7 @@ func DescribePlan(model *grid.Model, plan *statepb.Plan) *fenmarkv1.Plan {
 
 func describeStep(switchID string, step *statepb.Step) *fenmarkv1.Step {
 	return &fenmarkv1.Step{
-		Switch: switchID, Position: toPosition(step.Close), State: fenmarkv1.Step_State(step.State),
+		Switch: switchID, Position: toPosition(step.Close), State: describeStepState(step),
 		Epoch: step.Epoch, UnderLoad: step.UnderLoad, Failure: step.Failure,
 	}
 }

@@ -39,7 +39,7 @@ func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([
 		plan.Cancelled = true
 		for _, step := range plan.Steps {
 			if step.State == statepb.StepState_STEP_STATE_WAITING {
-				step.State, step.Failure = statepb.StepState_STEP_STATE_FAILED, "cancelled by a restore"
+				step.State, step.Failure = statepb.StepState_STEP_STATE_FAILED, cancellationPrefix+"a restore"
 			}
 		}
 	}
