@@ -31,5 +31,7 @@ Without it they miss the time limit whatever the replicas do. With it, over 41 s
 | `diverged-replica-completes-no-majority` | 25 | 0 |
 | `applied-late-after-old-disks` | 7 | 0 |
 
+The untraced seeds 600034627 and 600089129 had the same cause, and now pass.
+
 **Tests.** `TestDivergedReplicaCompletesAMajority`, `TestDivergedReplicaAbandonsNoLogWithoutWitnesses` and
 `TestOriginalDiskReturnsBesideADivergedPeer` in `internal/replication`; `TestPowerLossAtAnyWriteKeepsTheDivergedLog`.

@@ -42,3 +42,7 @@ The follower was in contact with 1,280 of the 12,000 controllers, so its answers
 ## Cost
 
 Two more connections for each pair of replicas, and an acknowledgement for each paced part. The framing has a new version.
+
+On a wide link the pacing cost nothing measurable. A burst of 400 faults in 10 s on 12,000 controllers, with a leader kill,
+ran alternately on a busy machine. The p99 of `restore_s` was 4.5 and 4.9 s with it, and 4.8 and 4.8 s at `bf84d1c9`.
+Unknown states were 0.9% with it, and 0.9 to 1.0% before.
