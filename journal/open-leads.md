@@ -6,7 +6,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 - Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios. In 1,500 fuzzed seeds, six faults lost their cause `faulted` and stayed listed as dead. The four that were shrunk had a masked fault or a wrong indicator, in a zone that a late report divided.
 
-- Seen once: `outages` blamed a revoked controller on its radio.
 - Seen once: after an early closed mark, the report ended a sensed outage 3 s early. It did not repeat in 20 simulated variants.
 - Seen: `238b796` logged no fault zone of several segments, so an upgrade line-tests one again. Once, such a zone on a disabled feeder was listed as `mode`. That cause still hides `unproved`, so its advice now asks for a patrol before a close by hand.
 - No alarm names a removed controller that may still hold a grant. A model change that moves a manual switch's id onto a removed remote switch's buses forgets that controller.

@@ -64,6 +64,12 @@ func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
 	}
 }
 
+// isRevoked reports that the controller of sw has had a key revoked, and has not been heard with a valid one since this boot.
+func (r *Replica) isRevoked(sw grid.SwitchIndex) bool {
+	revokedThrough := r.config.Keys.RevokedThrough[r.gateway.getAddress(sw)]
+	return revokedThrough > 0 && r.supervisor.Links.Link(sw).KeyGeneration <= revokedThrough
+}
+
 // checkManifest sets lacksManifest. The replica then exchanges no datagram with the field, as if its link were down, and relies on the others.
 func (r *Replica) checkManifest() {
 	wasLacking, logged := r.lacksManifest, r.supervisor.Committed.Policy().ManifestDigest

@@ -99,7 +99,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.gateway = &gateway{Replica: r, endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(config.Index), config.Keys), keyringDigest: config.Keys.ComputeDigest()}
 	r.supervisor = supervisor.New(supervisor.Config{
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
-		MinRecoveryTime: replication.WitnessWindow, Workers: config.Workers,
+		MinRecoveryTime: replication.WitnessWindow, Workers: config.Workers, IsRevoked: r.isRevoked,
 	}, now)
 	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}
 	r.routes = &routeTable{Replica: r}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -99,5 +100,16 @@ func TestRevokedControllerCountsInNoGeneration(t *testing.T) {
 	g.revokeSectionalizer(0, 1, 2)
 	if generation := leader.ListKeyGenerations()[sectionalizerIndex]; generation != 0 {
 		t.Errorf("the generation is %d, expected 0", generation)
+	}
+}
+
+func TestSilenceOfARevokedControllerIsBlamedOnItsKey(t *testing.T) {
+	g := startModelGroup(t, 0)
+	g.startField()
+	g.revokeSectionalizer(0, 1, 2)
+	g.advanceTime(30 * time.Second)
+	refusal := g.awaitResponse(&fenmarkv1.OperateSwitchRequest{Switch: "s1", Position: fenmarkv1.Position_POSITION_OPEN}).Refusal
+	if !strings.Contains(refusal.GetNextAction().GetText(), "Install the new key file of s1") {
+		t.Errorf("the refusal is %v, expected it to name the key file", refusal)
 	}
 }

@@ -13,7 +13,9 @@ import (
 )
 
 func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
-	return advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
+	advisor := advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
+	advisor.IsRevoked = s.config.IsRevoked
+	return advisor
 }
 
 // newLeaderAdvisor returns the Advisor of the leader's whole log.

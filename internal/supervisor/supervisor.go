@@ -45,6 +45,8 @@ type Config struct {
 	Workers workers.Pool
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
+	// IsRevoked is advice.Advisor.IsRevoked.
+	IsRevoked func(grid.SwitchIndex) bool
 }
 
 // Supervisor holds one replica's state.

@@ -37,6 +37,8 @@ type Advisor struct {
 	model    *grid.Model
 	walker   *topology.Walker
 	isSilent func(grid.SwitchIndex) bool
+	// IsRevoked reports a controller whose key was revoked, and that has not been heard with a new one. It may be nil.
+	IsRevoked func(grid.SwitchIndex) bool
 	// Admission is nil except at the leader.
 	Admission Admission
 	Supply    *supply.View
