@@ -1,6 +1,9 @@
 package audit
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestOpenOrderBlocksItsZone(t *testing.T) {
 	run := func(script string) story {
@@ -17,4 +20,16 @@ func TestOpenOrderBlocksItsZone(t *testing.T) {
 	s = run("11 open sA3\n12 close tieB\n50 order x closed id=7\n53 close sA3").audit(t)
 	expectNoViolations(t, s)
 	expectNear(t, "restore_s max", s.RestoreS.Max, 3)
+}
+
+func TestCompletedOrderReportsItsFuse(t *testing.T) {
+	run := func(script string) *Summary {
+		return story{
+			network: slices.Concat(addLateral("b1", fuse), limitFeederB(2500)),
+			events:  makeOperation(5, `"open_order", "switches": ["fx"], "position": "open"`),
+			script:  "1 fault x\n1.1 trip fx\n5.1 operator 0\n5.1 order x open id=7" + isolation + script,
+		}.audit(t)
+	}
+	expectBlocked(t, run(""), "a4", `feeder "B"`)
+	expectBlocked(t, run("20 order x closed id=7"), "a4", "")
 }
