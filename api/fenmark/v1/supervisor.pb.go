@@ -1454,11 +1454,14 @@ func (x *CancelWriteRequest) GetOptions() *WriteOptions {
 
 // Set bus for a do-not-energize tag, or switch for a do-not-operate tag.
 type PlaceTagRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
-	Bus           string                 `protobuf:"bytes,2,opt,name=bus,proto3" json:"bus,omitempty"`
-	Switch        string                 `protobuf:"bytes,3,opt,name=switch,proto3" json:"switch,omitempty"`
-	Kind          PlaceTagRequest_Kind   `protobuf:"varint,4,opt,name=kind,proto3,enum=fenmark.v1.PlaceTagRequest_Kind" json:"kind,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	Bus     string                 `protobuf:"bytes,2,opt,name=bus,proto3" json:"bus,omitempty"`
+	Switch  string                 `protobuf:"bytes,3,opt,name=switch,proto3" json:"switch,omitempty"`
+	Kind    PlaceTagRequest_Kind   `protobuf:"varint,4,opt,name=kind,proto3,enum=fenmark.v1.PlaceTagRequest_Kind" json:"kind,omitempty"`
+	// With bus: the fuses above it that the holder attests to be visibly open. Each is recorded as open. The tag
+	// blocks its whole zone, across every other open switch of the kind fuse.
+	OpenFuses     []string `protobuf:"bytes,30,rep,name=open_fuses,json=openFuses,proto3" json:"open_fuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1519,6 +1522,13 @@ func (x *PlaceTagRequest) GetKind() PlaceTagRequest_Kind {
 		return x.Kind
 	}
 	return PlaceTagRequest_KIND_UNSPECIFIED
+}
+
+func (x *PlaceTagRequest) GetOpenFuses() []string {
+	if x != nil {
+		return x.OpenFuses
+	}
+	return nil
 }
 
 type ReleaseTagRequest struct {
@@ -2967,12 +2977,14 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"substation\x12$\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x10.fenmark.v1.ModeR\x04mode\"H\n" +
 	"\x12CancelWriteRequest\x122\n" +
-	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\"\xd7\x01\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\"\xf6\x01\n" +
 	"\x0fPlaceTagRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
 	"\x06switch\x18\x03 \x01(\tR\x06switch\x124\n" +
-	"\x04kind\x18\x04 \x01(\x0e2 .fenmark.v1.PlaceTagRequest.KindR\x04kind\"0\n" +
+	"\x04kind\x18\x04 \x01(\x0e2 .fenmark.v1.PlaceTagRequest.KindR\x04kind\x12\x1d\n" +
+	"\n" +
+	"open_fuses\x18\x1e \x03(\tR\topenFuses\"0\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LIVE_LINE\x10\x01\"s\n" +

@@ -1171,6 +1171,8 @@ type Tag struct {
 	Live bool `protobuf:"varint,10,opt,name=live,proto3" json:"live,omitempty"`
 	// With live: nothing shows that the segment has supply either. That is normal for a moment after the confirmation.
 	SupplyUnknown bool `protobuf:"varint,11,opt,name=supply_unknown,json=supplyUnknown,proto3" json:"supply_unknown,omitempty"`
+	// As in PlaceTagRequest.
+	OpenFuses     []string `protobuf:"bytes,30,rep,name=open_fuses,json=openFuses,proto3" json:"open_fuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1282,13 @@ func (x *Tag) GetSupplyUnknown() bool {
 		return x.SupplyUnknown
 	}
 	return false
+}
+
+func (x *Tag) GetOpenFuses() []string {
+	if x != nil {
+		return x.OpenFuses
+	}
+	return nil
 }
 
 // LateralIncident is fault current into a zone that stayed live: a fuse there has blown.
@@ -1890,7 +1899,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DONE\x10\x03\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\x05\"\xa0\x02\n" +
+	"\x0fSTATE_CANCELLED\x10\x05\"\xbf\x02\n" +
 	"\x03Tag\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
@@ -1903,7 +1912,9 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x06feeder\x18\t \x01(\tR\x06feeder\x12\x12\n" +
 	"\x04live\x18\n" +
 	" \x01(\bR\x04live\x12%\n" +
-	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\"\xc6\x03\n" +
+	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\x12\x1d\n" +
+	"\n" +
+	"open_fuses\x18\x1e \x03(\tR\topenFuses\"\xc6\x03\n" +
 	"\x0fLateralIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\"\n" +

@@ -326,7 +326,7 @@ func TestDifferencesNameFields(t *testing.T) {
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
 		&statepb.Entry{}: 25, &statepb.Switch{}: 31, &statepb.Command{}: 15, &statepb.Segment{}: 30, &statepb.Feeder{}: 9,
-		&statepb.Plan{}: 16, &statepb.Step{}: 11, &statepb.Tag{}: 8, &statepb.FailedTest{}: 12, &statepb.Policy{}: 27,
+		&statepb.Plan{}: 16, &statepb.Step{}: 11, &statepb.Tag{}: 10, &statepb.FailedTest{}: 12, &statepb.Policy{}: 27,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)

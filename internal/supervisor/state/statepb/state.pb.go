@@ -954,6 +954,8 @@ type Sighting struct {
 	ByCommand bool `protobuf:"varint,70,opt,name=by_command,json=byCommand,proto3" json:"byCommand,omitempty"`
 	// For a mark: the log time of the sighting as open that it replaced, or 0.
 	LastOpenMs uint64 `protobuf:"varint,71,opt,name=last_open_ms,json=lastOpenMs,proto3" json:"lastOpenMs,omitempty"`
+	// For a mark on an ordinary lateral: the controllers of its zone have yet to show whether fault current preceded it.
+	Unexamined bool `protobuf:"varint,72,opt,name=unexamined,proto3" json:"unexamined,omitempty"`
 }
 
 func (x *Sighting) Reset() {
@@ -995,6 +997,13 @@ func (x *Sighting) GetLastOpenMs() uint64 {
 		return x.LastOpenMs
 	}
 	return 0
+}
+
+func (x *Sighting) GetUnexamined() bool {
+	if x != nil {
+		return x.Unexamined
+	}
+	return false
 }
 
 // Observation extends, or replaces, the record of one switch's events.
@@ -2457,6 +2466,9 @@ type Tag struct {
 	// The index of the entry that placed the tag.
 	Version   uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Confirmed bool   `protobuf:"varint,8,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The fuses that the holder has attested as visibly open, at the log time attested_ms. A later mark voids that.
+	OpenFuses  []int32 `protobuf:"varint,60,rep,packed,name=open_fuses,json=openFuses,proto3" json:"openFuses,omitempty"`
+	AttestedMs uint64  `protobuf:"varint,61,opt,name=attested_ms,json=attestedMs,proto3" json:"attestedMs,omitempty"`
 }
 
 func (x *Tag) Reset() {
@@ -2519,6 +2531,20 @@ func (x *Tag) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *Tag) GetOpenFuses() []int32 {
+	if x != nil {
+		return x.OpenFuses
+	}
+	return nil
+}
+
+func (x *Tag) GetAttestedMs() uint64 {
+	if x != nil {
+		return x.AttestedMs
+	}
+	return 0
 }
 
 // FailedTest is a close that failed its line test, or that may have.
@@ -3543,6 +3569,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.StayedOpen = m.StayedOpen
 	r.ByCommand = m.ByCommand
 	r.LastOpenMs = m.LastOpenMs
+	r.Unexamined = m.Unexamined
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3998,6 +4025,8 @@ func (m *Tag) CloneVT() *Tag {
 	r.PlacedWallMs = m.PlacedWallMs
 	r.Version = m.Version
 	r.Confirmed = m.Confirmed
+	r.AttestedMs = m.AttestedMs
+	r.OpenFuses = protobuf_go_lite.CloneSlice(m.OpenFuses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4950,6 +4979,13 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Unexamined {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Unexamined)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LastOpenMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastOpenMs))
@@ -6535,6 +6571,20 @@ func (m *Tag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.AttestedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AttestedMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.OpenFuses) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.OpenFuses)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Confirmed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Confirmed)
 		i--
@@ -7706,6 +7756,7 @@ func (m *Sighting) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.StayedOpen)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ByCommand)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LastOpenMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Unexamined)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8109,6 +8160,8 @@ func (m *Tag) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PlacedWallMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Confirmed)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.OpenFuses)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.AttestedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -9385,6 +9438,16 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unexamined", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Unexamined = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -11931,6 +11994,45 @@ func (m *Tag) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Confirmed = bool(v)
+		case 60:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.OpenFuses = append(m.OpenFuses, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.OpenFuses) == 0 {
+					m.OpenFuses = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.OpenFuses = append(m.OpenFuses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenFuses", wireType)
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestedMs", wireType)
+			}
+			m.AttestedMs = 0
+			m.AttestedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
