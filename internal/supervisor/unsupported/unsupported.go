@@ -17,7 +17,7 @@ var switchFields = []struct {
 	isSet        func(*grid.Switch) bool
 }{
 	{
-		`kind "fuse"`, `it would energize the zone of a tag behind a blown fuse that nobody has attested`,
+		`kind "fuse"`, `it would energize the zone of a tag behind a fuse that is only marked open`,
 		func(s *grid.Switch) bool { return s.Kind == grid.Fuse },
 	},
 	{
