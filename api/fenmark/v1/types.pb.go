@@ -181,6 +181,61 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
+// Reclosing is the state of a switch's own reclosing.
+type Reclosing int32
+
+const (
+	// The switch does not reclose, or its controller has not been heard.
+	Reclosing_RECLOSING_UNSPECIFIED Reclosing = 0
+	Reclosing_RECLOSING_IDLE        Reclosing = 1
+	// It has tripped, and has neither locked out nor stayed closed for reset_s. While open, it may close by itself.
+	Reclosing_RECLOSING_IN_SEQUENCE Reclosing = 2
+	Reclosing_RECLOSING_LOCKED_OUT  Reclosing = 3
+)
+
+// Enum value maps for Reclosing.
+var (
+	Reclosing_name = map[int32]string{
+		0: "RECLOSING_UNSPECIFIED",
+		1: "RECLOSING_IDLE",
+		2: "RECLOSING_IN_SEQUENCE",
+		3: "RECLOSING_LOCKED_OUT",
+	}
+	Reclosing_value = map[string]int32{
+		"RECLOSING_UNSPECIFIED": 0,
+		"RECLOSING_IDLE":        1,
+		"RECLOSING_IN_SEQUENCE": 2,
+		"RECLOSING_LOCKED_OUT":  3,
+	}
+)
+
+func (x Reclosing) Enum() *Reclosing {
+	p := new(Reclosing)
+	*p = x
+	return p
+}
+
+func (x Reclosing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reclosing) Descriptor() protoreflect.EnumDescriptor {
+	return file_fenmark_v1_types_proto_enumTypes[3].Descriptor()
+}
+
+func (Reclosing) Type() protoreflect.EnumType {
+	return &file_fenmark_v1_types_proto_enumTypes[3]
+}
+
+func (x Reclosing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reclosing.Descriptor instead.
+func (Reclosing) EnumDescriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
 // Supply is what is known about the voltage of a segment. Treat a segment as live unless it has a confirmed tag.
 type Supply int32
 
@@ -219,11 +274,11 @@ func (x Supply) String() string {
 }
 
 func (Supply) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[3].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (Supply) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[3]
+	return &file_fenmark_v1_types_proto_enumTypes[4]
 }
 
 func (x Supply) Number() protoreflect.EnumNumber {
@@ -232,7 +287,7 @@ func (x Supply) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Supply.Descriptor instead.
 func (Supply) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 type Refusal_Code int32
@@ -288,11 +343,11 @@ func (x Refusal_Code) String() string {
 }
 
 func (Refusal_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[4].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (Refusal_Code) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[4]
+	return &file_fenmark_v1_types_proto_enumTypes[5]
 }
 
 func (x Refusal_Code) Number() protoreflect.EnumNumber {
@@ -381,11 +436,11 @@ func (x NextAction_Kind) String() string {
 }
 
 func (NextAction_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[5].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (NextAction_Kind) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[5]
+	return &file_fenmark_v1_types_proto_enumTypes[6]
 }
 
 func (x NextAction_Kind) Number() protoreflect.EnumNumber {
@@ -443,11 +498,11 @@ func (x Plan_State) String() string {
 }
 
 func (Plan_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[6].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[7].Descriptor()
 }
 
 func (Plan_State) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[6]
+	return &file_fenmark_v1_types_proto_enumTypes[7]
 }
 
 func (x Plan_State) Number() protoreflect.EnumNumber {
@@ -509,11 +564,11 @@ func (x Plan_Purpose) String() string {
 }
 
 func (Plan_Purpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[7].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[8].Descriptor()
 }
 
 func (Plan_Purpose) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[7]
+	return &file_fenmark_v1_types_proto_enumTypes[8]
 }
 
 func (x Plan_Purpose) Number() protoreflect.EnumNumber {
@@ -568,11 +623,11 @@ func (x Step_State) String() string {
 }
 
 func (Step_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[8].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[9].Descriptor()
 }
 
 func (Step_State) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[8]
+	return &file_fenmark_v1_types_proto_enumTypes[9]
 }
 
 func (x Step_State) Number() protoreflect.EnumNumber {
@@ -808,9 +863,18 @@ type SwitchState struct {
 	// A person opened it, so no automatic plan closes it.
 	Held bool `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
 	// Its controller refused the last close, since it could not write its state.
-	DiskFailed    bool `protobuf:"varint,11,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskFailed bool `protobuf:"varint,11,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
+	// These four are from its controller's newest status.
+	Reclosing        Reclosing `protobuf:"varint,20,opt,name=reclosing,proto3,enum=fenmark.v1.Reclosing" json:"reclosing,omitempty"`
+	ReclosingBlocked bool      `protobuf:"varint,21,opt,name=reclosing_blocked,json=reclosingBlocked,proto3" json:"reclosing_blocked,omitempty"`
+	// Its cabinet has no supply, and runs on a battery.
+	OnBattery bool `protobuf:"varint,22,opt,name=on_battery,json=onBattery,proto3" json:"on_battery,omitempty"`
+	// With on_battery, if the cabinet knows it: the time until the battery is empty, or 0 once that has passed.
+	BatteryRemainingS *float64 `protobuf:"fixed64,23,opt,name=battery_remaining_s,json=batteryRemainingS,proto3,oneof" json:"battery_remaining_s,omitempty"`
+	// The tags for which its reclosing must be blocked, while no command has confirmed that block.
+	UnblockedTagIds []uint64 `protobuf:"varint,24,rep,packed,name=unblocked_tag_ids,json=unblockedTagIds,proto3" json:"unblocked_tag_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SwitchState) Reset() {
@@ -918,6 +982,41 @@ func (x *SwitchState) GetDiskFailed() bool {
 		return x.DiskFailed
 	}
 	return false
+}
+
+func (x *SwitchState) GetReclosing() Reclosing {
+	if x != nil {
+		return x.Reclosing
+	}
+	return Reclosing_RECLOSING_UNSPECIFIED
+}
+
+func (x *SwitchState) GetReclosingBlocked() bool {
+	if x != nil {
+		return x.ReclosingBlocked
+	}
+	return false
+}
+
+func (x *SwitchState) GetOnBattery() bool {
+	if x != nil {
+		return x.OnBattery
+	}
+	return false
+}
+
+func (x *SwitchState) GetBatteryRemainingS() float64 {
+	if x != nil && x.BatteryRemainingS != nil {
+		return *x.BatteryRemainingS
+	}
+	return 0
+}
+
+func (x *SwitchState) GetUnblockedTagIds() []uint64 {
+	if x != nil {
+		return x.UnblockedTagIds
+	}
+	return nil
 }
 
 type Plan struct {
@@ -1172,7 +1271,9 @@ type Tag struct {
 	// With live: nothing shows that the segment has supply either. That is normal for a moment after the confirmation.
 	SupplyUnknown bool `protobuf:"varint,11,opt,name=supply_unknown,json=supplyUnknown,proto3" json:"supply_unknown,omitempty"`
 	// As in PlaceTagRequest.
-	OpenFuses     []string `protobuf:"bytes,30,rep,name=open_fuses,json=openFuses,proto3" json:"open_fuses,omitempty"`
+	OpenFuses []string `protobuf:"bytes,30,rep,name=open_fuses,json=openFuses,proto3" json:"open_fuses,omitempty"`
+	// The tag is for work on a live line.
+	LiveLine      bool `protobuf:"varint,31,opt,name=live_line,json=liveLine,proto3" json:"live_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1390,13 @@ func (x *Tag) GetOpenFuses() []string {
 		return x.OpenFuses
 	}
 	return nil
+}
+
+func (x *Tag) GetLiveLine() bool {
+	if x != nil {
+		return x.LiveLine
+	}
+	return false
 }
 
 // LateralIncident is fault current into a zone that stayed live: a fuse there has blown.
@@ -1842,7 +1950,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x12\x12\n" +
 	"\x0eKIND_MARK_OPEN\x10\v\x12\x14\n" +
 	"\x10KIND_MARK_CLOSED\x10\f\x12\x17\n" +
-	"\x13KIND_COMPLETE_ORDER\x10\x14\"\xb7\x03\n" +
+	"\x13KIND_COMPLETE_ORDER\x10\x14\"\xb1\x05\n" +
 	"\vSwitchState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12D\n" +
@@ -1856,7 +1964,14 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x04held\x18\n" +
 	" \x01(\bR\x04held\x12\x1f\n" +
 	"\vdisk_failed\x18\v \x01(\bR\n" +
-	"diskFailed\"\xdf\x04\n" +
+	"diskFailed\x123\n" +
+	"\treclosing\x18\x14 \x01(\x0e2\x15.fenmark.v1.ReclosingR\treclosing\x12+\n" +
+	"\x11reclosing_blocked\x18\x15 \x01(\bR\x10reclosingBlocked\x12\x1d\n" +
+	"\n" +
+	"on_battery\x18\x16 \x01(\bR\tonBattery\x123\n" +
+	"\x13battery_remaining_s\x18\x17 \x01(\x01H\x00R\x11batteryRemainingS\x88\x01\x01\x12*\n" +
+	"\x11unblocked_tag_ids\x18\x18 \x03(\x04R\x0funblockedTagIdsB\x16\n" +
+	"\x14_battery_remaining_s\"\xdf\x04\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.fenmark.v1.Plan.StateR\x05state\x122\n" +
@@ -1899,7 +2014,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DONE\x10\x03\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\x05\"\xbf\x02\n" +
+	"\x0fSTATE_CANCELLED\x10\x05\"\xdc\x02\n" +
 	"\x03Tag\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
@@ -1914,7 +2029,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	" \x01(\bR\x04live\x12%\n" +
 	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\x12\x1d\n" +
 	"\n" +
-	"open_fuses\x18\x1e \x03(\tR\topenFuses\"\xc6\x03\n" +
+	"open_fuses\x18\x1e \x03(\tR\topenFuses\x12\x1b\n" +
+	"\tlive_line\x18\x1f \x01(\bR\bliveLine\"\xc6\x03\n" +
 	"\x0fLateralIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\"\n" +
@@ -1982,7 +2098,12 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_VIEWER\x10\x01\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12ROLE_ADMINISTRATOR\x10\x03*V\n" +
+	"\x12ROLE_ADMINISTRATOR\x10\x03*o\n" +
+	"\tReclosing\x12\x19\n" +
+	"\x15RECLOSING_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eRECLOSING_IDLE\x10\x01\x12\x19\n" +
+	"\x15RECLOSING_IN_SEQUENCE\x10\x02\x12\x18\n" +
+	"\x14RECLOSING_LOCKED_OUT\x10\x03*V\n" +
 	"\x06Supply\x12\x16\n" +
 	"\x12SUPPLY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSUPPLY_LIVE\x10\x01\x12\x0f\n" +
@@ -2001,54 +2122,56 @@ func file_fenmark_v1_types_proto_rawDescGZIP() []byte {
 	return file_fenmark_v1_types_proto_rawDescData
 }
 
-var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
 var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fenmark_v1_types_proto_goTypes = []any{
 	(Position)(0),                     // 0: fenmark.v1.Position
 	(Mode)(0),                         // 1: fenmark.v1.Mode
 	(Role)(0),                         // 2: fenmark.v1.Role
-	(Supply)(0),                       // 3: fenmark.v1.Supply
-	(Refusal_Code)(0),                 // 4: fenmark.v1.Refusal.Code
-	(NextAction_Kind)(0),              // 5: fenmark.v1.NextAction.Kind
-	(Plan_State)(0),                   // 6: fenmark.v1.Plan.State
-	(Plan_Purpose)(0),                 // 7: fenmark.v1.Plan.Purpose
-	(Step_State)(0),                   // 8: fenmark.v1.Step.State
-	(*Refusal)(nil),                   // 9: fenmark.v1.Refusal
-	(*NextAction)(nil),                // 10: fenmark.v1.NextAction
-	(*SwitchState)(nil),               // 11: fenmark.v1.SwitchState
-	(*Plan)(nil),                      // 12: fenmark.v1.Plan
-	(*FeederCustomers)(nil),           // 13: fenmark.v1.FeederCustomers
-	(*Step)(nil),                      // 14: fenmark.v1.Step
-	(*Tag)(nil),                       // 15: fenmark.v1.Tag
-	(*LateralIncident)(nil),           // 16: fenmark.v1.LateralIncident
-	(*DeadSegment)(nil),               // 17: fenmark.v1.DeadSegment
-	(*ReplicaHealth)(nil),             // 18: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),                // 19: fenmark.v1.HistoryGap
-	(*LateralIncident_Candidate)(nil), // 20: fenmark.v1.LateralIncident.Candidate
+	(Reclosing)(0),                    // 3: fenmark.v1.Reclosing
+	(Supply)(0),                       // 4: fenmark.v1.Supply
+	(Refusal_Code)(0),                 // 5: fenmark.v1.Refusal.Code
+	(NextAction_Kind)(0),              // 6: fenmark.v1.NextAction.Kind
+	(Plan_State)(0),                   // 7: fenmark.v1.Plan.State
+	(Plan_Purpose)(0),                 // 8: fenmark.v1.Plan.Purpose
+	(Step_State)(0),                   // 9: fenmark.v1.Step.State
+	(*Refusal)(nil),                   // 10: fenmark.v1.Refusal
+	(*NextAction)(nil),                // 11: fenmark.v1.NextAction
+	(*SwitchState)(nil),               // 12: fenmark.v1.SwitchState
+	(*Plan)(nil),                      // 13: fenmark.v1.Plan
+	(*FeederCustomers)(nil),           // 14: fenmark.v1.FeederCustomers
+	(*Step)(nil),                      // 15: fenmark.v1.Step
+	(*Tag)(nil),                       // 16: fenmark.v1.Tag
+	(*LateralIncident)(nil),           // 17: fenmark.v1.LateralIncident
+	(*DeadSegment)(nil),               // 18: fenmark.v1.DeadSegment
+	(*ReplicaHealth)(nil),             // 19: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                // 20: fenmark.v1.HistoryGap
+	(*LateralIncident_Candidate)(nil), // 21: fenmark.v1.LateralIncident.Candidate
 }
 var file_fenmark_v1_types_proto_depIdxs = []int32{
-	4,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
-	10, // 1: fenmark.v1.Refusal.next_action:type_name -> fenmark.v1.NextAction
-	5,  // 2: fenmark.v1.NextAction.kind:type_name -> fenmark.v1.NextAction.Kind
+	5,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
+	11, // 1: fenmark.v1.Refusal.next_action:type_name -> fenmark.v1.NextAction
+	6,  // 2: fenmark.v1.NextAction.kind:type_name -> fenmark.v1.NextAction.Kind
 	0,  // 3: fenmark.v1.SwitchState.position:type_name -> fenmark.v1.Position
 	0,  // 4: fenmark.v1.SwitchState.last_known_position:type_name -> fenmark.v1.Position
 	0,  // 5: fenmark.v1.SwitchState.normal_position:type_name -> fenmark.v1.Position
 	0,  // 6: fenmark.v1.SwitchState.commanded_position:type_name -> fenmark.v1.Position
-	6,  // 7: fenmark.v1.Plan.state:type_name -> fenmark.v1.Plan.State
-	7,  // 8: fenmark.v1.Plan.purpose:type_name -> fenmark.v1.Plan.Purpose
-	14, // 9: fenmark.v1.Plan.steps:type_name -> fenmark.v1.Step
-	13, // 10: fenmark.v1.Plan.restores:type_name -> fenmark.v1.FeederCustomers
-	0,  // 11: fenmark.v1.Step.position:type_name -> fenmark.v1.Position
-	8,  // 12: fenmark.v1.Step.state:type_name -> fenmark.v1.Step.State
-	20, // 13: fenmark.v1.LateralIncident.candidates:type_name -> fenmark.v1.LateralIncident.Candidate
-	10, // 14: fenmark.v1.LateralIncident.next_action:type_name -> fenmark.v1.NextAction
-	10, // 15: fenmark.v1.DeadSegment.next_action:type_name -> fenmark.v1.NextAction
-	3,  // 16: fenmark.v1.DeadSegment.supply:type_name -> fenmark.v1.Supply
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 7: fenmark.v1.SwitchState.reclosing:type_name -> fenmark.v1.Reclosing
+	7,  // 8: fenmark.v1.Plan.state:type_name -> fenmark.v1.Plan.State
+	8,  // 9: fenmark.v1.Plan.purpose:type_name -> fenmark.v1.Plan.Purpose
+	15, // 10: fenmark.v1.Plan.steps:type_name -> fenmark.v1.Step
+	14, // 11: fenmark.v1.Plan.restores:type_name -> fenmark.v1.FeederCustomers
+	0,  // 12: fenmark.v1.Step.position:type_name -> fenmark.v1.Position
+	9,  // 13: fenmark.v1.Step.state:type_name -> fenmark.v1.Step.State
+	21, // 14: fenmark.v1.LateralIncident.candidates:type_name -> fenmark.v1.LateralIncident.Candidate
+	11, // 15: fenmark.v1.LateralIncident.next_action:type_name -> fenmark.v1.NextAction
+	11, // 16: fenmark.v1.DeadSegment.next_action:type_name -> fenmark.v1.NextAction
+	4,  // 17: fenmark.v1.DeadSegment.supply:type_name -> fenmark.v1.Supply
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_types_proto_init() }
@@ -2056,13 +2179,14 @@ func file_fenmark_v1_types_proto_init() {
 	if File_fenmark_v1_types_proto != nil {
 		return
 	}
+	file_fenmark_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
 	file_fenmark_v1_types_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_types_proto_rawDesc), len(file_fenmark_v1_types_proto_rawDesc)),
-			NumEnums:      9,
+			NumEnums:      10,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -91,6 +91,9 @@ type Grant struct {
 	Replaces *ForeignVersion `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// The leader can decode a status's MayIsolate and AttachTime.
 	ReportsIsolation bool `protobuf:"varint,10,opt,name=reports_isolation,json=reportsIsolation,proto3" json:"reportsIsolation,omitempty"`
+	// Unless 0, the network recloses. The controller then isolates only once it has learnt of the lockout, or
+	// has been dead for this long, which no reclosing sequence outlasts.
+	MaxSequenceMs uint32 `protobuf:"varint,11,opt,name=max_sequence_ms,json=maxSequenceMs,proto3" json:"maxSequenceMs,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -139,6 +142,13 @@ func (x *Grant) GetReportsIsolation() bool {
 		return x.ReportsIsolation
 	}
 	return false
+}
+
+func (x *Grant) GetMaxSequenceMs() uint32 {
+	if x != nil {
+		return x.MaxSequenceMs
+	}
+	return 0
 }
 
 // ForeignVersion is a grant version that one boot of a controller has reported, and that the leader's log never issued.
@@ -211,6 +221,7 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Version = m.Version
 	r.ReportsIsolation = m.ReportsIsolation
+	r.MaxSequenceMs = m.MaxSequenceMs
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
@@ -367,6 +378,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.MaxSequenceMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxSequenceMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ReportsIsolation {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReportsIsolation)
 		i--
@@ -506,6 +522,7 @@ func (m *Grant) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReportsIsolation)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxSequenceMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -749,6 +766,15 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ReportsIsolation = bool(v)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSequenceMs", wireType)
+			}
+			m.MaxSequenceMs = 0
+			m.MaxSequenceMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -690,6 +690,10 @@ type Switch struct {
 	TripBeforeMs   uint64  `protobuf:"varint,62,opt,name=trip_before_ms,json=tripBeforeMs,proto3" json:"tripBeforeMs,omitempty"`
 	// Present until that controller reports an empty grant, or an operator marks it as disconnected.
 	RemovedController *RemovedController `protobuf:"bytes,170,opt,name=removed_controller,json=removedController,proto3" json:"removedController,omitempty"`
+	// Its reclosing sequence is not known to have ended. While it is open, it may then close by itself.
+	InSequence bool `protobuf:"varint,200,opt,name=in_sequence,json=inSequence,proto3" json:"inSequence,omitempty"`
+	// Present from the first tag that needs its reclosing blocked, until that block has ended.
+	RecloseBlock *RecloseBlock `protobuf:"bytes,201,opt,name=reclose_block,json=recloseBlock,proto3" json:"recloseBlock,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -911,6 +915,67 @@ func (x *Switch) GetTripBeforeMs() uint64 {
 func (x *Switch) GetRemovedController() *RemovedController {
 	if x != nil {
 		return x.RemovedController
+	}
+	return nil
+}
+
+func (x *Switch) GetInSequence() bool {
+	if x != nil {
+		return x.InSequence
+	}
+	return false
+}
+
+func (x *Switch) GetRecloseBlock() *RecloseBlock {
+	if x != nil {
+		return x.RecloseBlock
+	}
+	return nil
+}
+
+// RecloseBlock is the supervisor's block of one switch's reclosing.
+type RecloseBlock struct {
+	unknownFields []byte
+	// The tags that need it. With none, it is being ended.
+	TagIds []uint64 `protobuf:"varint,1,rep,packed,name=tag_ids,json=tagIds,proto3" json:"tagIds,omitempty"`
+	// A command has blocked reclosing, and no later command or status has put that in doubt.
+	Confirmed bool `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Reclosing was not blocked before the supervisor's command, so the supervisor unblocks it again.
+	Owned bool `protobuf:"varint,3,opt,name=owned,proto3" json:"owned,omitempty"`
+	// The unresolved command. A switch has this one or Switch.pending, never both.
+	Pending *Command `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`
+}
+
+func (x *RecloseBlock) Reset() {
+	*x = RecloseBlock{}
+}
+
+func (*RecloseBlock) ProtoMessage() {}
+
+func (x *RecloseBlock) GetTagIds() []uint64 {
+	if x != nil {
+		return x.TagIds
+	}
+	return nil
+}
+
+func (x *RecloseBlock) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *RecloseBlock) GetOwned() bool {
+	if x != nil {
+		return x.Owned
+	}
+	return false
+}
+
+func (x *RecloseBlock) GetPending() *Command {
+	if x != nil {
+		return x.Pending
 	}
 	return nil
 }
@@ -1224,6 +1289,11 @@ type Command struct {
 	// The contacts can move only between these log times.
 	ReleasedMs uint64 `protobuf:"varint,19,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
 	SettledMs  uint64 `protobuf:"varint,20,opt,name=settled_ms,json=settledMs,proto3" json:"settledMs,omitempty"`
+	// By how much its lifetime exceeds the default.
+	LifetimeExtensionMs uint32 `protobuf:"varint,200,opt,name=lifetime_extension_ms,json=lifetimeExtensionMs,proto3" json:"lifetimeExtensionMs,omitempty"`
+	// The command sets the block of reclosing to `blocks`, and moves nothing.
+	WritesBlock bool `protobuf:"varint,201,opt,name=writes_block,json=writesBlock,proto3" json:"writesBlock,omitempty"`
+	Blocks      bool `protobuf:"varint,202,opt,name=blocks,proto3" json:"blocks,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -1335,6 +1405,27 @@ func (x *Command) GetSettledMs() uint64 {
 		return x.SettledMs
 	}
 	return 0
+}
+
+func (x *Command) GetLifetimeExtensionMs() uint32 {
+	if x != nil {
+		return x.LifetimeExtensionMs
+	}
+	return 0
+}
+
+func (x *Command) GetWritesBlock() bool {
+	if x != nil {
+		return x.WritesBlock
+	}
+	return false
+}
+
+func (x *Command) GetBlocks() bool {
+	if x != nil {
+		return x.Blocks
+	}
+	return false
 }
 
 // Finding is the verdict on a segment's outages at the time when some of their events were dropped.
@@ -2469,6 +2560,8 @@ type Tag struct {
 	// The fuses that the holder has attested as visibly open, at the log time attested_ms. A later mark voids that.
 	OpenFuses  []int32 `protobuf:"varint,60,rep,packed,name=open_fuses,json=openFuses,proto3" json:"openFuses,omitempty"`
 	AttestedMs uint64  `protobuf:"varint,61,opt,name=attested_ms,json=attestedMs,proto3" json:"attestedMs,omitempty"`
+	// The tag on the bus is for work on a live line, so an operator's own close may energize it.
+	LiveLine bool `protobuf:"varint,200,opt,name=live_line,json=liveLine,proto3" json:"liveLine,omitempty"`
 }
 
 func (x *Tag) Reset() {
@@ -2545,6 +2638,13 @@ func (x *Tag) GetAttestedMs() uint64 {
 		return x.AttestedMs
 	}
 	return 0
+}
+
+func (x *Tag) GetLiveLine() bool {
+	if x != nil {
+		return x.LiveLine
+	}
+	return false
 }
 
 // FailedTest is a close that failed its line test, or that may have.
@@ -2803,6 +2903,8 @@ type Policy struct {
 	SlowestController *ControllerSense `protobuf:"bytes,102,opt,name=slowest_controller,json=slowestController,proto3" json:"slowestController,omitempty"`
 	// The removed controllers whose switches the model lacks too, until each reports an empty grant.
 	RemovedControllers []*RemovedController `protobuf:"bytes,171,rep,name=removed_controllers,json=removedControllers,proto3" json:"removedControllers,omitempty"`
+	// The log time of the last resume of closing, or 0. Only later losses of sources count as a lost transmission grid.
+	ResumedMs uint64 `protobuf:"varint,200,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumedMs,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -3000,6 +3102,13 @@ func (x *Policy) GetRemovedControllers() []*RemovedController {
 	return nil
 }
 
+func (x *Policy) GetResumedMs() uint64 {
+	if x != nil {
+		return x.ResumedMs
+	}
+	return 0
+}
+
 // Settings holds those of a replica's settings on which safety depends. Its times are in microseconds.
 type Settings struct {
 	unknownFields  []byte
@@ -3010,6 +3119,8 @@ type Settings struct {
 	ColdLoadFactor float64 `protobuf:"fixed64,5,opt,name=cold_load_factor,json=coldLoadFactor,proto3" json:"coldLoadFactor,omitempty"`
 	ColdLoadRampUs uint64  `protobuf:"varint,6,opt,name=cold_load_ramp_us,json=coldLoadRampUs,proto3" json:"coldLoadRampUs,omitempty"`
 	ColdLoadHoldUs uint64  `protobuf:"varint,7,opt,name=cold_load_hold_us,json=coldLoadHoldUs,proto3" json:"coldLoadHoldUs,omitempty"`
+	// By how much the longest command lifetime of any substation exceeds the default.
+	LifetimeExtensionUs uint64 `protobuf:"varint,8,opt,name=lifetime_extension_us,json=lifetimeExtensionUs,proto3" json:"lifetimeExtensionUs,omitempty"`
 }
 
 func (x *Settings) Reset() {
@@ -3063,6 +3174,13 @@ func (x *Settings) GetColdLoadRampUs() uint64 {
 func (x *Settings) GetColdLoadHoldUs() uint64 {
 	if x != nil {
 		return x.ColdLoadHoldUs
+	}
+	return 0
+}
+
+func (x *Settings) GetLifetimeExtensionUs() uint64 {
+	if x != nil {
+		return x.LifetimeExtensionUs
 	}
 	return 0
 }
@@ -3528,10 +3646,12 @@ func (m *Switch) CloneVT() *Switch {
 	r.ExaminedSequence = m.ExaminedSequence
 	r.MayHaveTripped = m.MayHaveTripped
 	r.TripBeforeMs = m.TripBeforeMs
+	r.InSequence = m.InSequence
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
 	r.TripZone = protobuf_go_lite.CloneSlice(m.TripZone)
 	r.RemovedController = protobuf_go_lite.CloneVTValue(m.RemovedController)
+	r.RecloseBlock = protobuf_go_lite.CloneVTValue(m.RecloseBlock)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3539,6 +3659,25 @@ func (m *Switch) CloneVT() *Switch {
 }
 
 func (m *Switch) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RecloseBlock) CloneVT() *RecloseBlock {
+	if m == nil {
+		return (*RecloseBlock)(nil)
+	}
+	r := new(RecloseBlock)
+	r.Confirmed = m.Confirmed
+	r.Owned = m.Owned
+	r.TagIds = protobuf_go_lite.CloneSlice(m.TagIds)
+	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RecloseBlock) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -3664,6 +3803,9 @@ func (m *Command) CloneVT() *Command {
 	r.Dead = m.Dead
 	r.ReleasedMs = m.ReleasedMs
 	r.SettledMs = m.SettledMs
+	r.LifetimeExtensionMs = m.LifetimeExtensionMs
+	r.WritesBlock = m.WritesBlock
+	r.Blocks = m.Blocks
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -4026,6 +4168,7 @@ func (m *Tag) CloneVT() *Tag {
 	r.Version = m.Version
 	r.Confirmed = m.Confirmed
 	r.AttestedMs = m.AttestedMs
+	r.LiveLine = m.LiveLine
 	r.OpenFuses = protobuf_go_lite.CloneSlice(m.OpenFuses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -4145,6 +4288,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.KeyringDigest = m.KeyringDigest
 	r.ManifestDigest = m.ManifestDigest
 	r.ManifestIndex = m.ManifestIndex
+	r.ResumedMs = m.ResumedMs
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
@@ -4176,6 +4320,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.ColdLoadFactor = m.ColdLoadFactor
 	r.ColdLoadRampUs = m.ColdLoadRampUs
 	r.ColdLoadHoldUs = m.ColdLoadHoldUs
+	r.LifetimeExtensionUs = m.LifetimeExtensionUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4694,6 +4839,25 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.RecloseBlock != nil {
+		size, err := m.RecloseBlock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.InSequence {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.InSequence)
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RemovedController != nil {
 		size, err := m.RemovedController.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4905,6 +5069,63 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RecloseBlock) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RecloseBlock) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecloseBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Pending != nil {
+		size, err := m.Pending.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Owned {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Owned)
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Confirmed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Confirmed)
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.TagIds) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.TagIds)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -5257,6 +5478,27 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Blocks {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Blocks)
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.WritesBlock {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WritesBlock)
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LifetimeExtensionMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LifetimeExtensionMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ByOperator {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ByOperator)
@@ -6571,6 +6813,13 @@ func (m *Tag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LiveLine {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.LiveLine)
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AttestedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AttestedMs))
 		i--
@@ -6933,6 +7182,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.ResumedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ResumedMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.RemovedControllers) > 0 {
 		for iNdEx := len(m.RemovedControllers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RemovedControllers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7176,6 +7432,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LifetimeExtensionUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LifetimeExtensionUs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ColdLoadHoldUs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ColdLoadHoldUs))
@@ -7729,6 +7990,28 @@ func (m *Switch) SizeVT() (n int) {
 		l = m.RemovedController.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.InSequence)
+	if m.RecloseBlock != nil {
+		l = m.RecloseBlock.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RecloseBlock) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintPacked(1, m.TagIds)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Confirmed)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Owned)
+	if m.Pending != nil {
+		l = m.Pending.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7838,6 +8121,9 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReleasedMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SettledMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ByOperator)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LifetimeExtensionMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.WritesBlock)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Blocks)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8162,6 +8448,7 @@ func (m *Tag) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Confirmed)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.OpenFuses)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.AttestedMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.LiveLine)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8293,6 +8580,7 @@ func (m *Policy) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ResumedMs)
 	n += protobuf_go_lite.SizeFixed64NonZero(2, m.ConfirmedScale)
 	n += len(m.unknownFields)
 	return n
@@ -8311,6 +8599,7 @@ func (m *Settings) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.ColdLoadFactor)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ColdLoadRampUs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ColdLoadHoldUs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LifetimeExtensionUs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -9288,6 +9577,138 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InSequence", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InSequence = bool(v)
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecloseBlock", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.RecloseBlock == nil {
+				m.RecloseBlock = &RecloseBlock{}
+			}
+			if err := m.RecloseBlock.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RecloseBlock) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RecloseBlock: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RecloseBlock: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.TagIds = append(m.TagIds, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.TagIds) == 0 {
+					m.TagIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.TagIds = append(m.TagIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TagIds", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Confirmed = bool(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owned", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Owned = bool(v)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pending", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Pending == nil {
+				m.Pending = &Command{}
+			}
+			if err := m.Pending.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9977,6 +10398,35 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ByOperator = bool(v)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeExtensionMs", wireType)
+			}
+			m.LifetimeExtensionMs = 0
+			m.LifetimeExtensionMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesBlock", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WritesBlock = bool(v)
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Blocks = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -12033,6 +12483,16 @@ func (m *Tag) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveLine", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LiveLine = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -12898,6 +13358,15 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedMs", wireType)
+			}
+			m.ResumedMs = 0
+			m.ResumedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedScale", wireType)
@@ -13018,6 +13487,15 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ColdLoadHoldUs = 0
 			m.ColdLoadHoldUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeExtensionUs", wireType)
+			}
+			m.LifetimeExtensionUs = 0
+			m.LifetimeExtensionUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
