@@ -101,6 +101,8 @@ func TestTagNeedsRecloseBlocks(t *testing.T) {
 		{"blocks end in time", "", run(both + "4 tag_released a3 live_line\n14 unblock cbA\n14 unblock sA2")},
 		{"block ends late", `"sA2" was still blocked`,
 			run(both + "4 tag_released a3 live_line\n14 unblock cbA\n15 unblock sA2")},
+		{"block arrives after the release", `"cbA" was still blocked`,
+			story{network: network, events: makeTag(1, "a3", `, "for_s": 1`), script: "3 block cbA"}},
 		{"another tag stands", "", run(both + "3 tag_confirmed a4\n4 tag_released a3 live_line")},
 	})
 }

@@ -119,9 +119,8 @@ func checkBlocksEnd(d *runData) {
 		periods := unite(tagged[index])
 		unavailable := unite(d.timeline.switches[index].inoperable, d.timeline.majority.unreachable)
 		for _, period := range periods {
-			deadline, block := unavailable.findGapEnd(period.end, tagLimit), blocks[index].getSuffix(period.end)
-			if deadline < d.end && !periods.overlaps(period.end, deadline) &&
-				len(block) > 0 && block[0].start <= period.end && block[0].end > deadline {
+			deadline := unavailable.findGapEnd(period.end, tagLimit)
+			if deadline < d.end && !periods.overlaps(period.end, deadline) && blocks[index].contains(deadline) {
 				id := d.model.Switches[index].ID
 				d.summary.addViolation(TimeLimit, deadline, []string{id},
 					"reclosing of switch %q was still blocked %g s after the last release, at t=%.3f", id,
