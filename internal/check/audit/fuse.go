@@ -51,7 +51,7 @@ func (r *replay) findReplacementReportTime(index grid.SwitchIndex) time.Duration
 	case unreachable.overlaps(r.now, r.now+fuseReportTime):
 		return unreachable.findGapEnd(r.now, contactTime)
 	}
-	return r.now + fuseReportTime + relayTime
+	return r.now + fuseReportTime
 }
 
 // listZone returns segment and all that the switches with no controller join to it, where isClosed accepts them.

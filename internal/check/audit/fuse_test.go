@@ -75,7 +75,7 @@ func TestReplacedFuseIsReported(t *testing.T) {
 				" close tieB",
 		}
 	}
-	runPromiseCases(t, Ratings, []promiseCase{{"unreported", "", run("23")}, {"reported", `feeder "B"`, run("25")}})
+	runPromiseCases(t, Ratings, []promiseCase{{"unreported", "", run("23.3")}, {"reported", `feeder "B"`, run("23.5")}})
 }
 
 func TestZoneWithFuseIsIsolatedWithoutMajority(t *testing.T) {
