@@ -199,7 +199,8 @@ func (r *replay) findTagHazard(a attempt, segments []grid.SegmentIndex, v *varia
 		verb, id)
 }
 
-// checkSeparationFromLostSource checks the confirmation of a tag that was requested after its segment lost its source.
+// checkSeparationFromLostSource checks the confirmation of a tag on a segment that has lost its source. A tag that
+// was requested before the loss is exempt until the source's breakers have had contactTime to report it.
 func (r *replay) checkSeparationFromLostSource(g *tag) {
 	if g.isLiveLine || r.segments[g.segment].live || r.isSourceSegment(g.segment) {
 		return
@@ -210,7 +211,10 @@ func (r *replay) checkSeparationFromLostSource(g *tag) {
 			return nil
 		}
 		source := &r.model.Sources[index]
-		if o := r.segments[source.Segment].outage; o == nil || o.start > g.start {
+		o := r.segments[source.Segment].outage
+		if o == nil || o.start > g.start && slices.ContainsFunc(source.Feeders, func(feeder grid.FeederIndex) bool {
+			return r.now <= r.timeline.findContactEnd(r.model.Feeders[feeder].Breaker, o.start)
+		}) {
 			return nil
 		}
 		return newHazard([]string{g.bus, source.ID},

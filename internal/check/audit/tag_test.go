@@ -130,6 +130,7 @@ func TestTagOnLostSourceNeedsOpenSwitch(t *testing.T) {
 		{"still joined", "no open switch", run(11, "", "12 tag_confirmed b1")},
 		{"separated", "", run(11, "", "11.5 open cbB\n12 tag_confirmed b1")},
 		{"from before the loss", "", run(9.9, "", "10.1 tag_confirmed b1")},
+		{"confirmed after the loss was reported", "no open switch", run(9.9, "", "15.1 tag_confirmed b1")},
 		{"live_line", "", run(11, `, "kind": "live_line"`, "12 tag_confirmed b1 live_line")},
 	})
 }
