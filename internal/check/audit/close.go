@@ -35,6 +35,8 @@ func (r *replay) handleClose(
 	r.noteConnectedFaults(index, record, energized)
 	if len(energized) > 0 {
 		r.handleEnergization(r.addEpisode(record, index, target))
+	} else if record.Cause == trace.CauseCommand && !isDeadClose && r.countLiveSides(index) == 0 {
+		r.checkBlocksAfterClose(record, r.listJoinedSegments(index))
 	}
 	r.releaseSwitch(index)
 	return energized

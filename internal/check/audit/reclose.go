@@ -19,9 +19,7 @@ func (r *replay) noteConnectedFaults(index grid.SwitchIndex, record *trace.Recor
 		return
 	}
 	if r.countLiveSides(index) == 0 {
-		for _, side := range r.model.Switches[index].Segments {
-			energized = append(energized, r.collectComponent(side, &variant{})...)
-		}
+		energized = r.listJoinedSegments(index)
 	}
 	r.switches[index].connectedFaults = r.listPresentFaults(energized)
 }

@@ -57,9 +57,9 @@ func (r *replay) checkRecloseBlock(g *tag, index grid.SwitchIndex, occasion stri
 	})
 }
 
-// checkBlocksAfterClose checks the devices that a commanded close has put between a source and the tags on energized.
-func (r *replay) checkBlocksAfterClose(record *trace.Record, energized []grid.SegmentIndex) {
-	for _, g := range r.listConfirmedTags(energized, &variant{}) {
+// checkBlocksAfterClose checks the devices that a commanded close has put between a source and the tags on joined.
+func (r *replay) checkBlocksAfterClose(record *trace.Record, joined []grid.SegmentIndex) {
+	for _, g := range r.listConfirmedTags(joined, &variant{}) {
 		r.checkRecloseBlocks(g, fmt.Sprintf("the close of switch %q", record.Switch))
 	}
 }
@@ -69,10 +69,7 @@ func (r *replay) handleRecloseBlock(record *trace.Record) {
 	if r.switches[index].isRecloseBlocked = record.Blocked; record.Blocked {
 		return
 	}
-	sides := r.model.Switches[index].Segments
-	joined := append(r.collectComponent(sides[grid.From], &variant{}),
-		r.collectComponent(sides[grid.To], &variant{})...)
-	for _, g := range r.listConfirmedTags(joined, &variant{}) {
+	for _, g := range r.listConfirmedTags(r.listJoinedSegments(index), &variant{}) {
 		r.checkRecloseBlock(g, index, "its block ended")
 	}
 }

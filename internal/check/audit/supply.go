@@ -49,6 +49,12 @@ func (r *replay) collectComponent(start grid.SegmentIndex, v *variant) []grid.Se
 	return r.collectSegments(start, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool { return r.isClosedIn(v, index) })
 }
 
+// listJoinedSegments returns the components of both sides of a switch. If it is closed, each segment appears twice.
+func (r *replay) listJoinedSegments(index grid.SwitchIndex) []grid.SegmentIndex {
+	sides := r.model.Switches[index].Segments
+	return append(r.collectComponent(sides[grid.From], &variant{}), r.collectComponent(sides[grid.To], &variant{})...)
+}
+
 // findSupplyIn returns the source and the feeder that supply segment in the state v. Either may be None.
 func (r *replay) findSupplyIn(v *variant, segment grid.SegmentIndex) (grid.SourceIndex, grid.FeederIndex) {
 	if len(v.positions) == 0 || r.isSourceSegment(segment) {

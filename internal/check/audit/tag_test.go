@@ -107,6 +107,19 @@ func TestTagNeedsRecloseBlocks(t *testing.T) {
 	})
 }
 
+func TestCloseThatLostItsSupplyNeedsRecloseBlocks(t *testing.T) {
+	network := slices.Concat(equip("tieB", `"interlock": "start", "line_test": false`),
+		equip("cbB", `"reclose_s": [15]`))
+	run := func(script string) story {
+		return story{network: network, script: "1 open sA3\n9.9 fault b1\n10 trip cbB\n10.2 close tieB\n20 end\n" + script}
+	}
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"no tag", "", run("")},
+		{"not blocked", `"cbB" could reclose`, run("2 tag_confirmed a4")},
+		{"blocked", "", run("2 tag_confirmed a4 live_line\n3 block cbB\n10 lockout cbB")},
+	})
+}
+
 func TestTagLimitGrowsWithNewEquipment(t *testing.T) {
 	run := func(network []string, script string) story {
 		return story{network: network, events: makeTag(20, "a4", ""), script: "1 block cbA\n" + script}
