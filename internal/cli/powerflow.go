@@ -16,12 +16,23 @@ func init() {
 type powerflowCommand struct {
 	Network string `required:"" placeholder:"FILE" help:"Network file."`
 	JSON    bool   `help:"Print one JSON object."`
+	Detail  bool   `help:"With --json, add each bus's voltages and each line's and switch's currents, by phase."`
 }
 
 func (c *powerflowCommand) Run(_ context.Context, console *Console) error {
+	if c.Detail && !c.JSON {
+		return usageError("--detail requires --json")
+	}
 	model, err := grid.Load(c.Network)
 	if err != nil {
 		return err
+	}
+	if c.Detail {
+		detail, err := powerflow.DetailNormalState(model)
+		if err != nil {
+			return input.Errorf(c.Network, "%v", err)
+		}
+		return console.printJSON(detail)
 	}
 	summary, err := powerflow.SummarizeNormalState(model)
 	if err != nil {

@@ -57,6 +57,9 @@ func buildModel(n *Network, problems *input.Error) (*Model, error) {
 	if !b.unresolved {
 		b.buildTopology()
 	}
+	if problems.Err() == nil && n.hasPhaseFields() {
+		b.buildPhases(n)
+	}
 	if err := problems.Err(); err != nil {
 		return nil, err
 	}
@@ -125,6 +128,9 @@ func (b *builder) addBuses(records []BusRecord) {
 		registerID(b, m.BusByID, e)
 		if (r.X == nil) != (r.Y == nil) {
 			b.problems.Addf("%v: x and y must be given together", e)
+		}
+		if len(r.Loads) > 0 {
+			b.sumLoads(e, &r)
 		}
 		b.checkNonNegative(e, "customers", float64(r.Customers))
 		m.Buses[index] = Bus{

@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"strings"
@@ -51,6 +52,7 @@ func Compare(before, after *Model) []Difference {
 
 // appendDifferences compares records whose first field is their id.
 func appendDifferences[Record any](differences []Difference, element string, before, after []Record) []Difference {
+	fields := reflect.VisibleFields(reflect.TypeFor[Record]())
 	unmatched := make(map[string]reflect.Value, len(before))
 	for i := range before {
 		record := reflect.ValueOf(&before[i]).Elem()
@@ -65,9 +67,10 @@ func appendDifferences[Record any](differences []Difference, element string, bef
 			continue
 		}
 		delete(unmatched, id)
-		for field := range record.NumField() {
-			if from, to := reflect.Indirect(earlier.Field(field)), reflect.Indirect(record.Field(field)); !isEqual(from, to) {
-				name, _, _ := strings.Cut(record.Type().Field(field).Tag.Get("json"), ",")
+		for _, field := range fields {
+			from, to := reflect.Indirect(earlier.FieldByIndex(field.Index)), reflect.Indirect(record.FieldByIndex(field.Index))
+			if !field.Anonymous && !isEqual(from, to) {
+				name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 				differences = append(differences, Difference{Changed, element, id, name, formatField(name, from), formatField(name, to)})
 			}
 		}
@@ -93,6 +96,9 @@ func formatField(name string, value reflect.Value) string {
 		return "default"
 	case (strings.HasPrefix(name, "rating_") || name == "battery_s") && value.IsZero():
 		return "unlimited"
+	case name == "loads" || name == "regulators":
+		text, _ := json.Marshal(value.Interface()) // valid records hold only finite numbers
+		return string(text)
 	}
 	return fmt.Sprint(value)
 }

@@ -1,6 +1,7 @@
 package grid_test
 
 import (
+	"reflect"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -19,7 +20,7 @@ func TestNegativeGenerationIsLoad(t *testing.T) {
 		t.Errorf("the bus is %+v, expected 3500 kW and 100 kvar of load, and no generation", bus)
 	}
 	// The digest in stored logs is that of this encoding.
-	if encoded := model.Network().Buses[1]; encoded != listed {
+	if encoded := model.Network().Buses[1]; !reflect.DeepEqual(encoded, listed) {
 		t.Errorf("the bus is encoded as %+v, expected %+v", encoded, listed)
 	}
 }

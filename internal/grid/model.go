@@ -65,6 +65,8 @@ type Model struct {
 	Sources      []Source
 	Feeders      []Feeder
 	Substations  []Substation
+	// Phases is nil for a balanced network: one with no phase field.
+	Phases *PhaseModel
 
 	BusByID        map[string]BusIndex
 	SwitchByID     map[string]SwitchIndex

@@ -41,6 +41,7 @@ type SourceRecord struct {
 	ROhm       float64 `json:"r_ohm,omitzero"`
 	XOhm       float64 `json:"x_ohm,omitzero"`
 	NoLoadKW   float64 `json:"no_load_kw,omitzero"`
+	SourcePhaseFields
 }
 
 // FeederRecord is one element of `feeders`.
@@ -61,6 +62,7 @@ type BusRecord struct {
 	Priority  *float64 `json:"priority,omitzero"`
 	X         *float64 `json:"x,omitzero"`
 	Y         *float64 `json:"y,omitzero"`
+	BusPhaseFields
 }
 
 // LineRecord is one element of `lines`.
@@ -73,6 +75,7 @@ type LineRecord struct {
 	BMicroS float64 `json:"b_us,omitzero"`
 	Ratio   float64 `json:"ratio,omitzero" input:"positive"`
 	RatingA float64 `json:"rating_a,omitzero" input:"positive"`
+	LinePhaseFields
 }
 
 // SwitchRecord is one element of `switches`.
@@ -94,6 +97,7 @@ type SwitchRecord struct {
 	Indicator  string    `json:"indicator,omitzero"`
 	Interlock  string    `json:"interlock,omitzero"`
 	BatteryS   float64   `json:"battery_s,omitzero" input:"positive"`
+	Conductors
 }
 
 var kindNames = []string{Sectionalizer: "sectionalizer", Recloser: "recloser", Breaker: "breaker", Fuse: "fuse"}
@@ -182,6 +186,9 @@ func (m *Model) Network() *Network {
 		}
 		s.encodeInto(&record)
 		n.Switches = append(n.Switches, record)
+	}
+	if m.Phases != nil {
+		m.Phases.encodeInto(n)
 	}
 	return n
 }

@@ -10,25 +10,24 @@ import (
 // field describes one struct field, from its `json` and `input` tags.
 type field struct {
 	name     string
-	index    int
+	index    []int
 	required bool
 	positive bool
 }
 
-// fieldTable lists the fields of a struct type.
+// fieldTable lists the fields of a struct type, with those of its embedded structs.
 type fieldTable []field
 
 func buildFieldTable(structType reflect.Type) fieldTable {
 	var table fieldTable
-	for index := range structType.NumField() {
-		member := structType.Field(index)
+	for _, member := range reflect.VisibleFields(structType) {
 		tag := member.Tag
 		name, _, _ := strings.Cut(tag.Get("json"), ",")
-		if name == "-" || !member.IsExported() {
+		if name == "-" || !member.IsExported() || member.Anonymous {
 			continue
 		}
 		rules := strings.Split(tag.Get("input"), ",")
-		table = append(table, field{cmp.Or(name, member.Name), index, slices.Contains(rules, "required"), slices.Contains(rules, "positive")})
+		table = append(table, field{cmp.Or(name, member.Name), member.Index, slices.Contains(rules, "required"), slices.Contains(rules, "positive")})
 	}
 	return table
 }

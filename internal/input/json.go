@@ -223,7 +223,7 @@ func (d *decoder) decodeObject(target reflect.Value) error {
 		if d.tokens.PeekKind() != 'n' {
 			present |= 1 << index
 		}
-		return d.decodeChild(pathStep{name: f.name}, target.Field(f.index), f.positive)
+		return d.decodeChild(pathStep{name: f.name}, target.FieldByIndex(f.index), f.positive)
 	})
 	for index, f := range table {
 		if err == nil && f.required && present&(1<<index) == 0 {

@@ -1,9 +1,10 @@
-// Package powerflow solves the balanced load flow of a radial island with
-// constant-power loads, by backward/forward sweep.
+// Package powerflow solves the load flow of a radial island with constant-power
+// loads, by backward/forward sweep. It solves each phase if the model has phases.
 package powerflow
 
 import (
 	"errors"
+	"fmt"
 	"math"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -15,6 +16,18 @@ var (
 	// ErrDiverged means that the load is beyond the point of voltage collapse.
 	ErrDiverged = errors.New("load flow did not converge")
 )
+
+// MissingPhaseError means that the closed switches supply a bus on fewer phases than it has.
+type MissingPhaseError struct {
+	Bus    grid.BusIndex
+	Feeder grid.FeederIndex
+	busID  string
+}
+
+// Error implements error.
+func (e *MissingPhaseError) Error() string {
+	return fmt.Sprintf("bus %q is not supplied on all its phases", e.busID)
+}
 
 // State is what changes between load flows on one model.
 type State interface {
@@ -37,10 +50,13 @@ func (s NormalState) IsClosed(index grid.SwitchIndex) bool {
 // LoadScale implements State.
 func (s NormalState) LoadScale(grid.SegmentIndex) float64 { return s.Scale }
 
-// Options select what a load flow counts. The zero value is gross load.
+// Options select what a load flow counts. The zero value is what the limits apply to:
+// gross load, and the worst values over the taps that the regulators could have.
 type Options struct {
 	// NetGeneration subtracts each bus's generation, which is never scaled.
 	NetGeneration bool
+	// ExpectedTaps selects one solution, in which each regulator keeps its listed tap unless that leaves its band.
+	ExpectedTaps bool
 }
 
 // Node is one supplied bus, with the line or switch that supplies it.
@@ -52,13 +68,14 @@ type Node struct {
 	Line   grid.LineIndex
 	Switch grid.SwitchIndex
 	// Feeder supplies the bus now; it is None for the source's bus.
-	Feeder    grid.FeederIndex
-	VoltagePU float64
-	// Amps is the current in Line (at the end where it is higher), Switch or the source.
+	Feeder grid.FeederIndex
+	// VoltagePU is the lowest voltage of a phase, and MaxVoltagePU the highest.
+	VoltagePU, MaxVoltagePU float64
+	// Amps is the highest current of a phase in Line (at the end where it is higher), Switch or the source.
 	Amps float64
 }
 
-// FeederLoad is the apparent power through one closed feeder breaker.
+// FeederLoad is the apparent power through one closed feeder breaker: three times that of its worst phase.
 type FeederLoad struct {
 	Feeder grid.FeederIndex
 	KVA    float64
@@ -69,13 +86,17 @@ type Result struct {
 	// Nodes starts with the source's bus, and lists parents before children.
 	Nodes   []Node
 	Feeders []FeederLoad
-	// SourceKVA is measured behind the source impedance, so it includes every loss.
+	// Phases is parallel to Nodes if the model has phases. It is meaningful with Options.ExpectedTaps.
+	Phases []PhaseValues
+	// SourceKVA is three times the worst phase's, behind the source impedance, so it includes every loss.
 	SourceKVA float64
 	// LossKW covers the lines, the source impedance and the no-load loss.
 	LossKW       float64
 	MinVoltagePU float64
 	// MinVoltageBus is the lowest index among the buses at MinVoltagePU.
 	MinVoltageBus grid.BusIndex
+	// SweepCount measures the work of a per-phase load flow.
+	SweepCount int
 
 	// nodeOfBus is a sparse set: an entry is valid only if its node names the bus.
 	nodeOfBus []int32
@@ -88,6 +109,22 @@ func (r *Result) FindNode(bus grid.BusIndex) *Node {
 		return &r.Nodes[index]
 	}
 	return nil
+}
+
+// GetPhaseValues returns the magnitudes of Nodes[index], which are equal in a balanced model.
+func (r *Result) GetPhaseValues(index int) PhaseValues {
+	if r.model.Phases != nil {
+		return r.Phases[index]
+	}
+	voltagePU, amps := r.Nodes[index].VoltagePU, r.Nodes[index].Amps
+	return PhaseValues{[...]float64{voltagePU, voltagePU, voltagePU}, [...]float64{amps, amps, amps}}
+}
+
+// recordVoltage includes node in MinVoltagePU.
+func (r *Result) recordVoltage(node *Node) {
+	if node.VoltagePU < r.MinVoltagePU || node.VoltagePU == r.MinVoltagePU && node.Bus < r.MinVoltageBus {
+		r.MinVoltagePU, r.MinVoltageBus = node.VoltagePU, node.Bus
+	}
 }
 
 // IsIdle reports that the source supplies nothing, as a standby transformer does: no other bus, and no load on its own.
@@ -111,6 +148,9 @@ type Solver struct {
 	model   *grid.Model
 	result  Result
 	phasors []phasor // parallel to result.Nodes
+	// phaseNodes is parallel to result.Nodes if the model has phases.
+	phaseNodes   []phaseNode
+	transformers []transformer
 }
 
 // NewSolver returns a solver for model.
@@ -123,6 +163,12 @@ func NewSolver(model *grid.Model) *Solver {
 func (s *Solver) Solve(source grid.SourceIndex, state State, options Options) (*Result, error) {
 	if err := s.traceIsland(source, state, options); err != nil {
 		return nil, err
+	}
+	if s.model.Phases != nil {
+		if err := s.solvePhases(source, options); err != nil {
+			return nil, err
+		}
+		return &s.result, nil
 	}
 	if err := s.iterateSweeps(s.model.Sources[source].VoltagePU); err != nil {
 		return nil, err
@@ -146,9 +192,8 @@ func (s *Solver) fillResult(source *grid.Source) {
 		}
 		current := math.Sqrt(currentSquared)
 		node.VoltagePU, node.Amps = math.Sqrt(squareMagnitude(p.voltage))*p.busRatio, current*baseAmps/p.branchRatio
-		if node.VoltagePU < r.MinVoltagePU || node.VoltagePU == r.MinVoltagePU && node.Bus < r.MinVoltageBus {
-			r.MinVoltagePU, r.MinVoltageBus = node.VoltagePU, node.Bus
-		}
+		node.MaxVoltagePU = node.VoltagePU
+		r.recordVoltage(node)
 		if index == 0 {
 			r.SourceKVA = source.VoltagePU * current
 		} else if node.Parent == 0 {

@@ -63,6 +63,9 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 		peak.lowestScale = scales[len(scales)-1]
 	}
 	c.exceptions, c.possibleHighVoltage = c.exceptions[:0], Violation{}
+	if c.phases != nil {
+		c.phases.isNearMaxVoltage = false
+	}
 	result := c.assessLevel(s, in, feeder, peak, isCoarse)
 	if result.Violation.Kind != 0 {
 		return result
@@ -88,7 +91,8 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 		}
 	}
 	needsLowestScale := len(scales) > 1 && scales[0] < peakScale && (c.flow.hasSupport || len(c.exceptions) > 0)
-	if needsLowestScale && isWithinLimits(scales[0]) && len(c.exceptions) > 0 {
+	if needsLowestScale && isWithinLimits(scales[0]) &&
+		(len(c.exceptions) > 0 || c.phases != nil && c.phases.isNearMaxVoltage) {
 		indexes := c.selectLevels(scales)
 		if len(indexes) > maxLevelCount {
 			result.Violation = c.exceptions[0].violation

@@ -7,13 +7,14 @@
 // open could remove. A quantity that breaks its limit in the normal state is held
 // to its normal-state value instead, cold load aside. The check covers the whole
 // range of the forecast, with any part of each segment's cold load. Only the maximum
-// voltage is checked under fewer opens: those of State.MayBeOpen.
+// voltage is checked under fewer opens: those of State.MayBeOpen. So is every limit of a model with phases.
 package limits
 
 import (
 	"math"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
 )
 
 // State gives switch positions and load levels.
@@ -105,11 +106,17 @@ type Checker struct {
 	voltageCases       voltageCases
 	// possibleHighVoltage is a voltage above the maximum that some opens could cause in the current check, or zero.
 	possibleHighVoltage Violation
+	// phases is nil for a balanced model.
+	phases *phaseFlow
 }
 
 // NewChecker returns a Checker for model.
 func NewChecker(model *grid.Model) *Checker {
-	return &Checker{model: model, normal: map[normalKey]*normalExcesses{}}
+	c := &Checker{model: model, normal: map[normalKey]*normalExcesses{}}
+	if model.Phases != nil {
+		c.phases = &phaseFlow{model: model, solver: powerflow.NewSolver(model)}
+	}
+	return c
 }
 
 // Check returns the first limit that s breaks among those that feeder's load
@@ -142,6 +149,9 @@ func (c *Checker) HasSharedLimits(source grid.SourceIndex) bool {
 func (c *Checker) ListViolations(s State, feeder grid.FeederIndex) (violations []Violation) {
 	in, f := c.getScope(feeder), &c.flow
 	f.buildTree(c.model, s.IsClosed, s.LoadScale, in)
+	if c.phases != nil {
+		return c.listPhaseViolations(s, feeder)
+	}
 	if !f.solve(false) || f.hasCollapsed(feeder) {
 		return []Violation{c.describeDivergence(feeder)}
 	}
@@ -162,12 +172,13 @@ func (c *Checker) AssessIsland(s State, feeder grid.FeederIndex, peakScale float
 }
 
 // IsCoupled reports whether one feeder's load changes the voltage of the source's other feeders.
+// It is always true in a model with phases, whose feeders' demands do not add up.
 func (c *Checker) IsCoupled(index grid.SourceIndex) bool {
 	return isCoupled(c.model, &c.model.Sources[index])
 }
 
 func isCoupled(model *grid.Model, source *grid.Source) bool {
-	return source.ROhm != 0 || source.XOhm != 0 || len(model.Segments[source.Segment].Buses) > 1
+	return model.Phases != nil || source.ROhm != 0 || source.XOhm != 0 || len(model.Segments[source.Segment].Buses) > 1
 }
 
 // AssessFeeder is AssessIsland for one feeder of a source that is not coupled,
@@ -218,7 +229,7 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 	f.widenLoads(level.lowestScale)
 	c.variantCount, c.cases.totalWork = 0, 0
 	defer func() {
-		result.Work = f.work + c.cases.totalWork
+		result.Work += f.work + c.cases.totalWork
 		for i := range c.variantCount {
 			result.Work += c.variants[i].work
 		}
@@ -227,6 +238,9 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 		if loop.feeders[0] == feeder || loop.feeders[1] == feeder {
 			return Assessment{Violation: c.describeExcess(measurement{element: element{Loop, int32(loop.index)}})}
 		}
+	}
+	if c.phases != nil {
+		return c.assessPhases(s, feeder, level)
 	}
 	// The rating of a source that is not coupled has more cases than the limits of one feeder, and so its own result.
 	var ofFeeder, ofSource struct{ isEnumerated, isWithinLimits bool }
@@ -297,7 +311,7 @@ func (c *Checker) collectExcesses(in scope, feeder grid.FeederIndex) (margin flo
 // solution. Above 0.85 pu each sweep divides the error by more than three.
 func (c *Checker) isDecided(margin, scale float64) bool {
 	// The voltage's margin is relative to the permitted drop.
-	if c.model.MinVoltagePU < 0.85 || math.Abs(margin)*c.flow.getPermittedDrop() < coarsePrecision/2 {
+	if c.model.MinVoltagePU < 0.85 || math.Abs(margin)*getPermittedDrop(c.model, c.flow.source) < coarsePrecision/2 {
 		return false
 	}
 	for _, m := range c.excesses {

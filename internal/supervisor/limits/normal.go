@@ -30,6 +30,10 @@ func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *nor
 	if len(c.normal) >= maxCachedScaleCount*len(c.model.Sources) {
 		clear(c.normal)
 	}
+	if c.phases != nil {
+		c.normal[normalKey{source, scale}] = c.solveNormalPhases(source, scale)
+		return c.normal[normalKey{source, scale}]
+	}
 	collectValues := func(worstCase bool) map[element]float64 {
 		f := &c.normalFlow
 		f.buildTree(c.model, c.isNormallyClosed, newConstantScale(scale), scope{source: source, feeder: grid.None})

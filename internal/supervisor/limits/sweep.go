@@ -192,8 +192,8 @@ func (f *flow) getSourceKVA() float64 {
 }
 
 // getPermittedDrop returns the voltage drop, in pu, to which the voltage's margin is relative.
-func (f *flow) getPermittedDrop() float64 {
-	return min(max(f.source.VoltagePU-f.model.MinVoltagePU, 0.01), 0.25)
+func getPermittedDrop(model *grid.Model, source *grid.Source) float64 {
+	return min(max(source.VoltagePU-model.MinVoltagePU, 0.01), 0.25)
 }
 
 // isFeederHead reports whether the node is the first bus behind a feeder breaker.
@@ -259,6 +259,6 @@ func (f *flow) findExcesses(excesses []measurement, feeder grid.FeederIndex) ([]
 			}
 		}
 	}
-	voltageMargin := (lowest - minimum) / f.getPermittedDrop()
+	voltageMargin := (lowest - minimum) / getPermittedDrop(f.model, f.source)
 	return excesses, min(margin, 1-math.Sqrt(loading2), voltageMargin)
 }

@@ -55,7 +55,7 @@ type flow struct {
 	collapsed []grid.FeederIndex
 
 	worstCase      bool
-	hasSupport     bool         // some load is negative, or some line has charging
+	hasSupport     bool         // some load is negative, some line has charging, or the model has phases
 	isWidened      bool         // some segment has a range of scales
 	terms          []dropTerm   // the buffer of boundVoltage
 	projections    []projection // the buffer of boundProjection
@@ -73,7 +73,7 @@ type flow struct {
 func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool, getScale func(grid.SegmentIndex) float64, in scope) {
 	source := &model.Sources[in.source]
 	f.model, f.source = model, source
-	f.nodes, f.loops, f.collapsed, f.hasSupport, f.isWidened = f.nodes[:0], f.loops[:0], f.collapsed[:0], false, false
+	f.nodes, f.loops, f.collapsed, f.hasSupport, f.isWidened = f.nodes[:0], f.loops[:0], f.collapsed[:0], model.Phases != nil, false
 	f.resizeReached(64)
 	root := f.appendNode(grid.None, source.Bus, source.Segment, grid.None, element{SourceRating, int32(in.source)}, source.RatingKVA)
 	root.r, root.x = source.ROhm, source.XOhm

@@ -14,7 +14,7 @@ func chooseSizeFactors(model *grid.Model) (perKW, perKVAR float64) {
 	switch {
 	case slices.ContainsFunc(model.Segments, func(s grid.Segment) bool { return s.KW < 0 }):
 		return 0, 0
-	case slices.ContainsFunc(model.Segments, func(s grid.Segment) bool { return s.KVAR < 0 }),
+	case model.Phases != nil, slices.ContainsFunc(model.Segments, func(s grid.Segment) bool { return s.KVAR < 0 }),
 		slices.ContainsFunc(model.Lines, func(l grid.Line) bool { return l.BMicroS != 0 }):
 		return 1000, 0
 	}

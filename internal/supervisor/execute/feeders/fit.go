@@ -70,11 +70,11 @@ func (v singleFeederView) IsClosed(sw grid.SwitchIndex) bool {
 func (v presentView) solveFeeder(feeder grid.FeederIndex) *powerflow.Result {
 	source := v.Model.Feeders[feeder].Source
 	if v.Limits.IsCoupled(source) {
-		if result, err := v.Solver.Solve(source, v, powerflow.Options{}); err == nil {
+		if result, err := v.Solver.Solve(source, v, powerflow.Options{ExpectedTaps: true}); err == nil {
 			return result
 		}
 	}
-	result, _ := v.Solver.Solve(source, singleFeederView{v, feeder}, powerflow.Options{})
+	result, _ := v.Solver.Solve(source, singleFeederView{v, feeder}, powerflow.Options{ExpectedTaps: true})
 	return result
 }
 
