@@ -189,7 +189,7 @@ func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rej
 	c := loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true, interruption: interrupted}
 	c.picked, c.lookahead = picked, s.lookahead
 	// Most paths fail on their own feeder. With no source impedance, its siblings then need not be solved or watched.
-	if !s.hasImpedance(source) {
+	if !s.model.HasSourceImpedance(source) {
 		alone := c
 		alone.onlyFeeder = &s.feeder
 		if rejected := s.checkLoadCase(source, alone); rejected != nil {

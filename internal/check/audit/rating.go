@@ -34,6 +34,8 @@ const (
 	kindBusMaximum
 	// kindCollapse stands for a source whose load flow has no solution.
 	kindCollapse
+	// kindMissingPhase is a bus that its supply reaches on fewer phases than it has.
+	kindMissingPhase
 )
 
 // element is one limited quantity.
@@ -67,6 +69,9 @@ func (r *replay) describeLoading(l loading) (id, text string) {
 	case kindCollapse:
 		id = m.Sources[l.index].ID
 		return id, fmt.Sprintf("source %q beyond voltage collapse", id)
+	case kindMissingPhase:
+		id = m.Buses[l.index].ID
+		return id, fmt.Sprintf("bus %q without one of its phases", id)
 	case kindBus:
 		id = m.Buses[l.index].ID
 		return id, fmt.Sprintf("bus %q at %.4f pu, against a minimum of %.4f pu", id, l.value, l.limit)
@@ -85,10 +90,6 @@ func (r *replay) describeLoading(l loading) (id, text string) {
 	return id, fmt.Sprintf("%s %q at %.1f %s, against a limit of %.1f %s", noun, id, l.value, unit, l.limit, unit)
 }
 
-func (d *runData) hasImpedance(source grid.SourceIndex) bool {
-	return d.model.Sources[source].ROhm != 0 || d.model.Sources[source].XOhm != 0
-}
-
 // solveLoadings returns the loadings that keep accepts, among those that load
 // on feeder affects (or all of the source's, if feeder is None). It returns
 // powerflow.ErrLoop for an island that is not radial.
@@ -105,10 +106,14 @@ func (r *replay) solveLoadings(source grid.SourceIndex, feeder grid.FeederIndex,
 		add(kindCollapse, int32(source), math.Inf(1), 0, source)
 		return kept, nil
 	}
+	if missing, isMissing := errors.AsType[*powerflow.MissingPhaseError](err); isMissing {
+		add(kindMissingPhase, int32(missing.Bus), math.Inf(1), 0, source)
+		return kept, nil
+	}
 	if err != nil {
 		return nil, err
 	}
-	includesAll := feeder == grid.None || r.hasImpedance(source)
+	includesAll := feeder == grid.None || m.HasSourceImpedance(source)
 	for _, load := range result.Feeders {
 		if includesAll || load.Feeder == feeder {
 			add(kindFeeder, int32(load.Feeder), load.KVA, m.Feeders[load.Feeder].RatingKVA, source)
@@ -131,7 +136,7 @@ func (r *replay) solveLoadings(source grid.SourceIndex, feeder grid.FeederIndex,
 			add(kindSwitch, int32(node.Switch), node.Amps, m.Switches[node.Switch].RatingA, normalSource)
 		}
 		add(kindBus, int32(node.Bus), node.VoltagePU, m.MinVoltagePU, normalSource)
-		add(kindBusMaximum, int32(node.Bus), node.VoltagePU, m.MaxVoltagePU, normalSource)
+		add(kindBusMaximum, int32(node.Bus), node.MaxVoltagePU, m.MaxVoltagePU, normalSource)
 	}
 	return kept, nil
 }
@@ -314,9 +319,10 @@ func canApproachMaxVoltage(model *grid.Model) bool {
 	return highestPU > model.MaxVoltagePU-restorationMargin.voltagePU
 }
 
-// canReverseFlow reports charging or negative load, with which less load can mean more current.
+// canReverseFlow reports charging, negative load or coupled phases, with which less load can mean more current.
 func canReverseFlow(model *grid.Model) bool {
-	return slices.ContainsFunc(model.Lines, func(line grid.Line) bool { return line.BMicroS != 0 }) ||
+	return model.Phases != nil ||
+		slices.ContainsFunc(model.Lines, func(line grid.Line) bool { return line.BMicroS != 0 }) ||
 		slices.ContainsFunc(model.Buses, func(bus grid.Bus) bool { return bus.KW < 0 || bus.KVAR < 0 })
 }
 
