@@ -118,6 +118,9 @@ func (x *Index) buildLayout(index grid.FeederIndex) *Layout {
 			ID: source.ID, Bus: m.Buses[source.Bus].ID, KV: source.KV, VoltagePU: source.VoltagePU, ROhm: source.ROhm, XOhm: source.XOhm,
 		},
 	}
+	if m.Phases != nil {
+		layout.Source.SourcePhaseFields = m.Phases.Sources[feeder.Source].Fields
+	}
 	for _, sibling := range source.Feeders {
 		if sibling != index {
 			layout.Siblings = append(layout.Siblings, sibling)
@@ -153,6 +156,9 @@ func (x *Index) buildSwitchLayout(index grid.SwitchIndex) SwitchLayout {
 	if s.Remote {
 		layout.BatteryTime = s.GetBatteryTime()
 	}
+	if m.Phases != nil {
+		layout.Phases = m.Phases.Switches[index].Fields.Phases
+	}
 	return layout
 }
 
@@ -162,11 +168,17 @@ func (x *Index) buildSegmentLayout(segment *grid.Segment) SegmentLayout {
 	for _, busIndex := range segment.Buses {
 		bus := &m.Buses[busIndex]
 		layout.Buses = append(layout.Buses, grid.BusRecord{ID: bus.ID, KW: bus.KW, KVAR: bus.KVAR})
+		if m.Phases != nil {
+			layout.Buses[len(layout.Buses)-1].BusPhaseFields = m.Phases.Buses[busIndex].Fields
+		}
 		for _, lineIndex := range bus.Lines {
 			if line := &m.Lines[lineIndex]; line.Buses[grid.From] == busIndex {
 				layout.Lines = append(layout.Lines, grid.LineRecord{
 					ID: line.ID, From: bus.ID, To: m.Buses[line.Buses[grid.To]].ID, ROhm: line.ROhm, XOhm: line.XOhm, BMicroS: line.BMicroS, Ratio: line.Ratio,
 				})
+				if m.Phases != nil {
+					layout.Lines[len(layout.Lines)-1].LinePhaseFields = m.Phases.Lines[lineIndex].Fields
+				}
 			}
 		}
 	}

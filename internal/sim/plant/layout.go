@@ -53,6 +53,8 @@ type SwitchLayout struct {
 	LineTest   bool
 	Buses      [2]string
 	Segments   [2]Ref
+	// Phases is the switch's `phases` field.
+	Phases string
 	// IsFuse is also set for a recloser with no controller.
 	IsFuse, FuseSaving, HasStartInterlock bool
 	DeadTimes                             []time.Duration

@@ -38,7 +38,7 @@ func (t *transaction) appendLoads(buses []grid.BusRecord, segment *regionSegment
 				scale *= change.Factor
 			}
 		}
-		buses = append(buses, grid.BusRecord{ID: bus.ID, KW: bus.KW * scale, KVAR: bus.KVAR * scale})
+		buses = append(buses, bus.ScaleLoad(scale))
 	}
 	return buses
 }
@@ -59,14 +59,22 @@ func (t *transaction) updateCurrents(tree []*regionSegment) {
 		s.Flow = s.getDirectionInto(segment)
 		network.Buses = t.appendLoads(network.Buses, segment)
 		network.Lines = append(network.Lines, segment.layout.Lines...)
-		network.Switches = append(network.Switches, grid.SwitchRecord{ID: s.layout.ID, From: s.layout.Buses[grid.From], To: s.layout.Buses[grid.To]})
+		network.Switches = append(network.Switches, grid.SwitchRecord{
+			ID: s.layout.ID, From: s.layout.Buses[grid.From], To: s.layout.Buses[grid.To],
+			Conductors: grid.Conductors{Phases: s.layout.Phases},
+		})
 	}
 	network.Switches[0].Kind = grid.Breaker.String()
 	model, err := network.Build()
+	if err != nil { // A close has left a bus without one of its phases, which the audit reports.
+		network.RemovePhases()
+		model, err = network.Build()
+	}
 	if err != nil {
 		panic(fmt.Sprintf("plant: the tree of breaker %q is not a valid network: %v", breaker.layout.ID, err))
 	}
-	result, err := powerflow.NewSolver(model).Solve(0, powerflow.NormalState{Model: model, Scale: 1}, powerflow.Options{})
+	state := powerflow.NormalState{Model: model, Scale: 1}
+	result, err := powerflow.NewSolver(model).Solve(0, state, powerflow.Options{ExpectedTaps: true})
 	if err != nil {
 		estimateCurrents(tree, model)
 		return
