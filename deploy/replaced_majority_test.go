@@ -31,8 +31,10 @@ func TestRestoreMovesTheReplicas(t *testing.T) {
 	d.killReplicas(0, 1, 2)
 	addresses := []string{"127.0.1.1:7420", "127.0.1.2:7420", "127.0.1.3:7420"}
 	d.expect("fenmark admin restore fenmark.backup --replica "+addresses[0], 2, "count is 1, expected 3")
-	d.expect("fenmark admin restore fenmark.backup --replica "+strings.Repeat(addresses[0]+",", 2)+addresses[2], 2, "both use")
+	d.expect("fenmark admin restore fenmark.backup --replica "+strings.Repeat(addresses[0]+",", 2)+addresses[2], 2,
+		"both use")
 	d.run("fenmark admin restore fenmark.backup --replica " + strings.Join(addresses, ","))
 	d.run("jq -r '.replicas[]' cluster/profiles/admin.json", addresses...)
-	d.run("jq -r '.replicas[].endpoints.api' cluster/replica-1/manifest.json; fenmark replica --dir cluster/replica-1 --check", addresses...)
+	d.run("jq -r '.replicas[].endpoints.api' cluster/replica-1/manifest.json; fenmark replica --dir "+
+		"cluster/replica-1 --check", addresses...)
 }

@@ -97,9 +97,10 @@ func (s *adminSession) sendManifest(ctx context.Context) error {
 // installManifest sends the manifest to every replica. A repeat changes nothing.
 func (s *adminSession) installManifest(ctx context.Context) []replicaResult[*fenmarkv1.InstallManifestResponse] {
 	request := &fenmarkv1.InstallManifestRequest{Manifest: s.Manifest.Marshal()}
-	return callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
+	install := func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
 		return replica.InstallManifest(ctx, request)
-	})
+	}
+	return callEachReplica(ctx, s.api, install)
 }
 
 // sendManifestToAtLeast sends the manifest to every replica, and succeeds if requiredCount store it.

@@ -59,7 +59,8 @@ func (c *renewCertificatesCommand) Run(ctx context.Context, console *Console) er
 		}
 		failures := listFailures(results)
 		for index, result := range results {
-			startMS, expiryMS := result.response.GetCertificateStartUnixMs(), result.response.GetCertificateExpiryUnixMs()
+			startMS, expiryMS := result.response.GetCertificateStartUnixMs(),
+				result.response.GetCertificateExpiryUnixMs()
 			switch {
 			case result.err != nil:
 			case !cluster.IsRenewalDue(time.UnixMilli(startMS), time.UnixMilli(expiryMS)):
@@ -141,7 +142,8 @@ func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err 
 			return err
 		}
 		// The first check changes nothing if it fails. The second covers a replica that fails meanwhile.
-		if err := c.checkRevocationQuorum(session.Manifest, func(index int) bool { return held[index] != nil }); err != nil {
+		err = c.checkRevocationQuorum(session.Manifest, func(index int) bool { return held[index] != nil })
+		if err != nil {
 			return err
 		}
 		err = session.ReplaceReplica(c.Replica, endpoints, func() error {
@@ -157,8 +159,11 @@ func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err 
 	})
 }
 
-// checkRevocationQuorum refuses a replacement after which the replicas that have not answered could form a second cluster.
-func (c *replaceReplicaCommand) checkRevocationQuorum(manifest *cluster.Manifest, hasAnswered func(index int) bool) error {
+// checkRevocationQuorum refuses a replacement after which the replicas that have not answered could
+// form a second cluster.
+func (c *replaceReplicaCommand) checkRevocationQuorum(
+	manifest *cluster.Manifest, hasAnswered func(index int) bool,
+) error {
 	answerCount := 0
 	for index := range manifest.Replicas {
 		if index != c.Replica && hasAnswered(index) {
@@ -168,11 +173,11 @@ func (c *replaceReplicaCommand) checkRevocationQuorum(manifest *cluster.Manifest
 	if answerCount >= manifest.GetRevocationQuorum() {
 		return nil
 	}
-	return fmt.Errorf("replica %d is not replaced: %d of the other replicas answer, and %d must. The rest could return "+
-		"as a second cluster, which would confirm tags that this one lacks.\nStart or reconnect them, and repeat this "+
-		"command. If they are lost for good, make sure that they cannot start again, stop the survivors, take "+
-		"`fenmark admin offline-backup` of each, and run `fenmark admin restore` with the newest; its --replica gives "+
-		"new addresses", c.Replica, answerCount, manifest.GetRevocationQuorum())
+	return fmt.Errorf("replica %d is not replaced: %d of the other replicas answer, and %d must. The rest could "+
+		"return as a second cluster, which would confirm tags that this one lacks.\nStart or reconnect them, and "+
+		"repeat this command. If they are lost for good, make sure that they cannot start again, stop the "+
+		"survivors, take `fenmark admin offline-backup` of each, and run `fenmark admin restore` with the newest; "+
+		"its --replica gives new addresses", c.Replica, answerCount, manifest.GetRevocationQuorum())
 }
 
 type fieldAddressesCommand struct{ clusterFlag }

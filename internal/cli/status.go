@@ -144,7 +144,8 @@ func (c *statusCommand) printStatuses(console *Console, api *client.Client, resu
 				closing = "STOPPED"
 			}
 			printRow(table, index, api.Replica(index).URL(), describeReplica(status), status.Term, status.Version, status.ReachableReplicas,
-				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted, formatEnum(status.Mode), closing, describeProblems(status, results))
+				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted,
+				formatEnum(status.Mode), closing, describeProblems(status, results))
 		}
 	})
 }
@@ -186,7 +187,8 @@ func describeProblems(status *fenmarkv1.GetStatusResponse, results []statusResul
 	}
 	problems := slices.Clone(status.Replicas[status.Replica].Problems)
 	for _, result := range results {
-		if views := result.response.GetReplicas(); len(views) == len(status.Replicas) && !views[status.Replica].Reachable {
+		if views := result.response.GetReplicas(); len(views) == len(status.Replicas) &&
+			!views[status.Replica].Reachable {
 			for _, problem := range views[status.Replica].Problems {
 				if !slices.Contains(problems, problem) {
 					problems = append(problems, problem)

@@ -31,8 +31,10 @@ func TestStatusExplainsARestartWithoutControllers(t *testing.T) {
 
 func TestStatusShowsWhatPeersStateOfAReplicaOfAnotherVersion(t *testing.T) {
 	outdated := &fenmarkv1.GetStatusResponse{Replica: 1, Replicas: []*fenmarkv1.ReplicaHealth{{}, {Reachable: true}}}
-	peer := &fenmarkv1.GetStatusResponse{Replicas: []*fenmarkv1.ReplicaHealth{{Reachable: true}, {Problems: []string{"version mismatch"}}}}
-	if problems := describeProblems(outdated, []statusResult{{response: peer}, {response: outdated}}); problems != "version mismatch" {
+	peer := &fenmarkv1.GetStatusResponse{Replicas: []*fenmarkv1.ReplicaHealth{{Reachable: true},
+		{Problems: []string{"version mismatch"}}}}
+	problems := describeProblems(outdated, []statusResult{{response: peer}, {response: outdated}})
+	if problems != "version mismatch" {
 		t.Errorf("the problems are %q, expected the version mismatch", problems)
 	}
 }

@@ -74,8 +74,9 @@ func issueIdentity(authority *tls.Certificate, replica int, apiAddress string, m
 		return nil, "", err
 	}
 	if now := time.Now(); now.After(authority.Leaf.NotAfter) {
-		return nil, "", fmt.Errorf("the certificate authority expired on %s, and this machine's date is %s: correct the clock, "+
-			"or rotate the authority", authority.Leaf.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
+		return nil, "", fmt.Errorf("the certificate authority expired on %s, and this machine's date is %s: correct "+
+			"the clock, or rotate the authority",
+			authority.Leaf.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: client.ServerName(replica), SerialNumber: strconv.FormatUint(manifestVersion, 10)},

@@ -154,7 +154,8 @@ func TestReplacementCannotTakeAnotherReplicasAddress(t *testing.T) {
 	directory := clustertest.Initialize(t, 3, "")
 	check(t, os.RemoveAll(directory.ReplicaDirectory(0)))
 	expectInputError(t, directory.ReplaceReplica(0, directory.Manifest.Replicas[1].Endpoints, nil), "replica 1")
-	if err := directory.ReplaceReplica(0, cluster.Endpoints{}, func() error { return os.ErrDeadlineExceeded }); err == nil {
+	err := directory.ReplaceReplica(0, cluster.Endpoints{}, func() error { return os.ErrDeadlineExceeded })
+	if err == nil {
 		t.Error("a replacement succeeds although its manifest was not delivered")
 	}
 	// This needs the failed attempt to have left no directory.

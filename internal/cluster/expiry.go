@@ -26,7 +26,8 @@ func (r *Replica) RecordPeerCertificate(state tls.ConnectionState) error {
 	return nil
 }
 
-// GetCertificate returns the certificate of the replica with that index, or nil for a peer that has not presented an accepted one.
+// GetCertificate returns the certificate of the replica with that index,
+// or nil for a peer that has not presented an accepted one.
 func (r *Replica) GetCertificate(index int) (certificate *x509.Certificate) {
 	if index == r.Config.Index {
 		return r.Identity().Leaf
@@ -47,8 +48,10 @@ func IsRenewalDue(start, expiry time.Time) bool {
 // checkValidityPeriod refuses a new certificate that browsers with this machine's clock would refuse.
 func checkValidityPeriod(certificate *x509.Certificate) error {
 	if now := time.Now(); now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
-		return fmt.Errorf("the certificate is valid from %s to %s, and the replica's date is %s: correct the clock that is wrong",
-			certificate.NotBefore.Format(time.DateOnly), certificate.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
+		return fmt.Errorf("the certificate is valid from %s to %s, and the replica's date is %s: correct "+
+			"the clock that is wrong",
+			certificate.NotBefore.Format(time.DateOnly), certificate.NotAfter.Format(time.DateOnly),
+			now.Format(time.DateOnly))
 	}
 	return nil
 }
@@ -56,8 +59,9 @@ func checkValidityPeriod(certificate *x509.Certificate) error {
 // CheckAuthorityValidity returns an error if the authority cannot issue a certificate that outlasts RenewalPeriod.
 func (d *Directory) CheckAuthorityValidity() error {
 	if authority := d.authority.Leaf; IsRenewalDue(authority.NotBefore, authority.NotAfter) {
-		return fmt.Errorf("the certificate authority is valid only from %s until %s: if this machine's clock is right, rotate it, "+
-			"starting with `fenmark admin authority add`", authority.NotBefore.Format(time.DateOnly), authority.NotAfter.Format(time.DateOnly))
+		return fmt.Errorf("the certificate authority is valid only from %s until %s: if this machine's clock is "+
+			"right, rotate it, starting with `fenmark admin authority add`", authority.NotBefore.Format(time.DateOnly),
+			authority.NotAfter.Format(time.DateOnly))
 	}
 	return nil
 }

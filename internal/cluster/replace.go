@@ -39,7 +39,8 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints, deliverManife
 	return d.stageReplicas([]*Config{config}, deliverManifest)
 }
 
-// GetRevocationQuorum returns how many other replicas must store the revocation of one before its replacement may exist.
+// GetRevocationQuorum returns how many other replicas must store the revocation of one before its
+// replacement may exist.
 // Every majority with the revoked replica then includes one that refuses it. A replacement counts toward the
 // next quorum only because its own was reached, so no series of replacements leaves a second majority behind.
 func (m *Manifest) GetRevocationQuorum() int { return (len(m.Replicas) + 1) / 2 }

@@ -181,7 +181,8 @@ func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
 	case c.endpoint.HasOlderGeneration(data): // It changes nothing, and the reply shows a replica the generation to use.
 		var downlink fieldlink.Downlink
 		if err = downlink.Decode(payload); err == nil {
-			c.queueLeaderlessReply(from.Index(), leaderlessPoll{c.uplink.echo, downlink.UsesDetours}) // A retired key must not date a status.
+			// A retired key must not date a status.
+			c.queueLeaderlessReply(from.Index(), leaderlessPoll{c.uplink.echo, downlink.UsesDetours})
 		}
 	default:
 		var downlink fieldlink.Downlink

@@ -58,7 +58,8 @@ func TestDatagramsAreRoutedUnchangedAndInvalidOnesDropped(t *testing.T) {
 		packet := make([]byte, udpbatch.MaxBundleBytes)
 		size, err := receiver.Read(packet)
 		check(t, err)
-		if received := slices.Concat(listDatagrams(packet[:size])...); !bytes.Equal(received, datagram) || udpbatch.IsBundle(packet) != isBundled {
+		if received := slices.Concat(listDatagrams(packet[:size])...); !bytes.Equal(received, datagram) ||
+			udpbatch.IsBundle(packet) != isBundled {
 			t.Errorf("received %x, expected %x with bundling %v", packet[:size], datagram, isBundled)
 		}
 	}
@@ -73,7 +74,8 @@ func TestDatagramsAreRoutedUnchangedAndInvalidOnesDropped(t *testing.T) {
 	expectDelivery(first, moved, poll, false)
 	cancel()
 	group.Wait()
-	if expected := `"forwarded":6,"dropped_malformed":3,"dropped_no_route":2`; !bytes.Contains(log.Bytes(), []byte(expected)) {
+	expected := `"forwarded":6,"dropped_malformed":3,"dropped_no_route":2`
+	if !bytes.Contains(log.Bytes(), []byte(expected)) {
 		t.Errorf("the log is %s, expected %s", &log, expected)
 	}
 }
@@ -184,8 +186,10 @@ func TestUnresolvedReplicaStopsNoOtherAndIsRetried(t *testing.T) {
 func TestOnlyTheGatewaysOwnTokenConfirmsASource(t *testing.T) {
 	key, source, controller := tokenKey{1}, netip.MustParseAddrPort("[fe80::1%1]:7"), fieldlink.ControllerAddress(7)
 	answer, datagram, _ := SplitSourceQuery(key.buildQuery(controller, source, []byte("sealed")))
-	if actual, actualSource, isValid := key.parseAnswer(answer); !isValid || actual != controller || actualSource != source || string(datagram) != "sealed" {
-		t.Errorf("the query has %v, %v and %q with validity %t, expected %v and %v", actual, actualSource, datagram, isValid, controller, source)
+	if actual, actualSource, isValid := key.parseAnswer(answer); !isValid || actual != controller ||
+		actualSource != source || string(datagram) != "sealed" {
+		t.Errorf("the query has %v, %v and %q with validity %t, expected %v and %v", actual, actualSource, datagram,
+			isValid, controller, source)
 	}
 	for index := range answer {
 		changed := slices.Clone(answer)

@@ -11,8 +11,9 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 )
 
-// A gateway cannot tell which of several sources is a controller's own, but a replica can. So it copies the datagram of a
-// contending source into a query: sourceQueryPrefix, the length of a token as one byte, the token, and the datagram.
+// A gateway cannot tell which of several sources is a controller's own, but a replica can.
+// So it copies the datagram of a contending source into a query:
+// sourceQueryPrefix, the length of a token as one byte, the token, and the datagram.
 // If that is authentic, the replica returns the query without the datagram. The token is a tag, the controller's
 // address and the source. Only replicas see tokens, and only this process can make one, so no other host can answer.
 
@@ -43,13 +44,15 @@ func (k *tokenKey) computeTag(claim []byte) []byte {
 
 func (k *tokenKey) buildQuery(controller fieldlink.Address, source netip.AddrPort, datagram []byte) []byte {
 	claim, _ := source.AppendBinary(binary.BigEndian.AppendUint32(nil, uint32(controller))) // It cannot fail.
-	return slices.Concat([]byte(sourceQueryPrefix), []byte{byte(tokenTagBytes + len(claim))}, k.computeTag(claim), claim, datagram)
+	return slices.Concat([]byte(sourceQueryPrefix), []byte{byte(tokenTagBytes + len(claim))}, k.computeTag(claim),
+		claim, datagram)
 }
 
 // parseAnswer takes a result of SplitSourceQuery.
 func (k *tokenKey) parseAnswer(answer []byte) (controller fieldlink.Address, source netip.AddrPort, isValid bool) {
 	token := answer[len(sourceQueryPrefix)+1:]
-	if len(token) < tokenTagBytes+tokenAddressBytes || !hmac.Equal(token[:tokenTagBytes], k.computeTag(token[tokenTagBytes:])) {
+	if len(token) < tokenTagBytes+tokenAddressBytes ||
+		!hmac.Equal(token[:tokenTagBytes], k.computeTag(token[tokenTagBytes:])) {
 		return 0, source, false
 	}
 	claim := token[tokenTagBytes:]

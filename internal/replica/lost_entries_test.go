@@ -74,7 +74,8 @@ func TestDivergedReplicaCompletesAMajorityAndClosingStops(t *testing.T) {
 	r.advanceTime(time.Second)
 	r.restartReplica(r.leader)
 	if r.advanceTime(5 * time.Second); !r.isClosingStopped() || len(r.stores[r.leader].DivergedLogs) != 1 {
-		t.Fatalf("the former leader has status %+v, expected it to set its log aside and closing to stop", r.replicas[r.leader].Status())
+		t.Fatalf("the former leader has status %+v, expected it to set its log aside and closing to stop",
+			r.replicas[r.leader].Status())
 	}
 	if contents, _ := r.stores[r.leader].Load(); len(contents.State.LostEntries) > 0 {
 		t.Errorf("the store still names %v, expected none once the loss is logged", contents.State.LostEntries)

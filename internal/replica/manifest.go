@@ -64,7 +64,8 @@ func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
 	}
 }
 
-// isRevoked reports that the controller of sw has had a key revoked, and has not been heard with a valid one since this boot.
+// isRevoked reports that the controller of sw has had a key revoked,
+// and has not been heard with a valid one since this boot.
 func (r *Replica) isRevoked(sw grid.SwitchIndex) bool {
 	revokedThrough := r.config.Keys.RevokedThrough[r.gateway.getAddress(sw)]
 	return revokedThrough > 0 && r.supervisor.Links.Link(sw).KeyGeneration <= revokedThrough

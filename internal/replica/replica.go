@@ -107,7 +107,8 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
-		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses, IsLossSecured: r.isLossSecured,
+		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
+		IsLossSecured: r.isLossSecured,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -249,8 +250,8 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.inputsPending || len(r.reads.outages) > 0 {
 		return r.now
 	}
-	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,
-		r.requests.getDeadline())
+	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.fieldCheck.getDeadline(),
+		r.health.sendAt, r.requests.getDeadline())
 	if r.needsWitnesses() {
 		deadline = min(deadline, r.witnessPolls.dueAt)
 	}

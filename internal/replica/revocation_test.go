@@ -108,7 +108,8 @@ func TestSilenceOfARevokedControllerIsBlamedOnItsKey(t *testing.T) {
 	g.startField()
 	g.revokeSectionalizer(0, 1, 2)
 	g.advanceTime(30 * time.Second)
-	refusal := g.awaitResponse(&fenmarkv1.OperateSwitchRequest{Switch: "s1", Position: fenmarkv1.Position_POSITION_OPEN}).Refusal
+	refusal := g.awaitResponse(&fenmarkv1.OperateSwitchRequest{Switch: "s1",
+		Position: fenmarkv1.Position_POSITION_OPEN}).Refusal
 	if !strings.Contains(refusal.GetNextAction().GetText(), "Install the new key file of s1") {
 		t.Errorf("the refusal is %v, expected it to name the key file", refusal)
 	}

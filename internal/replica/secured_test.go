@@ -224,7 +224,8 @@ func TestConflictOutlastsCompactionAndStopsClosingOnce(t *testing.T) {
 	r.restartReplica(r.lagging)
 	r.advanceTime(5 * time.Second)
 	if r.restartLeader(); !r.isClosingStopped() || len(r.stores[r.leader].DivergedLogs) != 1 {
-		t.Fatalf("the former leader has status %+v, expected it to set its log aside and closing to stop", r.replicas[r.leader].Status())
+		t.Fatalf("the former leader has status %+v, expected it to set its log aside and closing to stop",
+			r.replicas[r.leader].Status())
 	}
 	r.requireLastingResume()
 }

@@ -77,12 +77,14 @@ func RefuseAsStale(index int) *fenmarkv1.Refusal {
 	return supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "replica %d cannot prove that its view is fresh", index)
 }
 
-// ListKeyGenerations returns, by controller address, the key generation of the newest status, or 0 if there is none or it is revoked.
+// ListKeyGenerations returns, by controller address, the key generation of the newest status,
+// or 0 if there is none or it is revoked.
 func (r *Replica) ListKeyGenerations() []uint32 {
 	model := r.Model()
 	generations := make([]uint32, model.GetAddressCount())
 	for sw := range grid.SwitchIndex(len(model.Switches)) {
-		if generation := r.supervisor.Links.Link(sw).KeyGeneration; !r.config.Keys.IsRevoked(r.gateway.getAddress(sw), generation) {
+		generation := r.supervisor.Links.Link(sw).KeyGeneration
+		if !r.config.Keys.IsRevoked(r.gateway.getAddress(sw), generation) {
 			generations[model.GetAddress(sw)] = generation
 		}
 	}

@@ -93,11 +93,12 @@ func (r *Replica) describeRecoveryObstacle() string {
 			obstacle.HeardCount, obstacle.RequiredCount)
 	case replication.AwaitsEntry:
 		return fmt.Sprintf("controller %s has witnessed entry %d of term %d, which no running replica holds: start the other replicas, or restore a backup; "+
-			"if that controller served another cluster, revoke it and restart the replicas", r.nameWitness(obstacle.Witness), obstacle.Witness.Index, obstacle.Witness.Term)
+			"if that controller served another cluster, revoke it and restart the replicas",
+			r.nameWitness(obstacle.Witness), obstacle.Witness.Index, obstacle.Witness.Term)
 	case replication.IsReplaced:
-		return fmt.Sprintf("cluster replaced: controller %s obeys a cluster that was restored later, so stop every replica of "+
-			"this one; if there is no such cluster, check the clock and restore again, or revoke that controller and restart "+
-			"the replicas", r.nameWitness(obstacle.Witness))
+		return fmt.Sprintf("cluster replaced: controller %s obeys a cluster that was restored later, so stop every "+
+			"replica of this one; if there is no such cluster, check the clock and restore again, or revoke that "+
+			"controller and restart the replicas", r.nameWitness(obstacle.Witness))
 	}
 	return ""
 }

@@ -204,7 +204,8 @@ func (c *cluster) enqueuePacket(p packet) {
 func (c *cluster) flushReplica(index int) {
 	r := c.replicas[index]
 	if !c.areControllersDown && r.node.Status().NeedsWitnesses {
-		r.node.ObserveWitness(c.now-r.bootedAt, replication.Witness{Term: c.witness[0], Index: c.witness[1], SampledAfter: c.now - r.bootedAt})
+		r.node.ObserveWitness(c.now-r.bootedAt,
+			replication.Witness{Term: c.witness[0], Index: c.witness[1], SampledAfter: c.now - r.bootedAt})
 	}
 	if update := r.update; update != nil && r.savedAt <= c.now {
 		r.update = nil

@@ -132,7 +132,8 @@ func (n *Node) installReplacement() error {
 	if d.isIrreplaceableLost || n.log.lacks(irreplaceable) {
 		lost := StoredPosition{irreplaceable.term, irreplaceable.index}
 		n.disk.setAside = &lost
-		d.lostEntries = slices.Concat(d.lostEntries[max(len(d.lostEntries)+1-maxLostEntries, 0):], []StoredPosition{lost})
+		d.lostEntries = slices.Concat(d.lostEntries[max(len(d.lostEntries)+1-maxLostEntries, 0):],
+			[]StoredPosition{lost})
 		n.counters["log_set_aside"]++
 		n.reportHistoryConflict("leader", irreplaceable)
 	}

@@ -183,8 +183,10 @@ func TestClusterStopsOnceAControllerShowsALaterRestore(t *testing.T) {
 			c.runFor(100 * millisecond)
 		}
 		obstacle, status := c.replicas[order[0]].node.FindObstacle(), c.getStatus(order[0])
-		if c.findLeader() >= 0 || obstacle.Kind != replication.IsReplaced || !status.Recovering || status.Term >= witness.Term {
-			failf("replica %d leads, and the first leader has %+v and %+v, expected it to stop below the restored term", c.findLeader(), obstacle, status)
+		if c.findLeader() >= 0 || obstacle.Kind != replication.IsReplaced || !status.Recovering ||
+			status.Term >= witness.Term {
+			failf("replica %d leads, and the first leader has %+v and %+v, expected it to stop below the restored term",
+				c.findLeader(), obstacle, status)
 		}
 	})
 }

@@ -74,7 +74,8 @@ type Config struct {
 	// IsReplaceable reports that the Machine could do without the entry that it has just applied, if the
 	// group lost it, because it can derive the content again. nil means that no entry is.
 	IsReplaceable func() bool
-	// IsLossSecured reports that the Machine has recorded the loss of that entry, in an entry that is secured. nil means never.
+	// IsLossSecured reports that the Machine has recorded the loss of that entry, in an entry that is secured.
+	// nil means never.
 	IsLossSecured func(term, index uint64) bool
 	// ListWitnesses returns the addresses of the controllers that secure entries, as of the Machine's state. nil means none.
 	ListWitnesses func() []uint32
@@ -146,7 +147,8 @@ type Status struct {
 	// that contradicts this replica's log: committed entries were lost, and may not
 	// be replaceable. It stays set until a restart. ListConflicts has the positions.
 	HistoryConflict bool
-	// Diverged means that a leader contradicted this replica's committed entries, and that its log has yet to replace them.
+	// Diverged means that a leader contradicted this replica's committed entries,
+	// and that its log has yet to replace them.
 	Diverged bool
 	// DivergedIndex is the highest index that a follower has committed in a lost history.
 	DivergedIndex uint64
@@ -222,7 +224,8 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	for replica, writeCount := range contents.State.WriteCounts {
 		n.peers[replica].writeCount = writeCount
 	}
-	n.divergence = divergenceState{contradictedAt: longAgo, followedAt: longAgo, lostEntries: contents.State.LostEntries}
+	n.divergence = divergenceState{contradictedAt: longAgo, followedAt: longAgo,
+		lostEntries: contents.State.LostEntries}
 	for _, lost := range contents.State.LostEntries {
 		n.reportHistoryConflict("store", position{lost.Term, lost.Index})
 	}

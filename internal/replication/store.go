@@ -78,7 +78,8 @@ type Update struct {
 	State State
 	// SetAside, if not nil, is a lost entry of the stored log. The store first copies that log for an administrator.
 	SetAside *StoredPosition
-	// Snapshot, if not nil, replaces the stored one and the entries up to its Index. After a divergence, that may be lower.
+	// Snapshot, if not nil, replaces the stored one and the entries up to its Index. After a divergence,
+	// that may be lower.
 	Snapshot *Snapshot
 	// IsCompaction means that CompactedEntries, which precede Entries, may be stored in place of Snapshot.
 	IsCompaction     bool

@@ -117,7 +117,8 @@ func TestDivergedReplicaCompletesAMajority(t *testing.T) {
 			c.waitUntil("a leader", 5*time.Second, func() bool { return c.findLeader() >= 0 })
 			leader := c.replicas[c.findLeader()].node
 			if status := leader.Status(); !status.UnprovedElection || len(leader.ListConflicts()) != 1 {
-				failf("the new leader has status %+v and the conflicts %v, expected an unproved election and 1", status, leader.ListConflicts())
+				failf("the new leader has status %+v and the conflicts %v, expected an unproved election and 1", status,
+					leader.ListConflicts())
 			}
 			c.commitEntries(5, time.Second)
 			c.expectLogSetAside(order[0], lost)
@@ -151,7 +152,8 @@ func TestLossIsNamedAfterARestartOfEveryReplica(t *testing.T) {
 		c.crashAll()
 		c.startAll()
 		c.waitUntil("a leader", 5*time.Second, func() bool { return c.findLeader() >= 0 })
-		if conflicts := c.replicas[c.findLeader()].node.ListConflicts(); len(conflicts) != 1 || conflicts[0].Index != lost.Applied {
+		if conflicts := c.replicas[c.findLeader()].node.ListConflicts(); len(conflicts) != 1 ||
+			conflicts[0].Index != lost.Applied {
 			failf("the conflicts are %v, expected one at index %d", conflicts, lost.Applied)
 		}
 	})

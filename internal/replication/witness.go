@@ -57,7 +57,8 @@ func (n *Node) ObserveWitness(now time.Duration, witness Witness) {
 	n.CheckWitness(witness)
 }
 
-// recordAnswer keeps an answer valid if the controller loses its disk afterwards, as it is if the controller falls silent.
+// recordAnswer keeps an answer valid if the controller loses its disk afterwards,
+// as it is if the controller falls silent.
 func recordAnswer(answers map[uint32]position, witness Witness) {
 	if _, isHeard := answers[witness.Address]; !isHeard || witness.Index != 0 {
 		answers[witness.Address] = position{witness.Term, witness.Index}
@@ -127,7 +128,9 @@ func (n *Node) countAnswers(members []uint32) int {
 
 // countWitnesses counts the answers of members for a log that ends at last. Unless that log is empty, a controller
 // that has heard no leader may have lost its disk, and a quorum allows for only one of those.
-func countWitnesses(answers map[uint32]position, members []uint32, last position, isCounted func(position) bool) (count int) {
+func countWitnesses(
+	answers map[uint32]position, members []uint32, last position, isCounted func(position) bool,
+) (count int) {
 	blankCount := 0
 	for _, address := range members {
 		switch witnessed, isHeard := answers[address]; {

@@ -47,7 +47,8 @@ func (c bootConnection) Read(buffer []byte) (int, error) {
 
 // createForwardingServer returns a server of a one-replica cluster that can only forward calls.
 func createForwardingServer(t *testing.T) *Server {
-	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0), logger: slog.New(slog.DiscardHandler)}
+	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0),
+		logger: slog.New(slog.DiscardHandler)}
 	var err error
 	s.peers, err = peernet.Listen(s.directory, &s.counters, s.logger)
 	clustertest.Check(t, err)

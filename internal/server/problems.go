@@ -13,7 +13,8 @@ import (
 func (s *Server) listPeerAlarms() (alarms []*fenmarkv1.Alarm) {
 	for _, problem := range s.peers.ListProblems() {
 		alarms = append(alarms, &fenmarkv1.Alarm{
-			Id: fmt.Sprint(problem.Kind, "/", problem.Peer), Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: string(problem.Kind),
+			Id: fmt.Sprint(problem.Kind, "/", problem.Peer), Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM,
+			Kind:       string(problem.Kind),
 			Text:       fmt.Sprintf("Replica %d reports: %s.", s.directory.Config.Index, problem.Text),
 			NextAction: advice.Advise("%s", problem.NextAction),
 		})
@@ -25,14 +26,14 @@ func (s *Server) listPeerAlarms() (alarms []*fenmarkv1.Alarm) {
 func (s *Server) describeDivergedLogs() (texts []string) {
 	paths, _ := diskstore.ListDivergedLogs(s.directory.DataDirectory()) // An unreadable directory fails the next write.
 	for _, path := range paths {
-		texts = append(texts, fmt.Sprintf("log diverged: the others lost writes that replica %d had committed, so it has "+
-			"set its log aside in %s and rejoined", s.directory.Config.Index, path))
+		texts = append(texts, fmt.Sprintf("log diverged: the others lost writes that replica %d had committed, so "+
+			"it has set its log aside in %s and rejoined", s.directory.Config.Index, path))
 	}
 	return texts
 }
 
-const divergedLogAction = "save it with `fenmark admin offline-backup --diverged`, repeat the lost writes, and remove " +
-	"that directory; a restore of that backup would erase every write that was acknowledged since"
+const divergedLogAction = "save it with `fenmark admin offline-backup --diverged`, repeat the lost writes, and " +
+	"remove that directory; a restore of that backup would erase every write that was acknowledged since"
 
 func (s *Server) listDivergedLogAlarms() (alarms []*fenmarkv1.Alarm) {
 	for index, text := range s.describeDivergedLogs() {

@@ -61,6 +61,7 @@ func (s *Store) copyContents(directory string) error {
 		return err
 	}
 	return errors.Join(copied.Save(replication.Update{
-		State: contents.State, Snapshot: &contents.Snapshot, Entries: contents.Entries, LastIndex: s.header.LastIndex, Sync: true,
+		State: contents.State, Snapshot: &contents.Snapshot, Entries: contents.Entries, LastIndex: s.header.LastIndex,
+		Sync: true,
 	}), copied.Close())
 }

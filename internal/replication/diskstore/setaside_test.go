@@ -39,7 +39,8 @@ func TestPowerLossAtAnyWriteKeepsTheDivergedLog(t *testing.T) {
 	memory, crashes := vfs.NewCrashableMem(), make(chan *vfs.MemFS, 1<<12)
 	store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			crashes <- memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(len(crashes)), 0))})
+			crashes <- memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50,
+				RNG: rand.New(rand.NewPCG(uint64(len(crashes)), 0))})
 		}
 		return nil
 	})), "data")
@@ -56,7 +57,8 @@ func TestPowerLossAtAnyWriteKeepsTheDivergedLog(t *testing.T) {
 			requireNoError(t, store.Save(replacement))
 		}
 		copied := openStore(t, crashed, "data/diverged-1-8")
-		if actual, expected := describeContents(t, store), describeUpdates(t, divergedLog, replacement); actual != expected {
+		actual, expected := describeContents(t, store), describeUpdates(t, divergedLog, replacement)
+		if actual != expected {
 			t.Fatalf("the store holds %s, expected %s", actual, expected)
 		}
 		if actual, expected := describeContents(t, copied), describeUpdates(t, divergedLog); actual != expected {

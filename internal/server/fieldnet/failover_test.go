@@ -24,7 +24,8 @@ func TestDownlinkFollowsTheGatewaysThatDeliver(t *testing.T) {
 		now += delay
 		data := fieldlinktest.SealHeartbeat(t, keys, controller, 0, uint64(now.Milliseconds()))
 		for _, source := range gateways {
-			socket.filterDatagram(now, &received, receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data, fieldlink.ControllerAddress(controller), nil})
+			socket.filterDatagram(now, &received, receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data,
+				fieldlink.ControllerAddress(controller), nil})
 		}
 	}
 	expectGateways := func(condition string, expected ...int) {
@@ -93,7 +94,8 @@ func TestDelayedGatewayIsAvoidedAndReported(t *testing.T) {
 				for _, source := range []netip.AddrPort{prompt, late} {
 					if delay, isRunning := delays[source]; isRunning && (now-delay)%heartbeatInterval == 0 {
 						data := sealStatus(t, socket.replica.Manifest().FieldKeys, 0, newReport(uint64((now-delay).Milliseconds()), fieldlink.FlagReply))
-						socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data, fieldlink.ControllerAddress(0), nil})
+						socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data,
+							Source: source}, data, fieldlink.ControllerAddress(0), nil})
 					}
 				}
 				if end-now < 10*time.Second {
@@ -127,7 +129,8 @@ func TestDuplicatedDatagramDoesNotClearADelayedGateway(t *testing.T) {
 			if source == late {
 				arrivalAt += 2 * failoverLag
 			}
-			socket.filterDatagram(arrivalAt, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data, fieldlink.ControllerAddress(0), nil})
+			socket.filterDatagram(arrivalAt, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: source},
+				data, fieldlink.ControllerAddress(0), nil})
 		}
 		if reported := socket.ListSilentGateways(); index >= 10 && !slices.Equal(reported, []netip.AddrPort{late}) {
 			t.Fatalf("after %d s, %v are reported, expected %v", index, reported, late)

@@ -22,8 +22,10 @@ func TestUnansweredCommandTriesTheSlowerGateway(t *testing.T) {
 	address := fieldlink.ControllerAddress(0)
 	for now := time.Second; now <= 30*time.Second; now += time.Second {
 		data := fieldlinktest.SealHeartbeat(t, socket.replica.Manifest().FieldKeys, 0, 0, uint64(now.Milliseconds()))
-		socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: faster}, data, address, nil})
-		socket.filterDatagram(now+2*failoverLag, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: slower}, data, address, nil})
+		socket.filterDatagram(now, new(lane),
+			receivedDatagram{&udpbatch.Packet{Data: data, Source: faster}, data, address, nil})
+		socket.filterDatagram(now+2*failoverLag, new(lane),
+			receivedDatagram{&udpbatch.Packet{Data: data, Source: slower}, data, address, nil})
 		for elapsed := 2 * failoverLag; elapsed < time.Second; elapsed += 100 * time.Millisecond {
 			if socket.getRoute(address).chooseGateway(now+elapsed, true) == 1 {
 				return
@@ -49,7 +51,8 @@ func TestSlowerGatewayIsUsedOnlyWhileTheFasterFailsTowardTheField(t *testing.T) 
 			for _, index := range []int{slower, faster} {
 				if sentAt := now - time.Duration(index)*step; isReplyTime[sentAt] || sentAt%time.Second == 0 {
 					data := sealStatus(t, socket.replica.Manifest().FieldKeys, 0, newReport(uint64(sentAt.Milliseconds()), fieldlink.FlagReply.If(isReplyTime[sentAt])))
-					socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: gateways[index]}, data, address, nil})
+					socket.filterDatagram(now, new(lane),
+						receivedDatagram{&udpbatch.Packet{Data: data, Source: gateways[index]}, data, address, nil})
 				}
 			}
 			if end-now == 15*time.Second {

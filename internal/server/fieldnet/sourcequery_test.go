@@ -48,7 +48,8 @@ func TestFalseSourcesDoNotDivertAControllersCommands(t *testing.T) {
 	}
 	keys := socket.replica.Manifest().FieldKeys
 	genuine := sealStatus(t, keys, controller, newReport(1, fieldlink.GroupState))
-	forged := sealStatus(t, fieldlink.NewKeyring(make([]byte, fieldlink.SecretBytes)), controller, newReport(2, fieldlink.GroupState))
+	forged := sealStatus(t, fieldlink.NewKeyring(make([]byte, fieldlink.SecretBytes)), controller,
+		newReport(2, fieldlink.GroupState))
 
 	sendFromNewSource(forged) // It is first, as after a restart of the gateway.
 	collector := sendFromNewSource(genuine)

@@ -52,8 +52,11 @@ func (t *Transport) followName(target endpoint, address string) (*gateway.Name, 
 
 type dialFunction = func(ctx context.Context, address string) (net.Conn, error)
 
-// dialEndpoint tries each cached address of target, whose HOST:PORT is text. Its error is a *net.OpError with Op "dial".
-func (t *Transport) dialEndpoint(ctx context.Context, target endpoint, text string, dial dialFunction) (net.Conn, error) {
+// dialEndpoint tries each cached address of target, whose HOST:PORT is text.
+// Its error is a *net.OpError with Op "dial".
+func (t *Transport) dialEndpoint(
+	ctx context.Context, target endpoint, text string, dial dialFunction,
+) (net.Conn, error) {
 	name, err := t.followName(target, text)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
@@ -75,7 +78,8 @@ func (t *Transport) dialEndpoint(ctx context.Context, target endpoint, text stri
 
 // DialAPI opens a TCP connection to address, the API of the peer with that index. It waits for no name server.
 func (t *Transport) DialAPI(ctx context.Context, index int, address string) (net.Conn, error) {
-	return t.dialEndpoint(ctx, endpoint{index, true}, address, func(ctx context.Context, address string) (net.Conn, error) {
-		return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
-	})
+	return t.dialEndpoint(ctx, endpoint{index, true}, address,
+		func(ctx context.Context, address string) (net.Conn, error) {
+			return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+		})
 }

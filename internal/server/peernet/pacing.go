@@ -21,7 +21,8 @@ const (
 	partsPerWindow = 8
 	// The window grows by 1/windowGrowthDivisor in each round trip.
 	windowGrowthDivisor = 4
-	// A round trip that stays high for baselineTimeout at minWindowBytes is not the sender's doing, and becomes the baseline.
+	// A round trip that stays high for baselineTimeout at minWindowBytes is not the sender's doing,
+	// and becomes the baseline.
 	baselineTimeout = time.Second
 	// probeInterval is the longest wait for an acknowledgement. A write then lets TCP detect a lost connection.
 	probeInterval        = time.Second

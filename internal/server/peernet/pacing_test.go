@@ -33,7 +33,8 @@ func (b *bottleneck) runFor(duration time.Duration) (longestWait time.Duration, 
 			for byteCount := f.window.getAllowance(32 << 10); byteCount > 0; byteCount = f.window.getAllowance(32 << 10) {
 				f.window.recordWrite(b.now, byteCount)
 				b.idleAt = max(b.idleAt, b.now) + time.Duration(byteCount)*time.Second/time.Duration(b.bytesPerSecond)
-				f.acknowledgedAt = append(f.acknowledgedAt, slices.Max(append([]time.Duration{b.idleAt + b.roundTrip}, f.acknowledgedAt...)))
+				f.acknowledgedAt = append(f.acknowledgedAt,
+					slices.Max(append([]time.Duration{b.idleAt + b.roundTrip}, f.acknowledgedAt...)))
 			}
 		}
 		longestWait = max(longestWait, b.idleAt-b.now)
@@ -45,9 +46,11 @@ func (b *bottleneck) expectShortQueue(t *testing.T, duration time.Duration) {
 	t.Helper()
 	b.runFor(10 * time.Second)
 	wait, utilization := b.runFor(duration)
-	t.Logf("%d B/s, %v, %d flows: longest wait %v, utilization %.2f", b.bytesPerSecond, b.roundTrip, len(b.flows), wait, utilization)
+	t.Logf("%d B/s, %v, %d flows: longest wait %v, utilization %.2f", b.bytesPerSecond, b.roundTrip, len(b.flows), wait,
+		utilization)
 	if wait > 150*time.Millisecond || utilization < 0.6 {
-		t.Errorf("the longest wait is %v and the utilization %.2f, expected at most 150 ms and at least 0.6", wait, utilization)
+		t.Errorf("the longest wait is %v and the utilization %.2f, expected at most 150 ms and at least 0.6", wait,
+			utilization)
 	}
 }
 

@@ -2,8 +2,9 @@
 // the newest manifest among them.
 //
 // Each ordered pair of replicas has one connection for each replication.Channel, on which only the dialer
-// writes frames, and the other end acknowledges the paced ones. A frame is a kind byte, a 4-byte big-endian length and a body. The
-// first frame is the dialer's manifest, so a replica that was down during a
+// writes frames, and the other end acknowledges the paced ones. A frame is a kind byte,
+// a 4-byte big-endian length and a body.
+// The first frame is the dialer's manifest, so a replica that was down during a
 // certificate rotation learns the new certificates before it checks them.
 package peernet
 
@@ -81,7 +82,8 @@ func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger)
 		}
 		for channel := range replication.ChannelCount {
 			t.senders[index] = append(t.senders[index], &sender{
-				Transport: t, index: index, channel: channel, queue: make(chan queuedMessage, outboundCapacity), wakeup: make(chan struct{}, 1),
+				Transport: t, index: index, channel: channel, queue: make(chan queuedMessage, outboundCapacity),
+				wakeup: make(chan struct{}, 1),
 			})
 		}
 	}

@@ -45,12 +45,14 @@ func (t *Transport) ListProblems() (problems []Problem) {
 		}
 		if slices.ContainsFunc(senders, func(s *sender) bool { return s.congestion.isCongested(time.Now()) }) {
 			problems = append(problems, Problem{PeerLinkNarrow, peer,
-				fmt.Sprintf("peer link narrow: replica %d does not get every relayed status, so it shows more positions as unknown", peer),
+				fmt.Sprintf("peer link narrow: replica %d does not get every relayed status, so it shows more "+
+					"positions as unknown", peer),
 				"Give the link between these replicas 80 bit/s for each controller. Restoration goes on meanwhile."})
 		}
 		if slices.ContainsFunc(senders, func(s *sender) bool { return s.isOtherVersion.Load() }) {
 			problems = append(problems, Problem{VersionMismatch, peer,
-				fmt.Sprintf("version mismatch: replicas %d and %d run incompatible versions", min(own, peer), max(own, peer)),
+				fmt.Sprintf("version mismatch: replicas %d and %d run incompatible versions", min(own, peer),
+					max(own, peer)),
 				"Install the same release on every replica."})
 		}
 	}

@@ -101,7 +101,8 @@ func TestRelayedStatusesFormNoQueueOnANarrowLink(t *testing.T) {
 	t.Error("no relayed status has arrived")
 }
 
-// installNameServer has every name resolve to 127.0.0.1 until the test ends, and no query answered while isSilent is set.
+// installNameServer has every name resolve to 127.0.0.1 until the test ends,
+// and no query answered while isSilent is set.
 func installNameServer(t *testing.T) (isSilent *atomic.Bool) {
 	server, err := net.ListenPacket("udp", "127.0.0.1:0")
 	check(t, err)
@@ -118,7 +119,8 @@ func installNameServer(t *testing.T) (isSilent *atomic.Bool) {
 				return
 			}
 			questionEnd := headerBytes + bytes.IndexByte(query[headerBytes:], 0) + 5
-			answer := slices.Concat(query[:2], []byte{0x85, 0x80, 0, 1, 0, 0, 0, 0, 0, 0}, query[headerBytes:questionEnd])
+			answer := slices.Concat(query[:2], []byte{0x85, 0x80, 0, 1, 0, 0, 0, 0, 0, 0},
+				query[headerBytes:questionEnd])
 			if query[questionEnd-3] == typeA {
 				answer = append(answer, 0xc0, headerBytes, 0, typeA, 0, 1, 0, 0, 0, 60, 0, 4, 127, 0, 0, 1)
 				answer[7] = 1
@@ -134,7 +136,8 @@ func installNameServer(t *testing.T) (isSilent *atomic.Bool) {
 func TestPeersReconnectWhileTheNameServerIsSilent(t *testing.T) {
 	isSilent, directory := installNameServer(t), clustertest.Initialize(t, 2, "")
 	b, dialing := startNode(t, clustertest.Load(t, directory, 1)), clustertest.Load(t, directory, 0)
-	dialing.Config.Peers = []string{"", strings.Replace(b.replica.GetListenEndpoints().Peer, "127.0.0.1", "peer.example", 1)}
+	dialing.Config.Peers = []string{"",
+		strings.Replace(b.replica.GetListenEndpoints().Peer, "127.0.0.1", "peer.example", 1)}
 	a := startNode(t, dialing)
 	expectDelivery(t, a, b, []byte("first"))
 	isSilent.Store(true)

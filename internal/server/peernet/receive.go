@@ -111,7 +111,8 @@ func readFrame(reader *bufio.Reader, connection io.Writer, limit uint32, reportP
 	}
 	kind, length := header[0], binary.BigEndian.Uint32(header[1:])
 	if kind < frameManifest || kind > framePacedMessage || length > limit {
-		return 0, nil, fmt.Errorf("%w: frame has kind %d and %d bytes, expected kind 1 to 3 and at most %d bytes", errRefused, kind, length, limit)
+		return 0, nil, fmt.Errorf("%w: frame has kind %d and %d bytes, expected kind 1 to 3 and at most %d bytes",
+			errRefused, kind, length, limit)
 	}
 	_, _ = reader.Discard(frameHeaderBytes) // already buffered
 	body, source := make([]byte, length), io.Reader(reader)

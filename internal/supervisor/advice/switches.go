@@ -23,8 +23,9 @@ func (a *Advisor) findCommandObstacle(sw grid.SwitchIndex, closing bool) *Reason
 		return &Reason{Detail: "it is in local mode", NextAction: Advise("Have the crew at %s set it to remote.", a.model.Switches[sw].ID)}
 	case a.isSilent(sw) && a.IsRevoked != nil && a.IsRevoked(sw):
 		return &Reason{
-			Detail:     "its controller is silent, and its key was revoked",
-			NextAction: Advise("Install the new key file of %s, or if it has one, restore its radio link.", a.model.Switches[sw].ID),
+			Detail: "its controller is silent, and its key was revoked",
+			NextAction: Advise("Install the new key file of %s, or if it has one, restore its radio link.",
+				a.model.Switches[sw].ID),
 		}
 	case a.isSilent(sw) && closing:
 		return &Reason{Detail: "its controller is silent", NextAction: Advise("Restore the radio link of %s.", a.model.Switches[sw].ID)}
