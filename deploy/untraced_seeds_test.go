@@ -12,12 +12,8 @@ import (
 func TestUntracedSeeds(t *testing.T) {
 	t.Parallel()
 	for seed, kind := range map[string]string{
-		"600014611": "applied_means_done",
 		"600018359": "wrong_estimate",
-		"600034627": "fresh_or_refused",
 		"600059135": "wrong_estimate",
-		"600060119": "applied_means_done",
-		"600089129": "applied_means_done",
 		"600094875": "wrong_estimate",
 		"600139276": "wrong_estimate",
 		"600142865": "wrong_estimate",

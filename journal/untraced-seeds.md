@@ -4,12 +4,8 @@ Found by `fuzz --seed 600000001 --seeds 195000` at `57aa468`.
 
 | seed | kind | failure |
 | --- | --- | --- |
-| 600014611 | `applied_means_done` | at 19.956 s: every step of plan 3 was reached at t=5.415, but it was not seen as applied within 5 s (last seen as applied) |
 | 600018359 | `wrong_estimate` | at 36.994 s: segment "f1-b8" needed nothing, and with no new observation or report needs a line test |
-| 600034627 | `fresh_or_refused` | at 124.000 s: members of a majority refused 1260 of 1260 queries outside failure transitions; the limit is 5% |
 | 600059135 | `wrong_estimate` | at 66.859 s: segment "f1-b7" needed nothing, and with no new observation or report needs a line test |
-| 600060119 | `applied_means_done` | at 8.860 s: every step of plan 2 was reached at t=3.502, but it was not seen as applied within 5 s (last seen as applied) |
-| 600089129 | `applied_means_done` | at 16.065 s: every step of plan 100006 was reached at t=11.065, but it was not seen as applied within 5 s (last seen as applied) |
 | 600094875 | `wrong_estimate` | at 44.630 s: segment "f3-b1" needed a repair report, and with no new observation or report needs nothing |
 | 600139276 | `wrong_estimate` | at 47.006 s: segment "f3-b3" needed a repair report, and with no new observation or report needs nothing |
 | 600142865 | `wrong_estimate` | at 48.101 s: segment "f1-b1" needed a line test, and with no new observation or report needs nothing |

@@ -248,7 +248,8 @@ func (n *Node) getVotesDeadline() time.Duration {
 	own := n.disk.getSyncTime(n.now)
 	syncTimes := []time.Duration{own}
 	for replica := range n.peers {
-		if p := &n.peers[replica]; p.isVoting && e.termStartedAt-p.heardAt < electionTimeout {
+		// A replica that receives nothing casts no vote, however fast its disk is.
+		if p := &n.peers[replica]; p.isVoting && p.missedTerm != n.log.term && e.termStartedAt-p.heardAt < electionTimeout {
 			syncTimes = append(syncTimes, p.syncTime)
 		}
 	}

@@ -45,6 +45,9 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	sender.heardAt, sender.syncTime, sender.isVoting = n.takeStamp(), time.Duration(envelope.SyncTime), envelope.Voting
 	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
 		envelope.Incarnations[n.config.Index] == n.peers[n.config.Index].incarnation
+	if !isCurrent {
+		sender.missedTerm = n.log.term
+	}
 	switch {
 	case envelope.Report != nil:
 		if isCurrent {
@@ -104,6 +107,9 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 			// Raft ignores this request, so its sender would finish an election that this replica's term then voids. It rejects a pre-vote.
 			message.Type = raftpb.MsgPreVote.Enum()
 			break
+		}
+		if kind == raftpb.MsgPreVote && message.GetTerm() <= n.log.term {
+			sender.missedTerm = n.log.term
 		}
 		if kind == raftpb.MsgPreVote && (n.hasLiveLeader() || n.now < n.getVotesDeadline()) {
 			return
