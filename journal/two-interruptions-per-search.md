@@ -40,4 +40,4 @@ With sectionalizers of 4 s, at the fifth row of the first table, 10 of 150 runs 
   Testing every subtree in order of size would avoid that, but their number is the product of the branches' lengths.
 - If a silent controller leaves the extent of a failed retest unknown, the division can cut off customers that the retest itself interrupted. They have their own incident, so they may be restored by a third interruption.
 
-**Tests.** `TestSearchInterruptsTheSameCustomersAtMostTwice`, and the regression cases `retests-for-a-row-of-suspects`, `seed-320018814`, `seed-400055203`, `seed-400170841` and `seed-770007967`.
+**Tests.** `TestSearchInterruptsTheSameCustomersAtMostTwice`, and the regression cases `retests-for-a-row-of-suspects`, `seed-320018814`, `seed-400055203`, `seed-400170841` and `seed-770007967`. `third-interruption-refused` is expected to fail.

@@ -41,8 +41,9 @@ func (c *listPlansCommand) Run(ctx context.Context, console *Console) error {
 				advice.NameCustomers(plan.Restores), strings.Join(steps, ", "))
 		}
 		for _, pending := range response.PendingReturns {
-			printRow(table, fmt.Sprintf("A return to normal of feeder %s is pending, and may move %s. It waits because %s.",
-				pending.Feeder, cmp.Or(strings.Join(pending.Switches, ", "), "no switch"), pending.Obstacle))
+			printRow(table,
+				fmt.Sprintf("A return to normal of feeder %s is pending, and may move %s. It waits because %s.",
+					pending.Feeder, cmp.Or(strings.Join(pending.Switches, ", "), "no switch"), pending.Obstacle))
 		}
 	})
 }

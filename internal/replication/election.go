@@ -249,7 +249,8 @@ func (n *Node) getVotesDeadline() time.Duration {
 	syncTimes := []time.Duration{own}
 	for replica := range n.peers {
 		// A replica that receives nothing casts no vote, however fast its disk is.
-		if p := &n.peers[replica]; p.isVoting && p.missedTerm != n.log.term && e.termStartedAt-p.heardAt < electionTimeout {
+		if p := &n.peers[replica]; p.isVoting && p.missedTerm != n.log.term &&
+			e.termStartedAt-p.heardAt < electionTimeout {
 			syncTimes = append(syncTimes, p.syncTime)
 		}
 	}

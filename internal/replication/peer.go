@@ -12,7 +12,8 @@ import (
 type peer struct {
 	// yieldedTerm is the last term for which this replica ended its own pre-vote in favour of the peer.
 	yieldedTerm uint64
-	// missedTerm is the last term of this replica in which a message of the peer showed that it had not heard of that term.
+	// missedTerm is the last term of this replica in which a message of the peer showed that it had not heard of that
+	// term.
 	missedTerm uint64
 	// incarnation identifies a boot: a counter in the high half, random bits in the
 	// low half. It needs no disk: a replica raises its own past any that it hears of.

@@ -149,7 +149,8 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 	model := s.Committed.Model
 	for feeder := range grid.FeederIndex(len(model.Feeders)) {
 		if s.Committed.Feeder(feeder).ReturnRequested {
-			pending := &fenmarkv1.PendingReturn{Feeder: model.Feeders[feeder].ID, Obstacle: advisor.ExplainPendingReturn(feeder)}
+			pending := &fenmarkv1.PendingReturn{Feeder: model.Feeders[feeder].ID,
+				Obstacle: advisor.ExplainPendingReturn(feeder)}
 			for _, sw := range s.Committed.ListReturning(feeder) {
 				pending.Switches = append(pending.Switches, model.Switches[sw].ID)
 			}

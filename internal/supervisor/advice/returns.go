@@ -16,7 +16,8 @@ func (a *Advisor) ExplainPendingReturn(feeder grid.FeederIndex) string {
 	case slices.ContainsFunc(covered, a.current.IsReserved):
 		return "one of its plans is under way"
 	case len(uncovered) > 0:
-		return fmt.Sprintf("switching since the request has left %s open, so it needs another request", a.nameSwitches(uncovered))
+		return fmt.Sprintf("switching since the request has left %s open, so it needs another request",
+			a.nameSwitches(uncovered))
 	case a.current.Policy().ClosingStopped:
 		return "automatic closing is stopped"
 	case a.current.FeederMode(feeder) > state.Advisory:
@@ -77,10 +78,11 @@ func (a *Advisor) ListOffNormalFeeders() (feeders []OffNormalFeeder) {
 	for feeder := range grid.FeederIndex(len(a.model.Feeders)) {
 		id := a.model.Feeders[feeder].ID
 		if open := a.current.ListUncoveredOpens(feeder); len(open) > 0 && !servesOutage[id] {
-			feeders = append(feeders, OffNormalFeeder{
-				feeder, fmt.Sprintf("Feeder %s is off normal: automation has left %s open, and no return covers that", id, a.nameSwitches(open)),
-				Advise("Request its return with `fenmark outages return-to-normal %s`. That briefly interrupts the customers of each tie.", id),
-			})
+			text := fmt.Sprintf("Feeder %s is off normal: automation has left %s open, and no return covers that",
+				id, a.nameSwitches(open))
+			action := Advise("Request its return with `fenmark outages return-to-normal %s`. "+
+				"That briefly interrupts the customers of each tie.", id)
+			feeders = append(feeders, OffNormalFeeder{feeder, text, action})
 		}
 	}
 	return feeders

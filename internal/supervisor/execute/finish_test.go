@@ -56,7 +56,8 @@ func TestFailedPlanBecomesAppliedOnlyByATimelyMoveOfNoOtherPlan(t *testing.T) {
 
 func TestTripCompletesAnOperatorsOpenOnlyUntilItsFailureCanBeSeen(t *testing.T) {
 	for delay, expected := range map[time.Duration]statepb.PlanState{
-		100 * time.Millisecond: statepb.PlanState_PLAN_STATE_APPLIED, 2 * time.Second: statepb.PlanState_PLAN_STATE_FAILED,
+		100 * time.Millisecond: statepb.PlanState_PLAN_STATE_APPLIED,
+		2 * time.Second:        statepb.PlanState_PLAN_STATE_FAILED,
 	} {
 		t.Run(delay.String(), func(t *testing.T) {
 			f := startFixture(t)
@@ -66,9 +67,12 @@ func TestTripCompletesAnOperatorsOpenOnlyUntilItsFailureCanBeSeen(t *testing.T) 
 			f.advanceTime(delay)
 			f.playFault("a1")
 			finished := f.getTerm().Committed.FinishedPlans(0)
-			index := slices.IndexFunc(finished, func(plan *statepb.Plan) bool { return plan.Purpose == statepb.Purpose_PURPOSE_OPERATOR })
+			index := slices.IndexFunc(finished, func(plan *statepb.Plan) bool {
+				return plan.Purpose == statepb.Purpose_PURPOSE_OPERATOR
+			})
 			expectEqual(t, "the state of the operator's plan", finished[index].State, expected)
-			expectEqual(t, "whether a-cb is held", f.getSwitch("a-cb").Held, expected == statepb.PlanState_PLAN_STATE_APPLIED)
+			expectEqual(t, "whether a-cb is held", f.getSwitch("a-cb").Held,
+				expected == statepb.PlanState_PLAN_STATE_APPLIED)
 		})
 	}
 }

@@ -29,7 +29,8 @@ func TestReturnUndoesATransferWhosePickupNeverHappened(t *testing.T) {
 	removeFault := f.playFault("a3")
 	f.advanceTime(3 * settleTime)
 	f.expectOffNormal("a23 a34 b12 bc")
-	expectEqual(t, "the number of off-normal alarms during the outage", len(f.newStateAdvisor().ListOffNormalFeeders()), 0)
+	expectEqual(t, "the number of off-normal alarms during the outage",
+		len(f.newStateAdvisor().ListOffNormalFeeders()), 0)
 	removeFault()
 	f.repairAndReturn("a3")
 	f.expectOffNormal("")

@@ -14,7 +14,8 @@ import (
 // into local mode, which leaves the tie ac, with no line test, as the only supply.
 func startWithUntestableSuspects(t *testing.T, bus string, changes ...func(*grid.Network)) *fixture {
 	addLineTest := func(record *grid.SwitchRecord) { record.LineTest = nil }
-	f := startFixture(t, append(changes, removeLineTests, changeSwitch("ab", addLineTest), changeSwitch("c-cb", addLineTest))...)
+	f := startFixture(t,
+		append(changes, removeLineTests, changeSwitch("ab", addLineTest), changeSwitch("c-cb", addLineTest))...)
 	restoreRadio := f.cutRadio("ac")
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
 	f.waitUntil(func() bool { return f.getSegment("a4").Dead })
@@ -94,13 +95,16 @@ func TestSearchInterruptsTheSameCustomersAtMostTwice(t *testing.T) {
 }
 
 func (f *fixture) countInterruptions(id string) int {
-	return f.countRecords(func(r trace.Record) bool { return r.Switch == id && r.Position == trace.Open && r.Type == trace.TypeSwitch })
+	return f.countRecords(func(r trace.Record) bool {
+		return r.Switch == id && r.Position == trace.Open && r.Type == trace.TypeSwitch
+	})
 }
 
 func TestExhaustedSearchResumesAfterARepairReport(t *testing.T) {
 	f := startWithUntestableSuspects(t, "a2")
 	f.getTerm().Draft.UpdateSegment(f.model.GetSegmentOfBus("c1"), func(record *statepb.Segment) {
-		record.RetestInterruptions = []*statepb.RetestInterruptions{{Incident: f.getSegment("a4").Incident, Count: 2, ReleasedMs: 1}}
+		record.RetestInterruptions = []*statepb.RetestInterruptions{{Incident: f.getSegment("a4").Incident, Count: 2,
+			ReleasedMs: 1}}
 	})
 	f.advanceTime(3 * settleTime)
 	expectEqual(t, "the number of opens of c-cb", f.countInterruptions("c-cb"), 0)

@@ -68,7 +68,8 @@ func TestProbePrefersASwitchThatIsNotStuck(t *testing.T) {
 
 func TestRetriesOfStuckSwitchesBackOffAndEndInRestoration(t *testing.T) {
 	f := startFixture(t)
-	freeSwitches := f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}})
+	freeSwitches := f.beginEvent(scenario.Event{Type: scenario.SwitchStuck,
+		Switches: []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}})
 	f.playFault("a2")
 	f.advanceTime(90 * time.Second)
 	version := f.getTerm().Committed.Version

@@ -49,7 +49,8 @@ func TestReturnEndsForAChangedSwitch(t *testing.T) {
 }
 
 func TestDisplacementFollowsRenamedFeeders(t *testing.T) {
-	next, _ := convert(t, buildState(t, &statepb.Entry{Feeders: []*statepb.Feeder{{Index: 0, DisplacedFeeders: []string{"f2"}}}}),
+	next, _ := convert(t,
+		buildState(t, &statepb.Entry{Feeders: []*statepb.Feeder{{Index: 0, DisplacedFeeders: []string{"f2"}}}}),
 		func(n *grid.Network) { n.Feeders[0].ID, n.Feeders[1].ID = "origin", "displaced" })
 	expectEqual(t, "the displaced feeders", next.Feeder(0).DisplacedFeeders, []string{"displaced"})
 }

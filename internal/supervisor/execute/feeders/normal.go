@@ -16,7 +16,8 @@ func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 	switches := r.Model.Feeders[feeder].Switches
 	isAbnormalOpen := func(sw grid.SwitchIndex) bool { return !r.Model.Switches[sw].NormallyOpen && r.Draft.IsReturning(sw) }
 	if !slices.ContainsFunc(switches, isAbnormalOpen) {
-		if len(r.Draft.ListUncoveredOpens(feeder)) == 0 { // Otherwise it stays listed, until another request covers them.
+		// Otherwise it stays listed, until another request covers them.
+		if len(r.Draft.ListUncoveredOpens(feeder)) == 0 {
 			r.releaser.CompleteReturn(feeder)
 		}
 		return

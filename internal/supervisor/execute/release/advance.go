@@ -113,7 +113,8 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 	}
 }
 
-// findNextStep returns the index of the step that an ordered plan waits for, or -1. Consecutive dead closes travel in parallel.
+// findNextStep returns the index of the step that an ordered plan waits for, or -1. Consecutive dead closes travel in
+// parallel.
 func findNextStep(active *statepb.Plan) int {
 	first := slices.IndexFunc(active.Steps, func(step *statepb.Step) bool { return !isDone(step) })
 	for index := first; first >= 0 && index < len(active.Steps) && active.Steps[index].Dead; index++ {
@@ -155,7 +156,8 @@ func (r *Releaser) isBlockedTooLong(id uint64, isBlocked bool) bool {
 // IsStalled reports that a plan waits for a silent controller. A retest that has
 // interrupted customers outlasts a brief silence, since its search has few interruptions.
 func (r *Releaser) IsStalled(active *statepb.Plan) bool {
-	hasInterrupted := active.Purpose == statepb.Purpose_PURPOSE_RETEST && len(active.Steps) > 0 && isDone(active.Steps[0])
+	hasInterrupted := active.Purpose == statepb.Purpose_PURPOSE_RETEST && len(active.Steps) > 0 &&
+		isDone(active.Steps[0])
 	return slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
 		sw := grid.SwitchIndex(step.Switch)
 		return state.IsUnfinished(step) && r.Contacts.IsSilent(sw) &&

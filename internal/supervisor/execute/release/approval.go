@@ -71,7 +71,8 @@ func (r *Releaser) isApprovedByReturn(active *statepb.Plan) bool {
 	}
 	return !slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
 		sw := grid.SwitchIndex(step.Switch)
-		return IsWaiting(step) && !isApprovedByOperator(step) && (!step.Close || !r.Draft.IsReturning(sw) || !r.IsNormalClose(sw))
+		return IsWaiting(step) && !isApprovedByOperator(step) &&
+			(!step.Close || !r.Draft.IsReturning(sw) || !r.IsNormalClose(sw))
 	}) && !slices.ContainsFunc(active.Pickups, func(segment int32) bool {
 		return !r.Walker.WalkClosed(willConductNormally, grid.SegmentIndex(segment)).IsSupplied()
 	})

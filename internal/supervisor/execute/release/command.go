@@ -74,7 +74,8 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 
 func (r *Releaser) noteRefusal(sw grid.SwitchIndex, err error) {
 	if !slices.Contains(transientErrors, err) {
-		r.stepFailures[sw] = stepFailure{failureSeries: r.stepFailures[sw].failureSeries, refusal: err, refusedAt: r.Now}
+		r.stepFailures[sw] = stepFailure{failureSeries: r.stepFailures[sw].failureSeries, refusal: err,
+			refusedAt: r.Now}
 	}
 	if r.IsDebugging() {
 		r.Logger.Debug("close not admitted", "switch", r.Model.Switches[sw].ID, "reason", err)

@@ -24,9 +24,11 @@ import (
 const completionWindow = 5 * time.Minute
 
 const (
-	// failureNoticeTime is how long a client takes to see a committed failure. A trip until then completes an operator's open.
+	// failureNoticeTime is how long a client takes to see a committed failure. A trip until then completes an
+	// operator's open.
 	failureNoticeTime = 400 * time.Millisecond
-	// uncommittedTailTime bounds the span of the entries that a leader appends and fails to commit, before it steps down.
+	// uncommittedTailTime bounds the span of the entries that a leader appends and fails to commit, before it steps
+	// down.
 	uncommittedTailTime = 3 * time.Second
 )
 
@@ -167,7 +169,9 @@ func (r *Releaser) HandleCommit(entry *statepb.Entry) {
 	for _, committed := range entry.Plans {
 		if committed.FailedMs != 0 && r.failureCommitTimes[committed.Id] == term.NoDeadline {
 			r.failureCommitTimes[committed.Id] = r.Now
-			maps.DeleteFunc(r.failureCommitTimes, func(_ uint64, at time.Duration) bool { return at < r.Now-completionWindow })
+			maps.DeleteFunc(r.failureCommitTimes, func(_ uint64, at time.Duration) bool {
+				return at < r.Now-completionWindow
+			})
 		}
 	}
 }
@@ -175,9 +179,16 @@ func (r *Releaser) HandleCommit(entry *statepb.Entry) {
 // isUnrelatedMove reports a trip, or an open under a grant, that no status dates yet, or that provably
 // followed the time from which the operator could see the failure of failed.
 func (r *Releaser) isUnrelatedMove(sw grid.SwitchIndex, move *switchio.Event, failed *statepb.Plan) bool {
-	link, committedAt := r.Links.Link(sw), max(r.ToLocalTime(failed.FailedMs), cmp.Or(r.failureCommitTimes[failed.Id], state.Never))
-	return (move.Cause == switchio.CauseProtection || move.Cause == switchio.CauseGrant) && (link.SampledAfter == state.Never ||
-		link.SampledAfter-telemetry.Lengthen(link.Status.Time-move.Time)-r.Settings.SenseTime-failureNoticeTime > committedAt)
+	link := r.Links.Link(sw)
+	if move.Cause != switchio.CauseProtection && move.Cause != switchio.CauseGrant {
+		return false
+	}
+	if link.SampledAfter == state.Never {
+		return true
+	}
+	committedAt := max(r.ToLocalTime(failed.FailedMs), cmp.Or(r.failureCommitTimes[failed.Id], state.Never))
+	movedAfter := link.SampledAfter - telemetry.Lengthen(link.Status.Time-move.Time) - r.Settings.SenseTime
+	return movedAfter-failureNoticeTime > committedAt
 }
 
 // CompleteFailedPlan follows new events of sw. If they supply the last missing move of a failed plan, it logs that plan as applied.
@@ -198,7 +209,8 @@ func (r *Releaser) completePlan(sw grid.SwitchIndex, failed *statepb.Plan) {
 	completed := failed.CloneVT()
 	isReached := func(step *statepb.Step) bool {
 		move := cmp.Or(r.findPlannedMove(step, failed.Version), r.findMoveAcrossCabinets(step, failed.Version))
-		return move != nil && (failed.Purpose != statepb.Purpose_PURPOSE_OPERATOR || !r.isUnrelatedMove(grid.SwitchIndex(step.Switch), move, failed))
+		return move != nil && (failed.Purpose != statepb.Purpose_PURPOSE_OPERATOR ||
+			!r.isUnrelatedMove(grid.SwitchIndex(step.Switch), move, failed))
 	}
 	if markReached(completed, isReached); completed.State != statepb.PlanState_PLAN_STATE_APPLIED {
 		return

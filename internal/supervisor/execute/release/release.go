@@ -21,7 +21,8 @@ type Releaser struct {
 	requestDeadlines map[uint64]time.Duration
 	// failedPlans holds, for each switch, the finished plans in which its step failed, oldest first.
 	failedPlans map[grid.SwitchIndex][]*statepb.Plan
-	// failureCommitTimes holds when the failure of an operator's plan committed in this term, or term.NoDeadline until it has.
+	// failureCommitTimes holds when the failure of an operator's plan committed in this term, or term.NoDeadline until
+	// it has.
 	failureCommitTimes map[uint64]time.Duration
 	// replacedRecords holds the last record that a new cabinet replaced while its switch was in failedPlans.
 	replacedRecords map[grid.SwitchIndex]*replacedRecord

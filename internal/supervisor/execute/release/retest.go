@@ -46,7 +46,9 @@ func (r *Releaser) CheckRetest(t Retest, opens []grid.SwitchIndex) error {
 		}
 	}
 	view := retestView{r.newInterruptedView(t.Tester, Automatic), t.Joints, opens}
-	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool { return !r.CanResupply(t.Joints[0], segment) }) {
+	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool {
+		return !r.CanResupply(t.Joints[0], segment)
+	}) {
 		return errSilentRecloser
 	}
 	tested, err := r.Admission.CheckClose(view, t.Tester, view.PeakScale)
@@ -55,7 +57,8 @@ func (r *Releaser) CheckRetest(t Retest, opens []grid.SwitchIndex) error {
 	}
 	for _, joint := range t.Joints {
 		device := &r.Model.Switches[joint]
-		if !slices.Contains(tested, device.Segments[grid.From]) || slices.ContainsFunc(view.interrupted, r.Draft.IsDead) {
+		if !slices.Contains(tested, device.Segments[grid.From]) ||
+			slices.ContainsFunc(view.interrupted, r.Draft.IsDead) {
 			return fmt.Errorf("switch %s no longer supplies switch %s", r.Model.Switches[t.Tester].ID, device.ID)
 		}
 		if err := view.CheckJoin(joint, tested); err != nil {
@@ -81,7 +84,8 @@ func (r *Releaser) prepareRetest(active *statepb.Plan) error {
 // maxRecordedSearches bounds the searches whose interruptions the record of one segment holds.
 const maxRecordedSearches = 4
 
-// recordInterruptions follows the first release of a retest's open. It counts that for each incident that active serves.
+// recordInterruptions follows the first release of a retest's open. It counts that for each incident that active
+// serves.
 func (r *Releaser) recordInterruptions(active *statepb.Plan) {
 	tester := grid.SwitchIndex(active.Steps[0].Switch)
 	var incidents []uint64
@@ -93,8 +97,11 @@ func (r *Releaser) recordInterruptions(active *statepb.Plan) {
 	for _, segment := range r.FindInterrupted(tester) {
 		searches := slices.Clone(r.Draft.Segment(segment).RetestInterruptions)
 		for _, incident := range incidents {
-			counted := &statepb.RetestInterruptions{Incident: incident, Count: 1, ReleasedMs: r.Draft.Switch(tester).Pending.ReleasedMs}
-			if index := slices.IndexFunc(searches, func(search *statepb.RetestInterruptions) bool { return search.Incident == incident }); index >= 0 {
+			counted := &statepb.RetestInterruptions{Incident: incident, Count: 1,
+				ReleasedMs: r.Draft.Switch(tester).Pending.ReleasedMs}
+			if index := slices.IndexFunc(searches, func(search *statepb.RetestInterruptions) bool {
+				return search.Incident == incident
+			}); index >= 0 {
 				counted.Count += searches[index].Count
 				searches = slices.Delete(searches, index, index+1)
 			}

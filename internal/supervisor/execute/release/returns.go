@@ -10,8 +10,9 @@ import (
 // A return to normal covers the switches that are marked as returning at its request. Any move ends a switch's
 // mark, so the request never covers a position that a person, or a later restoration, has chosen since.
 
-// ListReturnScope returns the switches that a request to return feeder to normal would cover now: its open switches and the
-// ties that supply it. The switches that automation has moved on its backups, and on the feeders that it has displaced, are covered too.
+// ListReturnScope returns the switches that a request to return feeder to normal would cover now: its open switches and
+// the ties that supply it. The switches that automation has moved on its backups, and on the feeders that it has
+// displaced, are covered too.
 func (r *Releaser) ListReturnScope(feeder grid.FeederIndex) (scope []grid.SwitchIndex) {
 	for index, feeders := 0, []grid.FeederIndex{feeder}; index < len(feeders); index++ {
 		isCovered := func(sw grid.SwitchIndex) bool {
@@ -113,7 +114,9 @@ func (r *Releaser) RecordDisplacement(cause, displaced grid.SegmentIndex) {
 		return
 	}
 	if id, ids := r.Model.Feeders[other].ID, r.Draft.Feeder(origin).DisplacedFeeders; !slices.Contains(ids, id) {
-		r.Draft.UpdateFeeder(origin, func(record *statepb.Feeder) { record.DisplacedFeeders = append(slices.Clone(ids), id) })
+		r.Draft.UpdateFeeder(origin, func(record *statepb.Feeder) {
+			record.DisplacedFeeders = append(slices.Clone(ids), id)
+		})
 	}
 }
 

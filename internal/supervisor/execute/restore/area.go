@@ -72,7 +72,8 @@ func (r *Restorer) listSharedSuspects(area []grid.SegmentIndex) (shared []grid.S
 	return shared
 }
 
-// findArea returns the dead segments that any switches, a shared plan or a shared retest join to seeds, in ascending order.
+// findArea returns the dead segments that any switches, a shared plan or a shared retest join to seeds, in ascending
+// order.
 func (r *Restorer) findArea(seeds []grid.SegmentIndex) []grid.SegmentIndex {
 	for {
 		area := r.findJoinedDead(seeds)

@@ -230,7 +230,8 @@ func (v *planView) getReservedPosition(sw grid.SwitchIndex) (isClosed, isReserve
 
 // IsClosed implements plan.View.
 func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
-	if v.keepsStuckClosed && v.Draft.Switch(sw).Stuck && v.Draft.IsClosed(sw) { // No close is planned on a retry of the open.
+	// No close is planned on a retry of the open.
+	if v.keepsStuckClosed && v.Draft.Switch(sw).Stuck && v.Draft.IsClosed(sw) {
 		return !v.isUnexplained(sw)
 	}
 	if isClosed, isDecided := v.positions[sw]; isDecided && !v.isFrozen(sw) {

@@ -15,10 +15,12 @@ import (
 // reaches the suspects, a retest divides them from further upstream. journal/retests.md has the measurements.
 
 const (
-	// maxInterruptionsPerSearch is how often retests may interrupt one segment for the suspects of one incident. A repair
-	// report starts a new search. One interruption finds a fault, and the next restores the suspects that it has cut off.
+	// maxInterruptionsPerSearch is how often retests may interrupt one segment for the suspects of one incident. A
+	// repair report starts a new search. One interruption finds a fault, and the next restores the suspects that it has
+	// cut off.
 	maxInterruptionsPerSearch = 2
-	// After maxRetestsPerOutage retests have started for one segment, whatever they interrupted, the next ones are paced.
+	// After maxRetestsPerOutage retests have started for one segment, whatever they interrupted, the next ones are
+	// paced.
 	maxRetestsPerOutage = 8
 )
 
@@ -68,12 +70,14 @@ func (v *planView) isRemainingSuspect(segment grid.SegmentIndex) bool {
 // startRetest paces the retests for one segment as transfers are paced, once there have been maxRetestsPerOutage.
 func (r *Restorer) startRetest(candidate retestCandidate, selected retestSelection) {
 	r.Counters["retest_started"]++
-	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, selected.ListSteps(), slices.Sorted(slices.Values(selected.tested)))
+	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, selected.ListSteps(),
+		slices.Sorted(slices.Values(selected.tested)))
 	for _, segment := range selected.tested {
 		r.putPace(selectRetests, segment, r.getPace(r.findPace(selectRetests, segment).count+1, maxRetestsPerOutage))
 	}
 	for _, segment := range candidate.interrupted {
-		if searches := r.Draft.Segment(segment).RetestInterruptions; slices.ContainsFunc(searches, candidate.precedesRepair) {
+		searches := r.Draft.Segment(segment).RetestInterruptions
+		if slices.ContainsFunc(searches, candidate.precedesRepair) {
 			r.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 				record.RetestInterruptions = slices.DeleteFunc(slices.Clone(searches), candidate.precedesRepair)
 			})
@@ -88,10 +92,12 @@ func (c retestCandidate) precedesRepair(search *statepb.RetestInterruptions) boo
 // isSearchExhausted reports that candidate may not interrupt its customers again for the incident of target.
 func (v *planView) isSearchExhausted(candidate retestCandidate, target grid.SegmentIndex) bool {
 	return slices.ContainsFunc(candidate.interrupted, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(v.Draft.Segment(segment).RetestInterruptions, func(search *statepb.RetestInterruptions) bool {
-			return search.Incident == v.Draft.Segment(target).Incident && search.Count >= maxInterruptionsPerSearch &&
-				!candidate.precedesRepair(search)
-		})
+		return slices.ContainsFunc(v.Draft.Segment(segment).RetestInterruptions,
+			func(search *statepb.RetestInterruptions) bool {
+				return search.Incident == v.Draft.Segment(target).Incident &&
+					search.Count >= maxInterruptionsPerSearch &&
+					!candidate.precedesRepair(search)
+			})
 	})
 }
 
@@ -127,7 +133,9 @@ func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex) (is
 				continue
 			}
 			selected := d.selectRetest(scope, region)
-			if !slices.ContainsFunc(selected.tested, func(segment grid.SegmentIndex) bool { return slices.Contains(suspects, segment) }) {
+			if !slices.ContainsFunc(selected.tested, func(segment grid.SegmentIndex) bool {
+				return slices.Contains(suspects, segment)
+			}) {
 				continue
 			}
 			if len(selected.opens) == 0 {
@@ -147,13 +155,15 @@ func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex) (is
 func (v *planView) listSearchedSegments() (searched []grid.SegmentIndex) {
 	isInProgress := func(segment grid.SegmentIndex) bool {
 		if !v.Draft.IsDead(segment) { // Its supply is about to clear it.
-			return v.Now < v.Times[segment].ChangedBefore+v.Settings.GetMaxTripTime()+v.Links.RoundTrip(v.Model.Segments[segment].Switches[0])
+			roundTrip := v.Links.RoundTrip(v.Model.Segments[segment].Switches[0])
+			return v.Now < v.Times[segment].ChangedBefore+v.Settings.GetMaxTripTime()+roundTrip
 		}
-		return v.getSegment(segment).awaitsEvidence || v.awaitsTestExtent(segment) || slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			_, isDecided := v.positions[sw]
-			active, step := v.Draft.FindStep(sw)
-			return isDecided || step != nil && !release.IsAwaitingApproval(active, step) && !v.Contacts.IsSilent(sw)
-		})
+		return v.getSegment(segment).awaitsEvidence || v.awaitsTestExtent(segment) ||
+			slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+				_, isDecided := v.positions[sw]
+				active, step := v.Draft.FindStep(sw)
+				return isDecided || step != nil && !release.IsAwaitingApproval(active, step) && !v.Contacts.IsSilent(sw)
+			})
 	}
 	for _, set := range v.failedSets {
 		if slices.ContainsFunc(set.Suspects, isInProgress) {
@@ -163,7 +173,8 @@ func (v *planView) listSearchedSegments() (searched []grid.SegmentIndex) {
 	return searched
 }
 
-// listRetestCandidates returns the testers that supply a joint to one of suspects, by ascending number of interrupted customers.
+// listRetestCandidates returns the testers that supply a joint to one of suspects, by ascending number of interrupted
+// customers.
 func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidates []retestCandidate) {
 	for _, target := range suspects {
 		for _, joint := range v.Model.Segments[target].Switches {
@@ -172,7 +183,9 @@ func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidate
 				continue
 			}
 			for _, tester := range v.listTesters(supply) {
-				if !slices.ContainsFunc(candidates, func(other retestCandidate) bool { return other.tester == tester }) {
+				if !slices.ContainsFunc(candidates, func(other retestCandidate) bool {
+					return other.tester == tester
+				}) {
 					candidates = append(candidates, v.newRetestCandidate(tester))
 				}
 			}

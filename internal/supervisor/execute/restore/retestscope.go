@@ -72,7 +72,8 @@ type retestSelection struct {
 	opens  []grid.SwitchIndex
 }
 
-// selectRetest adds each segment of the region of scope in turn, unless the test would then be refused or would be certain to fail.
+// selectRetest adds each segment of the region of scope in turn, unless the test would then be refused or would be
+// certain to fail.
 func (v *planView) selectRetest(scope retestScope, region []retestEdge) (selected retestSelection) {
 	var entries []grid.SwitchIndex
 	for len(region) > 0 {
@@ -82,7 +83,8 @@ func (v *planView) selectRetest(scope retestScope, region []retestEdge) (selecte
 		}
 		extended := v.encloseRetest(scope.retestCandidate, append(entries, edge.entry))
 		if slices.Contains(extended.tested, edge.segment) && len(extended.Joints) > 0 &&
-			v.canRetest(extended.tested, scope.interrupted) && v.releaser.CheckRetest(extended.Retest, extended.opens) == nil {
+			v.canRetest(extended.tested, scope.interrupted) &&
+			v.releaser.CheckRetest(extended.Retest, extended.opens) == nil {
 			selected, entries = extended, append(entries, edge.entry)
 			continue
 		}
@@ -93,7 +95,8 @@ func (v *planView) selectRetest(scope retestScope, region []retestEdge) (selecte
 	return selected
 }
 
-// encloseRetest returns the retest that reaches the dead segments behind entries, and those that no operable switch separates from them.
+// encloseRetest returns the retest that reaches the dead segments behind entries, and those that no operable switch
+// separates from them.
 func (v *planView) encloseRetest(candidate retestCandidate, entries []grid.SwitchIndex) retestSelection {
 	selected := retestSelection{Retest: release.Retest{Tester: candidate.tester}}
 	reached := v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
@@ -123,6 +126,7 @@ func (v *planView) canRetest(tested, interrupted []grid.SegmentIndex) bool {
 			changesOutcome := func(segment grid.SegmentIndex) bool {
 				return isUnreached(segment) && (!v.Draft.IsDead(segment) || !slices.Contains(set.Exonerated, segment))
 			}
-			return set.IsRepeatable() && !slices.ContainsFunc(set.Reached, changesOutcome) || set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
+			return set.IsRepeatable() && !slices.ContainsFunc(set.Reached, changesOutcome) ||
+				set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
 		})
 }

@@ -13,7 +13,8 @@ import (
 // maxSearchTime bounds how long the search after a failed retest keeps the interrupted customers without supply.
 const maxSearchTime = 30 * time.Second
 
-// divideFailedSets decides the opens that divide a failed set where the planner's equal suspicion of its members would not.
+// divideFailedSets decides the opens that divide a failed set where the planner's equal suspicion of its members would
+// not.
 func (v *planView) divideFailedSets() {
 	for _, set := range v.failedSets {
 		interrupted := slices.DeleteFunc(slices.Clone(set.Suspects), func(segment grid.SegmentIndex) bool {
@@ -21,7 +22,8 @@ func (v *planView) divideFailedSets() {
 			return !wasInterrupted
 		})
 		switch {
-		case slices.ContainsFunc(set.Suspects, v.isAwaitingInterruption): // A cut would undo a dead close of the running retest.
+		// A cut would undo a dead close of the running retest.
+		case slices.ContainsFunc(set.Suspects, v.isAwaitingInterruption):
 		case len(interrupted) > 0 && !set.IsUnanswered && set.Switch != grid.None:
 			v.continueSearch(set, interrupted)
 		case set.IsOpen():
@@ -40,8 +42,8 @@ func (v *planView) findInterruptionTime(segment grid.SegmentIndex) (releasedAt t
 	return releasedAt, releasedAt+maxSearchTime > v.getLossTime(segment)
 }
 
-// continueSearch follows a failed retest. It cuts off the farthest suspect, so that the first test to pass locates the fault
-// and ends the interruption. If another round would exceed maxSearchTime, it cuts off all of them.
+// continueSearch follows a failed retest. It cuts off the farthest suspect, so that the first test to pass locates the
+// fault and ends the interruption. If another round would exceed maxSearchTime, it cuts off all of them.
 func (v *planView) continueSearch(set *estimate.FailedSet, interrupted []grid.SegmentIndex) {
 	// Any other cut would leave some of the interrupted customers, or all of the suspects, to another retest.
 	awaitsCut := slices.ContainsFunc(set.Suspects, v.awaitsLateOpen)
@@ -58,12 +60,15 @@ func (v *planView) continueSearch(set *estimate.FailedSet, interrupted []grid.Se
 	if len(tree.Segments) < len(set.Suspects) {
 		return // It is divided.
 	}
-	cuts := slices.DeleteFunc(tree.Parents, func(entry grid.SwitchIndex) bool { return entry == grid.None || !v.CanOpen(entry) })
+	cuts := slices.DeleteFunc(tree.Parents, func(entry grid.SwitchIndex) bool {
+		return entry == grid.None || !v.CanOpen(entry)
+	})
 	if len(cuts) == 0 {
 		return
 	}
 	farthest := cuts[len(cuts)-1]
-	roundTime := v.getOpenTime(farthest) + v.Model.Switches[set.Switch].GetCloseTime(v.Settings.CloseTime) + 2*v.Links.RoundTrip(farthest)
+	roundTime := v.getOpenTime(farthest) + v.Model.Switches[set.Switch].GetCloseTime(v.Settings.CloseTime) +
+		2*v.Links.RoundTrip(farthest)
 	if releasedAt, _ := v.findInterruptionTime(interrupted[0]); v.Now+2*roundTime < releasedAt+maxSearchTime {
 		cuts = []grid.SwitchIndex{farthest}
 	} else {
@@ -71,7 +76,9 @@ func (v *planView) continueSearch(set *estimate.FailedSet, interrupted []grid.Se
 			return v.IsClosed(sw) && !slices.Contains(cuts, sw) && v.IsDeadSwitch(sw)
 		}, interrupted...).Segments
 		cuts = slices.DeleteFunc(cuts, func(sw grid.SwitchIndex) bool {
-			return !slices.ContainsFunc(v.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(nearest, side) })
+			return !slices.ContainsFunc(v.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
+				return slices.Contains(nearest, side)
+			})
 		})
 	}
 	for _, sw := range cuts {
@@ -83,7 +90,8 @@ func (v *planView) continueSearch(set *estimate.FailedSet, interrupted []grid.Se
 func (v *planView) awaitsLateOpen(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		pending := v.Draft.Switch(sw).Pending
-		return pending != nil && !pending.Close && v.Contacts.IsSilent(sw) && v.Now-v.Contacts.GetSilentSince(sw) < term.BlockedTimeout
+		return pending != nil && !pending.Close && v.Contacts.IsSilent(sw) &&
+			v.Now-v.Contacts.GetSilentSince(sw) < term.BlockedTimeout
 	})
 }
 
@@ -103,7 +111,8 @@ func (v *planView) reopenJoints(set *estimate.FailedSet) {
 
 // wasSuspectBefore reports a reason, other than the set later, to expect a fault in segment.
 func (v *planView) wasSuspectBefore(segment grid.SegmentIndex, later *estimate.FailedSet) bool {
-	return v.getSegment(segment).verdict == estimate.Unproved || v.estimate.HasHadBriefSupply(segment) || slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
-		return set.ID < later.ID && slices.Contains(set.Suspects, segment)
-	})
+	return v.getSegment(segment).verdict == estimate.Unproved || v.estimate.HasHadBriefSupply(segment) ||
+		slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
+			return set.ID < later.ID && slices.Contains(set.Suspects, segment)
+		})
 }

@@ -118,11 +118,14 @@ func (r *Restorer) startTransfer(d *decision) {
 	}
 }
 
-// recordTransfer logs that the load which opened interrupts is displaced for the dead segments that the transfers of d make room for.
+// recordTransfer logs that the load which opened interrupts is displaced for the dead segments that the transfers of d
+// make room for.
 func (r *Restorer) recordTransfer(d *decision, opened grid.SwitchIndex) {
 	interrupted := r.FindInterrupted(opened)
 	for _, pickups := range d.iteratePickups(d.transfer.Steps) {
-		for _, cause := range slices.DeleteFunc(pickups, func(segment grid.SegmentIndex) bool { return !d.contains(segment) }) {
+		for _, cause := range slices.DeleteFunc(pickups, func(segment grid.SegmentIndex) bool {
+			return !d.contains(segment)
+		}) {
 			for _, displaced := range interrupted {
 				r.releaser.RecordDisplacement(cause, displaced)
 			}
@@ -130,13 +133,16 @@ func (r *Restorer) recordTransfer(d *decision, opened grid.SwitchIndex) {
 	}
 }
 
-// recordFaultEffects logs that each fault of an area displaces the other segments that lost their supply in its incident.
+// recordFaultEffects logs that each fault of an area displaces the other segments that lost their supply in its
+// incident.
 func (r *Restorer) recordFaultEffects(d *decision) {
 	getIncident := func(segment grid.SegmentIndex) uint64 { return r.Draft.Segment(segment).Incident }
 	isEquivalent := func(a, b grid.SegmentIndex) bool {
 		return r.Model.Segments[a].Feeder == r.Model.Segments[b].Feeder && getIncident(a) == getIncident(b)
 	}
-	faults := slices.DeleteFunc(slices.Clone(d.area), func(segment grid.SegmentIndex) bool { return !d.getSegment(segment).holdsFault })
+	faults := slices.DeleteFunc(slices.Clone(d.area), func(segment grid.SegmentIndex) bool {
+		return !d.getSegment(segment).holdsFault
+	})
 	members := slices.CompactFunc(slices.Clone(d.area), isEquivalent)
 	for _, faulted := range slices.CompactFunc(faults, isEquivalent) {
 		for _, segment := range members {
