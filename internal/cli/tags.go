@@ -53,12 +53,13 @@ func (c *listTagsCommand) Run(ctx context.Context, console *Console) error {
 
 type placeTagCommand struct {
 	writeFlags
-	Bus    string `required:"" xor:"target" placeholder:"ID" help:"Do not energize this bus's segment."`
-	Switch string `required:"" xor:"target" placeholder:"ID" help:"Do not operate this switch."`
+	Bus      string   `required:"" xor:"target" placeholder:"ID" help:"Do not energize this bus's segment."`
+	Switch   string   `required:"" xor:"target" placeholder:"ID" help:"Do not operate this switch."`
+	OpenFuse []string `placeholder:"ID" sep:"none" help:"Attest that this fuse above the bus is visibly open, so that the tag does not block the trunk; repeatable."`
 }
 
 func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
-	request := &fenmarkv1.PlaceTagRequest{Options: c.buildOptions(), Bus: c.Bus, Switch: c.Switch}
+	request := &fenmarkv1.PlaceTagRequest{Options: c.buildOptions(), Bus: c.Bus, Switch: c.Switch, OpenFuses: c.OpenFuse}
 	if c.DryRun {
 		return c.runWrite(ctx, console, request)
 	}

@@ -11,6 +11,9 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	switch r := request.(type) {
 	case *fenmarkv1.PlaceTagRequest:
 		if r.GetBus() != "" {
+			if len(r.GetOpenFuses()) > 0 {
+				return advice.PredictAttestation(r.GetOpenFuses())
+			}
 			return w.advisor.PredictTag(model.GetSegmentOfBus(r.GetBus()))
 		}
 		return w.advisor.PredictSwitchTag(model.SwitchByID[r.GetSwitch()])

@@ -205,6 +205,9 @@ func DescribeTag(model *grid.Model, tag *statepb.Tag, mayBeLive, isProvedDead fu
 		if !described.Live && !isProvedDead(segment) {
 			described.Live, described.SupplyUnknown = true, true
 		}
+		for _, fuse := range tag.OpenFuses {
+			described.OpenFuses = append(described.OpenFuses, model.Switches[fuse].ID)
+		}
 		described.Feeder = GetFeederID(model, model.Segments[segment].Feeder)
 	} else {
 		described.Switch, described.Feeder = model.Switches[tag.Switch].ID, GetFeederID(model, model.Switches[tag.Switch].Feeder)

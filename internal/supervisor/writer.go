@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // writer checks one caller's write.
@@ -140,7 +141,42 @@ func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refus
 	default:
 		sw, refusal = findElement(w.draft.Model.SwitchByID, "switch", r.GetSwitch())
 	}
-	return func() uint64 { return w.leader.PlaceTag(bus, sw, w.caller.Name, w.receipt.Reason) }, refusal
+	if refusal != nil {
+		return nil, refusal
+	}
+	fuses, refusal := w.findAttestedFuses(bus, r.GetOpenFuses())
+	return func() uint64 { return w.leader.PlaceTag(bus, sw, fuses, w.caller.Name, w.receipt.Reason) }, refusal
+}
+
+// findAttestedFuses returns the distinct fuses with ids. Each must lie between bus and a controller of its zone.
+func (w writer) findAttestedFuses(bus grid.BusIndex, ids []string) (fuses []grid.SwitchIndex, refusal *fenmarkv1.Refusal) {
+	model := w.draft.Model
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	if bus == grid.None {
+		return nil, refuseInvalid("open_fuses needs a bus")
+	}
+	segment := model.Buses[bus].Segment
+	z := zone.Find(model, func(sw grid.SwitchIndex) bool { return w.draft.IsClosed(sw) || !model.Switches[sw].NormallyOpen }, segment)
+	var above []grid.SwitchIndex
+	for _, terminal := range z.Boundary {
+		layout := z.BuildLayout(z.GetSegment(terminal))
+		above = append(above, layout.ListFusesAbove(segment)...)
+	}
+	for _, id := range ids {
+		fuse, refusal := findElement(model.SwitchByID, "switch", id)
+		switch {
+		case refusal != nil:
+			return nil, refusal
+		case !zone.IsFuse(&model.Switches[fuse]):
+			return nil, refuseInvalid("switch %q in open_fuses is no fuse", id)
+		case !slices.Contains(above, fuse):
+			return nil, refuseInvalid("fuse %q does not lie between bus %q and a controller of its zone", id, model.Buses[bus].ID)
+		}
+		fuses = appendUnique(fuses, fuse)
+	}
+	return fuses, nil
 }
 
 func (w writer) releaseTag(r *fenmarkv1.ReleaseTagRequest) (action, *fenmarkv1.Refusal) {

@@ -137,7 +137,7 @@ func AdviseResumption() *fenmarkv1.NextAction {
 // mustStayDead reports a dead segment that no automatic plan may energize.
 func (a *Advisor) mustStayDead(segment grid.SegmentIndex) bool {
 	return a.current.IsDead(segment) && (a.holdsFault(segment) || a.current.IsSegmentTagged(segment) ||
-		a.current.NeedsRelease(segment) || a.current.SegmentMode(segment) > state.Advisory)
+		a.current.FindTagBehindFuse(segment) != nil || a.current.NeedsRelease(segment) || a.current.SegmentMode(segment) > state.Advisory)
 }
 
 // findOwnObstacle explains mustStayDead, or returns nil.
@@ -152,6 +152,11 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case a.current.IsSegmentTagged(segment):
 		tags := a.current.ListSegmentTags(segment)
 		return &Reason{Cause: CauseTagged, Detail: "it carries do-not-energize " + nameTags(tags), NextAction: adviseRelease(tags[0])}
+	case a.current.FindTagBehindFuse(segment) != nil:
+		tag := a.current.FindTagBehindFuse(segment)
+		action := adviseRelease(tag)
+		action.Text += " Or have its holder replace it by one that attests the open fuse."
+		return &Reason{Cause: CauseTagged, Detail: fmt.Sprintf("do-not-energize tag %d behind a fuse blocks its zone", tag.Id), NextAction: action}
 	case record.Held:
 		return &Reason{Cause: CauseHeld, Detail: "it is held, since a person opened its switch or rejected its plan",
 			NextAction: a.adviseOnSegment(fenmarkv1.NextAction_KIND_RELEASE_HOLD, segment, "Release the hold on %s, or close a switch that supplies it.")}

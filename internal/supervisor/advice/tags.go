@@ -54,3 +54,9 @@ func adviseRelease(tag *statepb.Tag) *fenmarkv1.NextAction {
 		Text: fmt.Sprintf("Once the crew is clear, have %s release tag %d.", tag.Holder, tag.Id),
 	}
 }
+
+// PredictAttestation returns the effects of a tag whose holder attests that the fuses with ids are open.
+func PredictAttestation(ids []string) Effects {
+	return buildWarning("Records %s as open on your word. Automation may energize the zone on the supply side, so test for dead before work.",
+		wording.JoinNames(ids))
+}

@@ -26,9 +26,11 @@ type FailedSet struct {
 	Awaited []grid.SwitchIndex
 
 	mayBeExplained bool
-	moment         eventorder.Stamp
-	positions      map[grid.SwitchIndex]Position
-	repaired       []grid.SegmentIndex
+	// hasLateralRepair means that one of repaired lies on an ordinary lateral whose fuses may well have been closed.
+	hasLateralRepair bool
+	moment           eventorder.Stamp
+	positions        map[grid.SwitchIndex]Position
+	repaired         []grid.SegmentIndex
 }
 
 // ListFailedSets returns the sets of the tests that may have reached segment.
@@ -70,6 +72,8 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 			set.Exonerated = append(set.Exonerated, segment)
 		case e.isRepairedSince(segment, set.moment):
 			set.repaired = append(set.repaired, segment)
+			set.hasLateralRepair = set.hasLateralRepair || e.settings.Laterals.Contains(segment) &&
+				!e.hasOwnOutage(segment)
 		case e.hasHadLastingSupplySince(e.getSegment(segment), set) || e.hasPassedTestSince(e.getSegment(segment), set):
 			set.Exonerated = append(set.Exonerated, segment)
 		case !e.isConfirmedLive(e.getSegment(segment)):
@@ -259,7 +263,7 @@ func (set *FailedSet) HasRepair() bool { return len(set.repaired) > 0 }
 
 // IsRepeatable reports that a line test of the same segments would be a repeat: none that the test certainly reached has been repaired.
 func (set *FailedSet) IsRepeatable() bool {
-	return !set.IsVoid && !slices.ContainsFunc(set.Reached, set.isRepaired)
+	return !set.IsVoid && !set.hasLateralRepair && !slices.ContainsFunc(set.Reached, set.isRepaired)
 }
 
 // IsOpen reports that the fault which failed the test is among the suspects, and has not been found.

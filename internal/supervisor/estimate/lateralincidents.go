@@ -127,7 +127,7 @@ func (s *switchState) listUnexaminedBursts() (bursts [][]int) {
 // examineBurst returns those of the passages in the events at indexes that neither an exit nor a trip explains.
 func (e *Estimate) examineBurst(entry terminal, indexes []int) (passages []LateralPassage) {
 	cleared := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
-		return !e.hasOutlastedPassage(entry, index) && !e.isPassageAtOpen(entry, index)
+		return !e.hasOutlastedPassage(entry, index) && !isSuperseded(entry, index, indexes) && !e.isPassageAtOpen(entry, index)
 	})
 	if len(cleared) == 0 {
 		return nil
@@ -161,6 +161,13 @@ func (e *Estimate) examineBurst(entry terminal, indexes []int) (passages []Later
 		break
 	}
 	return passages
+}
+
+// isSuperseded reports that the passage at index is not the last of indexes before a loss of voltage. Only one caused that loss.
+func isSuperseded(t terminal, index int, indexes []int) bool {
+	next := slices.Index(indexes, index) + 1
+	return next < len(indexes) &&
+		!slices.ContainsFunc(t.Events[index:indexes[next]], func(event switchio.Event) bool { return !event.Live[t.side] })
 }
 
 // hasIndicated reports that the switch of t has a good indicator, and has recorded the time of p.

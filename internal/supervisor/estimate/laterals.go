@@ -57,18 +57,23 @@ func (e *Estimate) mayAwaitClose(lateral grid.SegmentIndex) bool {
 	return e.hasSwitchAbove(lateral, func(s *switchState) bool { return s.Sighting != nil && s.Sighting.LastOpenAt != 0 })
 }
 
-// mayHaveLateralOpened reports that a switch of an ordinary lateral may have blown, by an incident or an unexamined passage.
-func (e *Estimate) mayHaveLateralOpened(s *switchState) bool {
-	anchor := e.settings.Laterals.GetAnchor(s.device.Segments[grid.From])
-	return s.device.IsProtective() && e.hasIncompleteIndicator(anchor, terminal.mayBeClosed, func(terminal) bool { return true })
-}
-
-// IsMarkUnexamined reports that a person has marked sw, a switch of an ordinary lateral, and that
-// the controllers of its zone have yet to show whether fault current preceded that mark.
-func (e *Estimate) IsMarkUnexamined(sw grid.SwitchIndex) bool {
+// ListExaminers returns the controllers that may flag fault current toward sw, a marked switch of an ordinary lateral.
+// awaited lists those that have yet to show whether any preceded the mark.
+func (e *Estimate) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.SwitchIndex) {
 	s := e.getSwitch(sw)
 	anchor := e.settings.Laterals.GetAnchor(s.device.Segments[grid.From])
-	return s.Sighting != nil && e.hasSilentIndicator(anchor, getLogStamp(s.Sighting.LogTime), e.mayJoin)
+	zone, _ := e.walk(anchor, func(t terminal) bool { return !t.device.Remote && e.mayJoin(t) })
+	for _, member := range zone {
+		for _, t := range member.terminals {
+			if !t.device.Remote || !e.mayJoin(t) && !slices.ContainsFunc(t.Events, isClosedEvent) {
+				continue
+			}
+			if all = append(all, t.index); !e.isCompleteBeyond(t.switchState, getLogStamp(s.Sighting.LogTime)) || e.hasUnexaminedPassage(t) {
+				awaited = append(awaited, t.index)
+			}
+		}
+	}
+	return all, awaited
 }
 
 // mayHoldLateralFault reports that segment may hold the fault of a lateral incident, and that a
@@ -80,8 +85,7 @@ func (e *Estimate) mayHoldLateralFault(segment grid.SegmentIndex, isOnPath func(
 	return slices.ContainsFunc(record.Candidates, func(c Candidate) bool {
 		return c.IsMarked || !isOnPath(e.getSwitch(c.Switch))
 	}) || e.hasSwitchAbove(segment, func(s *switchState) bool {
-		return s.Sighting != nil && record.RepairedAt < cmp.Or(s.Sighting.LastOpenAt, s.Sighting.LogTime) &&
-			e.IsMarkUnexamined(s.index)
+		return s.Sighting != nil && s.Sighting.IsUnexamined && record.RepairedAt < cmp.Or(s.Sighting.LastOpenAt, s.Sighting.LogTime)
 	})
 }
 

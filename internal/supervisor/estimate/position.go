@@ -84,7 +84,7 @@ func (e *Estimate) mayHaveOpenedAlone(s *switchState) bool {
 		return true
 	}
 	if e.settings.Laterals.ContainsSwitch(s.device) {
-		return e.mayHaveLateralOpened(s)
+		return s.device.IsProtective() // Nothing senses it.
 	}
 	for _, segment := range s.device.Segments {
 		if e.isSource(segment) || s.device.Across(segment) == segment {

@@ -111,6 +111,8 @@ type Sighting struct {
 	LogTime     time.Duration
 	// LastOpenAt is, for a mark, the LogTime of the sighting as open that it replaced, or 0.
 	LastOpenAt time.Duration
+	// IsUnexamined means, for a mark on an ordinary lateral, that a lateral incident from before it may be unreported.
+	IsUnexamined bool
 }
 
 // Command is a released command with no known result.

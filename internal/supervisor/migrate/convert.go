@@ -304,7 +304,12 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 		}
 		return
 	}
-	tag.Bus = int32(c.buses[earlier.Bus])
+	tag.Bus, tag.OpenFuses = int32(c.buses[earlier.Bus]), nil
+	for _, fuse := range earlier.OpenFuses {
+		if c.switches[fuse] != grid.None {
+			tag.OpenFuses = append(tag.OpenFuses, int32(c.switches[fuse]))
+		}
+	}
 	if c.gainsSwitch(c.base.Buses[earlier.Bus].Segment, c.next.Buses[tag.Bus].Segment) {
 		tag.Version, tag.Confirmed = c.index, false
 		c.addNote("tag %d of %q must be confirmed again, since its segment gains a switch; keep its crew clear until then", tag.Id, tag.Holder)

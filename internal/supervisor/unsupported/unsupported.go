@@ -17,10 +17,6 @@ var switchFields = []struct {
 	isSet        func(*grid.Switch) bool
 }{
 	{
-		`kind "fuse"`, `it would energize the zone of a tag behind a fuse that is only marked open`,
-		func(s *grid.Switch) bool { return s.Kind == grid.Fuse },
-	},
-	{
 		"reclose_s", "it would confirm a tag without blocking reclosing, and switch during a dead time",
 		func(s *grid.Switch) bool { return s.HasReclosing() },
 	},

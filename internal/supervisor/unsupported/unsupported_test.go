@@ -27,8 +27,8 @@ func TestEachUnsupportedFieldIsRefusedByNameUnlessInForce(t *testing.T) {
 		t.Errorf("a network with no unsupported field was refused: %v", err)
 	}
 	for fields, expected := range map[string]string{
-		`"kind": "recloser", "reclose_s": [1]`: "reclose_s", `"kind": "fuse"`: `kind "fuse"`,
-		`"battery_s": 5`: "battery_s", `"interlock": "start"`: `interlock "start"`,
+		`"kind": "recloser", "reclose_s": [1]`: "reclose_s",
+		`"battery_s": 5`:                       "battery_s", `"interlock": "start"`: `interlock "start"`,
 		`"indicator": "none"`: `indicator "none"`, `"indicator": "undirected"`: `indicator "undirected"`,
 	} {
 		model := parseNetwork(t, fields)

@@ -28,7 +28,7 @@ const (
 // compactEvents drops the events of sw that no estimate needs any more.
 func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	if o.Draft.Laterals.ContainsSwitch(&o.Model.Switches[sw]) {
-		o.compactLateralMark(sw)
+		o.reviewLateralMark(sw)
 		return
 	}
 	sides, e, eventCount := o.Model.Switches[sw].Segments, o.NewEstimate(), len(o.Draft.Observation(sw).Events)

@@ -24,19 +24,21 @@ func (o *Observer) getPassageReportTime(sw grid.SwitchIndex) time.Duration {
 	return min(o.Contacts.GetHeartbeatTimeout(sw), compactionDelay/2)
 }
 
+// lateralReportTime is how long most controllers take to report an exit unasked.
+const lateralReportTime = 2500 * time.Millisecond
+
 // schedulePassages follows new fault current at sw. An incident behind a fuse that heads no ordinary lateral restricts
 // closes, so it is sought at once. The other ones wait for the controllers' own reports.
 func (o *Observer) schedulePassages(sw grid.SwitchIndex) {
 	delay := o.getPassageReportTime(sw)
 	o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &o.Model.Switches[other]
-		if device.Remote || o.Draft.Laterals.Contains(far) {
-			return false
-		}
-		if zone.IsFuse(device) {
+		if o.Draft.Laterals.Contains(far) {
+			delay = min(delay, lateralReportTime)
+		} else if zone.IsFuse(device) {
 			delay = 0
 		}
-		return o.Draft.IsClosed(other)
+		return !device.Remote && !o.Draft.Laterals.Contains(far) && o.Draft.IsClosed(other)
 	}, o.Model.Switches[sw].Segments[:]...)
 	o.passages.Schedule(sw, o.Now+delay)
 }
@@ -276,7 +278,7 @@ func (o *Observer) recordCandidateMark(sw grid.SwitchIndex, isClosed bool) {
 type RepairFinding = fenmarkv1.ReportRepairRequest_Finding
 
 const (
-	foundFault = fenmarkv1.ReportRepairRequest_FINDING_FOUND
+	foundFault   = fenmarkv1.ReportRepairRequest_FINDING_FOUND
 	foundNothing = fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
 )
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -116,19 +117,45 @@ func (o *Observer) mergeColdLoads(own, added []*statepb.ColdLoad) []*statepb.Col
 	return own
 }
 
-// compactLateralMark drops the closed mark of a switch of an ordinary lateral, once no restriction rests on it.
-func (o *Observer) compactLateralMark(sw grid.SwitchIndex) {
-	sides := o.Model.Switches[sw].Segments[:]
+// reviewLateralMark logs that the mark of a switch of an ordinary lateral has been examined, once it has.
+// It drops a closed mark on which no restriction rests.
+func (o *Observer) reviewLateralMark(sw grid.SwitchIndex) {
+	sides, sighting := o.Model.Switches[sw].Segments[:], o.Draft.Switch(sw).Inferred
 	isRestricted := func(segment grid.SegmentIndex) bool {
 		return o.Draft.Laterals.Contains(segment) && len(o.Draft.FailedTestsOf(segment))+len(o.Draft.ListSuspectingCandidates(segment)) > 0
 	}
 	switch {
-	case o.Draft.Switch(sw).Inferred == nil || slices.ContainsFunc(sides, o.Draft.IsDead):
-	case slices.ContainsFunc(sides, isRestricted) || o.NewEstimate().IsMarkUnexamined(sw):
+	case sighting.GetUnexamined():
+		o.examineLateralMark(sw)
+	case sighting == nil || slices.ContainsFunc(sides, o.Draft.IsDead):
+	case slices.ContainsFunc(sides, isRestricted):
 		o.compactions.Schedule(sw, o.Now+compactionDelay)
 	default:
 		o.dropSighting(sw)
 	}
+}
+
+func (o *Observer) examineLateralMark(sw grid.SwitchIndex) {
+	examiners, awaited := o.NewEstimate().ListExaminers(sw)
+	if len(awaited) > 0 {
+		delay := 5 * inferenceInterval
+		for _, examiner := range slices.DeleteFunc(awaited, o.Contacts.IsSilent) {
+			delay = inferenceInterval
+			o.pollSensors([]grid.SwitchIndex{examiner})
+			o.passages.Schedule(examiner, o.Now)
+		}
+		o.compactions.Schedule(sw, o.Now+delay)
+		return
+	}
+	for _, examiner := range examiners { // Their statuses are the proof.
+		if o.IsLogged(examiner) {
+			o.putObservation(examiner, estimate.Observation{CompleteUntil: o.Links.Link(examiner).Status.Time}, false)
+		}
+	}
+	examined := o.Draft.Switch(sw).Inferred.CloneVT()
+	examined.Unexamined = false
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = examined })
+	o.noteChange(sw)
 }
 
 // listSegmentsBehind returns the segments of its zone that candidate supplies, by the recorded positions.

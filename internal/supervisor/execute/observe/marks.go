@@ -27,7 +27,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.suspectFusedSegments(sw)
 	}
 	o.recordCandidateMark(sw, isClosed)
-	sighting := &statepb.Sighting{ByPerson: true}
+	sighting := &statepb.Sighting{ByPerson: true, Unexamined: isLateral}
 	if !previous.Closed {
 		sighting.LastOpenMs = previous.Inferred.GetLogTimeMs()
 	}

@@ -126,4 +126,7 @@ func (o *Observer) noteChange(sw grid.SwitchIndex) {
 	}
 	o.WakeSwitch(sw)
 	o.compactions.Schedule(sw, o.Now+compactionDelay)
+	if o.Draft.Switch(sw).Inferred.GetUnexamined() {
+		o.compactions.Schedule(sw, o.Now)
+	}
 }

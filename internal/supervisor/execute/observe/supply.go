@@ -74,8 +74,8 @@ type sectionSupply struct {
 	// supplied lists the segments whose hold ends.
 	supplied []grid.SegmentIndex
 	// proved lists the segments of lateral incidents whose controllers report their supply, or no fault in them.
-	proved []grid.SegmentIndex
-	origins    []originChange
+	proved  []grid.SegmentIndex
+	origins []originChange
 }
 
 // estimateSupply changes nothing, so it can run on a worker.

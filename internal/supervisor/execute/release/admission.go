@@ -98,6 +98,7 @@ func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
 // The obstacles that people, and the loss of what people logged, put in the way of a close.
 var (
 	ErrTagged      = errors.New("it carries a do-not-energize tag")
+	ErrTaggedZone  = errors.New("a do-not-energize tag lies behind its fuse, which the holder has not attested as open")
 	ErrUnheard     = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
 	ErrHeld        = errors.New("a person opened its switch or rejected its plan")
 	ErrSilentHeld  = errors.New("only a held switch divides it from a held or tagged segment, and its controller is silent, so a person may have closed it")
@@ -110,6 +111,8 @@ func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) 
 	switch record := t.Draft.Segment(segment); {
 	case t.Draft.IsSegmentTagged(segment):
 		return ErrTagged
+	case t.Draft.FindTagBehindFuse(segment) != nil:
+		return ErrTaggedZone
 	case record.Unpatrolled && authority != Probe:
 		return ErrUnpatrolled
 	case record.Dead && !t.IsTagLossExcluded(segment, t.Contacts.IsWitnessChecked):

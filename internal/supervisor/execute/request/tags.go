@@ -15,11 +15,15 @@ import (
 const orphanDetectionTime = 8 * time.Second
 
 // PlaceTag logs a tag on a bus or on a switch; the other is grid.None. The tag
-// blocks admission from now on, and is confirmed once it is safe to rely on.
-func (h *Handler) PlaceTag(bus grid.BusIndex, sw grid.SwitchIndex, holder, reason string) uint64 {
+// blocks admission from now on, and is confirmed once it is safe to rely on. Its holder attests openFuses.
+func (h *Handler) PlaceTag(bus grid.BusIndex, sw grid.SwitchIndex, openFuses []grid.SwitchIndex, holder, reason string) uint64 {
 	tag := &statepb.Tag{
 		Id: h.Draft.AllocateID(), Bus: int32(bus), Switch: int32(sw), Holder: holder, Reason: reason,
 		PlacedWallMs: h.Draft.WallMS(), Version: h.Draft.Version,
+	}
+	for _, fuse := range openFuses {
+		h.observer.MarkPosition(fuse, false)
+		tag.OpenFuses, tag.AttestedMs = append(tag.OpenFuses, int32(fuse)), term.RoundUpMS(h.StampLogTime())
 	}
 	h.Draft.PutTag(tag)
 	h.tagTimers.Schedule(tag.Id, h.Now)
@@ -35,7 +39,11 @@ func (h *Handler) ReleaseTag(tag *statepb.Tag) {
 
 func (h *Handler) noteTagChange(tag *statepb.Tag) {
 	if tag.Bus != grid.None {
-		h.WakeSupplied(h.Model.Buses[tag.Bus].Segment)
+		segment := h.Model.Buses[tag.Bus].Segment
+		h.WakeSupplied(segment)
+		for _, member := range h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !h.Model.Switches[sw].Remote }, segment).Segments {
+			h.WakeSegment(member)
+		}
 		return
 	}
 	h.ReissueGrants(grid.SwitchIndex(tag.Switch))
@@ -103,19 +111,24 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 		return h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed([]grid.SwitchIndex{sw}, tag.Version)
 	}
 	segment := h.Model.Buses[tag.Bus].Segment
-	return !h.mayBeEnergizedUnseen(segment) && !h.MayCloseThrough(segment) &&
+	return !h.mayBeEnergizedUnseen(tag, segment) && !h.MayCloseThrough(segment) &&
 		(h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
 }
 
-// mayBeEnergizedUnseen reports whether an in-doubt close could energize segment.
-func (h *Handler) mayBeEnergizedUnseen(segment grid.SegmentIndex) bool {
+// mayBeEnergizedUnseen reports whether an in-doubt close could energize segment, or the zone that its tag blocks.
+func (h *Handler) mayBeEnergizedUnseen(tag *statepb.Tag, segment grid.SegmentIndex) bool {
+	mayReachTag := func(sw grid.SwitchIndex) bool { return h.Draft.MayReachTag(tag, sw) }
+	blocked := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !h.Model.Switches[sw].Remote && mayReachTag(sw) }, segment).Segments
 	// A live segment is safe from any close that is not on its supply path, unless that close was admitted for it.
-	isSupplied := !h.Draft.IsDead(segment) && h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
-		return h.Draft.IsClosed(sw) && !h.Draft.IsInDoubt(sw)
-	}, segment).IsSupplied()
-	return slices.ContainsFunc(h.Walker.WalkClosed(h.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
+	isSupplied := slices.ContainsFunc(blocked, func(member grid.SegmentIndex) bool {
+		return !h.Draft.IsDead(member) && h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+			return h.Draft.IsClosed(sw) && !h.Draft.IsInDoubt(sw)
+		}, member).IsSupplied()
+	})
+	isBlocked := func(energized int32) bool { return slices.Contains(blocked, grid.SegmentIndex(energized)) }
+	return slices.ContainsFunc(h.Walker.WalkClosed(mayReachTag, segment).Segments, func(member grid.SegmentIndex) bool {
 		return slices.ContainsFunc(h.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
-			return h.Draft.IsInDoubt(sw) && (!isSupplied || slices.Contains(h.Draft.Switch(sw).Pending.GetEnergizes(), int32(segment)))
+			return h.Draft.IsInDoubt(sw) && (!isSupplied || slices.ContainsFunc(h.Draft.Switch(sw).Pending.GetEnergizes(), isBlocked))
 		})
 	})
 }

@@ -35,7 +35,8 @@ const (
 	causeApproval       = "awaiting_approval"
 )
 
-var obstacleCauses = map[error]string{release.ErrTagged: causeTagged, release.ErrUnheard: causeUnheard, release.ErrHeld: causeHeld, release.ErrUnexplained: causeUnproved}
+var obstacleCauses = map[error]string{release.ErrTagged: causeTagged, release.ErrTaggedZone: causeTagged,
+	release.ErrUnheard: causeUnheard, release.ErrHeld: causeHeld, release.ErrUnexplained: causeUnproved}
 
 var causeDetails = map[string]string{
 	causeTagged:           release.ErrTagged.Error(),

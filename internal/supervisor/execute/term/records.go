@@ -55,7 +55,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	if sighting := logged.Inferred; sighting != nil {
 		record.Sighting = &estimate.Sighting{
 			IsClosed: logged.Closed, HasTripped: logged.Tripped, HasStayedOpen: sighting.StayedOpen, IsByCommand: sighting.ByCommand, LogTime: FromMS(sighting.LogTimeMs),
-			LastOpenAt: FromMS(sighting.LastOpenMs),
+			LastOpenAt: FromMS(sighting.LastOpenMs), IsUnexamined: sighting.Unexamined,
 		}
 	}
 	return record
