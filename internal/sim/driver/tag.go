@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
@@ -28,6 +29,17 @@ func (d *Driver) placeTag(event int, t *tag, onAnswer func(result)) {
 	request := &fenmarkv1.PlaceTagRequest{Options: d.makeOptions("tag"), Bus: t.bus, Switch: t.switchID}
 	if t.isLiveLine {
 		request.Kind = fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE
+	}
+	if t.bus != "" && !t.isLiveLine {
+		for _, step := range d.findSupplyPath(d.Model.GetSegmentOfBus(t.bus)) {
+			device := &d.Model.Switches[step.supply]
+			if device.Remote {
+				break
+			}
+			if device.Kind == grid.Fuse && !d.isClosed(step.supply) {
+				request.OpenFuses = append(request.OpenFuses, device.ID)
+			}
+		}
 	}
 	d.repeatRequest(request, func(outcome result) {
 		if onAnswer != nil {
