@@ -164,8 +164,13 @@ func (c comparison) allowsAnyClose(segment grid.SegmentIndex, hasLogged bool) bo
 	joined := c.leader.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 		return draft.IsClosed(sw) || draft.IsInDoubt(sw) && c.switches[c.model.SwitchByID[draft.Model.Switches[sw].ID]].closeEpoch >= draft.Switch(sw).Pending.GetEpoch()
 	}, segment)
-	return !joined.IsSupplied() && !slices.ContainsFunc(joined.Segments, func(member grid.SegmentIndex) bool { return !draft.IsDead(member) }) &&
-		c.leader.NewEstimate().GetVerdict(segment) == estimate.Clear
+	if joined.IsSupplied() || slices.ContainsFunc(joined.Segments, func(s grid.SegmentIndex) bool { return !draft.IsDead(s) }) {
+		return false
+	}
+	// Every supply of an ordinary lateral passes its anchor.
+	current := c.leader.NewEstimate()
+	return current.GetVerdict(segment) == estimate.Clear &&
+		current.GetVerdict(draft.Laterals.GetAnchor(segment)) == estimate.Clear
 }
 
 // checkFailedTest requires the segments that a logged test reached to lie between the certain and the possible ones.
