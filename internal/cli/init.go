@@ -24,6 +24,7 @@ type initCommand struct {
 	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The gateway, or the two gateways, of one substation, instead of --gateway."`
 	CloseMS    float64           `name:"close-ms" default:"400" help:"The longest time that a switch takes to close."`
 	SenseMS    float64           `name:"sense-ms" default:"40" help:"The longest delay with which a switch senses a change."`
+	LifetimeS  float64           `name:"command-lifetime-s" placeholder:"2" help:"2 to 10; above the slowest radio round trip."`
 }
 
 func (c *initCommand) Run(_ context.Context, console *Console) error {
@@ -39,6 +40,7 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 	}
 	spec := cluster.Spec{Model: model, Gateway: c.Gateway, Gateways: c.Substation, Settings: cluster.DefaultSettings()}
 	spec.Settings.CloseMS, spec.Settings.SenseMS = c.CloseMS, c.SenseMS
+	spec.Settings.CommandLifetimeS = c.LifetimeS
 	for _, address := range c.Replica {
 		endpoints, err := parseEndpoints("--replica", address)
 		if err != nil {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/switchio"
@@ -48,6 +50,10 @@ type Settings struct {
 	PeakScale      float64  `json:"peak_scale"`
 	CollectorKbitS float64  `json:"collector_kbit_s"`
 	ColdLoad       ColdLoad `json:"cold_load"`
+	// CommandLifetimeS is how long after its admission a command may start, or 0 for 2 s.
+	// SubstationCommandLifetimeS replaces it for the substations with those ids.
+	CommandLifetimeS           float64            `json:"command_lifetime_s,omitzero" input:"positive"`
+	SubstationCommandLifetimeS map[string]float64 `json:"substation_command_lifetime_s,omitempty"`
 	// These two are ignored. Stored configurations may hold them.
 	SectionSize     int `json:"section_size,omitzero"`
 	StormFaultCount int `json:"storm_fault_count,omitzero"`
@@ -154,6 +160,23 @@ func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount in
 		problems.Addf("history_days is %d, expected 0 to %d", c.HistoryDays, maxHistoryDays)
 	}
 	c.Settings.check(problems)
+	c.Settings.checkCommandLifetimes(problems, model)
+}
+
+func (s *Settings) checkCommandLifetimes(problems *input.Error, model *grid.Model) {
+	minimum, maximum := fieldlink.DefaultCommandLifetime.Seconds(), fieldlink.MaxCommandLifetime.Seconds()
+	checkLifetime := func(field string, seconds float64) {
+		if !(seconds >= minimum && seconds <= maximum) {
+			problems.Addf("settings.%s is %g, expected %g to %g", field, seconds, minimum, maximum)
+		}
+	}
+	checkLifetime("command_lifetime_s", cmp.Or(s.CommandLifetimeS, minimum))
+	for _, id := range slices.Sorted(maps.Keys(s.SubstationCommandLifetimeS)) {
+		if _, exists := model.SubstationByID[id]; !exists {
+			problems.Addf("settings.substation_command_lifetime_s: the network has no substation %q", id)
+		}
+		checkLifetime(fmt.Sprintf("substation_command_lifetime_s[%q]", id), s.SubstationCommandLifetimeS[id])
+	}
 }
 
 func (s *Settings) check(problems *input.Error) {

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"golang.org/x/sys/unix"
 
@@ -139,7 +140,7 @@ func (d *Directory) initializeStores(initialize func(replication.Store) error) e
 
 func (s *Spec) buildConfig(index int, peers []string) *Config {
 	config := &Config{Format: ConfigFormat, Index: index, Peers: peers, Gateway: s.Gateway, Gateways: s.Gateways, Settings: s.Settings}
-	if s.Settings == (Settings{}) {
+	if reflect.ValueOf(s.Settings).IsZero() {
 		config.Settings = DefaultSettings()
 	}
 	return config

@@ -151,7 +151,8 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 
 // buildState assumes that each repair is done at now.
 func (input rankingInput) buildState(settings supervisor.Settings, now time.Time) repair.State {
-	coldFactors, closeDelay := maps.Clone(input.heldColdFactors), fieldlink.CommandLifetime+settings.CloseTime
+	coldFactors, closeDelay := maps.Clone(input.heldColdFactors), settings.CloseTime
+	closeDelay += fieldlink.GetStartTimeout(settings.GetMaxLifetimeExtension())
 	for segment, sinceMS := range input.deadSinceMS {
 		coldFactors[segment] = max(coldFactors[segment], settings.ColdLoad.GetFactor(now.Sub(time.UnixMilli(sinceMS))+closeDelay))
 	}

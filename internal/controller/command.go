@@ -76,7 +76,7 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldlink.Command
 		c.endCommand(now, fieldlink.ResultExpired) // The stamp is no lower bound on this clock.
 		return
 	}
-	deadline := command.Time + fieldlink.CommandLifetime
+	deadline := command.Time + fieldlink.GetStartTimeout(command.LifetimeExtension)
 	if planted.IsActive(planted.NoExpiry) {
 		deadline = now + time.Hour
 	}

@@ -25,7 +25,7 @@ func TestDuplicateAndOlderCommandsDoNotActuate(t *testing.T) {
 	f := createTie(t)
 	older, command := f.buildCommand(9, true), f.buildCommand(10, true)
 	f.sendCommand(command)
-	expected := command.Time + fieldlink.CommandLifetime
+	expected := command.Time + fieldlink.GetStartTimeout(0)
 	if f.expectRequestCount(1); f.requests[0].Deadline != expected {
 		t.Errorf("deadline is %v, expected %v", f.requests[0].Deadline, expected)
 	}
@@ -58,7 +58,7 @@ func TestRefusedCommandRaisesEpoch(t *testing.T) {
 		prepare  func(*fixture, *fieldlink.Command)
 		expected fieldlink.Result
 	}{
-		"late":             {func(f *fixture, _ *fieldlink.Command) { f.advanceTime(fieldlink.CommandLifetime) }, fieldlink.ResultExpired},
+		"late":             {func(f *fixture, _ *fieldlink.Command) { f.advanceTime(fieldlink.GetStartTimeout(0)) }, fieldlink.ResultExpired},
 		"future timestamp": {func(_ *fixture, c *fieldlink.Command) { c.Time += time.Second }, fieldlink.ResultExpired},
 		"both sides live":  {func(f *fixture, _ *fieldlink.Command) { f.restoreVoltage() }, fieldlink.ResultLive},
 		"full disk":        {func(f *fixture, _ *fieldlink.Command) { f.store.isFull = true }, fieldlink.ResultDiskFailed},
@@ -234,5 +234,16 @@ func TestWitnessIsFlaggedAsSavedOnlyOnceOnDisk(t *testing.T) {
 		if isSaved := f.pollStatus().Flags.Has(fieldlink.FlagWitnessSaved); isSaved == isFull {
 			t.Errorf("with a full disk %t, the witness is flagged as saved %t", isFull, isSaved)
 		}
+	}
+}
+
+func TestCommandExpiresAtTheEndOfItsExtendedLifetime(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{5800 * time.Millisecond: 1, 5900 * time.Millisecond: 0} {
+		f := createTie(t)
+		command := f.buildCommand(10, true)
+		command.LifetimeExtension = 4 * time.Second
+		f.advanceTime(delay)
+		f.sendCommand(command)
+		f.expectRequestCount(expectedCount)
 	}
 }

@@ -292,7 +292,7 @@ func TestOpenTakesTheResultOfTheGrantsTravelAfterItsExpiry(t *testing.T) {
 	tripFeeder(1, f)
 	f.answerRequest(switchio.OutcomeMoving)
 	f.sendCommand(f.buildCommand(1, false))
-	f.advanceTime(2 * fieldlink.CommandLifetime)
+	f.advanceTime(2 * fieldlink.GetStartTimeout(0))
 	f.answerRequest(switchio.OutcomeNoMotion)
 	f.expectResult(1, fieldlink.ResultNoMotion, false)
 	f.expectRequestCount(1)

@@ -13,13 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 )
 
 const (
-	// CommandLifetime is the longest time from the controller timestamp in a
-	// command to the start of the mechanism. It is 2 s less a drift allowance.
-	CommandLifetime = 1950 * time.Millisecond
 	// MaxDriftPPM bounds the rate difference between any two monotonic clocks.
 	MaxDriftPPM = 2000
 	// MaxDatagramBytes bounds a datagram, header and tag included.

@@ -12,15 +12,20 @@ type Command struct {
 	// Epoch is the index of the log entry that released the command.
 	Epoch uint64
 	Plan  uint64
-	// The mechanism must start in the boot Boot, within CommandLifetime of the cabinet time Time.
-	Time time.Duration
-	Boot uint32
+	// The mechanism must start in the boot Boot, within GetStartTimeout(LifetimeExtension) of the cabinet time Time.
+	Time, LifetimeExtension time.Duration
+	Boot                    uint32
 	// The following fields are those of switchio.Request.
 	Close, OnlyIfDead, DeadClose, AwaitSupply, Probe bool
 	SupplySide                                       uint8
 	// Cancel consumes the epoch with ResultCancelled, unless the mechanism has started.
 	Cancel bool
+	// WritesBlock makes the command set the block of reclosing to Blocks, instead of moving the switch.
+	WritesBlock, Blocks bool
 }
+
+// commandFlagCount is the number of flag bits of a command on the wire. LifetimeExtension follows them.
+const commandFlagCount = 9
 
 // Acknowledgement tells a controller what its reports may omit. A wrong one costs
 // only time, since a digest guards each report and the switch retains its events.
@@ -96,7 +101,8 @@ func (m *Downlink) Append(data []byte) []byte {
 	}
 	if c.Epoch != 0 {
 		data = appendUvarints(appendUint32s(data, c.Boot), c.Epoch, c.Plan, ToMilliseconds(c.Time),
-			packBits(c.Close, c.OnlyIfDead, c.DeadClose, c.AwaitSupply, c.Probe, c.Cancel, c.SupplySide != 0))
+			packBits(c.Close, c.OnlyIfDead, c.DeadClose, c.AwaitSupply, c.Probe, c.Cancel, c.SupplySide != 0,
+				c.WritesBlock, c.Blocks)|ToMilliseconds(c.LifetimeExtension)<<commandFlagCount)
 	}
 	if m.Grant != nil {
 		grant, err := m.Grant.MarshalVT()
@@ -130,7 +136,11 @@ func (m *Downlink) Decode(payload []byte) error {
 	}
 	if c := &m.Command; hasCommand {
 		c.Boot, c.Epoch, c.Plan, c.Time = d.readFixed(4), d.readUvarint(), d.readUvarint(), d.readDuration()
-		c.SupplySide = uint8(d.checkLimit(unpackBits(d.readUvarint(), &c.Close, &c.OnlyIfDead, &c.DeadClose, &c.AwaitSupply, &c.Probe, &c.Cancel), 1))
+		var isSuppliedAtTo bool
+		extensionMS := unpackBits(d.readUvarint(), &c.Close, &c.OnlyIfDead, &c.DeadClose, &c.AwaitSupply, &c.Probe,
+			&c.Cancel, &isSuppliedAtTo, &c.WritesBlock, &c.Blocks)
+		d.checkLimit(extensionMS, ToMilliseconds(MaxCommandLifetime-DefaultCommandLifetime))
+		c.SupplySide, c.LifetimeExtension = uint8(packBits(isSuppliedAtTo)), FromMilliseconds(extensionMS)
 		d.checkLimit(c.Epoch, 1<<(64-resultBits)-1)
 	}
 	if hasGrant {

@@ -161,6 +161,7 @@ func convertSettings(from cluster.Settings) supervisor.Settings {
 	settings.SenseTime = convertSeconds(from.SenseMS / 1000)
 	settings.PeakScale = from.PeakScale
 	settings.CollectorKbitS = from.CollectorKbitS
+	settings.CommandLifetimes = supervisor.NewCommandLifetimes(from.CommandLifetimeS, from.SubstationCommandLifetimeS)
 	settings.ColdLoad.Factor = from.ColdLoad.Factor
 	settings.ColdLoad.Ramp = convertSeconds(from.ColdLoad.RampS)
 	settings.ColdLoad.Hold = convertSeconds(from.ColdLoad.HoldS)

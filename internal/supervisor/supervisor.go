@@ -26,6 +26,11 @@ type Settings = execute.Settings
 // ColdLoad models the extra demand after an outage.
 type ColdLoad = execute.ColdLoad
 
+// NewCommandLifetimes converts a configuration's lifetimes, which are in seconds, for Settings.
+func NewCommandLifetimes(defaultS float64, bySubstationS map[string]float64) *term.CommandLifetimes {
+	return term.NewCommandLifetimes(defaultS, bySubstationS)
+}
+
 // DefaultSettings returns the settings of the reference conditions.
 func DefaultSettings() Settings {
 	return Settings{

@@ -67,6 +67,17 @@ func (r *Radio) ResolveSubstation(id string) Radio {
 // HasPeers reports whether the controllers of the substation with that id have peer links.
 func (r *Radio) HasPeers(id string) bool { return applyDefault(r.Substations[id].Peers, true) }
 
+// ListCommandLifetimes returns the `command_lifetime_s` of `switching`, or 0, and those that substations set, by id.
+func (s *Scenario) ListCommandLifetimes() (defaultS float64, bySubstationS map[string]float64) {
+	bySubstationS = map[string]float64{}
+	for id, override := range s.Radio.Substations {
+		if override.CommandLifetimeS != 0 {
+			bySubstationS[id] = override.CommandLifetimeS
+		}
+	}
+	return s.Switching.CommandLifetimeS, bySubstationS
+}
+
 // GetCommandLifetime returns the `command_lifetime_s` of the controllers of the substation with that id.
 func (s *Scenario) GetCommandLifetime(id string) time.Duration {
 	override := s.Radio.Substations[id]

@@ -15,8 +15,8 @@ const (
 	suspectDelay = 500 * time.Millisecond
 	// From maxScore, it takes four replies to clear the gateway. A single one may answer a copy that a neighbour forwarded.
 	maxScore = 8 * suspectScore
-	// maxUsefulDelay is the delay beyond which a gateway cannot deliver a command.
-	maxUsefulDelay = fieldlink.CommandLifetime
+	// maxUsefulDelay is the delay beyond which a gateway cannot deliver a command with the default lifetime.
+	maxUsefulDelay = fieldlink.DefaultCommandLifetime - 50*time.Millisecond
 )
 
 // downlinkMonitor judges the downlink of a substation's faster gateway.

@@ -54,6 +54,7 @@ func (s *simulation) createSettings() supervisor.Settings {
 	settings.SenseTime = scenario.Milliseconds(s.scenario.Switching.SenseMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS
+	settings.CommandLifetimes = supervisor.NewCommandLifetimes(s.scenario.ListCommandLifetimes())
 	settings.ColdLoad.Factor = coldLoad.Factor
 	settings.ColdLoad.Ramp = scenario.Seconds(coldLoad.RampS)
 	settings.ColdLoad.Hold = scenario.Seconds(coldLoad.HoldS)

@@ -31,7 +31,7 @@ const (
 	// readyTimeout bounds the virtual time before time 0.
 	readyTimeout = 5 * time.Minute
 	// crashWindow is how long a kill with a torn disk waits for a write to
-	// interrupt. It is within the margin between fieldlink.CommandLifetime and 2 s.
+	// interrupt. It is within the margin between fieldlink.GetStartTimeout and the command lifetime.
 	crashWindow = 40 * time.Millisecond
 	// maxBufferedDatagrams is the socket buffer of a paused node.
 	maxBufferedDatagrams = 4096

@@ -161,5 +161,7 @@ func encodeCommand(command *statepb.Command, isCancelled bool) fieldlink.Command
 		Epoch: command.Epoch, Plan: command.Plan, Boot: command.Boot, Time: fieldlink.FromMilliseconds(command.TimeMs),
 		Close: command.Close, OnlyIfDead: command.OnlyIfDead, DeadClose: command.Dead, Probe: command.Probe,
 		SupplySide: uint8(command.SupplySide), AwaitSupply: command.AwaitsSupply, Cancel: isCancelled,
+		WritesBlock: command.WritesBlock, Blocks: command.Blocks,
+		LifetimeExtension: fieldlink.FromMilliseconds(uint64(command.LifetimeExtensionMs)),
 	}
 }

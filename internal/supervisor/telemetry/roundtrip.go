@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/cpu"
+
+	"fenmark.example/fenmark/internal/grid"
 )
 
 // Round trips are tracked as a running median that starts at the reference radio's value.
@@ -21,17 +23,24 @@ type roundTrip struct {
 	recent, usual time.Duration
 	// stepShare is the present divisor of the steps of usual.
 	stepShare time.Duration
+	// extension is added to maxRoundTrip.
+	extension time.Duration
 	_         cpu.CacheLinePad // Neighbours belong to different shards.
 }
 
 func (r *roundTrip) addSample(sample time.Duration) {
-	r.recent, r.usual = moveMedian(r.recent, sample, medianStepShare), moveMedian(r.usual, sample, r.stepShare)
+	r.recent, r.usual = r.moveMedian(r.recent, sample, medianStepShare), r.moveMedian(r.usual, sample, r.stepShare)
 	r.stepShare = min(r.stepShare+1, usualStepShare)
 }
 
-func moveMedian(median, sample, stepShare time.Duration) time.Duration {
+func (r *roundTrip) moveMedian(median, sample, stepShare time.Duration) time.Duration {
 	if sample > median {
-		return min(median+median/stepShare, maxRoundTrip)
+		return min(median+median/stepShare, maxRoundTrip+r.extension)
 	}
 	return max(median-median/stepShare, minRoundTrip)
+}
+
+// ExtendMaxRoundTrip lets the round trips of substation grow by the extension of its command lifetime.
+func (t *Table) ExtendMaxRoundTrip(substation grid.SubstationIndex, extension time.Duration) {
+	t.roundTrips[substation].extension = extension
 }

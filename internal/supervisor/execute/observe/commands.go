@@ -79,7 +79,8 @@ func getResult(command *statepb.Command, status *fieldlink.Status) (result field
 	case status.Epoch == command.Epoch:
 		return status.Result, status.Result != fieldlink.ResultRunning
 	}
-	return fieldlink.ResultExpired, status.Time > term.FromMS(command.TimeMs)+fieldlink.CommandLifetime
+	timeout := fieldlink.GetStartTimeout(term.FromMS(uint64(command.LifetimeExtensionMs)))
+	return fieldlink.ResultExpired, status.Time > term.FromMS(command.TimeMs)+timeout
 }
 
 // hasReached reports that sw has the position of command, or has had it since the release.

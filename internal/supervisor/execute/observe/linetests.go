@@ -88,6 +88,7 @@ func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
 		o.Draft.IsDead(grid.SegmentIndex(command.Energizes[0])) && o.findTest(sw, command.Epoch) == nil {
 		test := o.newTest(sw, command)
 		test.Assumed, test.Command = true, &statepb.Command{Epoch: command.Epoch, Cabinet: command.Cabinet, Boot: command.Boot, TimeMs: command.TimeMs}
+		test.Command.LifetimeExtensionMs = command.LifetimeExtensionMs
 		o.putTest(test)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -15,8 +14,8 @@ import (
 // supply side is live, so no round trip lies between them. Admission counts the earlier closes as closed, and
 // every other outcome of them leaves a subtree of that state. journal/waiting-closes.md has the measurements.
 
-// isSupplyComing reports that released closes should energize a dead segment in time for a close released now to start.
-func (r *Releaser) isSupplyComing(segment grid.SegmentIndex) bool {
+// isSupplyComing reports that released closes should energize a dead segment within startTimeout.
+func (r *Releaser) isSupplyComing(segment grid.SegmentIndex, startTimeout time.Duration) bool {
 	suppliedAt, hasClose := state.Never, false
 	for _, sw := range slices.Backward(r.Walker.FindSupplyPath(r.Draft.MayBeClosed, segment)) {
 		record := r.Draft.Switch(sw)
@@ -29,7 +28,7 @@ func (r *Releaser) isSupplyComing(segment grid.SegmentIndex) bool {
 		arrivesAt := r.ToLocalTime(record.Pending.ReleasedMs) + r.Progress.CommitLatency + r.Links.RoundTrip(sw)
 		suppliedAt, hasClose = max(suppliedAt, arrivesAt)+r.Model.Switches[sw].GetCloseTime(r.Settings.CloseTime)+r.Settings.SenseTime, true
 	}
-	return hasClose && suppliedAt < r.Now+fieldlink.CommandLifetime-term.ExpiryMargin
+	return hasClose && suppliedAt < r.Now+startTimeout-term.ExpiryMargin
 }
 
 // wakeNextCloses advances the plans whose steps a close supplies.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -47,11 +48,10 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	if link.Status.Epoch >= r.Draft.Version {
 		return errors.New("the controller holds an epoch that the log has not reached")
 	}
-	command := &statepb.Command{
-		Epoch: r.Draft.Version, Cabinet: link.Status.Cabinet, Boot: link.Status.Boot, TimeMs: uint64(link.GetClockBound(r.Now).Milliseconds()),
-		Close: step.Close, OnlyIfDead: !step.Close && !step.UnderLoad, Plan: active.Id, Probe: active.Purpose == statepb.Purpose_PURPOSE_PROBE,
-		ByOperator: getAuthority(active, step) >= ByOperator,
-	}
+	command := r.NewCommand(sw)
+	command.Close, command.OnlyIfDead, command.Plan = step.Close, !step.Close && !step.UnderLoad, active.Id
+	command.Probe = active.Purpose == statepb.Purpose_PURPOSE_PROBE
+	command.ByOperator = getAuthority(active, step) >= ByOperator
 	if step.Close {
 		if err := r.admitClose(active, step, command); err != nil {
 			r.noteRefusal(sw, err)
@@ -61,7 +61,7 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 		return errAwaitingClose
 	}
 	logTime := r.StampLogTime()
-	command.ReleasedMs, command.SettledMs = term.RoundUpMS(logTime), term.RoundUpMS(logTime+r.GetSettleDelay(travelTime))
+	command.ReleasedMs, command.SettledMs = term.RoundUpMS(logTime), term.RoundUpMS(logTime+r.GetSettleDelay(sw, travelTime))
 	r.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = command })
 	r.updateStep(sw, func(step *statepb.Step) {
 		step.State, step.Epoch = statepb.StepState_STEP_STATE_RELEASED, command.Epoch
@@ -118,7 +118,10 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if r.isAwaitingOpen(active, sw) {
 		return errAwaitingOpen
 	}
-	if command.AwaitsSupply = !step.Dead && r.IsDeadSwitch(sw); command.AwaitsSupply && !slices.ContainsFunc(device.Segments[:], r.isSupplyComing) {
+	command.AwaitsSupply = !step.Dead && r.IsDeadSwitch(sw)
+	if command.AwaitsSupply && !slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+		return r.isSupplyComing(side, fieldlink.GetStartTimeout(r.GetLifetimeExtension(sw)))
+	}) {
 		return admit.ErrNoSupply
 	}
 	// A controller that fell silent just before the outage would leave the close in doubt.

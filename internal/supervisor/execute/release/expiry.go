@@ -11,9 +11,9 @@ import (
 // An operator's open, close or probe rests on what the operator knew at the request, so it runs at once or never.
 // Only the leader that accepted it can measure its age: log time stops while there is no leader.
 
-// getRequestTimeout returns how long after an operator's request its command may be released.
-func (r *Releaser) getRequestTimeout() time.Duration {
-	return r.GetSettleDelay(0) + term.BlockedTimeout
+// getRequestTimeout returns how long after an operator's request its command to sw may be released.
+func (r *Releaser) getRequestTimeout(sw grid.SwitchIndex) time.Duration {
+	return r.GetSettleDelay(sw, 0) + term.BlockedTimeout
 }
 
 // expireRequest fails the step of an operator's plan once its time has passed.

@@ -38,7 +38,7 @@ func (r *Releaser) StartSequence(purpose statepb.Purpose, moves []plan.Step, ser
 		sequence.Steps = append(sequence.Steps, r.newStep(move))
 	}
 	if getAuthority(sequence, nil) >= ByOperator {
-		r.requestDeadlines[sequence.Id] = r.Now + r.getRequestTimeout()
+		r.requestDeadlines[sequence.Id] = r.Now + r.getRequestTimeout(moves[0].Switch)
 	}
 	r.putPlan(sequence)
 	return sequence.Id
@@ -96,7 +96,7 @@ func (r *Releaser) withdrawStep(sw grid.SwitchIndex) {
 // the waiting steps that it no longer needs, but it must show one that has delayed it.
 func (r *Releaser) retryStep(sw grid.SwitchIndex, command *statepb.Command) {
 	active, _ := r.Draft.FindStep(sw)
-	isLate := active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION && r.Now > r.ToLocalTime(command.ReleasedMs)+r.GetSettleDelay(0)
+	isLate := active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION && r.Now > r.ToLocalTime(command.ReleasedMs)+r.GetSettleDelay(sw, 0)
 	r.WakeSwitch(sw)
 	r.updateStep(sw, func(step *statepb.Step) {
 		step.State, step.WasLate = statepb.StepState_STEP_STATE_WAITING, step.WasLate || isLate && !step.Approved

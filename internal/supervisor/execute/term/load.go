@@ -3,7 +3,6 @@ package term
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -175,12 +174,4 @@ func (t *Term) GetRetainedDeadTime(segment grid.SegmentIndex) (time.Duration, bo
 		return 0, false
 	}
 	return max(t.Now-lostAfter, t.Draft.GetOutageAge(record)), true
-}
-
-// GetCloseDelay is the longest time from the release of any close until it is sensed.
-func (t *Term) GetCloseDelay() time.Duration { return t.GetSettleDelay(t.maxCloseTime) }
-
-// GetSettleDelay is the longest time from the release of a command until a move that takes travelTime is sensed.
-func (t *Term) GetSettleDelay(travelTime time.Duration) time.Duration {
-	return fieldlink.CommandLifetime + travelTime + t.Settings.SenseTime + ExpiryMargin
 }

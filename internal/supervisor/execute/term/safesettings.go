@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -21,6 +22,7 @@ func (s *Settings) Encode() *statepb.Settings {
 	return &statepb.Settings{
 		CloseUs: toUS(s.CloseTime), SenseUs: toUS(s.SenseTime), TripUs: toUS(s.TripTime), PeakScale: s.PeakScale,
 		ColdLoadFactor: s.ColdLoad.Factor, ColdLoadRampUs: toUS(s.ColdLoad.Ramp), ColdLoadHoldUs: toUS(s.ColdLoad.Hold),
+		LifetimeExtensionUs: toUS(s.GetMaxLifetimeExtension()),
 	}
 }
 
@@ -34,6 +36,7 @@ func (s *Settings) CombineWithLogged(policy *statepb.Policy) Settings {
 		}
 		safe.CloseTime, safe.SenseTime = max(safe.CloseTime, fromUS(logged.CloseUs)), max(safe.SenseTime, fromUS(logged.SenseUs))
 		safe.TripTime, longestTripTime = min(safe.TripTime, fromUS(logged.TripUs)), max(longestTripTime, fromUS(logged.TripUs))
+		safe.loggedLifetimeExtension = max(safe.loggedLifetimeExtension, fromUS(logged.LifetimeExtensionUs))
 		safe.PeakScale = max(safe.PeakScale, logged.PeakScale)
 		safe.ColdLoad = ColdLoad{
 			Factor: max(safe.ColdLoad.Factor, logged.ColdLoadFactor),
@@ -45,11 +48,17 @@ func (s *Settings) CombineWithLogged(policy *statepb.Policy) Settings {
 }
 
 // settingNames are those of config.json.
-var settingNames = [...]string{"close_ms", "sense_ms", "trip_ms", "peak_scale", "cold_load.factor", "cold_load.ramp_s", "cold_load.hold_s"}
+var settingNames = [...]string{
+	"close_ms", "sense_ms", "trip_ms", "peak_scale", "cold_load.factor", "cold_load.ramp_s", "cold_load.hold_s",
+	"command_lifetime_s",
+}
 
 // ListSettingValues returns the fields of a record, in a comparable form.
 func ListSettingValues(s *statepb.Settings) [len(settingNames)]float64 {
-	return [...]float64{float64(s.CloseUs), float64(s.SenseUs), float64(s.TripUs), s.PeakScale, s.ColdLoadFactor, float64(s.ColdLoadRampUs), float64(s.ColdLoadHoldUs)}
+	return [...]float64{
+		float64(s.CloseUs), float64(s.SenseUs), float64(s.TripUs), s.PeakScale, s.ColdLoadFactor,
+		float64(s.ColdLoadRampUs), float64(s.ColdLoadHoldUs), float64(s.LifetimeExtensionUs),
+	}
 }
 
 // ListSettingDifferences returns the names of the fields in which record differs from any of others. Empty records are ignored.
@@ -73,12 +82,16 @@ func (t *Term) AdoptSettings() {
 
 // combineSettings sets Settings from the configured and the logged ones, and returns the part that the radio contact needs.
 func (t *Term) combineSettings() contact.Settings {
-	t.Settings, t.maxCloseTime = t.configuredSettings.CombineWithLogged(t.Draft.Policy()), 0
-	s := &t.Settings
+	t.Settings = t.configuredSettings.CombineWithLogged(t.Draft.Policy())
+	s, maxCloseTime := &t.Settings, time.Duration(0)
 	for i := range t.Model.Switches {
 		if device := &t.Model.Switches[i]; device.Remote {
-			t.maxCloseTime = max(t.maxCloseTime, device.GetCloseTime(s.CloseTime))
+			maxCloseTime = max(maxCloseTime, device.GetCloseTime(s.CloseTime))
 		}
+	}
+	t.closeDelay = s.getSettleDelay(s.GetMaxLifetimeExtension(), maxCloseTime)
+	for index, substation := range t.Model.Substations {
+		t.Links.ExtendMaxRoundTrip(grid.SubstationIndex(index), s.CommandLifetimes.getExtension(substation.ID))
 	}
 	return contact.Settings{CollectorKbitS: s.CollectorKbitS, SenseTime: s.SenseTime, OpenTime: s.GetOpenTime(), CloseTime: s.CloseTime}
 }

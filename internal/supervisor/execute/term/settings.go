@@ -16,7 +16,10 @@ type Settings struct {
 	// PeakScale is the load forecast until an operator sets one.
 	PeakScale float64
 	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
-	CollectorKbitS float64
+	CollectorKbitS   float64
+	CommandLifetimes *CommandLifetimes
+	// loggedLifetimeExtension is the longest of any replica.
+	loggedLifetimeExtension time.Duration
 }
 
 // GetOpenTime returns the usual time that a mechanism takes to open. It only paces retries and ranks plans.

@@ -125,8 +125,8 @@ type Term struct {
 	configuredSettings Settings
 	// steadySince is the local time from which log time has run without a jump.
 	steadySince time.Duration
-	// maxCloseTime is the travel time of the slowest switch that has a controller.
-	maxCloseTime time.Duration
+	// closeDelay is the result of GetCloseDelay.
+	closeDelay time.Duration
 }
 
 // SegmentTimes bounds a segment's changes on the local clock.
