@@ -75,11 +75,11 @@ var failureReasons = map[fieldlink.Result]string{
 	fieldlink.ResultDiskFailed:     "the controller cannot write its state",
 }
 
-// isPickupOfReturn reports that the step of sw supplies load which its return to normal has interrupted.
+// isPickupOfTransfer reports that the step of sw supplies load which its plan has interrupted to move it.
 // Repeating it without supply would keep restoration from using another switch.
-func (r *Releaser) isPickupOfReturn(sw grid.SwitchIndex) bool {
+func (r *Releaser) isPickupOfTransfer(sw grid.SwitchIndex) bool {
 	active, _ := r.Draft.FindStep(sw)
-	return active.GetPurpose() == statepb.Purpose_PURPOSE_RETURN_TO_NORMAL && active.Steps[0].UnderLoad
+	return active != nil && active.Purpose != statepb.Purpose_PURPOSE_RETEST && active.Steps[0].UnderLoad
 }
 
 // HandleOutcome finishes, or repeats, the step of a command that has ended.
@@ -97,7 +97,7 @@ func (r *Releaser) HandleOutcome(outcome observe.Outcome) {
 		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 	case outcome.Result == fieldlink.ResultLive && command.OnlyIfDead:
 		r.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "") // The status that says so has the area planned again.
-	case outcome.Result == fieldlink.ResultDead && r.isPickupOfReturn(sw):
+	case outcome.Result == fieldlink.ResultDead && r.isPickupOfTransfer(sw):
 		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the switch had no supply")
 	case hasFailed:
 		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
