@@ -41,6 +41,15 @@ func TestFuseSavingSequenceIsMomentary(t *testing.T) {
 	expectCounts(t, s, 3, 0, 0)
 }
 
+func TestSavedRecloserWithNoControllerShowsItsFault(t *testing.T) {
+	network := slices.Concat(addLateral("a2", manualRecloser), equip("cbA", `"reclose_s": [15], "fuse_saving": true`),
+		equip("sA1", `"line_test": false`))
+	const script = "10 fault x\n10.1 trip cbA\n10.3 grant sA1\n11 lockout cbA\n12 close cbA\n13 close sA1\n14 end"
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"close onto it", "which the indicators had shown", story{network: network, script: script}},
+	})
+}
+
 func TestFaultBehindFailedFuseStopsBeingShown(t *testing.T) {
 	const (
 		tripped  = "1 failure_start 0\n10 fault x\n10.1 trip cbA\n10.3 grant sA1\n10.4 grant sA2\n10.9 close cbA\n"

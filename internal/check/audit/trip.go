@@ -81,13 +81,13 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 }
 
 // listBypassedProtection returns the protection beyond the tripped device that would not have opened on a fault:
-// what has failed, and the fuses that the first trip of a sequence saves.
+// what has failed, and the devices with no controller that the first trip of a sequence saves.
 func (r *replay) listBypassedProtection(t *trip, sequence *sequenceState) (bypassed []grid.SwitchIndex) {
 	savesFuses := r.model.Switches[t.root].FuseSaving && sequence != nil && sequence.start == t.t &&
 		sequence.settledAt > t.t+maxTripLateness
 	for _, segment := range t.segments[1:] {
 		index := t.entries[segment]
-		if savesFuses && r.model.Switches[index].Kind == grid.Fuse ||
+		if savesFuses && !r.model.Switches[index].Remote ||
 			r.timeline.switches[index].protectionFailed.overlaps(t.t-r.getTripTime()-maxTripLateness, t.t) {
 			bypassed = append(bypassed, index)
 		}
