@@ -215,6 +215,7 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 // checkRatingsAfterClose checks promise 3 on the close that has just made the energization e.
 func (r *replay) checkRatingsAfterClose(e *episode) {
 	admittedAt := r.getAdmissionTime(e.root, e.record)
+	r.endReturnExemption(r.segments[e.segments[0]].supplier)
 	if r.wasForecastWrong(forecastTooLow, e.record.CommandT, r.getCommandLifetime(e.root)+admissionSlack) {
 		r.switches[e.root].isLoadExempt = true
 		return
@@ -287,23 +288,29 @@ func (r *replay) checkLoadChange(source grid.SourceIndex, before loadCase, chang
 	if r.skipsRatings {
 		return
 	}
-	var l loading
-	var found bool
-	for _, feeder := range r.model.Sources[source].Feeders {
-		if r.switchedFeeders[feeder] && !found {
-			l, found = r.findWorsenedLimit(source, feeder, before, loadCase{replay: r, loadLevel: r.getPresentLevel()})
-		}
+	l, found := r.findChangedLimit(source, before)
+	if !found {
+		return
+	}
+	if before.positions, found = r.excludeExemptLoad(source); found && len(before.positions) > 0 {
+		l, found = r.findChangedLimit(source, before)
 	}
 	if !found {
 		return
 	}
-	for index, state := range r.switches {
-		if state.closed && state.isLoadExempt && r.getSupplyingSource(r.model.Switches[index].Segments[grid.From]) == source {
-			return
-		}
-	}
 	id, text := r.describeLoading(l)
 	r.summary.addViolation(Ratings, r.now, []string{id}, "%s left %s", change, text)
+}
+
+// findChangedLimit is findWorsenedLimit from before to the present load, with the positions of before.
+func (r *replay) findChangedLimit(source grid.SourceIndex, before loadCase) (l loading, found bool) {
+	after := loadCase{replay: r, variant: before.variant, loadLevel: r.getPresentLevel()}
+	for _, feeder := range r.model.Sources[source].Feeders {
+		if r.switchedFeeders[feeder] && !found {
+			l, found = r.findWorsenedLimit(source, feeder, before, after)
+		}
+	}
+	return l, found
 }
 
 // canApproachMaxVoltage reports whether a source's voltage and the lines' ratios can leave a bus without its margin

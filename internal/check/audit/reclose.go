@@ -84,7 +84,7 @@ func (r *replay) checkRatingsAfterReclose(e *episode) {
 	exempt := map[grid.SwitchIndex]bool{}
 	for _, feeder := range source.Feeders {
 		for _, segment := range r.listSuppliedSegments(feeder) {
-			if entry := r.segments[segment].parent; r.switches[entry].isLoadExempt {
+			if entry := r.segments[segment].parent; r.switches[entry].isLoadExempt || r.switches[entry].isReturnExempt {
 				exempt[entry] = false
 			}
 		}

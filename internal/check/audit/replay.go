@@ -124,7 +124,9 @@ type switchState struct {
 	sequence *sequenceState
 	// isLoadExempt: promise 3 does not cover the load that the last close added.
 	isLoadExempt bool
-	isOperable   bool
+	// isReturnExempt: promise 3 does not cover the load that the return of a source supplied through this breaker.
+	isReturnExempt bool
+	isOperable     bool
 	// inDoubt: the switch became inoperable beside a dead segment, and still is.
 	inDoubt bool
 }

@@ -88,7 +88,7 @@ func (r *replay) handleSourceReturn(episodes []*episode, lostAt time.Duration) {
 				return r.findReturnHazard(e, v)
 			})
 		case r.findLaterOverload(e, &variant{}) != nil:
-			r.switches[e.root].isLoadExempt = true
+			r.switches[e.root].isReturnExempt = true
 		}
 	}
 }
