@@ -2,7 +2,7 @@ package cli
 
 // occurredFlag dates a report of a crew's work.
 type occurredFlag struct {
-	At timeValue `placeholder:"TIME" help:"When the crew did the work, as 'YYYY-MM-DD HH:MM' or RFC 3339. Only the history uses it."`
+	At timeValue `placeholder:"TIME" help:"For the history: when the work was done, as 'YYYY-MM-DD HH:MM' or RFC 3339."`
 }
 
 // getOccurredUnixMS returns the time of the flag, or 0.

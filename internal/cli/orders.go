@@ -89,7 +89,7 @@ type orderWriteFlags struct {
 type completeOrderCommand struct {
 	orderWriteFlags
 	occurredFlag
-	Position []string `placeholder:"SWITCH=open|closed" sep:"none" help:"A switch that was not left as planned; repeatable."`
+	Position []string `placeholder:"SWITCH=open|closed" sep:"none" help:"A switch not left as planned; repeatable."`
 }
 
 func (c *completeOrderCommand) Run(ctx context.Context, console *Console) error {

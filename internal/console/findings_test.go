@@ -14,7 +14,8 @@ func TestRepairReportStatesItsFinding(t *testing.T) {
 	u := startUtility(t, network)
 	u.injectEvent(`{"at_s": 0, "type": "fault", "bus": "a2", "for_s": 1}`)
 	u.waitForOutput(`a2 .* faulted`, "outages")
-	expectMatch(t, u.runCommand("outages", "repair", "a2", "--nothing-found"), `warning: No fault is reported found.* x\.`)
+	expectMatch(t, u.runCommand("outages", "repair", "a2", "--nothing-found"),
+		`warning: No fault is reported found.* x\.`)
 	u.waitForOutput(`x .* faulted +no fault was reported found on the trunk`, "outages")
 	expectNoText(t, u.runCommand("outages", "repair", "a2", "--found", "--dry-run"), "No fault is reported found")
 

@@ -60,7 +60,8 @@ func (w writer) convertPositions(
 		}
 		isClosed := entry.GetPosition() == fenmarkv1.Position_POSITION_CLOSED
 		if !isClosed && entry.GetPosition() != fenmarkv1.Position_POSITION_OPEN {
-			return nil, refuseInvalid("%s[%d].position is %v; expected open or closed", field, index, entry.GetPosition())
+			return nil, refuseInvalid("%s[%d].position is %v; expected open or closed",
+				field, index, entry.GetPosition())
 		}
 		steps = append(steps, &statepb.OrderStep{Switch: int32(sw), Close: isClosed})
 	}
@@ -128,7 +129,8 @@ func (w writer) listFinalMoves(
 	for _, exception := range exceptions {
 		switch device := &w.draft.Model.Switches[exception.Switch]; {
 		case w.draft.FindSwitchOrder(grid.SwitchIndex(exception.Switch)) != order:
-			return nil, refuseInvalid("order %d has no step for switch %q; mark that switch instead", order.Id, device.ID)
+			return nil, refuseInvalid("order %d has no step for switch %q; mark that switch instead",
+				order.Id, device.ID)
 		case device.Remote:
 			return nil, refuseInvalid("switch %q has a controller, which reports its position", device.ID)
 		case stated[exception.Switch] != nil:

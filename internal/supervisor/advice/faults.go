@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 var faultDetails = map[statepb.Condition]string{
@@ -80,6 +81,9 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 		}
 	}
 	action := a.adviseReport(fault)
+	if z := zone.Find(a.model, a.current.IsClosed, fault[0]); z.HasFuse() {
+		action.Text += " If they found a fault, say so (`--found`), or the laterals stay suspect."
+	}
 	for _, segment := range fault {
 		for _, sw := range a.model.Segments[segment].Switches {
 			if len(a.current.ListUnsensedLateral(a.walker, sw, segment)) > 0 {

@@ -19,7 +19,7 @@ func (a *Advisor) isClosedByHand(sw grid.SwitchIndex) bool {
 // forbidsSupply reports a segment that no advised close may energize.
 func (a *Advisor) forbidsSupply(segment grid.SegmentIndex) bool {
 	return a.holdsFault(segment) || a.current.IsSegmentTagged(segment) || a.current.FindTagBehindFuse(segment) != nil ||
-		a.current.NeedsRelease(segment)
+		a.current.NeedsRelease(segment) || a.current.IsUnderOrder(segment)
 }
 
 // listRequiredOpens returns the switches that may be closed between start and the segments that forbid

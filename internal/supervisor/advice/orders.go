@@ -41,10 +41,23 @@ func explainOrder(order *statepb.Order) *Reason {
 	return &Reason{Cause: CauseOrder, Detail: NameOrder(order) + " covers its zone", NextAction: AdviseOnOrder(order)}
 }
 
+// findInterruptedOrder returns an order whose zones lose supply if the closed switch sw opens, or nil.
+func (a *Advisor) findInterruptedOrder(sw grid.SwitchIndex) *statepb.Order {
+	if a.current.CountOrders() > 0 && a.current.IsClosed(sw) {
+		for _, segment := range a.findUnsuppliedSide(sw) {
+			if order := a.current.FindSegmentOrder(segment); order != nil {
+				return order
+			}
+		}
+	}
+	return nil
+}
+
 // PredictOrder returns the effects of opening order. refusals has, for each step, why it would be unsafe, or nil.
 func (a *Advisor) PredictOrder(order *statepb.Order, refusals []error) Effects {
 	effects := buildWarning("Until the order ends, automation neither interrupts nor restores %s. It moves "+
-		"no switch of a step, and supplies no further load through one.", a.nameLoad(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))
+		"no switch of a step, and supplies no further load through one.",
+		a.nameLoad(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))
 	for index, refusal := range refusals {
 		if refusal != nil {
 			effects = append(effects, buildWarning("Step %d (%s) is UNSAFE as things stand: %v.",

@@ -3,7 +3,7 @@ package advice
 import "fenmark.example/fenmark/internal/grid"
 
 // unpatrolledDetail explains Segment.Unpatrolled.
-const unpatrolledDetail = "no fault was reported found on the trunk, so it may lie here, behind a fuse that did not open"
+const unpatrolledDetail = "no fault was reported found on the trunk, so it may lie behind a fuse that did not open"
 
 // PredictUnpatrolled returns the effect of a repair report that makes suspects of laterals.
 func (a *Advisor) PredictUnpatrolled(laterals []grid.SegmentIndex) Effects {

@@ -22,6 +22,8 @@ type RepairObstacle struct {
 // The tag and the hold of a faulted one end with the work.
 func (a *Advisor) FindSegmentObstacle(segment grid.SegmentIndex) RepairObstacle {
 	switch id := a.model.SegmentID(segment); {
+	case a.current.IsUnderOrder(segment):
+		return RepairObstacle{Cause: CauseOrder, Phrase: "the end of " + NameOrder(a.current.FindSegmentOrder(segment))}
 	case a.current.SegmentMode(segment) > state.Advisory:
 		return a.describeModeObstacle("a change of mode, since ", segment)
 	case a.holdsFault(segment):

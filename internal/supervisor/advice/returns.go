@@ -41,6 +41,9 @@ func (a *Advisor) findReturnObstacle(sw grid.SwitchIndex) string {
 	if reason != nil && (reason.Cause != CauseHeld || !a.current.Switch(sw).HeldByOperator) {
 		return fmt.Sprintf("switch %s cannot move, since %s", device.ID, reason.Detail)
 	}
+	if order := a.findInterruptedOrder(sw); order != nil {
+		return fmt.Sprintf("opening %s would interrupt the zone of %s", device.ID, NameOrder(order))
+	}
 	for _, side := range device.Segments {
 		switch id := a.model.SegmentID(side); {
 		case a.current.IsSegmentTagged(side):

@@ -18,7 +18,7 @@ func TestMarkedTiePlacesNoFaultInAFusedLateral(t *testing.T) {
 	f.advanceTime(compactionTime)
 	f.expectOutages("a3:faulted x:inseparable")
 	removeFault()
-	f.reportFinding("a3", found, toFuses)
+	f.reportFinding("a3", found)
 	f.expectDead("")
 }
 

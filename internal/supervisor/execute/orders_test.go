@@ -49,7 +49,7 @@ func (f *fixture) countAutomaticMoves(id string) int {
 	})
 }
 
-// addDonorFeeder adds the feeder d1 to d2, in which the manual switch d12 supplies 1,000 kW, and the manual tie db to b1.
+// addDonorFeeder adds the feeder d, whose manual switch d12 supplies 1,000 kW, and the manual tie db to feeder b.
 func addDonorFeeder(network *grid.Network) {
 	network.Sources = append(network.Sources, grid.SourceRecord{ID: "d", Bus: "d0", KV: 12.47})
 	network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "d", Breaker: "d-cb"})
@@ -90,6 +90,8 @@ func TestReturnToNormalInterruptsNoZoneOfAnOrder(t *testing.T) {
 	countTieMoves := func() int { return f.countAutomaticMoves("ab") + f.countAutomaticMoves("ac") }
 	f.repairAndReturn("a2")
 	expectEqual(t, "the moves of the ties", countTieMoves(), 1)
+	f.sendWrite(&fenmarkv1.ListPlansRequest{}, "")
+	f.expectMatch(fmt.Sprint(f.response.Message.(*fenmarkv1.ListPlansResponse).PendingReturns), "zone of switching order")
 	f.completeOrder(f.listOrders()[0].Id)
 	f.advanceTime(settleTime)
 	expectEqual(t, "the moves of the ties", countTieMoves(), 2)

@@ -20,11 +20,9 @@ func startFusedZone(t *testing.T, changes ...func(*grid.Network)) *fixture {
 		addFusedLateral("a3", "y"))...)
 }
 
-func (f *fixture) reportFinding(
-	bus string, finding fenmarkv1.ReportRepairRequest_Finding, extent fenmarkv1.ReportRepairRequest_Extent,
-) {
+func (f *fixture) reportFinding(bus string, finding fenmarkv1.ReportRepairRequest_Finding) {
 	f.t.Helper()
-	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: bus, Finding: finding, Extent: extent}, "")
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: bus, Finding: finding, Extent: toFuses}, "")
 	f.advanceTime(settleTime)
 }
 
@@ -34,15 +32,15 @@ func TestLateralsStaySuspectUnlessAFaultWasFound(t *testing.T) {
 			f := startFusedZone(t, change)
 			f.beginEvent(scenario.Event{Type: scenario.ProtectionFail, Switches: []string{"s-y"}})
 			removeFault := f.playFault("y")
-			f.reportFinding("a2", finding, toFuses)
+			f.reportFinding("a2", finding)
 			f.restartReplica()
 			f.advanceTime(settleTime)
 			f.expectOutages("a2:inseparable a3:inseparable x:faulted y:faulted")
 			f.closeSwitch("a12", "behind a fuse")
-			f.reportFinding("x", nothingFound, toFuses)
+			f.reportFinding("x", nothingFound)
 			f.expectDead("a2 a3 x y")
 			removeFault()
-			f.reportFinding("y", found, toFuses)
+			f.reportFinding("y", found)
 			f.expectDead("")
 			f.expectTripsAndFailedTests(1, 0)
 		}
@@ -76,20 +74,32 @@ func TestFoundFaultClearsTheLateralsOnceTheTrunkIsReported(t *testing.T) {
 func TestFoundFaultExplainsOnlyItsOwnOutage(t *testing.T) {
 	f := startFusedZone(t, removeLineTests)
 	f.playFault("a3")()
-	f.reportFinding("a3", found, toFuses)
+	f.reportFinding("a3", found)
 	f.advanceTime(compactionTime)
 	f.playFault("a3")()
-	f.reportFinding("a2", nothingFound, toFuses)
+	f.reportFinding("a2", nothingFound)
 	f.expectDead("a2 a3 x y")
 }
 
 func TestSupplyEndsTheSuspicionOfALateral(t *testing.T) {
 	f := startFusedZone(t, removeLineTests)
 	f.playFault("a3")()
-	f.reportFinding("a2", nothingFound, toFuses)
+	f.reportFinding("a2", nothingFound)
 	f.moveByHand("a12", scenario.PositionClosed)
 	f.advanceTime(compactionTime)
 	f.expectOutages("")
 	f.playFault("a1")
 	f.expectDead("a1")
+}
+
+func TestOpenFusesFreeTheTrunkOfSuspectLaterals(t *testing.T) {
+	f := startFusedZone(t, removeLineTests)
+	f.playFault("a3")()
+	f.reportFinding("a2", nothingFound)
+	for _, id := range []string{"s-x", "s-y"} {
+		f.moveByHand(id, scenario.PositionOpen)
+		f.markPosition(id, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	}
+	f.advanceTime(settleTime)
+	f.expectOutages("x:faulted y:faulted")
 }

@@ -56,7 +56,7 @@ func (c *conversion) recordRemovedControllers() {
 	for _, later := range candidates {
 		if record := c.Entry.Switches[later]; record.RemovedController == nil {
 			record.RemovedController = &statepb.RemovedController{Address: state.UnknownAddress}
-			c.mayGainController[later] = !c.next.Switches[later].Remote
 		}
+		c.mayGainController[later] = !c.next.Switches[later].Remote
 	}
 }

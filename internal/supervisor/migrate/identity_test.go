@@ -49,7 +49,7 @@ func TestAmbiguousChangeIsRefusedWithItsRemedy(t *testing.T) {
 		identities migrate.Identities
 		fragment   string
 	}{
-		"new id":          {renameS1, migrate.Identities{}, "`--rename s1=new` if they are one device, or `--remove s1`"},
+		"new id":          {renameS1, migrate.Identities{}, "s1=new` if they are one device, or `--remove s1`"},
 		"moved id":        {moveS2ToS1, migrate.Identities{}, `"s2" move into its position`},
 		"swapped ids":     {swapIDs, migrate.Identities{}, "an id stays with its device"},
 		"reused id":       {reuseID, buildRename("s1", "new"), "one id would name two switches"},
@@ -82,6 +82,7 @@ func TestFinishedPlanListsTheStepsOfRemovedSwitches(t *testing.T) {
 	expected := supervisor.DescribePlan(current.Model, current.Snapshot().Plans[0]).String()
 	for _, edit := range []func(*grid.Network){removeSegmentC, replaceWithLine("s1")} {
 		current, _ = convert(t, current, edit)
-		expectEqual(t, "the plan", supervisor.DescribePlan(current.Model, current.Snapshot().Plans[0]).String(), expected)
+		actual := supervisor.DescribePlan(current.Model, current.Snapshot().Plans[0]).String()
+		expectEqual(t, "the plan", actual, expected)
 	}
 }

@@ -83,7 +83,8 @@ func TestEveryRadialStateIsASubtreeOfAYieldedOne(t *testing.T) {
 			multipleCount++
 		}
 		for closed, isDone := ordered, false; !isDone; closed, isDone = (closed-1)&ordered, closed == 0 {
-			tree, isRadial := findTree(n, func(sw grid.SwitchIndex) bool { return n.isFixedClosed(sw) || closed>>sw&1 == 1 }, 0)
+			isClosed := func(sw grid.SwitchIndex) bool { return n.isFixedClosed(sw) || closed>>sw&1 == 1 }
+			tree, isRadial := findTree(n, isClosed, 0)
 			if isRadial && !slices.ContainsFunc(trees, func(yielded uint) bool { return tree&^yielded == 0 }) {
 				t.Fatalf("seed %d: the tree %012b is part of none of %012b", seed, tree, trees)
 			}

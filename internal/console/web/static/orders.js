@@ -18,7 +18,8 @@ function readList(id) {
 /** @returns {Action} */
 function buildOpening() {
   const texts = readList("order-steps"), buses = readList("order-buses");
-  const steps = texts.map((text) => ({ switch: text.replace(/^\S+\s+/, ""), position: positions[/^o/i.test(text) ? 0 : 1] }));
+  const steps = texts.map((text) =>
+    ({ switch: text.replace(/^\S+\s+/, ""), position: positions[/^o/i.test(text) ? 0 : 1] }));
   return {
     label: "Open order", title: `Open a switching order: ${[...texts, ...buses].join(", ")}`, method: "OpenOrder",
     request: { steps, buses, durationS: 3600 * Number(getValue("order-hours")) },
@@ -28,7 +29,8 @@ function buildOpening() {
 
 /** @param {Order} order @returns {Action} */
 function buildCompletion({ id, steps }) {
-  const planned = new Map(steps.filter((step) => step.manual && !step.marked).map((step) => [step.switch, step.position]));
+  const unsettled = steps.filter((step) => step.manual && !step.marked);
+  const planned = new Map(unsettled.map((step) => [step.switch, step.position]));
   return {
     label: "Complete", title: `Complete switching order ${id}`, method: "CompleteOrder", request: { id },
     consequence: "Confirm only after the crew has reported each position. Every later plan relies on them.",
@@ -52,9 +54,11 @@ function buildCancellation({ id }) {
 function renderOrderTable(context, orders) {
   return renderTable(["Order", "Zones", "Steps", "Holder", "Crew and work", "Due", ""], orders.map((order) => [
     order.id,
-    [order.feeders.map((feeder) => [renderFeederLink(feeder), " "]), node("span.text", null, order.segments.join(", "))],
+    [order.feeders.map((feeder) => [renderFeederLink(feeder), " "]),
+      node("span.text", null, order.segments.join(", "))],
     node("span.text", null, order.steps.map((step) =>
-      `${step.position === positions[0] ? "open" : "close"} ${step.switch}${step.marked ? " (marked)" : ""}`).join(", ")),
+      `${step.position === positions[0] ? "open" : "close"} ${step.switch}${step.marked ? " (marked)" : ""}`,
+    ).join(", ")),
     order.holder, node("span.text", null, order.reason),
     [node("time", null, formatInstant(order.dueUnixMs)), order.overdue && renderChip("medium", "Overdue")],
     [buildCompletion(order), buildCancellation(order)].map((action) => renderControl(context, action)),
@@ -72,8 +76,10 @@ function renderForm(context) {
       id: "order-steps", autocomplete: "off", placeholder: "open s4, close tie2",
       pattern: `${stepPattern}(,${stepPattern})*`, title: "Each step is open or close, and a switch's id.",
     })),
-    node("label", null, "Buses of further zones", node("input", { id: "order-buses", autocomplete: "off", placeholder: "b7, b9" })),
-    node("label", null, "Hours until it is overdue", node("input", { id: "order-hours", type: "number", min: 0, step: "any", placeholder: "4" })),
+    node("label", null, "Buses of further zones",
+      node("input", { id: "order-buses", autocomplete: "off", placeholder: "b7, b9" })),
+    node("label", null, "Hours until it is overdue",
+      node("input", { id: "order-hours", type: "number", min: 0, step: "any", placeholder: "4" })),
     node("button.control", { type: "submit", disabled: !context.canOperate }, "Open order"));
 }
 

@@ -39,7 +39,7 @@ func getAuthority(active *statepb.Plan, step *statepb.Step) Authority {
 
 // A mode can change at any time after a plan is made, so every release checks the modes in force.
 var (
-	errMode    = errors.New("a feeder's mode forbids the move")
+	errMode    = errors.New("a feeder's mode, or a switching order, forbids the move")
 	errStopped = errors.New("automatic closing is stopped")
 )
 

@@ -12,7 +12,9 @@ import (
 )
 
 // BuildOrder returns an order, not yet logged, for the zones of seeds and those on both sides of each step.
-func (h *Handler) BuildOrder(steps []*statepb.OrderStep, seeds []grid.SegmentIndex, duration time.Duration) *statepb.Order {
+func (h *Handler) BuildOrder(
+	steps []*statepb.OrderStep, seeds []grid.SegmentIndex, duration time.Duration,
+) *statepb.Order {
 	for _, step := range steps {
 		seeds = append(seeds, h.Model.Switches[step.Switch].Segments[:]...)
 	}

@@ -19,7 +19,8 @@ func (h *Handler) ListPatrolled(seeds []grid.SegmentIndex, includesLaterals bool
 		device := &h.Model.Switches[sw]
 		return !device.Remote && h.Draft.IsClosed(sw) && (includesLaterals || !zone.IsFuse(device))
 	}, seeds...).Segments
-	return append(seeds, slices.DeleteFunc(joined, func(s grid.SegmentIndex) bool { return slices.Contains(seeds, s) })...)
+	isSeed := func(segment grid.SegmentIndex) bool { return slices.Contains(seeds, segment) }
+	return append(seeds, slices.DeleteFunc(joined, isSeed)...)
 }
 
 // ListUnpatrolled returns the segments that become suspects through a report of segments. If hasFoundFault, the crew
