@@ -55,8 +55,8 @@ func (a *Advisor) findInterruptedOrder(sw grid.SwitchIndex) *statepb.Order {
 
 // PredictOrder returns the effects of opening order. refusals has, for each step, why it would be unsafe, or nil.
 func (a *Advisor) PredictOrder(order *statepb.Order, refusals []error) Effects {
-	effects := buildWarning("Until the order ends, automation neither interrupts nor restores %s. It moves "+
-		"no switch of a step, and supplies no further load through one.",
+	effects := buildWarning("Until the order ends, automation neither interrupts nor restores %s. It supplies "+
+		"no further load through the switch of a step.",
 		a.nameLoad(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))
 	for index, refusal := range refusals {
 		if refusal != nil {

@@ -37,7 +37,7 @@ func (a *Advisor) findCommandObstacle(sw grid.SwitchIndex, closing bool) *Reason
 
 // findPlanObstacle returns why no automatic plan moves sw, or nil.
 func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
-	if a.current.IsOrdered(sw) {
+	if a.current.IsOrdered(sw) && (closing || !a.model.Switches[sw].Remote) {
 		order := a.current.FindSwitchOrder(sw)
 		return &Reason{Cause: CauseOrder, Detail: NameOrder(order) + " has a step for it", NextAction: AdviseOnOrder(order)}
 	}

@@ -75,12 +75,13 @@ func TestOrdersZoneIsIsolatedAndNotRestored(t *testing.T) {
 	expectEqual(t, "the number of orders", len(f.listOrders()), 0)
 }
 
-func TestAutomationMovesNoSwitchOfAnOrder(t *testing.T) {
+func TestAutomationOpensTheSwitchOfAStepOnlyToIsolate(t *testing.T) {
 	f := startFixture(t)
 	f.openOrder("open a23")
 	f.playFault("a2")
-	expectEqual(t, "the moves of a23", f.countAutomaticMoves("a23"), 0)
 	f.expectOutages("a2:faulted a3:switching_order")
+	expectEqual(t, "the moves of a23", f.countAutomaticMoves("a23"), 1)
+	expectEqual(t, "whether a23 is closed", f.getSwitch("a23").Closed, false)
 }
 
 func TestReturnToNormalInterruptsNoZoneOfAnOrder(t *testing.T) {

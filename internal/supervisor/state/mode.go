@@ -37,11 +37,7 @@ func (s *State) ListFeederModes(feeder grid.FeederIndex) [3]Mode {
 }
 
 // AppendSwitchModes appends each mode other than Automatic that applies to a side of sw, unless modes holds it.
-// An ordered switch counts as Disabled.
 func (s *State) AppendSwitchModes(modes []Mode, sw grid.SwitchIndex) []Mode {
-	if s.IsOrdered(sw) && !slices.Contains(modes, Disabled) {
-		modes = append(modes, Disabled)
-	}
 	for _, side := range s.Model.Switches[sw].Segments {
 		for _, mode := range s.ListFeederModes(s.Model.Segments[side].Feeder) {
 			if mode != Automatic && !slices.Contains(modes, mode) {
@@ -66,11 +62,9 @@ func (s *State) SegmentMode(segment grid.SegmentIndex) Mode {
 	return s.FeederMode(s.Model.Segments[segment].Feeder)
 }
 
-// SwitchMode returns the more restrictive mode of the feeders at sw, or Disabled if it is ordered.
+// SwitchMode returns the more restrictive mode of the feeders at sw.
 func (s *State) SwitchMode(sw grid.SwitchIndex) Mode {
-	if s.IsOrdered(sw) {
-		return Disabled
-	}
 	sides := s.Model.Switches[sw].Segments
-	return max(s.FeederMode(s.Model.Segments[sides[grid.From]].Feeder), s.FeederMode(s.Model.Segments[sides[grid.To]].Feeder))
+	from, to := s.Model.Segments[sides[grid.From]].Feeder, s.Model.Segments[sides[grid.To]].Feeder
+	return max(s.FeederMode(from), s.FeederMode(to))
 }

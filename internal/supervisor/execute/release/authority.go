@@ -87,7 +87,9 @@ func (r *Releaser) ListSupplyModes(sw grid.SwitchIndex) (modes []state.Mode) {
 		// A dead side gets its supply from closes that are under way.
 		conducts := func(other grid.SwitchIndex) bool { return other != sw && r.isClosedOrClosing(other) }
 		for _, passed := range r.Walker.FindSupplyPath(conducts, side) {
-			modes = r.Draft.AppendSwitchModes(modes, passed)
+			if modes = r.Draft.AppendSwitchModes(modes, passed); r.Draft.IsOrdered(passed) {
+				modes = append(modes, state.Disabled) // A crew may be operating it.
+			}
 		}
 	}
 	return modes

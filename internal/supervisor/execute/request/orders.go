@@ -96,12 +96,9 @@ func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
 	}
 }
 
-// noteOrderChange renews the grants and plans that depend on order. Its reservations can bind a dead area on any feeder
+// noteOrderChange renews the plans that depend on order. Its reservations can bind a dead area on any feeder
 // of the sources around it.
 func (h *Handler) noteOrderChange(order *statepb.Order) {
-	for _, step := range order.Steps {
-		h.ReissueGrants(grid.SwitchIndex(step.Switch))
-	}
 	for _, segment := range order.Segments {
 		h.DueFeeders.Schedule(h.Model.Segments[segment].Feeder, h.Now)
 	}
