@@ -28,8 +28,9 @@ func TestOrderSurvivesAFailoverAndAModelChange(t *testing.T) {
 	u.injectEvent(`{"at_s": 0, "type": "replica_kill", "replicas": ["leader"], "for_s": 2}`)
 	clustertest.WaitUntil(t, "another term has begun", func() bool {
 		status, err := u.client.GetStatus(t.Context(), &fenmarkv1.GetStatusRequest{})
-		return err == nil && status.Ready && fmt.Sprint(status.Term) != term
+		return err == nil && status.Serving && fmt.Sprint(status.Term) != term
 	})
+	u.runCommand("status", "--wait", "ready")
 	network.Switches[2].ID = "renamed"
 	path := filepath.Join(t.TempDir(), "next.json")
 	check(t, os.WriteFile(path, network.Marshal(), 0o600))
