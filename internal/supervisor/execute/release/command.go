@@ -141,6 +141,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if r.reachesUnansweredTest(energized) || !r.Links.HasLineTest(sw) && r.awaitsSteadyFeeder(e, device.Across(energized[0]), energized) {
 		return errAwaitingClose
 	}
+	if !r.MayTestLine(sw) && r.overlapsPendingTest(energized) {
+		return errAwaitingClose
+	}
 	if slices.ContainsFunc(energized, r.IsStale) {
 		return errAwaitingStatus
 	}
@@ -194,6 +197,23 @@ func (r *Releaser) reachesUnansweredTest(energized []grid.SegmentIndex) bool {
 		}
 	}
 	return false
+}
+
+// overlapsPendingTest reports that a line test whose result the log lacks was admitted for one of energized. A person
+// or a grant has opened a switch between them since, but the test may have failed on that segment first.
+func (r *Releaser) overlapsPendingTest(energized []grid.SegmentIndex) (overlaps bool) {
+	r.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := r.Draft.Switch(sw)
+		if record.Pending.GetClose() && r.MayTestLine(sw) && (!r.Contacts.IsSilent(sw) || r.IsUnderWay(sw)) {
+			overlaps = overlaps || slices.ContainsFunc(energized, func(segment grid.SegmentIndex) bool {
+				return slices.Contains(record.Pending.Energizes, int32(segment))
+			})
+		}
+		mayHaveBeenClosed := !r.Model.Switches[sw].NormallyOpen || record.Closed || record.Held ||
+			record.MovedByAutomation
+		return mayHaveBeenClosed && r.Draft.IsDead(far)
+	}, energized...)
+	return overlaps
 }
 
 // awaitsSteadyFeeder reports that an untested close from supply onto energized must wait for a segment on that feeder which is being energized,
