@@ -27,7 +27,8 @@ func (o *Observer) ScheduleAnchorChecks(sw grid.SwitchIndex) {
 			events := o.Draft.Observation(other).Events
 			return o.Contacts.IsSilent(other) || len(events) > 0 && findPresentLoss(events, o.Model.Switches[other].SideOf(segment)) == 0
 		}
-		if o.Draft.IsDead(segment) && (len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(o.Model.Segments[segment].Switches, mayLackLoss)) {
+		switches := o.Draft.Laterals.ListOuterSwitches(o.Model, segment)
+		if o.Draft.IsDead(segment) && (len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(switches, mayLackLoss)) {
 			o.anchorChecks.Schedule(segment, max(o.Now, o.Times[segment].ChangedBefore+anchorCheckDelay))
 		}
 	}

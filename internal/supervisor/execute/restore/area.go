@@ -17,9 +17,14 @@ const (
 	maxJointSegments = 256
 )
 
-// isIsolatedFault reports a known fault that open switches enclose.
+// isIsolatedFault reports a known fault that open switches enclose. Ordinary laterals are enclosed with their anchor.
 func isIsolatedFault(t *term.Term, segment grid.SegmentIndex) bool {
-	return t.Draft.HoldsKnownFault(segment) && !slices.ContainsFunc(t.Model.Segments[segment].Switches, t.Draft.MayBeClosed)
+	isEnclosed := func(faulted grid.SegmentIndex, switches []grid.SwitchIndex) bool {
+		return t.Draft.HoldsKnownFault(faulted) && !slices.ContainsFunc(switches, t.Draft.MayBeClosed)
+	}
+	anchor := t.Draft.Laterals.GetAnchor(segment)
+	return isEnclosed(anchor, t.Draft.Laterals.ListOuterSwitches(t.Model, anchor)) ||
+		anchor != segment && isEnclosed(segment, t.Model.Segments[segment].Switches)
 }
 
 // findJoinedDead returns seeds and the dead segments that any switches join to them, short of an isolated fault, in ascending order.
@@ -27,7 +32,9 @@ func isIsolatedFault(t *term.Term, segment grid.SegmentIndex) bool {
 // planned by itself, and can use a neighbour's supply once that has been restored.
 func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex {
 	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return r.Draft.IsDead(far) && !isIsolatedFault(r.Term, far) && !isIsolatedFault(r.Term, r.Model.Switches[sw].Across(far))
+		device := &r.Model.Switches[sw]
+		return r.Draft.IsDead(far) && (r.Draft.Laterals.ContainsSwitch(device) && r.Draft.IsClosed(sw) ||
+			!isIsolatedFault(r.Term, far) && !isIsolatedFault(r.Term, device.Across(far)))
 	}
 	var joined topology.Component
 	isWhole := !r.isBacklogged()
