@@ -31,7 +31,7 @@ func (d *Driver) placeTag(event int, t *tag, onAnswer func(result)) {
 		request.Kind = fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE
 	}
 	if t.bus != "" && !t.isLiveLine {
-		for _, step := range d.findSupplyPath(d.Model.GetSegmentOfBus(t.bus)) {
+		for _, step := range slices.Backward(d.findSupplyPath(d.Model.GetSegmentOfBus(t.bus))) {
 			device := &d.Model.Switches[step.supply]
 			if device.Remote {
 				break
