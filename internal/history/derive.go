@@ -64,6 +64,7 @@ func deriveEvents(before *state.State, version uint64, entry *statepb.Entry) []*
 		plans[plan.Id] = plan
 	}
 	d.compareTags()
+	d.compareLateralIncidents()
 	if policy := entry.Policy; policy != nil && policy.ClosingStopped != before.Policy().ClosingStopped {
 		text := "automatic closing resumed"
 		if policy.ClosingStopped {

@@ -51,8 +51,13 @@ func (d *derivation) addCorrections(corrections []*statepb.OutageCorrection, rec
 			d.addSupplyEvent(fenmarkv1.Event_KIND_OUTAGE_REFUTED, index, d.locateSegment(index).incident, "did not have its last outage as listed, by its controllers' records")
 			continue
 		}
-		event := d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, index, correction.Incident, fmt.Sprintf("had no supply for %s until %s ago, by its controllers' records",
-			formatSeconds(correction.EndWallMs-correction.StartWallMs), formatSeconds(d.entry.WallMs-correction.EndWallMs)))
+		evidence := "its controllers' records"
+		if d.before.GetLateralIncident(correction.Incident) != nil {
+			evidence = "the crew's report"
+		}
+		text := fmt.Sprintf("had no supply for %s until %s ago, by %s",
+			formatSeconds(correction.EndWallMs-correction.StartWallMs), formatSeconds(d.entry.WallMs-correction.EndWallMs), evidence)
+		event := d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, index, correction.Incident, text)
 		event.DeadSinceUnixMs, event.RestoredUnixMs, event.HeldFault = correction.StartWallMs, correction.EndWallMs, hasHeldFault(d.before.Segment(index))
 	}
 	return corrections

@@ -1,0 +1,42 @@
+package history
+
+import (
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// compareLateralIncidents records when the supply behind an incident's candidates became unknown, and when the incident
+// ended. The interruption itself is recorded with its segments, once the switch that opened is known.
+func (d *derivation) compareLateralIncidents() {
+	var opened []uint64
+	for _, incident := range d.entry.LateralIncidents {
+		if d.before.GetLateralIncident(incident.Id) != nil || incident.Explained || slices.Contains(opened, incident.Id) {
+			continue
+		}
+		opened = append(opened, incident.Id)
+		var ids []string
+		for _, candidate := range incident.Candidates {
+			ids = append(ids, d.model.Switches[candidate.Switch].ID)
+		}
+		d.addEvent(fenmarkv1.Event_KIND_CONDITION, d.locateLateralIncident(incident),
+			"fault current may have opened a switch, so the supply is unknown behind %s", wording.JoinNames(ids))
+	}
+	for _, id := range d.entry.RemovedIds {
+		if incident := d.before.GetLateralIncident(id); incident != nil {
+			d.addEvent(fenmarkv1.Event_KIND_CONDITION, d.locateLateralIncident(incident), "no switch awaits an inspection")
+		}
+	}
+}
+
+// locateLateralIncident files incident under its likeliest candidate.
+func (d *derivation) locateLateralIncident(incident *statepb.LateralIncident) location {
+	if len(incident.Candidates) == 0 {
+		return location{incident: incident.Id}
+	}
+	device := &d.model.Switches[incident.Candidates[0].Switch]
+	return location{incident: incident.Id, feeder: supervisor.GetFeederID(d.model, device.Feeder), element: device.ID}
+}
