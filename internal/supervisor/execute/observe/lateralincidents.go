@@ -365,8 +365,9 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 			return e.HasLastingSupplySince(grid.SegmentIndex(member), term.FromMS(incident.BeforeMs))
 		}
 		if e.IsClearedByOwnReports(segment) {
+			cleared := state.ConvertIndexes[int32](o.listClearedWith(e, segment))
 			for _, candidate := range incident.Candidates {
-				candidate.Segments = slices.DeleteFunc(candidate.Segments, func(member int32) bool { return member == int32(segment) })
+				candidate.Segments = slices.DeleteFunc(candidate.Segments, func(s int32) bool { return slices.Contains(cleared, s) })
 			}
 			// The fault is not behind a candidate that protects nothing else.
 			incident.Candidates = slices.DeleteFunc(incident.Candidates, func(c *state.Candidate) bool { return len(c.Segments) == 0 })
@@ -392,6 +393,16 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 		}
 		o.putIncident(incident)
 	}
+}
+
+// listClearedWith returns segment, which its controllers clear, and the unmeasured segments that share its verdict
+// through manual switches that nobody has marked.
+func (o *Observer) listClearedWith(e *estimate.Estimate, segment grid.SegmentIndex) []grid.SegmentIndex {
+	return o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		device := &o.Model.Switches[sw]
+		return !device.Remote && !zone.IsFuse(device) && o.Draft.IsClosed(sw) && o.Draft.Switch(sw).Inferred == nil &&
+			o.Draft.IsDead(far) && !e.IsMeasured(far) && e.GetCarriedVerdict(far) == estimate.Clear
+	}, segment).Segments
 }
 
 // removeCandidate follows a report or a proof of the position of sw, which has a controller. If sw has opened, the events
