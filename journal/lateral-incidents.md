@@ -1,0 +1,35 @@
+# Lateral incidents
+
+**Problem.** Unexplained fault current flagged each fuse that might have cleared it as a *possible trip*, and other rules guessed which had blown. One fault
+raised an alarm for each fuse, a wrong guess ended a restriction, and the flags blocked the trunk.
+
+**Choice.** One passage with no exit and no trip opens one logged incident, with its candidates. It restricts two things separately: a candidate may be
+open until its mark, and its segments may hold a fault until their repair report or a measured supply. A close ignores the restriction if its supply
+must pass the candidate and nobody has marked it, because the fault is then behind an open fuse. The drop in the controller's current ranks the candidates,
+and no decision reads that ranking. Possible trips in a log of format 3 become incidents with one candidate each.
+
+| Evidence | Effect | Why |
+| --- | --- | --- |
+| A report of a found fault, or of none behind a fuse that was found open | Ends the search | One passage is cleared by one switch. |
+| An open mark | Dates the outage from the passage, and locates the fault there. The other candidates stay. | A crew may have pulled that fuse for other work. |
+| A closed mark | Ends only that candidate's doubt about its position | An early mark, a replacement and an inspection are the same request. |
+| A closed mark within 5 s of the passage | None | It reports the close that blew the fuse. |
+| A mark whose zone has yet to report | Restricts the lateral until it has | The passage may still be on the radio. This replaces a finding that no report could end. |
+
+**Tried and removed.** Narrowing the candidates to the one whose controllers lost voltage dropped a second fuse that had blown at the same time.
+Ending the search at an open mark cleared the true fault when a crew pulled another fuse.
+
+**Measurements.** 800 fuzz seeds with fused laterals added to the generator failed 18 times on the third release. 400 of them failed 5 times with incidents, and none
+with an unsafe close: 3 because a model change gave a lateral a controller and so a stricter verdict, and 2 that strand load.
+
+**Open.**
+
+- Two fuses that blow in the same instant share one passage. A found fault behind one then releases the other, whose customers must call. Its fuse is open, so no close reaches that fault.
+- `open-mark-of-other-fuse-blocks-trunk`: a fuse that is marked open in an incident and closed with no report keeps its zone dead at the next outage.
+- `open-mark-before-late-report-leaves-suspect`: an open mark makes a suspect of a segment beyond a silent controller, and the controller's later report does not clear it.
+- An incident with several candidates is not in the repair queue, since nothing is known to be dead.
+
+**What cumulative counters must keep.** They replace the source of verdicts, and not the restrictions: incidents, unexamined marks, failed tests and holds stay logged
+records. Ordinary laterals stay outside the judgement. An entry that is left over in a zone that stayed live is an incident, one for each count, which also cures the
+shared passage above. Before a trip, an exit into a zone with fuses may have ended there, so it proves nothing about the trip. A suspect should record which
+reports it lacks, so that they can end it. Grants and the present estimator assume a directed indicator at every controller, and no reclosing.
