@@ -59,7 +59,11 @@ func (b *builder) buildPhases(n *Network) {
 	for index := range n.Switches {
 		s, fields := &m.Switches[index], n.Switches[index].Conductors
 		e := element{"switch", index, s.ID}
-		m.Phases.Switches = append(m.Phases.Switches, PhaseSwitch{fields, b.resolveConductors(e, fields, s.Buses)})
+		buses := s.Buses[:]
+		if s.NormallyOpen { // A tie can end on a phase that its bus lacks, and then supplies nothing on it.
+			buses = nil
+		}
+		m.Phases.Switches = append(m.Phases.Switches, PhaseSwitch{fields, b.resolveConductors(e, fields, buses)})
 		if from, to := m.Phases.Buses[s.Buses[From]].KV, m.Phases.Buses[s.Buses[To]].KV; from != to {
 			b.problems.Addf("%v: joins a bus at %g kV to one at %g kV", e, from, to)
 		}
@@ -79,7 +83,8 @@ func (b *builder) resolveIndexes(e element, field, text string) []int {
 	return indexes
 }
 
-func (b *builder) resolveConductors(e element, fields Conductors, buses [2]BusIndex) phase.Set {
+// resolveConductors returns the phases of a line or a switch, which each of buses must have.
+func (b *builder) resolveConductors(e element, fields Conductors, buses []BusIndex) phase.Set {
 	set := phase.NewSet(b.resolveIndexes(e, "phases", fields.Phases)...)
 	if count := len(set.ListIndexes()); len(fields.PhaseIDs) > 0 && len(fields.PhaseIDs) != count {
 		b.problems.Addf("%v: phase_ids has %d ids, expected %d", e, len(fields.PhaseIDs), count)
@@ -188,7 +193,7 @@ func (b *builder) buildPhaseLine(index int, fields LinePhaseFields) PhaseLine {
 	m := b.model
 	line := &m.Lines[index]
 	e := element{"line", index, line.ID}
-	result := PhaseLine{Fields: fields, Phases: b.resolveConductors(e, fields.Conductors, line.Buses)}
+	result := PhaseLine{Fields: fields, Phases: b.resolveConductors(e, fields.Conductors, line.Buses[:])}
 	indexes := phase.ParseIndexes(fields.Phases)
 	if indexes == nil {
 		indexes = phase.All.ListIndexes()

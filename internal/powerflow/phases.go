@@ -66,7 +66,7 @@ func (s *Solver) buildPhaseNodes() error {
 		if index == 0 {
 			continue
 		}
-		supplied := m.Phases.GetBranchPhases(node.Line, node.Switch)
+		supplied := m.Phases.GetBranchPhases(node.Line, node.Switch) & s.phaseNodes[node.Parent].bus.Phases
 		if node.Line != grid.None {
 			if n.line = &m.Phases.Lines[node.Line]; m.Lines[node.Line].Buses[grid.From] == node.Bus {
 				n.suppliedSide = grid.To
