@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 
 	"fenmark.example/fenmark/internal/importer"
@@ -11,16 +12,19 @@ import (
 )
 
 func init() {
-	register("import", "Convert a pandapower JSON file or a MATPOWER case to a network.", &importCommand{})
+	register("import", "Convert a pandapower JSON file, a MATPOWER case or an OpenDSS script to a network.", &importCommand{})
 }
 
 type importCommand struct {
-	File       string   `arg:"" help:"pandapower .json or MATPOWER .m file."`
-	Remote     []string `default:"all" placeholder:"all|file|ID" help:"Switches with a controller: all (the default, which adds one to each line without), file (those that the file lists), or a list of ids. Feeder breakers always have one."`
+	File       string   `arg:"" help:"pandapower .json, MATPOWER .m or OpenDSS master .dss file."`
+	Remote     []string `default:"all" placeholder:"all|file|ID" help:"Switches with a controller: all (the default, which adds one to each line without, except in OpenDSS), file (those that the file lists), or a list of ids. Feeder breakers always have one."`
 	LineTest   string   `default:"none" enum:"none,protective,all" help:"Switches that can test a line: none (the default), protective (breakers and reclosers) or all."`
 	MinVoltage *float64 `placeholder:"PU" help:"Lowest allowed voltage (default: the file's limit, or else 0.92)."`
 	PerPhase   *bool    `negatable:"" help:"Whether a MATPOWER case lists one phase's powers (default: yes if baseKV is a round number over sqrt(3))."`
 	OpenLoops  bool     `help:"Open one branch in each loop, instead of refusing a meshed network."`
+
+	Devices      string `placeholder:"FILE" help:"CSV table that sets each switch's kind, controller and other equipment."`
+	WriteDevices string `placeholder:"FILE" help:"Also write that table, as a template. The file must not exist."`
 	outputFileFlag
 }
 
@@ -45,9 +49,32 @@ func (c *importCommand) Run(_ context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	if err := c.exchangeDevices(result); err != nil {
+		return err
+	}
 	if _, err := fmt.Fprintln(console.Out, strings.Join(result.Notes, "\n")); err != nil {
 		return err
 	}
 	console.warnOfOverloadedCollectors(result.Model, scenario.Default().Radio.CollectorKbitS)
 	return c.writeOutput(console, result.Network.Marshal(), describeNetwork(result.Network))
+}
+
+// exchangeDevices applies --devices, and then writes --write-devices.
+func (c *importCommand) exchangeDevices(result *importer.Result) error {
+	if c.Devices != "" {
+		data, err := input.ReadFile(c.Devices)
+		if err != nil {
+			return err
+		}
+		if err := result.ApplyDevices(c.Devices, data); err != nil {
+			return err
+		}
+	}
+	if c.WriteDevices == "" {
+		return nil
+	}
+	if info, err := os.Stat(c.WriteDevices); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		return usageError("--write-devices: %s exists, and may hold edits; remove it or name another file", c.WriteDevices)
+	}
+	return writeOutputFile("--write-devices", c.WriteDevices, importer.FormatDevices(result.Model))
 }

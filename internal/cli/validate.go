@@ -18,7 +18,7 @@ import (
 )
 
 func init() {
-	register("validate", "Check network, scenario, trace, pandapower and MATPOWER files.", &validateCommand{})
+	register("validate", "Check network, scenario, trace, pandapower, MATPOWER and OpenDSS files.", &validateCommand{})
 }
 
 type validateCommand struct {
@@ -86,7 +86,8 @@ func (c *validateCommand) checkAnyKind(path string, data []byte) (string, error)
 			return "", usageError("%w", err)
 		}
 		return fmt.Sprintf("valid trace: %d records", len(records)), nil
-	case extension == ".m" || grid.IsImportable(text) || importer.DetectUnsupportedFormat(path, text) != "":
+	case extension == ".m" || grid.IsImportable(text) || importer.IsOpenDSS(path, text) ||
+		importer.DetectUnsupportedFormat(path, text) != "":
 		result, err := importer.Import(path, text, importer.Options{})
 		if err != nil {
 			return "", err

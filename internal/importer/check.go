@@ -18,12 +18,11 @@ const (
 )
 
 // checkNetwork validates the result, and compares each bus voltage of its normal
-// state with the file's own solution. It notes a voltage below the limit, and a different loss.
-func (c *circuit) checkNetwork(network *grid.Network) *grid.Model {
-	model, err := network.Build()
-	if err != nil {
-		c.problems.Addf("the converted network is invalid:\n%v", err)
-		return nil
+// state with the file's own solution. It notes a different loss.
+func (c *circuit) checkNetwork(network *grid.Network) {
+	model := c.buildModel(network)
+	if model == nil {
+		return
 	}
 	solver, lossKW := powerflow.NewSolver(model), 0.0
 	for index, source := range model.Sources {
@@ -41,13 +40,31 @@ func (c *circuit) checkNetwork(network *grid.Network) *grid.Model {
 				break
 			}
 		}
-		if !result.IsIdle() && result.MinVoltagePU < model.MinVoltagePU {
-			c.addNote(fmt.Sprintf("warning: the normal state is below min_voltage_pu %g, which --min-voltage sets, at buses", model.MinVoltagePU),
-				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU))
-		}
 	}
 	if math.Abs(lossKW-c.lossKW) > maxLossError*c.lossKW+minNotedLossErrorKW {
 		c.addNote(fmt.Sprintf("warning: the loss is %.1f kW in the file and %.1f kW after conversion, since each source stands only for its own current in the branches above it", c.lossKW, lossKW))
 	}
+}
+
+// buildModel returns nil after a problem.
+func (c *circuit) buildModel(network *grid.Network) *grid.Model {
+	model, err := network.Build()
+	if err != nil {
+		c.problems.Addf("the converted network is invalid:\n%v", err)
+	}
 	return model
+}
+
+// noteLowVoltages warns of a normal state that is below the voltage limit.
+func (c *circuit) noteLowVoltages(model *grid.Model) {
+	solver, options := powerflow.NewSolver(model), powerflow.Options{NetGeneration: true, ExpectedTaps: true}
+	for index, source := range model.Sources {
+		result, err := solver.Solve(grid.SourceIndex(index), powerflow.NormalState{Model: model, Scale: 1}, options)
+		if err != nil {
+			c.addNote("warning: the normal state has no solution by phase, at sources", source.ID)
+		} else if !result.IsIdle() && result.MinVoltagePU < model.MinVoltagePU {
+			c.addNote(fmt.Sprintf("warning: the normal state is below min_voltage_pu %g, which --min-voltage sets, at buses", model.MinVoltagePU),
+				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU))
+		}
+	}
 }

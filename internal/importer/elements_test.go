@@ -57,7 +57,7 @@ func TestStandbyTransformerIsBackupSupply(t *testing.T) {
 }
 
 func TestUnsupportedFileGetsOneLine(t *testing.T) {
-	for name, expected := range map[string]string{"old-pandapower.json": "version is 1.6.1", "feeder.dss": "OpenDSS", "feeder.xml": "CIM"} {
+	for name, expected := range map[string]string{"old-pandapower.json": "version is 1.6.1", "feeder.xml": "CIM"} {
 		for _, savedName := range []string{name, "network.txt"} {
 			_, err := Import(savedName, []byte(readText(t, filepath.Join(elementDirectory, name))), Options{})
 			if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "\n") {

@@ -37,17 +37,16 @@ func (c *circuit) emitNetwork(options Options) *grid.Network {
 	for _, b := range c.branches {
 		e.emitBranch(b)
 	}
-	for _, id := range options.RemoteSwitches {
-		if !e.isListed[id] {
-			c.problems.Addf("--remote lists %.80q, which is no switch; an import with --remote all shows the ids", id)
-		}
-	}
+	c.checkRemoteList(options, e.isListed)
 	c.addNote("assumed: feeders have no rating of their own, and every bus has priority 1 and 0 customers")
-	if options.LineTest == LineTestNone {
-		c.addNote("assumed: no switch can test a line; select those that can with --line-test")
-	}
+	c.noteLineTests(options)
 	return e.network
 }
+
+const noLineTestNote = "assumed: no switch can test a line; select those that can with --line-test"
+
+var defaultVoltageNote = fmt.Sprintf(
+	"assumed: min_voltage_pu is %g, since the file has no limit; set it with --min-voltage", grid.DefaultMinVoltagePU)
 
 // emitVoltageLimit selects the highest of the limits of the buses on feeders, since a network has only one.
 func (e *emitter) emitVoltageLimit() {
@@ -62,7 +61,7 @@ func (e *emitter) emitVoltageLimit() {
 		}
 	}
 	if highest == 0 {
-		e.addNote(fmt.Sprintf("assumed: min_voltage_pu is %g, since the file has no limit; set it with --min-voltage", grid.DefaultMinVoltagePU))
+		e.addNote(defaultVoltageNote)
 		return
 	}
 	if e.network.MinVoltagePU = &highest; lowest < highest {

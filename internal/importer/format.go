@@ -7,13 +7,15 @@ import (
 	"strings"
 )
 
+// inspectedByteCount is the start of a file by which its format is recognized.
+const inspectedByteCount = 1 << 16
+
 // unsupportedFormats describes the other formats in which users hold their networks.
 var unsupportedFormats = []struct {
 	name       string
 	extensions []string
 	content    *regexp.Regexp
 }{
-	{"an OpenDSS script", []string{".dss"}, regexp.MustCompile(`(?im)^\s*new\s+"?(object=)?circuit\.`)},
 	{"a CIM or other XML file", []string{".xml", ".rdf", ".xiidm"}, regexp.MustCompile(`^\s*<(\?xml|rdf:RDF)`)},
 	{"a GridLAB-D model", []string{".glm"}, nil},
 	{"a PSS/E case", []string{".raw", ".rawx", ".sav"}, nil},
@@ -25,7 +27,6 @@ var unsupportedFormats = []struct {
 
 // DetectUnsupportedFormat names the file's format if it is a known one that Import cannot read, or returns "".
 func DetectUnsupportedFormat(name string, data []byte) string {
-	const inspectedByteCount = 1 << 16
 	for _, format := range unsupportedFormats {
 		if slices.Contains(format.extensions, strings.ToLower(filepath.Ext(name))) ||
 			format.content != nil && format.content.Match(data[:min(len(data), inspectedByteCount)]) {

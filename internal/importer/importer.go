@@ -2,6 +2,7 @@
 // networks. A reader turns a file into a per-unit circuit, and one converter
 // finds the circuit's sources, solves it, places its switches and emits the
 // network. A network whose voltages differ from that solution is refused.
+// Package opendss does the same for OpenDSS scripts, by phase.
 package importer
 
 import (
@@ -64,7 +65,7 @@ type Result struct {
 // Import converts the contents of the file called name. The error is an *input.Error.
 func Import(name string, data []byte, options Options) (*Result, error) {
 	if format := DetectUnsupportedFormat(name, data); format != "" {
-		return nil, input.Errorf(name, "this is %s, which cannot be imported; expected pandapower JSON or a MATPOWER .m case", format)
+		return nil, input.Errorf(name, "this is %s, which cannot be imported; expected pandapower JSON, a MATPOWER .m case or an OpenDSS .dss script", format)
 	}
 	c := &circuit{problems: &input.Error{File: name}, busByID: map[string]int{}}
 	text, err := input.DecodeText(name, data)
@@ -74,13 +75,30 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 	if len(bytes.TrimSpace(text)) == 0 {
 		return nil, input.Errorf(name, "file is empty")
 	}
+	convertFile := c.convertBalanced
+	if IsOpenDSS(name, text) {
+		convertFile = c.convertOpenDSS
+	}
+	network := convertFile(name, text, options)
+	if err := c.problems.Err(); err != nil {
+		return nil, err
+	}
+	network.Name = strings.TrimSuffix(filepath.Base(name), filepath.Ext(name))
+	model := c.buildModel(network)
+	if model == nil {
+		return nil, c.problems
+	}
+	c.noteLowVoltages(model)
+	return &Result{Network: network, Model: model, Notes: c.formatNotes()}, nil
+}
+
+// convertBalanced converts a pandapower file or a MATPOWER case.
+func (c *circuit) convertBalanced(name string, text []byte, options Options) (network *grid.Network) {
 	if strings.EqualFold(filepath.Ext(name), ".json") || bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
 		c.readPandapower(text)
 	} else {
 		c.readMatpower(string(text), options.PerPhase)
 	}
-	var network *grid.Network
-	var model *grid.Model
 	for _, runStage := range []func(){
 		c.findSources,
 		c.mergeParallelBranches,
@@ -89,17 +107,13 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 		c.solveCircuit,
 		c.divideCouplerRatings,
 		func() { network = c.emitNetwork(options) },
-		func() { model = c.checkNetwork(network) },
+		func() { c.checkNetwork(network) },
 	} {
 		if c.problems.Err() == nil {
 			runStage()
 		}
 	}
-	if err := c.problems.Err(); err != nil {
-		return nil, err
-	}
-	network.Name = strings.TrimSuffix(filepath.Base(name), filepath.Ext(name))
-	return &Result{Network: network, Model: model, Notes: c.formatNotes()}, nil
+	return network
 }
 
 // note is one kind of loss or assumption, with the elements that it affects.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/cmplx"
 	"slices"
+
+	"fenmark.example/fenmark/internal/importer/sparse"
 )
 
 const (
@@ -106,10 +108,10 @@ func (b *branch) getAdmittances() (own [2]complex128, mutual complex128) {
 }
 
 // buildAdmittanceMatrix covers the slacks and the closed branches that isSelected accepts.
-func (f *circuitFlow) buildAdmittanceMatrix(isSelected func(*branch) bool) symmetricMatrix {
-	matrix := make(symmetricMatrix, len(f.nodes))
+func (f *circuitFlow) buildAdmittanceMatrix(isSelected func(*branch) bool) sparse.Matrix {
+	matrix := make(sparse.Matrix, len(f.nodes))
 	for _, s := range f.slacks {
-		matrix.addEntry(f.nodeOf[s.bus], f.nodeOf[s.bus], 1/complex(0, minImpedancePU))
+		matrix.AddEntry(f.nodeOf[s.bus], f.nodeOf[s.bus], 1/complex(0, minImpedancePU))
 	}
 	for _, b := range f.branches {
 		if _, isEnergized := f.nodeOf[b.ends[0]]; !isEnergized || !b.isClosed() || b.ends[0] == b.ends[1] || !isSelected(b) {
@@ -118,16 +120,16 @@ func (f *circuitFlow) buildAdmittanceMatrix(isSelected func(*branch) bool) symme
 		for _, member := range b.listMembers() {
 			own, mutual := member.getAdmittances()
 			from, to := f.nodeOf[member.ends[0]], f.nodeOf[member.ends[1]]
-			matrix.addEntry(from, from, own[0])
-			matrix.addEntry(to, to, own[1])
-			matrix.addEntry(from, to, mutual)
+			matrix.AddEntry(from, from, own[0])
+			matrix.AddEntry(to, to, own[1])
+			matrix.AddEntry(from, to, mutual)
 		}
 	}
 	return matrix
 }
 
 // factorWholeCircuit also covers the capacitors, and the charging of lines that are open at one end.
-func (f *circuitFlow) factorWholeCircuit() factorization {
+func (f *circuitFlow) factorWholeCircuit() sparse.Factorization {
 	matrix := f.buildAdmittanceMatrix(func(*branch) bool { return true })
 	for node, index := range f.nodes {
 		susceptance := f.buses[index].capacitorKVAR / 1000
@@ -136,9 +138,9 @@ func (f *circuitFlow) factorWholeCircuit() factorization {
 				susceptance += b.susceptance
 			}
 		}
-		matrix.addEntry(node, node, complex(0, susceptance))
+		matrix.AddEntry(node, node, complex(0, susceptance))
 	}
-	return matrix.factorMatrix()
+	return matrix.FactorMatrix()
 }
 
 // iterateVoltages solves for voltages and for the reactive power of generators with
@@ -152,15 +154,15 @@ func (f *circuitFlow) iterateVoltages() bool {
 		f.problems.Addf("%d buses have a generator with voltage control, expected at most %d", len(regulating), maxRegulatingBusCount)
 		return false
 	}
-	reactances := make(symmetricMatrix, len(regulating))
+	reactances := make(sparse.Matrix, len(regulating))
 	for i, index := range regulating {
-		column := admittances.getInverseColumn(f.nodeOf[index])
+		column := admittances.GetInverseColumn(f.nodeOf[index])
 		for j, other := range regulating[:i+1] {
-			reactances.addEntry(i, j, complex(imag(column[f.nodeOf[other]]), 0))
+			reactances.AddEntry(i, j, complex(imag(column[f.nodeOf[other]]), 0))
 		}
 	}
 	next, deviations := make([]complex128, len(f.nodes)), make([]float64, len(regulating))
-	control := voltageControl{circuitFlow: f, regulating: regulating, sensitivities: reactances.factorMatrix(), gain: 1}
+	control := voltageControl{circuitFlow: f, regulating: regulating, sensitivities: reactances.FactorMatrix(), gain: 1}
 	for range maxIterationCount {
 		for node, index := range f.nodes {
 			b, voltage := &f.buses[index], f.voltages[node]
@@ -169,7 +171,7 @@ func (f *circuitFlow) iterateVoltages() bool {
 		for _, s := range f.slacks {
 			next[f.nodeOf[s.bus]] += complex(s.voltagePU, 0) / complex(0, minImpedancePU)
 		}
-		admittances.solveInPlace(next)
+		admittances.SolveInPlace(next)
 		change, maxDeviation := 0.0, 0.0
 		for node, voltage := range next {
 			change, f.voltages[node] = max(change, cmplx.Abs(voltage-f.voltages[node])), voltage

@@ -82,11 +82,31 @@ func (e *emitter) emitSwitch(p placement, index int, to string, isToSourceBus bo
 			record.Remote = new(false)
 		}
 	}
-	if mode := e.options.LineTest; mode == LineTestNone || mode == LineTestProtective && record.Kind == grid.Sectionalizer.String() {
-		record.LineTest = new(false)
-	}
+	e.options.applyLineTest(&record)
 	if record.RatingA == 0 {
 		e.addNote("assumed: switches without a rating are unlimited", record.ID)
 	}
 	e.network.Switches = append(e.network.Switches, record)
+}
+
+func (o *Options) applyLineTest(record *grid.SwitchRecord) {
+	isProtective := record.Kind == grid.Breaker.String() || record.Kind == grid.Recloser.String()
+	if o.LineTest == LineTestNone || o.LineTest == LineTestProtective && !isProtective {
+		record.LineTest = new(false)
+	}
+}
+
+func (c *circuit) noteLineTests(options Options) {
+	if options.LineTest == LineTestNone {
+		c.addNote(noLineTestNote)
+	}
+}
+
+// checkRemoteList reports each id of Options.RemoteSwitches that isFound lacks.
+func (c *circuit) checkRemoteList(options Options, isFound map[string]bool) {
+	for _, id := range options.RemoteSwitches {
+		if !isFound[id] {
+			c.problems.Addf("--remote lists %.80q, which is no switch; an import with --remote all shows the ids", id)
+		}
+	}
 }

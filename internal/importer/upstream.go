@@ -12,10 +12,10 @@ func (f *circuitFlow) reduceUpstream() {
 	matrix := f.buildAdmittanceMatrix(f.isUpstreamBranch)
 	for node := range matrix {
 		if matrix[node] == nil {
-			matrix.addEntry(node, node, 1)
+			matrix.AddEntry(node, node, 1)
 		}
 	}
-	admittances, upstream := matrix.factorMatrix(), f.selectUpstream(f.branches)
+	admittances, upstream := matrix.FactorMatrix(), f.selectUpstream(f.branches)
 	uses := make([]upstreamUse, len(upstream))
 	for _, s := range f.sources {
 		transformers := f.selectUpstream(f.buses[s.bus].branches)
@@ -33,7 +33,7 @@ func (f *circuitFlow) reduceUpstream() {
 			current += cmplx.Conj(complex(noLoadKW/1000, 0) / voltage)
 			s.noLoadKW += noLoadKW
 		}
-		impedances := admittances.getInverseColumn(node)
+		impedances := admittances.GetInverseColumn(node)
 		f.limitSource(s, upstream, impedances, uses)
 		s.impedance = complex(max(real(impedances[node]), 0), imag(impedances[node]))
 		// Resistance that would overstate the loss becomes the reactance that gives the same voltage drop.

@@ -1,6 +1,10 @@
 package importer
 
-import "slices"
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/importer/sparse"
+)
 
 // voltageControl searches for the reactive power with which generators hold their setpoints. The reactances give the direction of
 // each step. On a resistive feeder they misjudge its length, since the loss of the reactive current moves the voltage too.
@@ -8,7 +12,7 @@ type voltageControl struct {
 	*circuitFlow
 	// regulating lists the generators' buses, and sensitivities holds the reactances between them.
 	regulating    []int
-	sensitivities factorization
+	sensitivities sparse.Factorization
 	// gain scales the step that the reactances predict.
 	gain float64
 	// step is the last change of each generator's power. It began at startVoltages, iterationCount iterations ago.
@@ -32,7 +36,7 @@ func (c *voltageControl) correctReactivePower(deviations []float64) {
 	for _, deviation := range deviations {
 		c.step = append(c.step, complex(0, 1000*c.gain*deviation))
 	}
-	c.sensitivities.solveInPlace(c.step)
+	c.sensitivities.SolveInPlace(c.step)
 	c.startDeviation = c.projectDeviations(deviations)
 	for i, index := range c.regulating {
 		c.buses[index].generation += c.step[i]
