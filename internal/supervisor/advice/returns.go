@@ -28,6 +28,10 @@ func (a *Advisor) ExplainPendingReturn(feeder grid.FeederIndex) string {
 			return obstacle
 		}
 	}
+	// A transfer can also be blocked by a lateral that borders none of its switches.
+	if obstacle := a.findSegmentObstacle(a.model.Feeders[feeder].Segments, a.isTaggedOrJoinedOutage); obstacle != "" {
+		return obstacle
+	}
 	if text, action := a.ExplainLiveUnproved(feeder); action != nil {
 		return "a segment of the feeder needs a line test or a repair report (" + text + ")"
 	}
@@ -44,8 +48,22 @@ func (a *Advisor) findReturnObstacle(sw grid.SwitchIndex) string {
 	if order := a.findInterruptedOrder(sw); order != nil {
 		return fmt.Sprintf("opening %s would interrupt the zone of %s", device.ID, NameOrder(order))
 	}
-	for _, side := range device.Segments {
+	return a.findSegmentObstacle(device.Segments[:], func(grid.SegmentIndex) bool { return true })
+}
+
+// isTaggedOrJoinedOutage reports a tagged segment, or a dead one that a switch with no controller may join to others.
+func (a *Advisor) isTaggedOrJoinedOutage(segment grid.SegmentIndex) bool {
+	return a.current.IsSegmentTagged(segment) || a.current.IsDead(segment) &&
+		slices.ContainsFunc(a.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return !a.model.Switches[sw].Remote && a.current.MayBeClosed(sw)
+		})
+}
+
+// findSegmentObstacle returns a clause on the first restricted one of segments that isRelevant accepts, or "".
+func (a *Advisor) findSegmentObstacle(segments []grid.SegmentIndex, isRelevant func(grid.SegmentIndex) bool) string {
+	for _, side := range segments {
 		switch id := a.model.SegmentID(side); {
+		case !isRelevant(side):
 		case a.current.IsSegmentTagged(side):
 			return fmt.Sprintf("segment %s carries a tag", id)
 		case a.current.NeedsRelease(side):

@@ -74,3 +74,12 @@ func TestReturnThatIsCancelledAfterItsOpenRaisesAnAlarm(t *testing.T) {
 	f.expectOffNormal("a23 ab")
 	expectEqual(t, "the number of off-normal alarms", len(f.newStateAdvisor().ListOffNormalFeeders()), 1)
 }
+
+func TestPendingReturnNamesATagThatBordersNoneOfItsSwitches(t *testing.T) {
+	f := startFixture(t, chainFeeders, addTap("a4"), changeSwitch("tap", makeFuse))
+	f.playFault("a2")()
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "lateral"})
+	f.repairAndReturn("a2")
+	f.expectOffNormal("a23 ab")
+	f.expectReturnObstacle("segment lateral carries a tag")
+}
