@@ -12,5 +12,5 @@ Found by `fuzz --seed 600000001 --seeds 195000` at `57aa468`.
 | 600172796 | `wrong_estimate` | at 58.156 s: the estimate clears the fault on bus "f4-b10", which was shown at 23.897 s |
 | 600183254 | `wrong_estimate` | at 9.687 s: the estimate clears the fault on bus "f2-b9", which was shown at 9.398 s |
 
-**Open.** No fix was tried. `TestUntracedSeeds` in `deploy` expects each to fail. 600018359 passes at `ef08177`, so it may be a regression.
+**Open.** Each seed is shrunk to a regression case `seed-N`, since a change of the draws hides a whole seed. Those that fail have a known-bug marker.
 The seeds of this and earlier sweeps that only restore late or strand load mostly have no case.
