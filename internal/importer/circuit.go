@@ -38,8 +38,10 @@ type bus struct {
 	isStar bool
 	// capacitorKVAR is a constant susceptance, rated at nominal voltage.
 	capacitorKVAR float64
-	position      *[2]float64
-	branches      []*branch
+	// asymmetry is nil if the phases are equal.
+	asymmetry *asymmetry
+	position  *[2]float64
+	branches  []*branch
 
 	// isUpstream is set for a bus between a slack and its transformers.
 	isUpstream bool
@@ -67,6 +69,8 @@ type branch struct {
 	inService   bool
 	impedance   complex128
 	susceptance float64
+	// zeroSequenceRatio is the zero-sequence impedance over impedance, or 0 if unknown.
+	zeroSequenceRatio complex128
 	// ratio is the no-load voltage at ends[1] over that at ends[0], in per unit.
 	ratio float64
 	// shiftDegrees is the angle by which ends[1] lags ends[0].

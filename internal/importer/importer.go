@@ -108,6 +108,7 @@ func (c *circuit) convertBalanced(name string, text []byte, options Options) (ne
 		c.divideCouplerRatings,
 		func() { network = c.emitNetwork(options) },
 		func() { c.checkNetwork(network) },
+		func() { c.applyPhases(network) },
 	} {
 		if c.problems.Err() == nil {
 			runStage()

@@ -31,6 +31,9 @@ func (r *pandapowerReader) readLines() {
 		}
 		kv, lengthKM, parallel := r.buses[b.ends[0]].kv, element.requireNumber("length_km"), element.getNumber("parallel", 1)
 		b.impedance = complex(element.requireNumber("r_ohm_per_km"), element.requireNumber("x_ohm_per_km")) * complex(lengthKM/parallel/(kv*kv), 0)
+		if zero := complex(element.getNumber("r0_ohm_per_km", 0), element.getNumber("x0_ohm_per_km", 0)); b.impedance != 0 {
+			b.zeroSequenceRatio = zero * complex(lengthKM/parallel/(kv*kv), 0) / b.impedance
+		}
 		b.susceptance = 2 * math.Pi * frequencyHz * element.getNumber("c_nf_per_km", 0) * 1e-9 * lengthKM * parallel * kv * kv
 		b.ratingKVA = 1000 * math.Sqrt(3) * kv * element.getNumber("max_i_ka", 0) * element.getNumber("df", 1) * parallel * element.getLoadingLimit()
 		b.noLoadKW = element.getNumber("g_us_per_km", 0) * 1e-3 * lengthKM * parallel * kv * kv

@@ -58,31 +58,37 @@ func TestFeedersDivideTheRatingOfTheirCoupler(t *testing.T) {
 	}
 }
 
-func TestAsymmetricLoadCountsByItsWorstPhase(t *testing.T) {
+func TestAsymmetricLoadKeepsItsPhases(t *testing.T) {
+	const ampsPerMW = 1000 * 1.7320508 / 20
 	for name, test := range map[string]struct {
 		phaseLoadsMW [][3]float64
-		expectedKW   float64
+		connection   string
+		// expectedMW is the gross load on the worst phase, as a current.
+		expectedMW float64
+		hasPhases  bool
 	}{
-		"balanced":                   {[][3]float64{{0.5, 0.5, 0.5}}, 1500},
-		"one heavy phase":            {[][3]float64{{1.1, 0.2, 0.2}}, 3300},
-		"balanced across three rows": {[][3]float64{{0.5, 0, 0}, {0, 0.5, 0}, {0, 0, 0.5}}, 1500},
-		"generation on one phase":    {[][3]float64{{1, 1, -0.5}}, 3000},
+		"balanced":                   {[][3]float64{{0.5, 0.5, 0.5}}, "wye", 0.5, false},
+		"one heavy phase":            {[][3]float64{{1.1, 0.2, 0.2}}, "wye", 1.1, true},
+		"balanced across three rows": {[][3]float64{{0.5, 0, 0}, {0, 0.5, 0}, {0, 0, 0.5}}, "wye", 0.5, false},
+		"generation on one phase":    {[][3]float64{{1, 1, -0.5}}, "wye", 1, true},
+		"between two phases":         {[][3]float64{{1.5, 0, 0}}, "delta", 1.5 / 1.7320508, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNet(20, 20)
 			n.addLine(0, 1)
 			for _, mw := range test.phaseLoadsMW {
-				n.addRow("asymmetric_load", cells{"bus": 1, "p_a_mw": mw[0], "p_b_mw": mw[1], "p_c_mw": mw[2]})
+				n.addRow("asymmetric_load",
+					cells{"bus": 1, "p_a_mw": mw[0], "p_b_mw": mw[1], "p_c_mw": mw[2], "type": test.connection})
 			}
 			model, _ := n.importModel(t)
-			state, options := powerflow.NormalState{Model: model, Scale: 1}, powerflow.Options{NetGeneration: true}
-			result, err := powerflow.NewSolver(model).Solve(0, state, options)
-			if err != nil {
-				t.Fatal(err)
+			result, err := powerflow.NewSolver(model).Solve(0, powerflow.NormalState{Model: model, Scale: 1}, powerflow.Options{})
+			if err != nil || (model.Phases != nil) != test.hasPhases {
+				t.Fatalf("error is %v, and phases are %v", err, model.Phases)
 			}
+			bus := model.Buses[model.BusByID["1"]]
 			requireValues(t, map[string][2]float64{
-				"the load for limits":         {model.Buses[model.BusByID["1"]].KW, test.expectedKW},
-				"the load flow's source, kVA": {math.Round(result.SourceKVA/10) * 10, 1500},
+				"the net load":      {bus.KW - bus.GenKW, 1500},
+				"the worst current": {math.Round(50 * result.SwitchAmps(0) / ampsPerMW / test.expectedMW), 50},
 			})
 		})
 	}
