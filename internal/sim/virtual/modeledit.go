@@ -41,8 +41,12 @@ func addManualSwitch(network *grid.Network, bus, mode string) {
 	if slices.ContainsFunc(network.Buses, func(record grid.BusRecord) bool { return record.ID == id }) {
 		return
 	}
-	network.Buses = append(network.Buses, grid.BusRecord{ID: id})
-	network.Switches = append(network.Switches, grid.SwitchRecord{ID: id, From: bus, To: id, Remote: new(false)})
+	original := network.Buses[slices.IndexFunc(network.Buses, func(r grid.BusRecord) bool { return r.ID == bus })]
+	fields := grid.BusPhaseFields{Phases: original.Phases, KV: original.KV}
+	network.Buses = append(network.Buses, grid.BusRecord{ID: id, BusPhaseFields: fields})
+	network.Switches = append(network.Switches, grid.SwitchRecord{
+		ID: id, From: bus, To: id, Remote: new(false), Conductors: grid.Conductors{Phases: fields.Phases},
+	})
 	if index := slices.IndexFunc(network.Lines, func(line grid.LineRecord) bool { return line.From == bus }); index >= 0 && mode == scenario.ModeSplit {
 		network.Lines[index].From = id
 	}
