@@ -55,14 +55,22 @@ func (c *circuit) buildModel(network *grid.Network) *grid.Model {
 	return model
 }
 
-// noteLowVoltages warns of a normal state that is below the voltage limit.
-func (c *circuit) noteLowVoltages(model *grid.Model) {
+// noteNormalExcesses warns of a normal state that is below the voltage limit, or above a line's rating on a phase.
+func (c *circuit) noteNormalExcesses(model *grid.Model) {
 	solver, options := powerflow.NewSolver(model), powerflow.Options{NetGeneration: true, ExpectedTaps: true}
 	for index, source := range model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(index), powerflow.NormalState{Model: model, Scale: 1}, options)
 		if err != nil {
 			c.addNote("warning: the normal state has no solution by phase, at sources", source.ID)
-		} else if !result.IsIdle() && result.MinVoltagePU < model.MinVoltagePU {
+			continue
+		}
+		for _, node := range result.Nodes {
+			if model.Phases != nil && node.Line != grid.None && node.Amps > model.Lines[node.Line].RatingA {
+				c.addNote("warning: the normal state is above the rating of these lines, so no close may add to their current",
+					model.Lines[node.Line].ID)
+			}
+		}
+		if !result.IsIdle() && result.MinVoltagePU < model.MinVoltagePU {
 			c.addNote(fmt.Sprintf("warning: the normal state is below min_voltage_pu %g, which --min-voltage sets, at buses", model.MinVoltagePU),
 				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU))
 		}

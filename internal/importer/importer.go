@@ -88,7 +88,7 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 	if model == nil {
 		return nil, c.problems
 	}
-	c.noteLowVoltages(model)
+	c.noteNormalExcesses(model)
 	return &Result{Network: network, Model: model, Notes: c.formatNotes()}, nil
 }
 
