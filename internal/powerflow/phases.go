@@ -2,6 +2,7 @@ package powerflow
 
 import (
 	"math"
+	"math/bits"
 	"math/cmplx"
 	"slices"
 
@@ -22,24 +23,35 @@ type PhaseValues struct {
 // phaseNode is one bus and the branch that supplies it.
 type phaseNode struct {
 	voltage phase.Vector
-	// current is what the bus draws from the branch. After sumCurrents, a line that is supplied
-	// at To has it referred to that side, where its impedance is.
+	// current is that of the branch's series impedance, from the parent. It is referred to the line's To side.
 	current phase.Vector
 	bus     *grid.PhaseBus
 	// line is nil for a switch and for the source.
-	line   *grid.PhaseLine
-	parent int32
-	// suppliedSide is the end of line toward the source.
-	suppliedSide grid.Side
+	line      *grid.PhaseLine
+	neutralKV float64
+	parent    int32
 	// transformer indexes Solver.transformers, or is None.
 	transformer int32
-	scale       float64
-	neutralKV   float64
+	// firstTerm indexes Solver.terms, which has a row and a column for each of phases.
+	firstTerm int32
+	phases    phase.Set
+	// suppliedSide is the end of line toward the source.
+	suppliedSide grid.Side
+	hasDeltaLoad bool
+}
+
+// term couples two phases of a node. The sweeps read the terms in order, and so avoid cache misses in the model.
+type term struct {
+	// impedance is that of the node's line, and susceptance that of all the charging and the wye capacitors at its bus.
+	impedance   complex128
+	susceptance float64
+	// power is the wye load, in the first term of each row.
+	power complex128
 }
 
 // solvePhases solves the island that traceIsland has listed.
 func (s *Solver) solvePhases(source grid.SourceIndex, options Options) error {
-	if err := s.buildPhaseNodes(); err != nil {
+	if err := s.buildPhaseNodes(options); err != nil {
 		return err
 	}
 	s.result.SweepCount = 0
@@ -48,7 +60,7 @@ func (s *Solver) solvePhases(source grid.SourceIndex, options Options) error {
 		settings = []tapSetting{highestTaps, lowestTaps}
 	}
 	for index, setting := range settings {
-		if err := s.iteratePhaseSweeps(source, setting, options.NetGeneration); err != nil {
+		if err := s.iteratePhaseSweeps(source, setting, options); err != nil {
 			return err
 		}
 		s.fillPhaseResult(source, index == 0)
@@ -56,13 +68,16 @@ func (s *Solver) solvePhases(source grid.SourceIndex, options Options) error {
 	return nil
 }
 
-func (s *Solver) buildPhaseNodes() error {
+// buildPhaseNodes starts from no current and the listed taps, so that a result depends on its inputs alone.
+func (s *Solver) buildPhaseNodes(options Options) error {
 	m, nodes := s.model, s.result.Nodes
-	s.phaseNodes, s.transformers = slices.Grow(s.phaseNodes[:0], len(nodes))[:len(nodes)], s.transformers[:0]
+	s.phaseNodes = slices.Grow(s.phaseNodes[:0], len(nodes))[:len(nodes)]
+	s.terms, s.transformers = s.terms[:0], s.transformers[:0]
 	for index := range nodes {
 		node, n := &nodes[index], &s.phaseNodes[index]
 		*n = phaseNode{bus: &m.Phases.Buses[node.Bus], parent: node.Parent, transformer: grid.None}
-		n.scale, n.neutralKV = s.phasors[index].scale, n.bus.KV/math.Sqrt(3)
+		n.phases, n.neutralKV, n.firstTerm = n.bus.Phases, n.bus.KV/math.Sqrt(3), int32(len(s.terms))
+		s.addLoadTerms(index, options)
 		if index == 0 {
 			continue
 		}
@@ -74,36 +89,67 @@ func (s *Solver) buildPhaseNodes() error {
 			if n.suppliedSide == grid.To && !n.line.IsReversible() {
 				supplied = 0
 			}
-			if n.line.Turns != nil || len(n.line.Regulators) > 0 {
-				n.transformer, s.transformers = int32(
-					len(s.transformers),
-				), append(
-					s.transformers,
-					transformer{line: n.line},
-				)
-			}
 		}
-		if !supplied.Contains(n.bus.Phases) {
+		if !supplied.Contains(n.phases) {
 			return &MissingPhaseError{Bus: node.Bus, Feeder: node.Feeder, busID: m.Buses[node.Bus].ID}
+		}
+		if n.line != nil && (n.line.Turns != nil || len(n.line.Regulators) > 0) {
+			n.transformer, s.transformers = int32(len(s.transformers)), append(s.transformers, newTransformer(n.line))
+		} else if n.line != nil {
+			s.addLineTerms(n)
 		}
 	}
 	return nil
 }
 
-// iteratePhaseSweeps starts from no load and the listed taps, so that a result depends on its inputs alone.
-func (s *Solver) iteratePhaseSweeps(source grid.SourceIndex, setting tapSetting, netsGeneration bool) error {
-	for index := range s.phaseNodes {
-		s.phaseNodes[index].current = phase.Vector{}
+func (s *Solver) getTerm(n *phaseNode, p, q int) *term {
+	getRank := func(index int) int { return bits.OnesCount8(uint8(n.phases) & (1<<index - 1)) }
+	return &s.terms[int(n.firstTerm)+getRank(p)*getRank(phase.Count)+getRank(q)]
+}
+
+// getPower returns the power of a load of the node at index.
+func (s *Solver) getPower(index int, load *grid.PhaseLoad, options Options) complex128 {
+	if options.NetGeneration {
+		return scaleComplex(load.Power, s.phasors[index].scale) - load.Generation
 	}
-	for index := range s.transformers {
-		s.transformers[index].resetTaps()
+	return scaleComplex(load.Power, s.phasors[index].scale)
+}
+
+// addLoadTerms appends the terms of the node at index.
+func (s *Solver) addLoadTerms(index int, options Options) {
+	n := &s.phaseNodes[index]
+	indexes := n.phases.ListIndexes()
+	s.terms = append(s.terms, make([]term, len(indexes)*len(indexes))...)
+	for i := range n.bus.Loads {
+		if load := &n.bus.Loads[i]; load.To == grid.None {
+			s.getTerm(n, load.From, indexes[0]).power += s.getPower(index, load, options)
+			s.getTerm(n, load.From, load.From).susceptance += load.CapacitorKVAR / (n.neutralKV * n.neutralKV)
+		} else {
+			n.hasDeltaLoad = true
+		}
 	}
+}
+
+func (s *Solver) addLineTerms(n *phaseNode) {
+	for _, p := range n.phases.ListIndexes() {
+		for _, q := range n.phases.ListIndexes() {
+			own := s.getTerm(n, p, q)
+			if own.impedance = scaleComplex(n.line.ImpedanceOhm[p][q], 1e-3); n.line.HalfChargingS != nil {
+				susceptance := 1e3 * imag(n.line.HalfChargingS[p][q])
+				own.susceptance += susceptance
+				s.getTerm(&s.phaseNodes[n.parent], p, q).susceptance += susceptance
+			}
+		}
+	}
+}
+
+func (s *Solver) iteratePhaseSweeps(source grid.SourceIndex, setting tapSetting, options Options) error {
 	for sweepCount := range maxSweepCount {
 		change2, isCollapsed := s.dropVoltages(source, setting)
 		if isCollapsed {
 			break
 		}
-		s.sumCurrents(source, netsGeneration)
+		s.sumCurrents(source, options)
 		s.result.SweepCount++
 		if sweepCount > 0 && change2 < phaseTolerancePU*phaseTolerancePU {
 			return nil
@@ -112,31 +158,38 @@ func (s *Solver) iteratePhaseSweeps(source grid.SourceIndex, setting tapSetting,
 	return ErrDiverged
 }
 
-// dropVoltages is the forward sweep. It returns the square of the largest change, in pu.
+// dropVoltages is the forward sweep. It clears the currents, and returns the square of the largest change in pu.
 func (s *Solver) dropVoltages(sourceIndex grid.SourceIndex, setting tapSetting) (change2 float64, isCollapsed bool) {
-	for index := range s.phaseNodes {
-		n := &s.phaseNodes[index]
-		var voltage phase.Vector
+	nodes, terms := s.phaseNodes, s.terms
+	var transformed phase.Vector
+	for index := range nodes {
+		n, upstream := &nodes[index], &transformed
 		if index == 0 {
 			source := &s.model.Phases.Sources[sourceIndex]
 			for p, drop := range source.ImpedanceOhm.Multiply(&n.current) {
-				voltage[p] = scaleComplex(source.VoltagesPU[p], n.neutralKV) - scaleComplex(drop, 1e-3)
+				transformed[p] = scaleComplex(source.VoltagesPU[p], n.neutralKV) - scaleComplex(drop, 1e-3)
 			}
-		} else if upstream := &s.phaseNodes[n.parent]; n.transformer != grid.None {
-			voltage = s.transformers[n.transformer].regulateVoltage(n, &upstream.voltage, setting)
-		} else if voltage = upstream.voltage; n.line != nil {
-			subtractDrop(&voltage, n.line, &n.current)
+		} else if n.transformer != grid.None {
+			transformed = s.transformers[n.transformer].regulateVoltage(n, &nodes[n.parent].voltage, setting)
+		} else {
+			upstream = &nodes[n.parent].voltage
 		}
-		inverseBase2 := 1 / (n.neutralKV * n.neutralKV)
-		for _, p := range n.bus.Phases.ListIndexes() {
-			if !(squareMagnitude(voltage[p])*inverseBase2 > collapsePU*collapsePU) {
+		indexes, next, base2 := n.phases.ListIndexes(), n.firstTerm, n.neutralKV*n.neutralKV
+		for _, p := range indexes {
+			voltage := upstream[p]
+			for _, q := range indexes {
+				voltage -= terms[next].impedance * n.current[q]
+				next++
+			}
+			if !(squareMagnitude(voltage) > collapsePU*collapsePU*base2) {
 				return 0, true
 			}
-			if own := squareMagnitude(voltage[p]-n.voltage[p]) * inverseBase2; own > change2 {
-				change2 = own
+			if own := squareMagnitude(voltage - n.voltage[p]); own > change2*base2 {
+				change2 = own / base2
 			}
-			n.voltage[p] = voltage[p]
+			n.voltage[p] = voltage
 		}
+		n.current = phase.Vector{}
 	}
 	return change2, false
 }
@@ -171,27 +224,37 @@ func addCharging(current *phase.Vector, line *grid.PhaseLine, voltage *phase.Vec
 	}
 }
 
-// sumCurrents is the backward sweep. It leaves each node's current as that of its series impedance.
-func (s *Solver) sumCurrents(source grid.SourceIndex, netsGeneration bool) {
-	for index := range s.phaseNodes {
-		s.phaseNodes[index].setLoadCurrent(netsGeneration)
-	}
-	root, noLoadKW := &s.phaseNodes[0], s.model.Sources[source].NoLoadKW/phase.Count
-	for p, voltage := range root.voltage {
-		root.current[p] += scaleComplex(voltage, noLoadKW/squareMagnitude(voltage))
-	}
-	for index := len(s.phaseNodes) - 1; index > 0; index-- {
-		n := &s.phaseNodes[index]
-		parent := &s.phaseNodes[n.parent]
+// sumCurrents is the backward sweep.
+func (s *Solver) sumCurrents(source grid.SourceIndex, options Options) {
+	nodes, terms := s.phaseNodes, s.terms
+	for index := len(nodes) - 1; index >= 0; index-- {
+		n := &nodes[index]
+		indexes, next := n.phases.ListIndexes(), n.firstTerm
+		for _, p := range indexes {
+			current := n.current[p]
+			if power := terms[next].power; power != 0 {
+				current += n.voltage[p] * scaleComplex(cmplx.Conj(power), 1/squareMagnitude(n.voltage[p]))
+			}
+			for _, q := range indexes {
+				current += scaleComplex(complex(-imag(n.voltage[q]), real(n.voltage[q])), terms[next].susceptance)
+				next++
+			}
+			n.current[p] = current
+		}
+		if n.hasDeltaLoad {
+			s.addDeltaCurrents(index, options)
+		}
 		if n.transformer != grid.None {
-			s.transformers[n.transformer].referCurrent(n, parent)
-			continue
+			s.transformers[n.transformer].referCurrent(n, &nodes[n.parent])
+		} else if index > 0 {
+			addVector(&nodes[n.parent].current, &n.current)
 		}
-		if n.line != nil {
-			addCharging(&n.current, n.line, &n.voltage, 1)
-			addCharging(&parent.current, n.line, &parent.voltage, 1)
-		}
-		addVector(&parent.current, &n.current)
+	}
+	for p, voltage := range nodes[0].voltage {
+		nodes[0].current[p] += scaleComplex(
+			voltage,
+			s.model.Sources[source].NoLoadKW/phase.Count/squareMagnitude(voltage),
+		)
 	}
 }
 
@@ -199,99 +262,15 @@ func addVector(sum, other *phase.Vector) {
 	sum[0], sum[1], sum[2] = sum[0]+other[0], sum[1]+other[1], sum[2]+other[2]
 }
 
-// setLoadCurrent sets current to what the bus itself draws at its voltage.
-func (n *phaseNode) setLoadCurrent(netsGeneration bool) {
-	n.current = phase.Vector{}
-	for index := range n.bus.Loads {
-		load := &n.bus.Loads[index]
-		power := scaleComplex(load.Power, n.scale)
-		if netsGeneration {
-			power -= load.Generation
-		}
-		voltage, nominalKV := n.voltage[load.From], n.neutralKV
-		if load.To != grid.None {
-			voltage, nominalKV = voltage-n.voltage[load.To], n.bus.KV
-		}
-		admittance := scaleComplex(cmplx.Conj(power), 1/squareMagnitude(voltage))
-		if load.CapacitorKVAR != 0 {
-			admittance += complex(0, load.CapacitorKVAR/(nominalKV*nominalKV))
-		}
-		n.current[load.From] += voltage * admittance
-		if load.To != grid.None {
+func (s *Solver) addDeltaCurrents(index int, options Options) {
+	n := &s.phaseNodes[index]
+	for i := range n.bus.Loads {
+		if load := &n.bus.Loads[i]; load.To != grid.None {
+			voltage := n.voltage[load.From] - n.voltage[load.To]
+			admittance := scaleComplex(cmplx.Conj(s.getPower(index, load, options)), 1/squareMagnitude(voltage)) +
+				complex(0, load.CapacitorKVAR/(n.bus.KV*n.bus.KV))
+			n.current[load.From] += voltage * admittance
 			n.current[load.To] -= voltage * admittance
-		}
-	}
-}
-
-// computeAmps returns the current on each phase of the node's branch, at the end of its impedance where it is higher.
-func (s *Solver) computeAmps(n *phaseNode) (amps [phase.Count]float64) {
-	received, sent := n.current, n.current
-	if n.line != nil && n.line.HalfChargingS != nil {
-		near, far := s.phaseNodes[n.parent].voltage, n.voltage
-		if n.transformer != grid.None {
-			near, far = s.transformers[n.transformer].getImpedanceVoltages(n, &near)
-		}
-		addCharging(&received, n.line, &far, -1)
-		addCharging(&sent, n.line, &near, 1)
-	}
-	for _, p := range n.bus.Phases.ListIndexes() {
-		amps[p] = math.Sqrt(max(squareMagnitude(received[p]), squareMagnitude(sent[p])))
-	}
-	return amps
-}
-
-// computeWorstKVA returns three times the highest apparent power of a phase.
-func computeWorstKVA(voltage *phase.Vector, amps [phase.Count]float64) (kva float64) {
-	for p := range voltage {
-		kva = max(kva, phase.Count*cmplx.Abs(voltage[p])*amps[p])
-	}
-	return kva
-}
-
-// fillPhaseResult widens the result to cover the present solution. With isFirst, it replaces the result.
-func (s *Solver) fillPhaseResult(sourceIndex grid.SourceIndex, isFirst bool) {
-	r, source := &s.result, &s.model.Phases.Sources[sourceIndex]
-	if isFirst {
-		r.Feeders, r.SourceKVA = r.Feeders[:0], 0
-	}
-	r.Phases = slices.Grow(r.Phases[:0], len(r.Nodes))[:len(r.Nodes)]
-	r.LossKW, r.MinVoltagePU = s.model.Sources[sourceIndex].NoLoadKW, math.Inf(1)
-	feederCount := 0
-	for index := range r.Nodes {
-		node, n, values := &r.Nodes[index], &s.phaseNodes[index], &r.Phases[index]
-		if *values = (PhaseValues{Amps: s.computeAmps(n)}); isFirst {
-			node.VoltagePU = math.Inf(1)
-		}
-		for _, p := range n.bus.Phases.ListIndexes() {
-			values.VoltagesPU[p] = math.Sqrt(squareMagnitude(n.voltage[p])) / n.neutralKV
-			node.VoltagePU, node.MaxVoltagePU = min(
-				node.VoltagePU,
-				values.VoltagesPU[p],
-			), max(
-				node.MaxVoltagePU,
-				values.VoltagesPU[p],
-			)
-			node.Amps = max(node.Amps, values.Amps[p])
-		}
-		r.recordVoltage(node)
-		var drop phase.Vector
-		switch {
-		case index == 0:
-			r.SourceKVA = max(r.SourceKVA, computeWorstKVA(&source.VoltagesPU, values.Amps)*n.neutralKV)
-			for p, volts := range source.ImpedanceOhm.Multiply(&n.current) {
-				drop[p] = scaleComplex(volts, -1e-3)
-			}
-		case n.line != nil:
-			subtractDrop(&drop, n.line, &n.current)
-		case node.Parent == 0:
-			if isFirst {
-				r.Feeders = append(r.Feeders, FeederLoad{Feeder: node.Feeder})
-			}
-			r.Feeders[feederCount].KVA = max(r.Feeders[feederCount].KVA, computeWorstKVA(&n.voltage, values.Amps))
-			feederCount++
-		}
-		for p := range drop {
-			r.LossKW -= real(drop[p] * cmplx.Conj(n.current[p]))
 		}
 	}
 }

@@ -150,6 +150,7 @@ type Solver struct {
 	phasors []phasor // parallel to result.Nodes
 	// phaseNodes is parallel to result.Nodes if the model has phases.
 	phaseNodes   []phaseNode
+	terms        []term
 	transformers []transformer
 }
 

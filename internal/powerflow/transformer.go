@@ -29,10 +29,12 @@ type transformer struct {
 
 func (t transformer) hasRegulator() bool { return len(t.line.Regulators) > 0 }
 
-func (t *transformer) resetTaps() {
-	for index := range t.line.Regulators {
-		t.taps[index] = t.line.Regulators[index].Tap
+func newTransformer(line *grid.PhaseLine) transformer {
+	t := transformer{line: line}
+	for index := range line.Regulators {
+		t.taps[index] = line.Regulators[index].Tap
 	}
+	return t
 }
 
 // buildTapMatrix returns the voltages behind the taps in terms of those before them, or the inverse of that.

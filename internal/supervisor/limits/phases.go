@@ -40,6 +40,12 @@ type phaseExcess struct {
 	Violation
 }
 
+// isWorseThan compares e with its value in another load flow, allowing for the precision of both.
+func (e *phaseExcess) isWorseThan(value float64) bool {
+	const precision = 2e-7
+	return e.isWorse(e.Value, value) && math.Abs(e.Value-value) > precision*value
+}
+
 // phaseSolution lists the excesses of one load flow. One that has no solution has a single excess that says why.
 type phaseSolution struct {
 	excesses []phaseExcess
@@ -194,7 +200,7 @@ func (c *Checker) checkPhaseOutcomes(
 		remaining := map[element]float64{}
 		for _, e := range solution.excesses {
 			earlier, hasExisted := existing[e.element]
-			if index == 0 || hasExisted && !e.isWorse(e.Value, earlier) {
+			if index == 0 || hasExisted && !e.isWorseThan(earlier) {
 				if remaining[e.element] = e.Value; !isLast || e.kind == HighVoltage {
 					continue
 				}
@@ -215,7 +221,7 @@ func (c *Checker) isPhaseExcessExcused(e *phaseExcess, load phaseLoad) bool {
 	if !isBroken {
 		return false
 	}
-	if !load.isCold && e.isWorse(e.Value, normalValue) {
+	if !load.isCold && e.isWorseThan(normalValue) {
 		e.Limit = normalValue
 		return false
 	}
