@@ -1,34 +1,40 @@
-package console
+package console_test
 
-import (
-	"slices"
-	"testing"
-	"time"
+import "testing"
 
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-)
+func TestReturnNamesItsSwitchesAndCanBeWithdrawn(t *testing.T) {
+	b, u := openMillbrook(t)
+	u.injectFault("b1")
+	b.waitForElement(`.plan[data-state="applied"]`, "close TIE2")
+	b.clickElement("button.control:enabled", "Return to normal")
+	b.waitForElement("#confirmation .effect", "The return of feeder M1 does not cover TIE2")
+	b.expectAbsent("#confirmation", "moves back")
+	b.clickElement("#confirmation button", "Cancel")
 
-func TestOffNormalAlarmNamesAnAutomaticOpenThatNoReturnCovers(t *testing.T) {
-	model := generateModel(t, 8)
-	for name, c := range map[string]struct {
-		record       statepb.Switch
-		expectsAlarm bool
-	}{
-		"automatic":   {statepb.Switch{MovedByAutomation: true}, true},
-		"covered":     {statepb.Switch{MovedByAutomation: true, Returning: true}, false},
-		"by a person": {statepb.Switch{}, false},
-	} {
-		c.record.Index = int32(model.Feeders[0].Breaker)
-		entry := &statepb.Entry{Policy: &statepb.Policy{}, Switches: []*statepb.Switch{&c.record}}
-		input := surveyInput{cluster: &fenmarkv1.ClusterView{}, links: newLinkSurvey(model)}
-		alarms := buildSurvey(state.Restore(model, 0, 1, entry), input, time.UnixMilli(0)).overview.Alarms
-		hasAlarm := slices.ContainsFunc(alarms, func(alarm *fenmarkv1.Alarm) bool {
-			return alarm.Kind == "off_normal" && alarm.Feeder == model.Feeders[0].ID
-		})
-		if hasAlarm != c.expectsAlarm {
-			t.Errorf("%s: the alarms are %v, expected off_normal: %t", name, alarms, c.expectsAlarm)
-		}
-	}
+	b.searchFor("CB-M2")
+	b.expectAbsent("button", "Withdraw return")
+	b.clickElement("button.control:enabled", "Return to normal")
+	expectMatch(t, b.getText("#confirmation[open] .effect.warning"), "The return of feeder M2 covers .*TIE2")
+	b.confirmDialog("after the repair")
+	b.waitForElement(".title", "return requested")
+	b.saveScreenshot("return")
+	b.confirmControl("Withdraw return", "not tonight")
+	b.waitForElement(".title:not(:has(.chip))", "Feeder M2")
+
+	b.searchFor("b0")
+	b.clickElement("#simulator button", "Send crew to repair")
+	b.confirmControl("Report repair", "spliced")
+	b.waitForElement(`[aria-label="Dead segments"]`, "Every segment had supply")
+	b.waitForElement(`[data-segment="b2"][data-state="backfed"]`, "via M1")
+}
+
+func TestRepairAndReturnNeedsNoApprovalInAdvisoryMode(t *testing.T) {
+	b, u := openMillbrook(t)
+	u.setMode("M2", "advisory")
+	u.injectFault("b3")
+	b.clickElement(`#alarms [data-kind="repair"] a`, "Fault in b2")
+	b.waitForElement(".selection", "Segment b2")
+	b.clickElement("#simulator button", "Send crew to repair")
+	b.confirmControl("Repair and return", "spliced")
+	b.waitForElement(`[aria-label="Dead segments"]`, "Every segment had supply")
 }
