@@ -8,4 +8,4 @@ On this radio, about one draw in 7,600 exceeds 5 s.
 **Not fixed.** No retransmission on that link can pass the delayed datagram. The neighbours' voltages implied the position at 14.04 s, but `applied` rests on the switch's own report, and stays so.
 A report through a peer's uplink could arrive sooner, which would make the breach rarer and not impossible. That was not tried.
 
-**Test.** The regression case of this name is expected to fail.
+**Test.** The regression case `applied-late-behind-slow-datagram` is expected to fail. The case of this name no longer draws that delay.
