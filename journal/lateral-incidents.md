@@ -6,14 +6,14 @@ raised an alarm for each fuse, a wrong guess ended a restriction, and the flags 
 **Choice.** One passage with no exit and no trip opens one logged incident, with its candidates. It restricts two things separately: a candidate may be
 open until its mark, and its segments may hold a fault until their repair report or a measured supply. A close ignores the restriction if its supply
 must pass the candidate and nobody has marked it, because the fault is then behind an open fuse. The drop in the controller's current ranks the candidates,
-and no decision reads that ranking. Possible trips in a log of format 3 become incidents with one candidate each.
+and no decision reads that ranking. Possible trips in a log of format 3 become incidents with one candidate each, which merge if their passage is still in the log.
 
 | Evidence | Effect | Why |
 | --- | --- | --- |
-| A report of a found fault, or of none behind a fuse that was found open | Ends the search | One passage is cleared by one switch. |
+| A report of a found fault, or of none behind a fuse that was found open | Ends the search | One passage is cleared by one switch. The fuses on the supply side stay unless this one was seen open, since it may have failed. |
 | An open mark | Dates the outage from the passage, and locates the fault there. The other candidates stay. | A crew may have pulled that fuse for other work. |
 | A closed mark | Ends only that candidate's doubt about its position | An early mark, a replacement and an inspection are the same request. |
-| A closed mark within 5 s of the passage | None | It reports the close that blew the fuse. |
+| A closed mark within 5 s of an unexplained passage | None | It reports the close that blew the fuse. |
 | A mark whose zone has yet to report | Restricts the lateral until it has | The passage may still be on the radio. This replaces a finding that no report could end. |
 
 **Tried and removed.** Narrowing the candidates to the one whose controllers lost voltage dropped a second fuse that had blown at the same time.

@@ -108,14 +108,14 @@ func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, mask sup
 	for _, detail := range response.Segments {
 		segments[detail.Id] = detail
 	}
+	getAdvisor := sync.OnceValue(func() *advice.Advisor { return newLinkSurvey(model).newAdvisor(current) })
 	isProvedDead := func(segment grid.SegmentIndex) bool {
 		detail := segments[model.SegmentID(segment)]
-		return detail.Tagged && detail.Dead && !detail.Unknown
+		return detail.Tagged && detail.Dead && !detail.Unknown && !getAdvisor().MayGainSupply(segment)
 	}
-	getAdvisor := sync.OnceValue(func() *advice.Advisor { return newLinkSurvey(model).newAdvisor(current) })
 	for _, tag := range tags {
 		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] != nil {
-			response.Tags = append(response.Tags, supervisor.DescribeTag(model, tag, getAdvisor().MayBeLive, isProvedDead))
+			response.Tags = append(response.Tags, supervisor.DescribeTag(model, tag, getAdvisor().IsLive, isProvedDead))
 		}
 	}
 	limit := len(response.Plans) + maxFinishedPlans

@@ -144,6 +144,10 @@ func (s surveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, isRecent
 	if isolation == nil {
 		return
 	}
+	if isolation.Cause == advice.CausePossibleTrip {
+		alarm.Kind, alarm.Text, alarm.NextAction = isolation.Cause, alarm.Text+". "+isolation.Detail, isolation.NextAction
+		return
+	}
 	if isRecent && isolation.Cause == advice.CauseRestoring {
 		alarm.Priority, alarm.Kind = low, "restoring"
 	} else {

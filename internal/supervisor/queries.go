@@ -180,28 +180,28 @@ func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) (response *fenma
 		}
 		segment := model.Buses[tag.Bus].Segment
 		if _, isKnown := supplies[segment]; !isKnown {
-			mayBeLive := advisor.MayBeLive(segment)
-			supplies[segment] = segmentSupply{mayBeLive, !mayBeLive && s.isProvedDead(now, advisor, segment)}
+			isLive := advisor.IsLive(segment)
+			supplies[segment] = segmentSupply{isLive, !isLive && s.isProvedDead(now, advisor, segment)}
 		}
 	}
-	mayBeLive := func(segment grid.SegmentIndex) bool { return supplies[segment].mayBeLive }
+	isLive := func(segment grid.SegmentIndex) bool { return supplies[segment].isLive }
 	isProvedDead := func(segment grid.SegmentIndex) bool { return supplies[segment].isProvedDead }
 	response = &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
 	return response, func() {
 		for _, tag := range tags {
-			response.Tags = append(response.Tags, DescribeTag(model, tag, mayBeLive, isProvedDead))
+			response.Tags = append(response.Tags, DescribeTag(model, tag, isLive, isProvedDead))
 		}
 	}
 }
 
-type segmentSupply struct{ mayBeLive, isProvedDead bool }
+type segmentSupply struct{ isLive, isProvedDead bool }
 
 // DescribeTag converts a logged tag for the API.
-func DescribeTag(model *grid.Model, tag *statepb.Tag, mayBeLive, isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {
+func DescribeTag(model *grid.Model, tag *statepb.Tag, isLive, isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {
 	described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
 	if tag.Bus != grid.None {
 		segment := model.Buses[tag.Bus].Segment
-		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), mayBeLive(segment)
+		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), isLive(segment)
 		if !described.Live && !isProvedDead(segment) {
 			described.Live, described.SupplyUnknown = true, true
 		}

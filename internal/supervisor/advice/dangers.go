@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/supply"
 )
 
@@ -33,15 +34,38 @@ func (a *Advisor) HasUnsensedSupply(segment grid.SegmentIndex) bool {
 	return a.current.IsDead(segment) && a.Supply.GetSupply(segment).Doubt == supply.JoinedToSource
 }
 
-// MayGainSupply reports a segment that switches which are closed or in doubt join to a source.
+// IsLive reports a segment whose supply is known to be live.
+func (a *Advisor) IsLive(segment grid.SegmentIndex) bool {
+	return a.Supply.GetSupply(segment).Supply == supply.Live
+}
+
+// MayGainSupply reports a segment that switches which are closed, in doubt or under an order join to a source.
 func (a *Advisor) MayGainSupply(segment grid.SegmentIndex) bool {
-	return a.walker.FindSupplyPath(a.current.MayBeClosed, segment) != nil
+	return a.findPossibleSupplyPath(segment) != nil
+}
+
+func (a *Advisor) findPossibleSupplyPath(segment grid.SegmentIndex) []grid.SwitchIndex {
+	mayConduct := func(sw grid.SwitchIndex) bool { return a.current.MayBeClosed(sw) || a.current.IsUnsettled(sw) }
+	return a.walker.FindSupplyPath(mayConduct, segment)
+}
+
+// findSupplyingOrder returns an open order whose steps may have given supply to a segment that counts as dead, or nil.
+func (a *Advisor) findSupplyingOrder(segment grid.SegmentIndex) *statepb.Order {
+	for _, sw := range a.findPossibleSupplyPath(segment) {
+		if a.current.IsUnsettled(sw) && !a.current.IsClosed(sw) {
+			return a.current.FindSwitchOrder(sw)
+		}
+	}
+	return nil
 }
 
 // describeLiveness returns the predicate for a segment for which MayBeLive holds.
 func (a *Advisor) describeLiveness(segment grid.SegmentIndex) string {
 	if a.current.IsDead(segment) {
 		return UnsensedSupplyWarning
+	}
+	if !a.IsLive(segment) {
+		return "may be LIVE"
 	}
 	return "is LIVE"
 }
@@ -64,9 +88,17 @@ func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 	return dangers
 }
 
-// ListUnobservedTagged returns the tagged segments that are logged as dead, and whose controllers are all silent.
+// ListUnobservedTagged returns the tagged segments that are logged as dead, and whose controllers are all silent,
+// or to which an open order may have given supply.
 func (a *Advisor) ListUnobservedTagged() (dangers []Danger) {
 	for _, segment := range a.current.ListTaggedSegments() {
+		if order := a.findSupplyingOrder(segment); order != nil && !a.MayBeLive(segment) {
+			text := fmt.Sprintf("Segment %s is under %s, and %s may give it supply",
+				a.model.SegmentID(segment), nameTags(a.current.ListSegmentTags(segment)), NameOrder(order))
+			action := Advise("Tell the crew to treat it as live. Stop the order's crew, and record each position.")
+			dangers = append(dangers, Danger{segment, grid.None, text, action})
+			continue
+		}
 		if !a.IsObserved(segment, a.isReporting) && !a.MayBeLive(segment) && len(a.ListSensors(segment)) > 0 {
 			text := fmt.Sprintf("No controller reports the voltage of segment %s, which is under %s", a.model.SegmentID(segment), nameTags(a.current.ListSegmentTags(segment)))
 			dangers = append(dangers, Danger{segment, grid.None, text, Advise("Tell the crew to treat it as live until they have tested it. Restore the radio.")})

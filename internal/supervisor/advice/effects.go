@@ -33,6 +33,9 @@ func (a *Advisor) PredictTag(segment grid.SegmentIndex) Effects {
 	case a.MayBeLive(segment):
 		return append(buildWarning("Segment %s %s. %s", id, a.describeLiveness(segment), liveTagAdvice),
 			buildNote("No automatic close draws its supply through it while the tag stands.")...)
+	case a.findSupplyingOrder(segment) != nil:
+		return buildWarning("Segment %s may be LIVE: %s closes a switch onto it, which the tag cannot stop. %s",
+			id, NameOrder(a.findSupplyingOrder(segment)), liveTagAdvice)
 	case a.MayGainSupply(segment):
 		return buildWarning("Segment %s may be LIVE: a close onto it is under way, which the tag cannot stop. %s", id, liveTagAdvice)
 	case !a.IsObserved(segment, a.isReporting):

@@ -10,7 +10,10 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // addThreeLaterals gives a2 the fused laterals x, y and z, of 100, 900 and 400 kW and a tenth as many customers.
@@ -190,4 +193,44 @@ func TestLateralSharesTheColdLoadOfItsAnchor(t *testing.T) {
 	if anchor < 1.1 || lateral < anchor || lateral > anchor+0.01 {
 		t.Errorf("the cold load factors of a2 and x are %g and %g, expected the same above 1.1", anchor, lateral)
 	}
+}
+
+func TestFoundFaultKeepsTheFusesOnItsSupplySide(t *testing.T) {
+	for isSeenOpen, expected := range map[bool]string{false: "s-y 0-90", true: ""} {
+		f := startFixture(t, addThreeLaterals, addFusedLateral("y", "w"))
+		f.playFault("w")
+		if isSeenOpen {
+			f.markPosition("s-w", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		}
+		f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "w")
+		f.expectIncidents(expected)
+	}
+}
+
+func TestOnlyFuseOfAZoneIsolatesItsFault(t *testing.T) {
+	f := startFixture(t, addFusedLateral("a2", "x"))
+	f.playFault("x")
+	fault := []grid.SegmentIndex{f.model.GetSegmentOfBus("x")}
+	isSilent := func(grid.SwitchIndex) bool { return false }
+	action := advice.New(f.getTerm().Committed, topology.NewWalker(f.model), isSilent).ExplainIsolation(fault).NextAction
+	expectEqual(t, "the switch of the next action", action.Switch, "s-x")
+	expectEqual(t, "whether it needs an inspection", action.NeedsInspection, true)
+}
+
+func TestPossibleTripsOfFormat3BecomeOneIncident(t *testing.T) {
+	f := startFixture(t, addThreeLaterals)
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "y"})
+	f.advanceTime(2 * time.Second)
+	draft := f.getTerm().Draft
+	for _, bus := range []string{"x", "y", "z"} {
+		draft.UpdateSwitch(f.model.SwitchByID["s-"+bus], func(record *statepb.Switch) {
+			record.MayHaveTripped, record.TripZone = true, []int32{int32(f.model.GetSegmentOfBus(bus))}
+			record.TripBeforeMs = uint64(draft.LogTime(f.now).Milliseconds())
+		})
+	}
+	f.advanceTime(100 * time.Millisecond)
+	f.restartReplica()
+	f.waitUntil(func() bool { return f.replica.GetActiveLeader() != nil && f.getTerm().Draft.CountCandidates() > 0 })
+	f.advanceTime(compactionTime)
+	expectEqual(t, "the number of incidents", len(f.getTerm().Draft.ListLateralIncidents()), 1)
 }

@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -57,4 +58,36 @@ func TestOnlyAFuseOfTheTaggedZoneCanBeAttested(t *testing.T) {
 		f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "x", OpenFuses: []string{fuse}}, refusal)
 	}
 	f.sendWrite(&fenmarkv1.PlaceTagRequest{Switch: "a23", OpenFuses: []string{"s-x"}}, "needs a bus")
+}
+
+// expectTagSupply compares the supply that ListTags gives the only tag with "dead", "live" or "unknown".
+func (f *fixture) expectTagSupply(expected string) {
+	f.t.Helper()
+	f.advanceTime(3 * time.Second)
+	for range 2 { // The first request may poll for a reading.
+		f.advanceTime(time.Second)
+		f.sendWrite(&fenmarkv1.ListTagsRequest{}, "")
+	}
+	f.response.CompleteMessage()
+	tag := f.response.Message.(*fenmarkv1.ListTagsResponse).Tags[0]
+	names := map[[2]bool]string{{false, false}: "dead", {true, false}: "live", {true, true}: "unknown"}
+	expectEqual(f.t, "the supply of the tagged segment", names[[2]bool{tag.Live, tag.SupplyUnknown}], expected)
+}
+
+func TestTagCallsNoSegmentDeadThatAnOrderMaySupply(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse b1-b2:remote a3-b2:manual-tie | true | fault a2, wait - 5s")
+	orderID := p.openOrder("open a2-a3", "close a3-b2")
+	p.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a3"})
+	p.expectTagSupply("unknown")
+	p.sendWrite(&fenmarkv1.CancelOrderRequest{Id: orderID}, "")
+	p.expectTagSupply("dead")
+}
+
+func TestTagCallsNoSegmentLiveBehindACandidate(t *testing.T) {
+	for bus, expected := range map[string]string{"a2": "live", "x": "unknown"} {
+		f := startFixture(t, addThreeLaterals)
+		f.playFault("x")
+		f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: bus})
+		f.expectTagSupply(expected)
+	}
 }

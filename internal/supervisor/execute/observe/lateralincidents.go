@@ -88,6 +88,8 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 	slices.SortStableFunc(incident.Candidates, func(a, b *state.Candidate) int {
 		return cmp.Compare(getLoadMismatch(incident, a), getLoadMismatch(incident, b))
 	})
+	o.absorbConvertedTrips(incident)
+	o.Counters["lateral_incidents_opened"]++
 	o.Logger.Debug("lateral incident opened", "id", incident.Id, "switch", o.Model.Switches[sw].ID, "candidates", len(incident.Candidates))
 	for _, found := range passage.Candidates {
 		if found.HasBlown {
@@ -227,8 +229,10 @@ const minReplacementTime = 5 * time.Second
 
 // applyMark changes candidate for m. explains means that an open accounts for incident.
 func (o *Observer) applyMark(incident *statepb.LateralIncident, candidate *state.Candidate, m mark, explains bool) {
+	isExplainedByOther := incident.Explained && candidate.State == state.CandidateUninspected
+	isTooEarly := m.wallMS < incident.WallMs+minReplacementTime.Milliseconds() && !isExplainedByOther
 	switch {
-	case m.isClosed && m.wallMS < incident.WallMs+minReplacementTime.Milliseconds(), candidate.State == state.CandidateOpened:
+	case m.isClosed && isTooEarly, candidate.State == state.CandidateOpened:
 	case m.isClosed && candidate.State == state.CandidateClosed:
 	case m.isClosed && candidate.State == state.CandidateUninspected:
 		// The fuse may be intact, or have been replaced, or be about to be.
@@ -332,8 +336,14 @@ func (o *Observer) findReportedFuse(
 	return grid.None, nil
 }
 
-// recordFoundFuse leaves found as the only candidate of incident.
+// recordFoundFuse releases the other candidates of incident. Unless found has been seen open, it
+// may have failed to clear the current, so the candidates on its supply side still await their marks.
 func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate) {
+	isReleased := func(other *state.Candidate) bool {
+		behind := o.Draft.ListSegmentsBehind(o.Walker, other, func(grid.SwitchIndex) bool { return true })
+		return other != found && (found.State == state.CandidateOpened || !state.AwaitsMark(other) ||
+			!slices.Contains(behind, grid.SegmentIndex(found.Segments[0])))
+	}
 	switch found.State {
 	case state.CandidateUninspected:
 		o.recordBlownFuse(incident, found)
@@ -353,7 +363,7 @@ func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *sta
 			}
 		}
 	}
-	incident.Candidates = []*state.Candidate{found}
+	incident.Candidates, incident.Explained = slices.DeleteFunc(incident.Candidates, isReleased), true
 }
 
 // recordProvedSegment takes segment out of its incidents if its controllers clear it, or have measured a lasting supply
@@ -435,4 +445,18 @@ func (o *Observer) convertPossibleTrip(sw grid.SwitchIndex) {
 		Id: o.Draft.AllocateID(), BeforeMs: record.TripBeforeMs, WallMs: o.Draft.WallMS() - age.Milliseconds(),
 		Candidates: []*state.Candidate{candidate},
 	})
+}
+
+// absorbConvertedTrips ends the results of convertPossibleTrip that the retained passage of incident accounts for.
+func (o *Observer) absorbConvertedTrips(incident *statepb.LateralIncident) {
+	for _, candidate := range incident.Candidates {
+		for _, other := range o.Draft.ListIncidentsOfSwitch(grid.SwitchIndex(candidate.Switch)) {
+			only := other.Candidates[0]
+			if len(other.Candidates) == 1 && len(incident.Candidates) > 1 && only.State == state.CandidateUninspected &&
+				!other.Explained && other.WallMs >= incident.WallMs && slices.Equal(only.Segments, candidate.Segments) {
+				incident.BeforeMs = max(incident.BeforeMs, other.BeforeMs)
+				o.Draft.Remove(other.Id)
+			}
+		}
+	}
 }
