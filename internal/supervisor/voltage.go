@@ -35,15 +35,15 @@ func (s *Supervisor) isProvedDead(now time.Duration, advisor *advice.Advisor, se
 	if !s.Committed.IsDead(segment) || advisor.MayGainSupply(segment) || !advisor.HasConfirmedTag(segment) {
 		return false
 	}
-	sensors, hasProof := advisor.ListSensors(segment), false
+	sensors := advisor.ListSensors(segment)
 	for _, sensor := range sensors {
-		if link := s.Links.Link(sensor.Switch); s.isProved(now, sensor.Switch) {
-			if link.Status.Live[sensor.Side] {
-				return false
-			}
-			hasProof = hasProof || link.SampledAfter-s.settings.SenseTime >= s.confirmedAt[segment]
+		if s.isProved(now, sensor.Switch) && s.Links.Link(sensor.Switch).Status.Live[sensor.Side] {
+			return false
 		}
 	}
+	hasProof := advisor.Supply.IsCoveredByReadings(segment, func(sw grid.SwitchIndex) bool {
+		return s.isProved(now, sw) && s.Links.Link(sw).SampledAfter-s.settings.SenseTime >= s.confirmedAt[segment]
+	})
 	for _, sensor := range sensors {
 		if !hasProof && s.Leader != nil && !s.isSilent(now, sensor.Switch) {
 			s.Leader.Contacts.RequestStatus(sensor.Switch, s.settings.SenseTime, false)

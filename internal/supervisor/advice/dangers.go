@@ -99,12 +99,18 @@ func (a *Advisor) ListUnobservedTagged() (dangers []Danger) {
 			dangers = append(dangers, Danger{segment, grid.None, text, action})
 			continue
 		}
-		if !a.IsObserved(segment, a.isReporting) && !a.MayBeLive(segment) && len(a.ListSensors(segment)) > 0 {
+		if a.hasLostReadings(segment) && !a.MayBeLive(segment) {
 			text := fmt.Sprintf("No controller reports the voltage of segment %s, which is under %s", a.model.SegmentID(segment), nameTags(a.current.ListSegmentTags(segment)))
 			dangers = append(dangers, Danger{segment, grid.None, text, Advise("Tell the crew to treat it as live until they have tested it. Restore the radio.")})
 		}
 	}
 	return dangers
+}
+
+// hasLostReadings reports that the controllers in contact would not sense every supply of segment, and all of them would.
+func (a *Advisor) hasLostReadings(segment grid.SegmentIndex) bool {
+	return !a.Supply.IsCoveredByReadings(segment, a.isReporting) &&
+		a.Supply.IsCoveredByReadings(segment, func(grid.SwitchIndex) bool { return true })
 }
 
 // adviseOpen returns the open of the first of switches that takes a command, or else the field action for the first with no tag.

@@ -38,7 +38,7 @@ func (a *Advisor) PredictTag(segment grid.SegmentIndex) Effects {
 			id, NameOrder(a.findSupplyingOrder(segment)), liveTagAdvice)
 	case a.MayGainSupply(segment):
 		return buildWarning("Segment %s may be LIVE: a close onto it is under way, which the tag cannot stop. %s", id, liveTagAdvice)
-	case !a.IsObserved(segment, a.isReporting):
+	case !a.Supply.IsCoveredByReadings(segment, a.isReporting):
 		return buildWarning(unknownSupplyFormat, id)
 	default:
 		return buildNote("No further close energizes segment %s. Send no crew until the tag is listed as confirmed, and the segment as dead.", id)

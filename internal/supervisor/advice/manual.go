@@ -8,6 +8,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/wording"
 )
 
@@ -101,7 +102,7 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 	id := a.model.Switches[sw].ID
 	switch {
 	case closing && a.current.MayHaveTripped(sw) && a.current.IsClosed(sw):
-		return buildNote("%s is recorded as inspected or replaced. Its segments stay suspect until their repair report, or until another fuse is found blown.", id)
+		return a.predictInspection(sw)
 	case a.current.IsClosed(sw) == closing:
 		return buildNote("%s is already recorded in that position.", id)
 	case !closing:
@@ -109,12 +110,7 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 	}
 	sides := a.model.Switches[sw].Segments
 	segments := a.findUnsuppliedSide(sw)
-	var names []string
-	for _, segment := range segments {
-		if a.forbidsSupply(segment) {
-			names = append(names, a.nameBarrier(segment))
-		}
-	}
+	names := a.nameBarriers(segments)
 	var effects Effects
 	switch {
 	case len(segments) == 0:
@@ -142,6 +138,39 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 		if a.isBehindCandidate(side) {
 			effects = append(effects, buildWarning("DANGER: %s may be dead and hold a fault, since a switch on its supply path may have tripped.", a.model.SegmentID(side))...)
 		}
+	}
+	if tags := a.current.ListSwitchTags(sw); len(tags) > 0 {
+		effects = append(effects, buildWarning("DANGER: %s carries do-not-operate %s.", id, nameTags(tags))...)
+	}
+	return effects
+}
+
+// nameBarriers names each fault, tag and hold in segments.
+func (a *Advisor) nameBarriers(segments []grid.SegmentIndex) (names []string) {
+	for _, segment := range segments {
+		if a.forbidsSupply(segment) {
+			names = append(names, a.nameBarrier(segment))
+		}
+		if a.holdsFault(segment) && a.current.IsSegmentTagged(segment) {
+			names = append(names, "tagged segment "+a.model.SegmentID(segment))
+		}
+	}
+	return names
+}
+
+// predictInspection returns the effects of the closed mark of a candidate. If it has blown, the mark stands for a close.
+func (a *Advisor) predictInspection(sw grid.SwitchIndex) Effects {
+	id := a.model.Switches[sw].ID
+	effects := buildNote("%s is recorded as inspected or replaced. "+
+		"Its segments stay suspect until their repair report, or until another fuse is found blown.", id)
+	var behind []grid.SegmentIndex
+	for _, incident := range a.current.ListIncidentsOfSwitch(sw) {
+		candidate := state.FindCandidate(incident, sw)
+		behind = append(behind, a.current.ListSegmentsBehind(a.walker, candidate, func(grid.SwitchIndex) bool { return true })...)
+	}
+	slices.Sort(behind)
+	if names := a.nameBarriers(slices.Compact(behind)); len(names) > 0 {
+		effects = append(effects, buildWarning("DANGER: a supply through %s reaches %s.", id, wording.JoinNames(names))...)
 	}
 	if tags := a.current.ListSwitchTags(sw); len(tags) > 0 {
 		effects = append(effects, buildWarning("DANGER: %s carries do-not-operate %s.", id, nameTags(tags))...)

@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +76,7 @@ func (f *fixture) expectTagSupply(expected string) {
 }
 
 func TestTagCallsNoSegmentDeadThatAnOrderMaySupply(t *testing.T) {
-	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse b1-b2:remote a3-b2:manual-tie | true | fault a2, wait - 5s")
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual b1-b2:remote a3-b2:manual-tie | true | fault a2, wait - 5s")
 	orderID := p.openOrder("open a2-a3", "close a3-b2")
 	p.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a3"})
 	p.expectTagSupply("unknown")
@@ -90,4 +91,36 @@ func TestTagCallsNoSegmentLiveBehindACandidate(t *testing.T) {
 		f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: bus})
 		f.expectTagSupply(expected)
 	}
+}
+
+func TestDeadReadingCrossesAFuseOnlyToAPartWithNoOtherSupply(t *testing.T) {
+	for name, c := range map[string]struct{ silentIDs, bus, expected string }{
+		"ordinary lateral":         {"a3-b2", "a4", "dead"},
+		"own reading":              {"", "a3", "dead"},
+		"silent tie":               {"a3-b2", "a3", "unknown"},
+		"between two fuses":        {"", "a5", "dead"},
+		"silent tie beyond a fuse": {"a6-b2", "a5", "unknown"},
+		"manual tie":               {"", "a7", "unknown"},
+		"silent trunk":             {"a1-a2", "a2", "unknown"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a2-a4:fuse a2-a5:fuse a5-a6:fuse a2-a7:fuse b1-b2:remote "+
+				"a3-b2:tie a6-b2:tie a7-b2:manual-tie | true | open a1-a2, wait - 5s")
+			p.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: c.bus})
+			for id := range strings.FieldsSeq(c.silentIDs) {
+				p.cutRadio(id)
+			}
+			p.advanceTime(10 * time.Second)
+			p.expectTagSupply(c.expected)
+		})
+	}
+}
+
+func TestClosedMarkOfABlownFuseWarnsOfItsFaultAndItsTag(t *testing.T) {
+	f := startFixture(t, addFusedLateral("a2", "x"))
+	f.playFault("x")
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "x"})
+	request := &fenmarkv1.MarkSwitchRequest{Switch: "s-x", Mark: fenmarkv1.MarkSwitchRequest_MARK_CLOSED}
+	f.expectEffects(request, `\(true\) DANGER: .* the fault in x and tagged segment x`)
 }
