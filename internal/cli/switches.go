@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 
@@ -50,6 +51,12 @@ func describeSwitch(state *fenmarkv1.SwitchState) string {
 	addNote(state.Stuck, "stuck")
 	addNote(state.DiskFailed, "disk failed")
 	addNote(state.IndicatorBad, "bad indicator")
+	addNote(state.Reclosing == fenmarkv1.Reclosing_RECLOSING_IN_SEQUENCE, "reclosing")
+	addNote(state.Reclosing == fenmarkv1.Reclosing_RECLOSING_LOCKED_OUT, "locked out")
+	addNote(state.ReclosingBlocked, "reclosing blocked")
+	addNote(len(state.UnblockedTagIds) > 0, "block not confirmed")
+	addNote(state.OnBattery, "on battery")
+	addNote(state.BatteryRemainingS != nil, fmt.Sprintf("%.0f s left", state.GetBatteryRemainingS()))
 	addNote(state.Held, "held")
 	addNote(state.Tagged, "tagged")
 	return strings.Join(notes, ", ")

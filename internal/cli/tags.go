@@ -42,7 +42,9 @@ func (c *listTagsCommand) Run(ctx context.Context, console *Console) error {
 			printRow(table, "warning: the latest writes are not yet acknowledged, so a tag that is not confirmed, or a release, could still be lost")
 		}
 		for _, tag := range response.Tags {
-			if tag.SupplyUnknown {
+			if tag.LiveLine {
+				printRow(table, fmt.Sprintf("tag %d is for live-line work on segment %s", tag.Id, tag.Segment))
+			} else if tag.SupplyUnknown {
 				printRow(table, fmt.Sprintf("warning: the voltage of segment %s under tag %d is unknown; treat it as live", tag.Segment, tag.Id))
 			} else if tag.Live {
 				printRow(table, fmt.Sprintf("warning: segment %s is LIVE under tag %d", tag.Segment, tag.Id))
@@ -56,10 +58,14 @@ type placeTagCommand struct {
 	Bus      string   `required:"" xor:"target" placeholder:"ID" help:"Do not energize this bus's segment."`
 	Switch   string   `required:"" xor:"target" placeholder:"ID" help:"Do not operate this switch."`
 	OpenFuse []string `placeholder:"ID" sep:"none" help:"Attest that this fuse above the bus is visibly open, so that the tag does not block the trunk; repeatable."`
+	LiveLine bool     `help:"With --bus: work on the live segment. Reclosing is blocked, and it stays supplied."`
 }
 
 func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 	request := &fenmarkv1.PlaceTagRequest{Options: c.buildOptions(), Bus: c.Bus, Switch: c.Switch, OpenFuses: c.OpenFuse}
+	if c.LiveLine {
+		request.Kind = fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE
+	}
 	if c.DryRun {
 		return c.runWrite(ctx, console, request)
 	}

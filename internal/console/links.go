@@ -36,6 +36,9 @@ type linkSurvey struct {
 	isFieldUnreachable bool
 	// mismatched holds the switches that disagree with the model on their line test.
 	mismatched []grid.SwitchIndex
+	// blocked holds the switches that report their reclosing blocked.
+	blocked      []grid.SwitchIndex
+	lowBatteries []battery
 }
 
 func newLinkSurvey(model *grid.Model) *linkSurvey {
@@ -89,6 +92,12 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	collector.RoundTripMs = int32(sample.RoundTrip.Milliseconds())
 	if sample.HasLineTestMismatch {
 		l.mismatched = append(l.mismatched, sw)
+	}
+	if sample.IsRecloseBlocked {
+		l.blocked = append(l.blocked, sw)
+	}
+	if sample.HasBatteryDeadline && sample.BatteryRemaining < batteryWarningTime {
+		l.lowBatteries = append(l.lowBatteries, battery{sw, sample.BatteryRemaining})
 	}
 	if advice.IsSilent(sample.UplinkAge, sample.DownlinkAge, sample.Heartbeat) {
 		collector.SilentCount++

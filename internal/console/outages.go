@@ -167,6 +167,8 @@ func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecen
 	switch cause := reason.Cause; {
 	case cause == advice.CauseApproval:
 		alarm.Priority, alarm.Kind = high, "approval"
+	case cause == advice.CauseReclosing:
+		alarm.Priority, alarm.Kind = low, "restoring"
 	case cause == advice.CauseTagged:
 		alarm.Priority, alarm.Kind = low, "tagged"
 	case s.current.Segment(row.segments[0]).Held:

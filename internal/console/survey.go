@@ -129,6 +129,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.addUnprovedAlarms()
 	s.addRadioAlarms()
 	s.addLineTestAlarms()
+	s.addBatteryAlarms()
 	s.addPlanAlarms()
 	s.addOffNormalAlarms()
 	s.addOverloadAlarms()
@@ -173,6 +174,7 @@ func (s surveyor) surveySwitches() {
 			s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.SilentCount++ })
 		}
 		s.addSwitchAlarms(sw)
+		s.addBlockAlarm(sw)
 		if silentFor == 0 && !record.Stuck && !record.DiskFailed && !record.Local && !record.IndicatorBad {
 			continue
 		}

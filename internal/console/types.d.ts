@@ -46,6 +46,7 @@ interface SegmentDetail {
 interface SwitchState {
   id: string; position: Position; lastKnownPosition: Position; normalPosition: Position; commandedPosition: Position;
   local: boolean; stuck: boolean; diskFailed: boolean; indicatorBad: boolean; tagged: boolean;
+  reclosing: string; reclosingBlocked: boolean; unblockedTagIds: string[]; onBattery: boolean; batteryRemainingS?: number;
 }
 interface SwitchDetail {
   state: SwitchState; kind: string; fromSegment: string; toSegment: string; remote: boolean; inDoubt: boolean; tripped: boolean; held: boolean;
@@ -54,7 +55,8 @@ interface SwitchDetail {
 interface FeederLoading { feeder: string; presentKva: number; reservedKva: number; limitKva: number }
 interface Plan { id: string; state: string; purpose: string; steps: Step[]; version: string; createdUnixMs: string; restores: { feeder: string; customers: number }[] }
 interface Step { switch: string; position: Position; state: string; underLoad: boolean; failure: string }
-interface Tag { id: string; bus: string; switch: string; holder: string; reason: string; placedUnixMs: string; confirmed: boolean; segment: string; feeder: string; live: boolean; supplyUnknown: boolean }
+interface Tag { id: string; bus: string; switch: string; holder: string; reason: string; placedUnixMs: string; confirmed: boolean; segment: string; feeder: string; live: boolean; supplyUnknown: boolean;
+  liveLine: boolean; openFuses: string[] }
 interface Health {
   cluster: ClusterView; version: string; controllerCount: number; silentCount: number; collectors: Collector[];
   problems: SwitchProblem[]; problemCount: number; historyGaps: HistoryGap[];

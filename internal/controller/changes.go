@@ -51,13 +51,14 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 		c.changes.settledAt = s.Event.Time + switchio.GetGroupWindow(s.senseTime) + time.Millisecond
 	}
 	switch {
-	case hasMoved:
+	case hasMoved, s.Reclose != previous.Reclose && !s.Event.Closed:
 		c.scheduleReport(now, urgencyMove)
 	case hasLost && (!s.Event.Closed || s.isDead() && c.isEvidenceNeeded()):
 		c.scheduleReport(now, urgencyEvidence)
 	case hasLost:
 		c.scheduleReport(now+c.drawDelay(deferral/4, deferral), urgencyRoutine)
-	case s.Local != previous.Local:
+	case s.Local != previous.Local, s.Reclose != previous.Reclose, s.RecloseBlocked != previous.RecloseBlocked,
+		s.OnBattery != previous.OnBattery && s.Event.Sequence == previous.Event.Sequence:
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:
 		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+deferral), urgencyRoutine)
@@ -146,7 +147,9 @@ func (c *Controller) endChangeReport() {
 // isStatusSent reports that the last report showed the present events, selector and result.
 func (c *Controller) isStatusSent() bool {
 	sent := &c.history.sent
-	return sent.Sequence == c.sensor.Event.Sequence && sent.Local == c.sensor.Local && sent.Epoch == c.durable.epoch && sent.Result == c.actuator.result
+	return sent.Sequence == c.sensor.Event.Sequence && sent.Local == c.sensor.Local &&
+		sent.Epoch == c.durable.epoch && sent.Result == c.actuator.result &&
+		sent.Equipment == fieldlink.SampleEquipment(&c.sensor.Reading)
 }
 
 // observeSentChanges notes a report to the leader that carries the changes. It replaces a deferred report of them.

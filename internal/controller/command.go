@@ -16,6 +16,8 @@ type actuator struct {
 	queued *switchio.Request
 	// active has gone to the switch and has no final outcome yet.
 	active *switchio.Request
+	// block is the unanswered write of the reclose block.
+	block *switchio.Request
 	// mayBeRefused is set when the mechanism moved for another reason while
 	// active was unanswered. The switch does not record a refusal as busy.
 	mayBeRefused bool
@@ -62,13 +64,15 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldlink.Command
 	}
 	c.counters.add(commandsAccepted)
 	c.logger.Debug("command accepted", "epoch", command.Epoch, "close", command.Close, "plan", command.Plan)
-	c.durable.epoch, c.durable.commandCabinet, c.durable.commandSequence = command.Epoch, c.sensor.Cabinet, c.sensor.Event.Sequence
+	if c.durable.epoch = command.Epoch; !command.WritesBlock {
+		c.durable.commandCabinet, c.durable.commandSequence = c.sensor.Cabinet, c.sensor.Event.Sequence
+	}
 	c.actuator.queued, c.actuator.result = nil, fieldlink.ResultRunning
 	c.actuator.isCancelDue = true // A higher epoch replaces a close that waits for supply.
 
-	// An open proceeds on a failed disk: it is the safe direction, and the boot
+	// An open or a block proceeds on a failed disk: it is the safe direction, and the boot
 	// ID fences every older command after a restart.
-	if isSaved := c.saveState(now); !isSaved && command.Close {
+	if isSaved := c.saveState(now); !isSaved && (command.Close || command.WritesBlock && !command.Blocks) {
 		c.endCommand(now, fieldlink.ResultDiskFailed)
 		return
 	}
@@ -83,6 +87,7 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldlink.Command
 	c.actuator.queued = &switchio.Request{
 		Close: command.Close, OnlyIfDead: command.OnlyIfDead, DeadClose: command.DeadClose, SupplySide: command.SupplySide, AwaitSupply: command.AwaitSupply,
 		Deadline: deadline, Cause: switchio.CauseCommand, Epoch: command.Epoch, Plan: command.Plan, Probe: command.Probe,
+		WritesBlock: command.WritesBlock, RecloseBlocked: command.Blocks,
 	}
 	if command.Cancel {
 		c.cancelCommand(now)
@@ -111,13 +116,16 @@ func (c *Controller) advanceCommand(now time.Duration) {
 		c.output.Requests = append(c.output.Requests, switchio.Request{ID: a.active.ID, Cancel: true})
 	}
 	a.isCancelDue = false
+	c.advanceBlock(now)
 	request := a.queued
 	if request == nil {
 		return
 	}
 	isIdle := a.active == nil && !s.Moving
+	// A switch that is open in a sequence still needs the open, which locks it out.
+	staysOpen := !s.Event.Closed && s.Reclose != switchio.RecloseInSequence
 	switch {
-	case isIdle && !request.Close && !s.Event.Closed:
+	case isIdle && !request.Close && staysOpen:
 		c.endCommand(now, fieldlink.ResultDone)
 	case now > request.Deadline && !a.isQueuedOpenUnderWay():
 		c.endCommand(now, fieldlink.ResultExpired)
@@ -146,9 +154,13 @@ func (c *Controller) recordResult(now time.Duration, result fieldlink.Result) {
 	c.logger.Debug("command finished", "epoch", c.durable.epoch, "result", result)
 }
 
-func (c *Controller) actuate(request *switchio.Request) {
+func (c *Controller) allocateRequestID() uint64 {
 	c.actuator.requestCount++
-	request.ID = uint64(c.boot)<<32 | uint64(c.actuator.requestCount)
+	return uint64(c.boot)<<32 | uint64(c.actuator.requestCount)
+}
+
+func (c *Controller) actuate(request *switchio.Request) {
+	request.ID = c.allocateRequestID()
 	c.actuator.active = request
 	c.output.Requests = append(c.output.Requests, *request)
 }
@@ -171,6 +183,7 @@ var resultByOutcome = map[switchio.Outcome]fieldlink.Result{
 
 // observeOutcome ends the active request if the latest reading answers it.
 func (c *Controller) observeOutcome(now time.Duration) {
+	c.observeBlockOutcome(now)
 	a, s := &c.actuator, &c.sensor
 	if a.active == nil {
 		return

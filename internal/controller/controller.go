@@ -102,7 +102,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		endpoint:     *endpoint,
 		sensor:       sensor{ownSenseTime: config.SenseTime.Round(time.Microsecond)},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
-		isolation:    isolation{deadline: Never},
+		isolation:    isolation{deadline: Never, sequenceEnd: Never},
 		pacing:       &defaultPacing,
 		logger:       config.Logger,
 	}
@@ -222,7 +222,8 @@ func (c *Controller) NextDeadline() time.Duration {
 	if c.isSilent || !c.sensor.isAttached {
 		return Never
 	}
-	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
+	return min(c.getUplinkDeadline(), c.isolation.deadline, c.isolation.sequenceEnd, c.getGrantCheckDeadline(),
+		c.actuator.getDeadline(), c.storage.saveAt)
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink.Downlink) {

@@ -36,7 +36,9 @@ const (
 type isolation struct {
 	// deadline is when the next peer report is due.
 	deadline time.Duration
-	sides    [2]segmentView
+	// sequenceEnd is when the wait for a lockout times out.
+	sequenceEnd time.Duration
+	sides       [2]segmentView
 	// isGrantUnchecked holds from a boot with a stored grant until a leader answers, or grantCheckTimeout.
 	isGrantUnchecked bool
 }
@@ -47,8 +49,8 @@ type segmentView struct {
 	mayIsolate bool
 	// liveReading is the first reading of this boot and grant that is not older
 	// than the segment's latest energization.
-	liveReading uint64
-	hasActed    bool
+	liveReading                   uint64
+	hasActed, hasAnnouncedLockout bool
 	// isZoneChanged means that a grant has named other peers since the present loss of voltage.
 	isZoneChanged bool
 	// own is this switch's evidence about the present outage.
@@ -72,7 +74,8 @@ type peer struct {
 type evidence struct {
 	indication
 	// lostBy is the latest local time at which the peer can have lost voltage.
-	lostBy time.Duration
+	lostBy      time.Duration
+	isLockedOut bool
 }
 
 // replacesForeignVersion reports that the grant of m may replace the higher version that the controller or its switch holds.
@@ -177,7 +180,10 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 		c.counters.add(peerReportsStale)
 	default:
 		deadFor := min(report.DeadFor, 2*authorityWindow)
-		p.evidence = &evidence{indication{report.PassageIn, int(report.PassageBalance)}, now - deadFor + fieldlink.GetMaxDrift(deadFor)}
+		p.evidence = &evidence{
+			indication{report.PassageIn, int(report.PassageBalance)}, now - deadFor + fieldlink.GetMaxDrift(deadFor),
+			report.IsLockedOut,
+		}
 		if !report.ReplyRequested {
 			p.schedule.copiesLeft = 0
 		}
@@ -254,11 +260,11 @@ func (c *Controller) isolateIfFaulted(now time.Duration) {
 	if now >= c.getGrantCheckDeadline() {
 		c.isolation.isGrantUnchecked = false
 	}
-	if !c.canOpenAlone() {
+	if c.relayLockout(now); !c.canOpenAlone() {
 		return
 	}
 	for side := range c.isolation.sides {
-		if c.hasAuthority(now, side) && c.isFaulted(side) {
+		if c.hasAuthority(now, side) && c.isFaulted(side) && !c.awaitsLockout(now, side) {
 			c.isolation.sides[side].hasActed = true
 			c.counters.add(grantOpens)
 			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)

@@ -57,7 +57,7 @@ func (c *Controller) needsReply(now time.Duration, side int, p *peer) bool {
 		return !p.isEchoing
 	}
 	if !c.hasAuthority(now, side) || c.hasEvidence(side, p) {
-		return false
+		return c.needsLockout(now, side, p)
 	}
 	sum, _ := c.sumEvidence(side)
 	return !sum.isIn || sum.balance > 0
@@ -108,6 +108,7 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	}
 	if own := c.isolation.sides[side].own; report.Dead {
 		report.DeadFor, report.PassageIn, report.PassageBalance = now-c.sensor.events[lossIndex].Time, own.isIn, int8(own.balance)
+		report.IsLockedOut = c.announcesLockout(side)
 	}
 	datagram, hasLink := c.endpoint.SealPeerReport(p.address, report)
 	if !hasLink {
@@ -121,6 +122,8 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	case s.copiesLeft > 0:
 		s.dueAt = now + c.pacing.CopyGap
 	case !report.ReplyRequested:
+	case c.needsLockout(now, side, p):
+		s.dueAt = now + lockoutRequestInterval
 	case report.Dead && report.DeadFor < eagerRequestWindow:
 		if s.dueAt = now + max(c.pacing.PeerRetry, report.DeadFor/8); s.sentCount > silentPeerRequestCount {
 			c.expediteRetry(now)

@@ -15,6 +15,8 @@ type PeerReport struct {
 	PassageIn bool
 	// PassageBalance counts the recent passages into the segment, less those out of it.
 	PassageBalance int8
+	// IsLockedOut tells, with PassageIn, that no reclose will supply the segment through that switch.
+	IsLockedOut bool
 	// ReplyRequested means that the sender lacks the receiver's evidence or, while live, its echo.
 	ReplyRequested bool
 	// EchoBoot and EchoReading are the newest that the sender holds from the receiver.
@@ -26,7 +28,7 @@ type PeerReport struct {
 // Append appends the encoded report to data.
 func (r *PeerReport) Append(data []byte) []byte {
 	return appendUvarints(appendUint32s(data, r.Boot, r.EchoBoot), r.Reading, r.EchoReading, uint64(r.Segment), ToMilliseconds(r.DeadFor),
-		packBits(r.Dead, r.PassageIn, r.ReplyRequested), uint64(uint8(r.PassageBalance)))
+		packBits(r.Dead, r.PassageIn, r.ReplyRequested, r.IsLockedOut), uint64(uint8(r.PassageBalance)))
 }
 
 // Decode replaces r with the report in payload.
@@ -34,7 +36,7 @@ func (r *PeerReport) Decode(payload []byte) error {
 	d := decoder{data: payload}
 	r.Boot, r.EchoBoot, r.Reading, r.EchoReading = d.readFixed(4), d.readFixed(4), d.readUvarint(), d.readUvarint()
 	r.Segment, r.DeadFor = uint32(d.readUvarint()), d.readDuration()
-	unpackBits(d.readUvarint(), &r.Dead, &r.PassageIn, &r.ReplyRequested)
+	unpackBits(d.readUvarint(), &r.Dead, &r.PassageIn, &r.ReplyRequested, &r.IsLockedOut)
 	r.PassageBalance = int8(d.readUvarint())
 	return d.finish()
 }

@@ -31,6 +31,7 @@ const (
 	flagGrantConflict                   // on the wire only: GroupGrant carries a nonzero GrantConflict
 	flagMayIsolate                      // on the wire only: GroupGrant carries a true MayIsolate
 	flagAttachTime                      // on the wire only: GroupGrant carries a nonzero AttachTime
+	flagEquipment                       // on the wire only: GroupState carries a nonzero Equipment
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -76,6 +77,7 @@ func (r *Report) Append(data []byte) []byte {
 	hasConflict := r.Flags.Has(GroupGrant) && r.GrantConflict != GrantConflict{}
 	hasAttachTime := r.Flags.Has(GroupGrant) && r.AttachTime != 0
 	flags := r.Flags | flagGrantConflict.If(hasConflict) | flagAttachTime.If(hasAttachTime) | flagMayIsolate.If(r.Flags.Has(GroupGrant) && r.MayIsolate)
+	flags |= flagEquipment.If(r.Flags.Has(GroupState) && r.Equipment != Equipment{})
 	data = appendUint32s(appendUvarints(data, uint64(flags)), uint32(timeMS), r.computeDigest())
 	if r.Flags.Has(GroupIdentity) {
 		data = appendUint32s(data, r.Cabinet, r.Boot, r.LossCounts[0], r.LossCounts[1])
@@ -107,6 +109,9 @@ func (r *Report) Append(data []byte) []byte {
 	}
 	if r.Flags.Has(GroupCommand) {
 		data = appendUvarints(data, r.Epoch<<resultBits|uint64(r.Result))
+	}
+	if flags.Has(flagEquipment) {
+		data = appendUvarints(data, r.Equipment.packFields())
 	}
 	if r.Flags.Has(GroupState) {
 		data = append(data, byte(r.packState()), byte(r.LossCounts[1]<<lossCountBits|r.LossCounts[0]&lossCountMask))
@@ -163,6 +168,11 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 	if r.Flags.Has(GroupCommand) {
 		packed := d.readUvarint()
 		r.Epoch, r.Result = packed>>resultBits, Result(d.checkLimit(packed%(1<<resultBits), uint64(ResultCount-1)))
+	}
+	if r.Flags.Has(flagEquipment) {
+		r.Flags, r.Equipment = r.Flags&^flagEquipment, d.readEquipment()
+	} else if r.Flags.Has(GroupState) {
+		r.Equipment = Equipment{}
 	}
 	if r.Flags.Has(GroupState) {
 		r.decodeState(&d)

@@ -56,6 +56,7 @@ type Status struct {
 	Moving      bool
 	Local       bool
 	HasLineTest bool
+	Equipment   Equipment
 
 	// Result belongs to Epoch, the highest that the controller has accepted.
 	Result       Result
@@ -99,7 +100,8 @@ func (s *Status) IsAfter(other *Status) bool {
 // FindChanges returns the field groups in which s differs from other.
 func (s *Status) FindChanges(other *Status) Flags {
 	return GroupWitness.If(s.WitnessIndex != other.WitnessIndex) |
-		GroupState.If(s.Sequence != other.Sequence || s.packState() != other.packState()) |
+		GroupState.If(s.Sequence != other.Sequence || s.packState() != other.packState() ||
+			s.Equipment != other.Equipment) |
 		GroupCommand.If(s.Epoch != other.Epoch || s.Result != other.Result) |
 		GroupCurrent.If(s.CurrentA != other.CurrentA) |
 		GroupIdentity.If(s.Cabinet != other.Cabinet || s.Boot != other.Boot || s.HasLineTest != other.HasLineTest) |
@@ -129,8 +131,12 @@ func (s *Status) computeDigest() uint32 {
 	for i, word := range words {
 		binary.LittleEndian.PutUint64(data[8*i:], word)
 	}
-	if s.GrantConflict == (GrantConflict{}) { // The digest then equals that of a build without this field.
-		return uint32(xxhash.Sum64(data[:len(data)-16]))
+	digest := uint32(0)
+	if s.Equipment != (Equipment{}) {
+		digest = uint32(xxhash.Sum64(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), s.Equipment.packFields())))
 	}
-	return uint32(xxhash.Sum64(data[:]))
+	if s.GrantConflict == (GrantConflict{}) { // The digest then equals that of a build without this field.
+		return digest ^ uint32(xxhash.Sum64(data[:len(data)-16]))
+	}
+	return digest ^ uint32(xxhash.Sum64(data[:]))
 }

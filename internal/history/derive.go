@@ -200,10 +200,11 @@ func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	}
 }
 
-// isStillTagged reports whether segment carries a tag that the entry does not release.
+// isStillTagged reports whether segment carries a do-not-energize tag that the entry does not release.
 func (d *derivation) isStillTagged(segment grid.SegmentIndex) bool {
 	return d.before.IsSegmentTagged(segment) && slices.ContainsFunc(d.before.Tags(), func(tag *statepb.Tag) bool {
-		return tag.Bus != grid.None && d.model.Buses[tag.Bus].Segment == segment && !slices.Contains(d.entry.RemovedIds, tag.Id)
+		return tag.Bus != grid.None && !tag.LiveLine && d.model.Buses[tag.Bus].Segment == segment &&
+			!slices.Contains(d.entry.RemovedIds, tag.Id)
 	})
 }
 

@@ -101,6 +101,9 @@ type LinkSample struct {
 	RoundTrip, Heartbeat time.Duration
 	// HasLineTestMismatch means that the switch and the model disagree on whether it has a line test.
 	HasLineTestMismatch bool
+	// IsRecloseBlocked and BatteryRemaining are from the newest status. The latter is valid with HasBatteryDeadline.
+	IsRecloseBlocked, HasBatteryDeadline bool
+	BatteryRemaining                     time.Duration
 }
 
 // SampleLinks fills samples for the switches from index first on.
@@ -109,6 +112,12 @@ func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples
 	for i := range samples {
 		sw := first + grid.SwitchIndex(i)
 		uplinkAge, downlinkAge := r.supervisor.GetLinkAges(now, sw)
-		samples[i] = LinkSample{uplinkAge, downlinkAge, now - max(links.Link(sw).ReceivedAt, r.bootedAt), links.RoundTrip(sw), r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw)}
+		link := links.Link(sw)
+		remaining, hasDeadline := link.GetBatteryRemaining(now)
+		samples[i] = LinkSample{
+			uplinkAge, downlinkAge, now - max(link.ReceivedAt, r.bootedAt), links.RoundTrip(sw),
+			r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw),
+			link.Status.Equipment.RecloseBlocked, hasDeadline, remaining,
+		}
 	}
 }

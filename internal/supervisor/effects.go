@@ -11,6 +11,9 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	switch r := request.(type) {
 	case *fenmarkv1.PlaceTagRequest:
 		if r.GetBus() != "" {
+			if r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE {
+				return w.advisor.PredictLiveLineTag(model.GetSegmentOfBus(r.GetBus()))
+			}
 			if len(r.GetOpenFuses()) > 0 {
 				return advice.PredictAttestation(r.GetOpenFuses())
 			}

@@ -42,6 +42,7 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 	if record.Pending != nil {
 		described.CommandedPosition = toPosition(record.Pending.Close)
 	}
+	s.describeEquipment(now, sw, described)
 	return described
 }
 
@@ -204,6 +205,9 @@ func DescribeTag(model *grid.Model, tag *statepb.Tag, isLive, isProvedDead func(
 		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), isLive(segment)
 		if !described.Live && !isProvedDead(segment) {
 			described.Live, described.SupplyUnknown = true, true
+		}
+		if described.LiveLine = tag.LiveLine; tag.LiveLine {
+			described.Live, described.SupplyUnknown = true, false
 		}
 		for _, fuse := range tag.OpenFuses {
 			described.OpenFuses = append(described.OpenFuses, model.Switches[fuse].ID)

@@ -128,10 +128,15 @@ func (w writer) listReturnedFeeders(r *fenmarkv1.ReportRepairRequest, segments [
 
 func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refusal) {
 	bus, sw := grid.BusIndex(grid.None), grid.SwitchIndex(grid.None)
+	isLiveLine := r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE
 	var refusal *fenmarkv1.Refusal
 	switch {
+	case !isLiveLine && r.GetKind() != fenmarkv1.PlaceTagRequest_KIND_UNSPECIFIED:
+		refusal = refuseInvalid("kind is %d, expected KIND_UNSPECIFIED or KIND_LIVE_LINE", r.GetKind())
 	case (r.GetBus() == "") == (r.GetSwitch() == ""):
 		refusal = refuseInvalid("set exactly one of bus and switch")
+	case isLiveLine && (r.GetBus() == "" || len(r.GetOpenFuses()) > 0):
+		refusal = refuseInvalid("kind live_line needs a bus, and takes no open_fuses")
 	case w.draft.TagCount() >= maxTags:
 		refusal = refuseInvalid("the limit of %d tags is reached", maxTags)
 	case w.receipt.Reason != "" && w.draft.CountTagReasonBytes()+len(w.receipt.Reason) > maxTagReasonBytes:
@@ -145,7 +150,9 @@ func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refus
 		return nil, refusal
 	}
 	fuses, refusal := w.findAttestedFuses(bus, r.GetOpenFuses())
-	return func() uint64 { return w.leader.PlaceTag(bus, sw, fuses, w.caller.Name, w.receipt.Reason) }, refusal
+	return func() uint64 {
+		return w.leader.PlaceTag(bus, sw, fuses, isLiveLine, w.caller.Name, w.receipt.Reason)
+	}, refusal
 }
 
 // findAttestedFuses returns the distinct fuses with ids. Each must lie between bus and a controller of its zone.

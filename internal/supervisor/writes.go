@@ -16,7 +16,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/unsupported"
 )
 
 // Limits on a write, which bound the log and the snapshot.
@@ -80,9 +79,6 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 	caller, request, options := write.Caller, write.Request, write.Request.GetOptions()
 	if refusal := cmp.Or(checkOptions(options), CheckSize(request), s.checkOccurredTime(request)); refusal != nil {
 		return nil, refusal
-	}
-	if err := unsupported.CheckRequest(request); err != nil {
-		return nil, refuseInvalid("%v", err)
 	}
 	receipt, err := newReceipt(caller, request)
 	if err != nil {

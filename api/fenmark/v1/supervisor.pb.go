@@ -27,7 +27,7 @@ type PlaceTagRequest_Kind int32
 const (
 	// A do-not-energize tag.
 	PlaceTagRequest_KIND_UNSPECIFIED PlaceTagRequest_Kind = 0
-	// A tag for work on a live line. It is refused, because the supervisor cannot block reclosing.
+	// A tag for work on a live line. After a trip, only an operator's own close energizes the segment.
 	PlaceTagRequest_KIND_LIVE_LINE PlaceTagRequest_Kind = 1
 )
 

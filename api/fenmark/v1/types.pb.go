@@ -1272,7 +1272,7 @@ type Tag struct {
 	SupplyUnknown bool `protobuf:"varint,11,opt,name=supply_unknown,json=supplyUnknown,proto3" json:"supply_unknown,omitempty"`
 	// As in PlaceTagRequest.
 	OpenFuses []string `protobuf:"bytes,30,rep,name=open_fuses,json=openFuses,proto3" json:"open_fuses,omitempty"`
-	// The tag is for work on a live line.
+	// The tag is for work on a live line, so `live` is always set.
 	LiveLine      bool `protobuf:"varint,31,opt,name=live_line,json=liveLine,proto3" json:"live_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -17,7 +17,10 @@ func TestLongerCommandLifetimeRestoresOverASlowLink(t *testing.T) {
 			storm.Events = storm.Events[:0:0]
 			for index, feeder := range model.Feeders[:4] {
 				bus := model.SegmentID(feeder.Segments[0])
-				storm.Events = append(storm.Events, scenario.Event{AtS: float64(5 + index), Type: scenario.Fault, Bus: bus})
+				storm.Events = append(
+					storm.Events,
+					scenario.Event{AtS: float64(5 + index), Type: scenario.Fault, Bus: bus},
+				)
 			}
 			storm.Radio.UplinkMS = scenario.Delay{Median: 2000, P99: 2500}
 			storm.Radio.Substations = map[string]scenario.RadioOverride{}

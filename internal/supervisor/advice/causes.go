@@ -40,6 +40,9 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 	if fuse := a.findBlownFuse(segment); fuse != grid.None {
 		return a.explainCandidate(fuse)
 	}
+	if reason := a.explainReclosing(segment); reason != nil {
+		return *reason
+	}
 	restoring := a.FindRestoringPlan(segment)
 	var reason Reason
 	switch {
@@ -66,6 +69,7 @@ const limitAdvice = "Repair the fault, or lower the forecast if the measured loa
 // leaderAdvice holds the next action for the causes that only the leader knows.
 var leaderAdvice = map[string]string{
 	CauseRestoring:         "Wait a few seconds.",
+	CauseReclosing:         "Wait for the reclose or the lockout.",
 	CauseLocating:          "Wait a few seconds, then check the radio.",
 	plan.CauseLimit:        limitAdvice,
 	plan.CauseInseparable:  "Repair the fault, or have the switches between it and the fault opened.",
@@ -150,8 +154,12 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case a.holdsFault(segment):
 		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.adviseOnFault(a.FindFault(segment))}
 	case a.current.IsSegmentTagged(segment):
-		tags := a.current.ListSegmentTags(segment)
-		return &Reason{Cause: CauseTagged, Detail: "it carries do-not-energize " + nameTags(tags), NextAction: adviseRelease(tags[0])}
+		tags, kind := a.current.ListSegmentTags(segment), "do-not-energize "
+		if a.current.HasOnlyLiveLineTags(segment) {
+			kind = "live-line "
+		}
+		detail := "it carries " + kind + nameTags(tags)
+		return &Reason{Cause: CauseTagged, Detail: detail, NextAction: adviseRelease(tags[0])}
 	case a.current.FindTagBehindFuse(segment) != nil:
 		tag := a.current.FindTagBehindFuse(segment)
 		action := adviseRelease(tag)

@@ -74,7 +74,7 @@ func (a *Advisor) describeLiveness(segment grid.SegmentIndex) string {
 func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 	for _, segment := range a.current.ListTaggedSegments() {
 		tags := a.current.ListSegmentTags(segment)
-		if !a.MayBeLive(segment) {
+		if !a.MayBeLive(segment) || a.current.HasOnlyLiveLineTags(segment) {
 			continue
 		}
 		action := Advise("Find the switch that supplies it, and open it.")
@@ -92,6 +92,9 @@ func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 // or to which an open order may have given supply.
 func (a *Advisor) ListUnobservedTagged() (dangers []Danger) {
 	for _, segment := range a.current.ListTaggedSegments() {
+		if a.current.HasOnlyLiveLineTags(segment) {
+			continue
+		}
 		if order := a.findSupplyingOrder(segment); order != nil && !a.MayBeLive(segment) {
 			text := fmt.Sprintf("Segment %s is under %s, and %s may give it supply",
 				a.model.SegmentID(segment), nameTags(a.current.ListSegmentTags(segment)), NameOrder(order))

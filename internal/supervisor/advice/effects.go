@@ -55,6 +55,9 @@ func DescribeProtection(tag *fenmarkv1.Tag) Effects {
 	switch {
 	case tag.Switch != "":
 		return buildNote("No command moves switch %s. Protection may still trip it.", tag.Switch)
+	case tag.LiveLine:
+		return buildWarning("Treat segment %s as LIVE. After a trip, no reclose or automatic close energizes it.",
+			tag.Segment)
 	case tag.SupplyUnknown:
 		return buildWarning(unknownSupplyFormat, tag.Segment)
 	case tag.Live:

@@ -73,7 +73,7 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 		return a.explainCandidate(fuse).NextAction
 	}
 	for _, segment := range fault {
-		if !a.current.IsSegmentTagged(segment) {
+		if a.current.HasOnlyLiveLineTags(segment) {
 			return a.adviseOnSegment(fenmarkv1.NextAction_KIND_PLACE_TAG, segment, "Tag %s, then send a crew.")
 		}
 		if !a.HasConfirmedTag(segment) {

@@ -29,7 +29,9 @@ func NameTag(tag *statepb.Tag) string {
 
 // HasConfirmedTag reports whether a do-not-energize tag on segment is confirmed.
 func (a *Advisor) HasConfirmedTag(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(a.current.ListSegmentTags(segment), (*statepb.Tag).GetConfirmed)
+	return slices.ContainsFunc(a.current.ListSegmentTags(segment), func(tag *statepb.Tag) bool {
+		return tag.Confirmed && !tag.LiveLine
+	})
 }
 
 // NameTaggedElement returns "segment ID" or "switch ID".
@@ -59,4 +61,10 @@ func adviseRelease(tag *statepb.Tag) *fenmarkv1.NextAction {
 func PredictAttestation(ids []string) Effects {
 	return buildWarning("Records %s as open on your word. Automation may energize the zone on the supply side, so test for dead before work.",
 		wording.JoinNames(ids))
+}
+
+// PredictLiveLineTag returns the effects of a live-line tag on segment.
+func (a *Advisor) PredictLiveLineTag(segment grid.SegmentIndex) Effects {
+	return buildWarning("Segment %s stays LIVE. Wait until the tag is confirmed, with reclosing blocked.",
+		a.model.SegmentID(segment))
 }

@@ -31,7 +31,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	}
 	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getHeartbeatGap(sw)
 	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil || record.Unverified || record.Inferred != nil ||
-		m.Draft.MayHaveTripped(sw) {
+		m.Draft.MayHaveTripped(sw) || record.InSequence || record.RecloseBlock != nil {
 		m.addUpdate(sw)
 	}
 	c.wasRequested = c.isRequested
@@ -46,7 +46,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	if flags.Has(fieldlink.FlagProbeGap) {
 		m.updateBandwidth(sw)
 	}
-	if hasChanged && c.isRequested && !c.isSilent && record.Pending == nil && !c.needsWitness {
+	if hasChanged && c.isRequested && !c.isSilent && m.Draft.GetUnresolvedCommand(sw) == nil && !c.needsWitness {
 		c.firstAttemptAt = state.Never // The awaited report has come, whether or not the poll has.
 	}
 	m.checkAnswer(sw)

@@ -40,6 +40,8 @@ type Settings struct {
 	CollectorKbitS float64
 	// SenseTime is the longest sensing delay. OpenTime and CloseTime apply to a switch with no times of its own.
 	SenseTime, OpenTime, CloseTime time.Duration
+	// MaxSequenceTime bounds every reclosing sequence in which no reclose holds. It is 0 if no switch recloses.
+	MaxSequenceTime time.Duration
 }
 
 // Config connects a Manager to its leader.
@@ -176,11 +178,12 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	case link.IsHeard():
 		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
 		m.scheduleGrant(sw)
-		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
+		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence ||
+			m.Draft.GetUnresolvedCommand(sw) != nil {
 			m.addUpdate(sw)
 			m.markDue(sw)
 		}
-	case record.Pending != nil:
+	case m.Draft.GetUnresolvedCommand(sw) != nil:
 		m.markDue(sw)
 	}
 }

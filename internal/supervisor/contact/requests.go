@@ -56,7 +56,7 @@ func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
 // startPolling has sw polled after delay, and then until it answers. A repeated command serves as a poll.
 func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
 	c := &m.contacts[sw]
-	isIdle := !c.isPolling && m.Draft.Switch(sw).Pending == nil
+	isIdle := !c.isPolling && m.Draft.GetUnresolvedCommand(sw) == nil
 	if c.firstAttemptAt == state.Never && (isIdle || m.now+delay < c.nextAttemptAt && !c.isAccepted) {
 		c.nextAttemptAt = m.now + delay
 	} else if c.isPolling {
@@ -68,7 +68,7 @@ func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
 
 // getSendableCommand returns the pending command of sw if it has committed, or nil. It restarts the contact's schedule for a new one.
 func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
-	c, pending := &m.contacts[sw], m.Draft.Switch(sw).Pending
+	c, pending := &m.contacts[sw], m.Draft.GetUnresolvedCommand(sw)
 	if pending == nil || m.Committed.Version < pending.Epoch && !planted.IsActive(planted.ActBeforeCommit) {
 		c.isAccepted = false
 		return nil
@@ -105,6 +105,8 @@ func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
 	travelTime := m.Model.Switches[sw].GetOpenTime(m.Settings.OpenTime)
 	if pending.Close {
 		travelTime = m.Model.Switches[sw].GetCloseTime(m.Settings.CloseTime)
+	} else if pending.WritesBlock {
+		travelTime = 0
 	}
 	c.isAccepted, c.nextAttemptAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)+m.GetUplinkBacklog(sw)
 	m.markDue(sw)

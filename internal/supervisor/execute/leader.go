@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
 	"fenmark.example/fenmark/internal/supervisor/execute/feeders"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
@@ -45,6 +46,7 @@ type Leader struct {
 	restorer *restore.Restorer
 	reviewer *feeders.Reviewer
 	releaser *release.Releaser
+	blocker  *blocking.Blocker
 	securer  *securer
 
 	hasResumed bool
@@ -60,7 +62,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 	return &Leader{
 		Handler: request.New(t, observer, releaser), Term: config.Number, shared: t, proposedAt: now,
 		observer: observer, restorer: restore.New(t, observer, releaser), reviewer: feeders.New(t, releaser), releaser: releaser,
-		securer: newSecurer(t, now),
+		blocker: releaser.Blocker, securer: newSecurer(t, now),
 	}
 }
 
@@ -95,6 +97,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.hasResumed = true
 		l.observer.Resume()
 		l.releaser.Resume()
+		l.blocker.Resume()
 		l.reviewer.Resume()
 		l.WakeAllAreas()
 		for _, active := range l.Draft().ActivePlans() {
@@ -113,6 +116,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	for _, sw := range updates {
 		l.releaser.RetainReplacedRecord(sw)
 		l.observer.RecordStatus(sw)
+		l.blocker.RecordStatus(sw)
 		l.releaser.CompleteFailedPlan(sw)
 		l.reviewer.NoteCurrent(sw)
 		// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.
@@ -146,6 +150,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 	l.securer.secureEntries()
 	l.reissueReusedGrants()
 	l.ConfirmTags()
+	l.blocker.Step()
 	l.Contacts.Flush()
 	if !force && !l.securer.needsEntry() && !l.shared.Draft.HasChanges() && l.Now < l.getProposalDeadline() {
 		return nil
@@ -160,7 +165,8 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 // NextDeadline returns when Step is next due.
 func (l *Leader) NextDeadline() time.Duration {
 	return min(l.Contacts.NextDeadline(), l.observer.NextDeadline(), l.restorer.NextDeadline(), l.DueFeeders.GetDeadline(),
-		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.getProposalDeadline())
+		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.getProposalDeadline(),
+		l.blocker.NextDeadline())
 }
 
 // Explain returns why a dead segment is dead.

@@ -125,6 +125,7 @@ func (c *conversion) convertSwitches() {
 		if exists {
 			record = c.current.Switch(earlier).CloneVT()
 		}
+		c.convertReclosing(device, record)
 		switch wasRemote := exists && c.base.Switches[earlier].Remote; {
 		case device.Remote && wasRemote:
 			if record.Pending != nil {
@@ -313,6 +314,10 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 	if c.gainsSwitch(c.base.Buses[earlier.Bus].Segment, c.next.Buses[tag.Bus].Segment) {
 		tag.Version, tag.Confirmed = c.index, false
 		c.addNote("tag %d of %q must be confirmed again, since its segment gains a switch; keep its crew clear until then", tag.Id, tag.Holder)
+	} else if c.gainsReclosing(c.next.Buses[tag.Bus].Segment) {
+		tag.Version, tag.Confirmed = c.index, false
+		c.addNote("tag %d of %q must be confirmed again, since its feeder gains reclosing; "+
+			"keep its crew clear until then", tag.Id, tag.Holder)
 	}
 	for _, successor := range c.successors[c.base.Buses[earlier.Bus].Segment] {
 		if successor == c.next.Buses[tag.Bus].Segment {

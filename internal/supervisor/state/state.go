@@ -180,9 +180,9 @@ func (s *State) ListForecastSteps(logTime time.Duration) []*statepb.ForecastStep
 // IsClosed reports the last position read back.
 func (s *State) IsClosed(sw grid.SwitchIndex) bool { return s.switches[sw].Closed }
 
-// IsInDoubt reports whether a close may move, or may have moved, the switch unseen.
+// IsInDoubt reports whether a close or a reclose may move, or may have moved, the switch unseen.
 func (s *State) IsInDoubt(sw grid.SwitchIndex) bool {
-	return s.switches[sw].Pending.GetClose() || s.switches[sw].Unverified
+	return s.switches[sw].Pending.GetClose() || s.switches[sw].Unverified || s.MayReclose(sw)
 }
 
 // MayBeClosed reports whether the switch is closed or in doubt.
@@ -203,7 +203,7 @@ func (s *State) DeadSegments() []grid.SegmentIndex { return slices.Sorted(maps.K
 // CountDeadSegments returns the number of dead segments.
 func (s *State) CountDeadSegments() int { return len(s.deadSegments) }
 
-// IsSegmentTagged reports whether a do-not-energize tag covers segment.
+// IsSegmentTagged reports whether a do-not-energize or live-line tag covers segment.
 func (s *State) IsSegmentTagged(segment grid.SegmentIndex) bool {
 	return len(s.segmentTags[segment]) > 0
 }

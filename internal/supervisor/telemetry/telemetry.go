@@ -89,6 +89,14 @@ func (l *Link) GetClockBound(now time.Duration) time.Duration {
 	return l.clockBound + Shorten(now-l.ReceivedAt)
 }
 
+// GetBatteryRemaining returns the time until the cabinet's battery is empty, if that drains and the cabinet knows it.
+func (l *Link) GetBatteryRemaining(now time.Duration) (remaining time.Duration, isKnown bool) {
+	if emptyAt := l.Status.Equipment.BatteryEmptyAt; emptyAt != 0 {
+		return max(0, emptyAt-l.GetClockBound(now)), true
+	}
+	return 0, false
+}
+
 // BuildReport returns the full report that gives another replica this status and its latest run of events.
 func (l *Link) BuildReport() fieldlink.Report {
 	count := 0

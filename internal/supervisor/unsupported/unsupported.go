@@ -1,12 +1,10 @@
-// Package unsupported lists the equipment that the file formats and the API can describe, and that the
+// Package unsupported lists the equipment that the file formats can describe, and that the
 // supervisor cannot operate safely. A deployment refuses it. The simulator accepts the network fields.
 package unsupported
 
 import (
-	"errors"
 	"slices"
 
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
 )
@@ -17,7 +15,7 @@ var switchFields = []struct {
 	isSet        func(*grid.Switch) bool
 }{
 	{
-		"reclose_s", "it would confirm a tag without blocking reclosing, and switch during a dead time",
+		"reclose_s", "it could misjudge the evidence of a sequence, and let reclosing repeat a close onto a fault",
 		func(s *grid.Switch) bool { return s.HasReclosing() },
 	},
 	{
@@ -36,15 +34,6 @@ var switchFields = []struct {
 		"battery_s", "it does not allow for the events that an empty battery loses",
 		func(s *grid.Switch) bool { return s.Remote && s.BatteryS != 0 },
 	},
-}
-
-// CheckRequest refuses an API request that asks for something unsupported.
-func CheckRequest(request any) error {
-	tag, isTag := request.(*fenmarkv1.PlaceTagRequest)
-	if isTag && tag.Kind != fenmarkv1.PlaceTagRequest_KIND_UNSPECIFIED {
-		return errors.New("kind live_line is not supported: the supervisor cannot block reclosing")
-	}
-	return nil
 }
 
 // CheckNetwork returns an *input.Error with each unsupported field of model, which is in the file of that name.

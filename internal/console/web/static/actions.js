@@ -4,11 +4,24 @@ import { formatEnum } from "./format.js";
 
 const crewLabel = "Crew and work (required)";
 
-/** @param {string} bus @returns {Action} */
-export function buildSegmentTag(bus) {
+/** @param {string} bus @param {string[]} fuses Those that the holder can attest. @returns {Action} */
+export function buildSegmentTag(bus, fuses = []) {
   return {
     label: "Place tag", title: `Tag ${bus}: do not energize`, method: "PlaceTag", request: { bus }, reasonLabel: crewLabel,
     consequence: "No close will energize the segment. The tag protects a crew only once it shows as confirmed, and the segment as dead.",
+    choices: fuses.map((id) => ({ label: `Fuse ${id}`, options: [
+      { label: "not attested", request: {} },
+      { label: "I attest that it is visibly open", request: { openFuses: [id] } },
+    ] })),
+  };
+}
+
+/** @param {string} bus @returns {Action} */
+export function buildLiveLineTag(bus) {
+  return {
+    label: "Live-line tag", title: `Tag ${bus}: live-line work`, method: "PlaceTag", reasonLabel: crewLabel,
+    request: { bus, kind: "KIND_LIVE_LINE" },
+    consequence: "Once the tag is confirmed, no reclose or automatic close energizes the segment after a trip.",
   };
 }
 

@@ -1,6 +1,6 @@
 // The details and the controls of the selected segment or switch, and of plans.
 
-import { buildDecision, buildHoldRelease, buildMark, buildMove, buildProbe, buildRepairReport, buildSegmentTag, buildSwitchTag } from "./actions.js";
+import { buildDecision, buildHoldRelease, buildLiveLineTag, buildMark, buildMove, buildProbe, buildRepairReport, buildSegmentTag, buildSwitchTag } from "./actions.js";
 import { getSegmentState, holdsFault, listSwitchNotes } from "./diagram.js";
 import { createNode as node } from "./dom.js";
 import { formatClock, formatCount, formatEnum, formatQuantity } from "./format.js";
@@ -22,15 +22,25 @@ function renderElement(title, chips, description, actions, context) {
     node("p", null, node("b", null, title), " ", chips, description), node("div.buttons", null, actions.map((action) => action && renderControl(context, action))));
 }
 
-/** @param {Context} context @param {SegmentDetail} segment @param {Tag[]} tags */
-function renderSegmentControls(context, segment, tags) {
+/** Lists the fuses between a segment and the controller above it. @param {string} id @param {SwitchDetail[]} switches */
+function listFusesAbove(id, switches) {
+  const path = new Set(switches.filter((device) => device.toSegment === id && !device.remote));
+  for (const { fromSegment } of path) {
+    for (const device of switches) if (device.toSegment === fromSegment && !device.remote) path.add(device);
+  }
+  return [...path].filter(({ kind }) => kind === "fuse").map(({ state }) => state.id);
+}
+
+/** @param {Context} context @param {SegmentDetail} segment @param {FeederDetail} feeder */
+function renderSegmentControls(context, segment, { tags, switches }) {
   const { id, dead, incident, faultSegments } = segment;
   return renderElement(`Segment ${id}`, renderSegmentChips(segment, tags), [
     `${formatQuantity(segment.customers, "customer")}, ${formatCount(segment.kw)} kW. `,
     dead ? `${segment.unknown ? "Its voltage is unknown. It lost supply at" : "Dead since"} ${formatClock(segment.deadSinceUnixMs)}${segment.detail && `: ${segment.detail}`}.`
       : segment.supplier && `${segment.unknown ? "No controller reports its voltage. Last supplied" : "Supplied"} by ${segment.supplier}.`,
   ], [
-    buildSegmentTag(id), dead && buildRepairReport([id], incident, false),
+    buildSegmentTag(id, listFusesAbove(id, switches)), !dead && buildLiveLineTag(id),
+    dead && buildRepairReport([id], incident, false),
     faultSegments.length > 1 ? { ...buildRepairReport(faultSegments, incident, true), label: `Repair all ${faultSegments.length} and return` } : dead && buildRepairReport([id], incident, true),
     holdsFault(segment) && buildProbe(id), segment.held && buildHoldRelease(id, id),
   ], context);
@@ -54,7 +64,7 @@ function renderSwitchControls(context, device, segments) {
 export function renderSelection(context, feeder) {
   const segment = feeder.segments.find(({ id }) => id === context.route.segment);
   const device = feeder.switches.find(({ state }) => state.id === context.route.switch);
-  if (segment) return renderSegmentControls(context, segment, feeder.tags);
+  if (segment) return renderSegmentControls(context, segment, feeder);
   if (device) return renderSwitchControls(context, device, feeder.segments);
   return node("div.selection.empty", null, "Select a segment or a switch for its controls.");
 }

@@ -31,9 +31,12 @@ export function getSegmentState(segment) {
 export function listSwitchNotes({ state, inDoubt, tripped, held, remote }) {
   const isKnown = state.position !== "POSITION_UNKNOWN";
   return /** @type {string[]} */ ([
+    state.unblockedTagIds?.length > 0 && "block not confirmed", state.reclosing === "RECLOSING_IN_SEQUENCE" && "reclosing",
     inDoubt && "in doubt", !isKnown && (remote ? "unknown" : `manual, ${formatEnum(state.lastKnownPosition)}`), state.stuck && "stuck", state.diskFailed && "disk failed", state.local && "local",
     state.commandedPosition === "POSITION_OPEN" && "opening", tripped && "tripped", held && "held",
     isKnown && !tripped && state.position !== state.normalPosition && formatEnum(state.position), state.indicatorBad && "bad indicator",
+    state.reclosing === "RECLOSING_LOCKED_OUT" && "locked out", state.reclosingBlocked && "reclosing blocked",
+    state.onBattery && (state.batteryRemainingS === undefined ? "on battery" : `battery ${Math.ceil(state.batteryRemainingS / 60)} min`),
   ].filter(Boolean));
 }
 

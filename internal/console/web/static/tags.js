@@ -8,9 +8,10 @@ import { renderChip, renderControl, renderPagedList, renderPanel, renderTable } 
 
 /** Returns the least safe state among tags: a chip's tone, its label, and the text in the diagram. @param {Tag[]} tags */
 export function getTagState(tags) {
-  if (tags.some((tag) => tag.live && !tag.supplyUnknown)) return { tone: "high", label: "tagged but LIVE", symbol: "TAG: LIVE" };
+  if (tags.some((tag) => tag.live && !tag.supplyUnknown && !tag.liveLine)) return { tone: "high", label: "tagged but LIVE", symbol: "TAG: LIVE" };
   if (tags.some((tag) => !tag.confirmed)) return { tone: "unconfirmed", label: "tag not confirmed", symbol: "TAG PENDING" };
   if (tags.some((tag) => tag.supplyUnknown)) return { tone: "high", label: "tagged, voltage unknown", symbol: "TAG: UNKNOWN" };
+  if (tags.length > 0 && tags.every((tag) => tag.liveLine)) return { tone: "tagged", label: "live-line work", symbol: "LIVE LINE" };
   return tags.length > 0 && { tone: "tagged", label: "tagged", symbol: "TAG" };
 }
 
@@ -31,7 +32,9 @@ function renderTagTable(context, tags) {
     node("a", { href: tag.feeder !== "" && formatRoute({ view: "feeder", feeder: tag.feeder, segment: tag.segment, switch: tag.switch }) },
       tag.switch ? `switch ${tag.switch}` : `segment ${tag.segment}`, tag.bus !== tag.segment && ` (bus ${tag.bus})`),
     tag.holder, node("span.text", null, tag.reason), node("time", null, formatInstant(tag.placedUnixMs)),
-    [tag.confirmed ? renderChip("tagged", "Confirmed") : renderChip("unconfirmed", "Not confirmed"), tag.live && renderChip("high", tag.supplyUnknown ? "Voltage unknown" : "LIVE")],
+    [tag.confirmed ? renderChip("tagged", "Confirmed") : renderChip("unconfirmed", "Not confirmed"),
+      tag.liveLine ? renderChip("notice", "Live line") : tag.live && renderChip("high", tag.supplyUnknown ? "Voltage unknown" : "LIVE"),
+      tag.openFuses?.map((id) => renderChip("notice", `${id} attested open`))],
     buildTagRelease(tag.id, tag.holder, context.session).map((action) => renderControl(context, action)),
   ]), "No tags.", tags.map((tag) => tag.id));
 }

@@ -40,7 +40,7 @@ func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 		command := &statepb.Command{Epoch: step.Epoch, Close: step.Close}
 		o.outcomes = append(o.outcomes, o.newOutcome(sw, command, fieldlink.ResultUnknown))
 	}
-	if result, isResolved := getResult(record.Pending, status); isResolved {
+	if result, isResolved := GetResult(record.Pending, status); isResolved {
 		o.resolveCommand(sw, result)
 	}
 	o.resolveUnansweredTests(sw, status)
@@ -64,9 +64,9 @@ func (o *Observer) replaceSighting(sw grid.SwitchIndex, status *fieldlink.Status
 	o.noteChange(sw)
 }
 
-// getResult reports whether status shows that command can no longer move the
+// GetResult reports whether status shows that command can no longer move the
 // switch, and with what result. A timeout on the leader's side never does.
-func getResult(command *statepb.Command, status *fieldlink.Status) (result fieldlink.Result, isResolved bool) {
+func GetResult(command *statepb.Command, status *fieldlink.Status) (result fieldlink.Result, isResolved bool) {
 	switch {
 	case command == nil || status.Moving:
 		return fieldlink.ResultUnknown, false
@@ -106,7 +106,9 @@ func (o *Observer) newOutcome(sw grid.SwitchIndex, command *statepb.Command, res
 	}) {
 		result = fieldlink.ResultLineTestFailed
 	}
-	isReached := result == fieldlink.ResultDone || result != fieldlink.ResultLineTestFailed && o.hasReached(sw, command)
+	mayReclose := !command.Close && o.Draft.Switch(sw).InSequence // Only the command itself ends the sequence.
+	isReached := result == fieldlink.ResultDone ||
+		result != fieldlink.ResultLineTestFailed && !mayReclose && o.hasReached(sw, command)
 	return Outcome{Switch: sw, Command: command, Result: result, IsReached: isReached}
 }
 
@@ -122,6 +124,10 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 	}
 	o.Logger.Debug("command resolved", "switch", o.Model.Switches[sw].ID, "epoch", command.Epoch, "result", result.String())
 	o.outcomes = append(o.outcomes, outcome)
+	if record := o.Draft.Switch(sw); command.ByOperator && !command.Close && result == fieldlink.ResultDone &&
+		o.Model.Switches[sw].HasReclosing() && record.Tripped && !record.Held {
+		o.setPosition(sw, false, switchio.CauseCommand) // The open has locked it out in a dead time, with no move.
+	}
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Pending, record.Stuck = nil, result == fieldlink.ResultNoMotion || record.Stuck && result != fieldlink.ResultDone
 		// An open proceeds on a failed disk, so only a close that began proves a write.

@@ -141,7 +141,8 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 		}
 		record.HeldUnderLoad = record.HeldByOperator && (record.HeldUnderLoad || isOpenRequested && !o.IsDeadSwitch(sw))
 		record.Held = record.HeldByOperator || !isClosed && cause == switchio.CauseManual
-		isAutomatic := cause == switchio.CauseProtection || cause == switchio.CauseGrant || cause != switchio.CauseManual && pending != nil && !pending.ByOperator
+		isAutomatic := cause == switchio.CauseProtection || cause == switchio.CauseGrant ||
+			cause == switchio.CauseReclose || cause != switchio.CauseManual && pending != nil && !pending.ByOperator
 		record.MovedByAutomation, record.Returning = isAutomatic && !record.Held, false
 		if !record.MovedByAutomation {
 			record.SuppliedFeeder = ""
@@ -158,10 +159,12 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 		o.droppedSegments = append(o.droppedSegments, active.Segments...)
 	}
 	o.MovedSwitches = append(o.MovedSwitches, sw)
+	o.DueBlockPaths.Schedule(sw, o.Now)
 }
 
 // noteFreedCapacity follows the proof that sw is open.
 func (o *Observer) noteFreedCapacity(sw grid.SwitchIndex) {
+	o.DueBlockPaths.Schedule(sw, o.Now)
 	for _, segment := range o.Model.Switches[sw].Segments {
 		if !o.Draft.IsDead(segment) {
 			if source := o.FindSource(segment); source != grid.None {

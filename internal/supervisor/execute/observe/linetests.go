@@ -57,6 +57,10 @@ func (o *Observer) removeTest(test *statepb.FailedTest) {
 // recordFailedTest logs the line test that failed in event, with the segments for which its close was admitted.
 func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) {
 	test, command := o.findTest(sw, event.Epoch).CloneVT(), o.Draft.Switch(sw).Pending
+	isReclose := event.Epoch == 0
+	if isReclose {
+		test = nil // Each shot is a test of its own.
+	}
 	if test == nil && (command == nil || command.Epoch != event.Epoch) {
 		// The test was that of a reclose, or the entry that released the close is lost.
 		// So any segment around that is dead, or was recently, may have been tested.
@@ -64,8 +68,12 @@ func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) 
 		if event.Live[grid.To] {
 			target = o.Model.Switches[sw].Segments[grid.From]
 		}
-		e := o.NewEstimate()
-		around := o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool {
+		e, wasClosed := o.NewEstimate(), func(event switchio.Event) bool { return event.Closed }
+		around := o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+			if isReclose { // The outage of a segment that it reached may be reported later.
+				return other != sw &&
+					(o.Draft.MayBeClosed(other) || slices.ContainsFunc(o.Draft.Observation(other).Events, wasClosed))
+			}
 			return o.Draft.IsDead(far) || o.Model.Segments[far].Source == grid.None && len(e.ListOutages(far, 0)) > 0
 		}, target).Segments
 		command = &statepb.Command{Epoch: event.Epoch, Energizes: state.ConvertIndexes[int32](around)}
@@ -97,7 +105,7 @@ func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
 // One stays if the event that would have confirmed it may be lost. Its command has ended, so any later repair report counts.
 func (o *Observer) resolveUnansweredTests(sw grid.SwitchIndex, status *fieldlink.Status) {
 	for _, test := range o.listTestsBy(sw) {
-		switch _, isResolved := getResult(test.Command, status); {
+		switch _, isResolved := GetResult(test.Command, status); {
 		case !isResolved || !test.Assumed:
 		case !o.mayLackTestEvent(sw, test.Command):
 			o.removeTest(test)

@@ -60,6 +60,8 @@ type Observer struct {
 	// loggedOutages holds the last outages that this term has logged for each segment.
 	loggedOutages map[grid.SegmentIndex][]outageStart
 	wall          wallTracker
+	// sourceLosses holds the log time of the latest loss of each source.
+	sourceLosses map[grid.SourceIndex]time.Duration
 }
 
 // New returns the Observer of a term.
@@ -67,8 +69,8 @@ func New(t *term.Term) *Observer {
 	return &Observer{
 		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
-		loggedOutages: map[grid.SegmentIndex][]outageStart{},
-		lastOutages:   map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
+		loggedOutages: map[grid.SegmentIndex][]outageStart{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
+		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
 }
 
@@ -76,6 +78,8 @@ func New(t *term.Term) *Observer {
 func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 	if link := o.Links.Link(sw); link.IsHeard() {
 		o.recordEvents(sw, link)
+		o.recordSequence(sw, &link.Status)
+		o.recordSourceLoss(sw)
 		if o.IsLogged(sw) {
 			o.recordState(sw, link)
 		}

@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -40,6 +41,9 @@ func (o *Observer) Resume() {
 // mayBeUnfinished is false for a switch at rest between live segments, whose status adds nothing to the log. It changes nothing.
 func (o *Observer) mayBeUnfinished(sw grid.SwitchIndex) bool {
 	record, link := o.Draft.Switch(sw), o.Links.Link(sw)
+	if record.InSequence || link.Status.Equipment.Reclose == switchio.RecloseInSequence {
+		return true
+	}
 	if record.Pending != nil || record.Unverified || record.WitnessInDoubt || record.MayHaveTripped || o.Draft.MayHaveTripped(sw) || o.hasEarlierEvents(sw) ||
 		slices.ContainsFunc(o.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return o.Draft.IsDead(side) || len(o.Draft.FailedTestsOf(side)) > 0 }) {
 		return true

@@ -53,7 +53,7 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
 	}
 	isUrgent := o.Now < settledAt+inferenceWindow
 	if isSilent && o.Now >= settledAt {
-		if inference := o.NewEstimate().InferPosition(sw); inference.Position != estimate.Unknown {
+		if inference := inferPosition(o.Term, o.NewEstimate(), sw); inference.Position != estimate.Unknown {
 			o.recordSighting(sw, inference)
 		} else if isUrgent {
 			o.pollSensors(inference.Sensors)
@@ -123,6 +123,7 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 	sighting.LogTimeMs = term.RoundUpMS(o.StampLogTime())
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Inferred, record.Pending, record.Unverified, record.UnverifiedUntilMs = sighting, nil, false, 0
+		record.InSequence = record.InSequence && record.Closed
 	})
 	if !o.Draft.IsClosed(sw) {
 		o.noteFreedCapacity(sw)

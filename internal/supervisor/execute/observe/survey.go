@@ -11,8 +11,10 @@ import (
 
 // Survey is what an estimate shows about a dead area that the log does not hold yet.
 type Survey struct {
-	conditions []conditionChange
-	sightings  []sighting
+	// AwaitingLockout lists the segments for which FindAwaitedLockout finds a switch, in the order of the area.
+	AwaitingLockout []grid.SegmentIndex
+	conditions      []conditionChange
+	sightings       []sighting
 	// sensors may prove the position of a silent switch.
 	sensors    []grid.SwitchIndex
 	misaligned []grid.SwitchIndex
@@ -50,14 +52,16 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 			return
 		}
 		examined = append(examined, sw)
-		inference := e.InferPosition(sw)
+		inference := inferPosition(t, e, sw)
 		if survey.sensors = append(survey.sensors, inference.Sensors...); inference.Position != estimate.Unknown {
 			survey.sightings = append(survey.sightings, sighting{sw, inference})
 		}
 	}
 	survey.origins = listOriginChanges(t, e, area, nil)
 	for _, segment := range area {
-		if needsFaultFinding(t, e, segment) {
+		if t.FindAwaitedLockout(segment) != grid.None {
+			survey.AwaitingLockout = append(survey.AwaitingLockout, segment) // Its fault may be temporary.
+		} else if needsFaultFinding(t, e, segment) {
 			survey.unrefuted = append(survey.unrefuted, segment)
 		} else if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
 			survey.conditions = append(survey.conditions, conditionChange{segment, condition})

@@ -99,6 +99,7 @@ func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
 var (
 	ErrTagged      = errors.New("it carries a do-not-energize tag")
 	ErrTaggedZone  = errors.New("a do-not-energize tag lies behind its fuse, which the holder has not attested as open")
+	ErrLiveLine    = errors.New("it carries a live-line tag, so only an operator's own close may energize it")
 	ErrUnheard     = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
 	ErrHeld        = errors.New("a person opened its switch or rejected its plan")
 	ErrSilentHeld  = errors.New("only a held switch divides it from a held or tagged segment, and its controller is silent, so a person may have closed it")
@@ -109,8 +110,10 @@ var (
 // FindObstacle returns what, apart from the indications, forbids energizing segment, or nil.
 func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) error {
 	switch record := t.Draft.Segment(segment); {
-	case t.Draft.IsSegmentTagged(segment):
+	case !t.Draft.HasOnlyLiveLineTags(segment):
 		return ErrTagged
+	case t.Draft.IsSegmentTagged(segment) && authority != ByOperator:
+		return ErrLiveLine
 	case t.Draft.FindTagBehindFuse(segment) != nil:
 		return ErrTaggedZone
 	case record.Unpatrolled && authority != Probe:

@@ -38,6 +38,9 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 		r.Contacts.RequestStatus(sw, 0, true)
 		return errAwaitingStatus
 	}
+	if r.Draft.Switch(sw).RecloseBlock.GetPending() != nil {
+		return errAwaitingStatus
+	}
 	travelTime := device.GetCloseTime(r.Settings.CloseTime)
 	if !step.Close {
 		travelTime = device.GetOpenTime(travelTime)
@@ -149,6 +152,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	}
 	if step.Approved && !arePickupsApproved(active, state.ConvertIndexes[int32](energized)) {
 		return errNotApproved
+	}
+	if !r.Blocker.RequireBlocksForClose(sw, energized) {
+		return errAwaitingStatus
 	}
 	command.Energizes, command.SupplySide = state.ConvertIndexes[int32](energized), int32(device.SideOf(energized[0]).Opposite())
 	for _, segment := range energized {

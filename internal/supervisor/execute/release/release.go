@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -15,6 +16,8 @@ import (
 // Releaser carries out the plans.
 type Releaser struct {
 	*term.Term
+	// Blocker releases the commands that block reclosing.
+	Blocker      *blocking.Blocker
 	blockedSince map[uint64]time.Duration // by plan
 	stepFailures map[grid.SwitchIndex]stepFailure
 	// requestDeadlines holds, for each operator's plan that this leader accepted, the last time at which its command may be released.
@@ -41,7 +44,8 @@ type stepFailure struct {
 // New returns the Releaser of a term.
 func New(t *term.Term) *Releaser {
 	return &Releaser{
-		Term: t, blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
+		Term: t, Blocker: blocking.New(t),
+		blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
 		stepFailures: map[grid.SwitchIndex]stepFailure{}, replacedRecords: map[grid.SwitchIndex]*replacedRecord{},
 		failedPlans: map[grid.SwitchIndex][]*statepb.Plan{}, failureCommitTimes: map[uint64]time.Duration{},
 	}

@@ -47,6 +47,9 @@ func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationInd
 
 // SetClosingStopped stops or resumes automatic closing. Isolation continues either way.
 func (h *Handler) SetClosingStopped(stopped bool, reason string) {
+	if !stopped {
+		h.observer.AcknowledgeGridLoss()
+	}
 	if h.Draft.Policy().EntriesLost && !stopped {
 		h.ReissueAllGrants() // Those issued since the loss allow no isolation.
 	}

@@ -23,7 +23,7 @@ func (h *Handler) checkManualMove(sw grid.SwitchIndex, closing bool, authority r
 	if active, _ := h.Draft.FindStep(sw); active != nil {
 		return fmt.Errorf("plan %d moves this switch; abort or reject it first", active.Id)
 	}
-	if h.Draft.IsClosed(sw) == closing {
+	if h.Draft.IsClosed(sw) == closing && !h.Draft.MayReclose(sw) {
 		return errors.New("the switch is already in that position")
 	}
 	if !closing {

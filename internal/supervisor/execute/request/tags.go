@@ -16,10 +16,12 @@ const orphanDetectionTime = 8 * time.Second
 
 // PlaceTag logs a tag on a bus or on a switch; the other is grid.None. The tag
 // blocks admission from now on, and is confirmed once it is safe to rely on. Its holder attests openFuses.
-func (h *Handler) PlaceTag(bus grid.BusIndex, sw grid.SwitchIndex, openFuses []grid.SwitchIndex, holder, reason string) uint64 {
+func (h *Handler) PlaceTag(
+	bus grid.BusIndex, sw grid.SwitchIndex, openFuses []grid.SwitchIndex, isLiveLine bool, holder, reason string,
+) uint64 {
 	tag := &statepb.Tag{
 		Id: h.Draft.AllocateID(), Bus: int32(bus), Switch: int32(sw), Holder: holder, Reason: reason,
-		PlacedWallMs: h.Draft.WallMS(), Version: h.Draft.Version,
+		PlacedWallMs: h.Draft.WallMS(), Version: h.Draft.Version, LiveLine: isLiveLine,
 	}
 	for _, fuse := range openFuses {
 		h.observer.MarkPosition(fuse, false)
@@ -34,6 +36,7 @@ func (h *Handler) PlaceTag(bus grid.BusIndex, sw grid.SwitchIndex, openFuses []g
 // ReleaseTag removes a tag.
 func (h *Handler) ReleaseTag(tag *statepb.Tag) {
 	h.Draft.Remove(tag.Id)
+	h.releaser.Blocker.ReleaseBlocks(tag.Id)
 	h.noteTagChange(tag)
 }
 
@@ -80,7 +83,8 @@ func (h *Handler) confirmTag(id uint64) {
 	if tag == nil || tag.Confirmed {
 		return
 	}
-	if h.Progress.SecuredIndex < tag.Version || !h.isTagEffective(tag) {
+	isBlocked := h.releaser.Blocker.RequireBlocks(tag, grid.None)
+	if !isBlocked || h.Progress.SecuredIndex < tag.Version || !h.isTagEffective(tag) {
 		h.tagTimers.Schedule(id, h.Now+term.StepInterval)
 		return
 	}
@@ -111,6 +115,9 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 		return h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed([]grid.SwitchIndex{sw}, tag.Version)
 	}
 	segment := h.Model.Buses[tag.Bus].Segment
+	if !tag.LiveLine && h.IsJoinedToLostSource(segment) {
+		return false
+	}
 	return !h.mayBeEnergizedUnseen(tag, segment) && !h.MayCloseThrough(segment) &&
 		(h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
 }

@@ -28,9 +28,18 @@ type decision struct {
 func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
 	d := &decision{planView: r.newPlanView(area)}
 	if d.survey = observe.SurveyArea(d.Term, d.estimate, area); !d.survey.ChangesInputs() {
+		d.deferToReclosing()
 		d.chooseSteps()
 	}
 	return d
+}
+
+// deferToReclosing keeps the segments that await a lockout out of the plan.
+func (d *decision) deferToReclosing() {
+	for _, segment := range d.survey.AwaitingLockout {
+		s := d.getSegment(segment)
+		s.awaitsLockout, s.isExcluded, s.awaitsEvidence = true, true, false
+	}
 }
 
 func (d *decision) chooseSteps() {

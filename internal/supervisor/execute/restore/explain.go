@@ -32,11 +32,13 @@ const (
 	causeManualInDoubt  = "position_unknown"
 	causeRefused        = "close_refused"
 	causeRestoring      = "restoring"
+	causeReclosing      = "reclosing"
 	causeApproval       = "awaiting_approval"
 )
 
 var obstacleCauses = map[error]string{release.ErrTagged: causeTagged, release.ErrTaggedZone: causeTagged,
-	release.ErrUnheard: causeUnheard, release.ErrHeld: causeHeld, release.ErrUnexplained: causeUnproved}
+	release.ErrLiveLine: causeTagged,
+	release.ErrUnheard:  causeUnheard, release.ErrHeld: causeHeld, release.ErrUnexplained: causeUnproved}
 
 var causeDetails = map[string]string{
 	causeTagged:           release.ErrTagged.Error(),
@@ -53,6 +55,7 @@ var causeDetails = map[string]string{
 	causeUnreportedTest:   "a close went unanswered and energized nothing, so its line test may have failed",
 	causeInDoubt:          "a switch on its boundary may be closed, and its controller is silent",
 	causeManualInDoubt:    "a switch on its supply path may be closed, and has no controller",
+	causeReclosing:        "protection may still reclose, so automation waits for the lockout",
 	causeRestoring:        "a plan is restoring it",
 	causeApproval:         "its plan waits for approval",
 }
@@ -124,7 +127,9 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 	})
 	held := findSwitch(func(sw grid.SwitchIndex) bool { return v.Draft.Switch(sw).Held })
 	silent := findSwitch(func(sw grid.SwitchIndex) bool { return v.Contacts.IsSilent(sw) && v.Draft.MayBeClosed(sw) })
-	switch {
+	switch recloser := v.FindAwaitedLockout(segment); {
+	case recloser != grid.None:
+		return causeReclosing, recloser
 	case s.verdict == estimate.InZone:
 		return causeZone, silent
 	case s.holdsFault || errors.Is(obstacle, release.ErrUnpatrolled):

@@ -13,7 +13,7 @@ import (
 func (v *planView) isolateFaults() {
 	var faults, doubtful []grid.SegmentIndex
 	for index, segment := range v.area {
-		if v.awaitsReturn(segment) {
+		if v.awaitsReturn(segment) || v.segments[index].awaitsLockout {
 			continue
 		}
 		if v.segments[index].holdsFault || v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) || v.bordersUnreportedOutage(segment) {

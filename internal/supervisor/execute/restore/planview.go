@@ -68,6 +68,8 @@ type segmentView struct {
 	holdsFault, needsLineTest, isExcluded bool
 	// awaitsEvidence means that it is excluded only until the reports of its closed region have arrived.
 	awaitsEvidence bool
+	// awaitsLockout means that a reclose may still come, so that none of its switches may move.
+	awaitsLockout bool
 	// bordersUntestedSwitch means that a switch with no line test could energize its dead section.
 	bordersUntestedSwitch bool
 }
@@ -272,6 +274,9 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 	segments := v.Model.Switches[sw].Segments
 	if v.Draft.SwitchMode(sw) == state.Advisory && (v.Draft.Segment(segments[grid.From]).Held || v.Draft.Segment(segments[grid.To]).Held) {
 		return false // An operator rejected the plan, its opens included.
+	}
+	if v.getSegment(segments[grid.From]).awaitsLockout || v.getSegment(segments[grid.To]).awaitsLockout {
+		return false
 	}
 	_, isDecided := v.positions[sw]
 	return !isDecided && (!v.keepsCuts || v.Draft.IsReserved(sw)) && !v.isFrozen(sw) && v.IsDeadSwitch(sw) && v.isAvailable(sw) && v.Draft.SwitchMode(sw) <= state.Advisory

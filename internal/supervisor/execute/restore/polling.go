@@ -25,6 +25,13 @@ func (d *decision) choosePolls() time.Duration {
 	}
 	wakeIfLater(d.returnDeadline)
 	wakeIfLater(d.backupAt)
+	for _, segment := range d.survey.AwaitingLockout {
+		// A switch that is logged in a sequence reports its end unasked. Any other's answer may wake no area.
+		if sw := d.FindAwaitedLockout(segment); sw != grid.None && !d.Draft.Switch(sw).InSequence {
+			d.addPoll(sw, 0, !d.Contacts.IsSilent(sw))
+			wakeIfLater(d.Now + d.Links.RoundTrip(sw))
+		}
+	}
 	polled := map[poll]bool{} // All the segments of a zone miss the same reports.
 	for index, segment := range d.area {
 		isUnsettled := d.isUnsettled(segment)

@@ -15,6 +15,8 @@ type Agenda struct {
 	DueAreas   Timers[grid.SegmentIndex]
 	DuePlans   Timers[uint64]
 	DueFeeders Timers[grid.FeederIndex]
+	// DueBlockPaths holds the switches whose change may have altered the supply path of a tag.
+	DueBlockPaths Timers[grid.SwitchIndex]
 	// AreAllFeedersDue asks for a review of the load of every feeder.
 	AreAllFeedersDue bool
 	// MovedSwitches lists the switches whose position has changed, so that their feeders need a review.

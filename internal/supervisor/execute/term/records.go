@@ -78,6 +78,8 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 			CanClose: true, CanOpen: true, CanCloseDead: r.MayLackLineTest(sw), HasLoggedClose: pending.GetClose(),
 			Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs())),
 		}
+	case r.Draft.MayReclose(sw):
+		return r.describeReclose(sw)
 	case pending == nil:
 		return nil
 	}

@@ -83,15 +83,19 @@ func (t *Term) AdoptSettings() {
 // combineSettings sets Settings from the configured and the logged ones, and returns the part that the radio contact needs.
 func (t *Term) combineSettings() contact.Settings {
 	t.Settings = t.configuredSettings.CombineWithLogged(t.Draft.Policy())
-	s, maxCloseTime := &t.Settings, time.Duration(0)
+	s, maxCloseTime, maxSequenceTime := &t.Settings, time.Duration(0), time.Duration(0)
 	for i := range t.Model.Switches {
 		if device := &t.Model.Switches[i]; device.Remote {
 			maxCloseTime = max(maxCloseTime, device.GetCloseTime(s.CloseTime))
+			maxSequenceTime = max(maxSequenceTime, s.GetSequenceTime(device))
 		}
 	}
 	t.closeDelay = s.getSettleDelay(s.GetMaxLifetimeExtension(), maxCloseTime)
 	for index, substation := range t.Model.Substations {
 		t.Links.ExtendMaxRoundTrip(grid.SubstationIndex(index), s.CommandLifetimes.getExtension(substation.ID))
 	}
-	return contact.Settings{CollectorKbitS: s.CollectorKbitS, SenseTime: s.SenseTime, OpenTime: s.GetOpenTime(), CloseTime: s.CloseTime}
+	return contact.Settings{
+		CollectorKbitS: s.CollectorKbitS, SenseTime: s.SenseTime, OpenTime: s.GetOpenTime(), CloseTime: s.CloseTime,
+		MaxSequenceTime: maxSequenceTime,
+	}
 }

@@ -1,0 +1,68 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// batteryWarningTime is how long before its battery is empty a cabinet raises an alarm.
+const batteryWarningTime = time.Hour
+
+// battery is that of a cabinet with no supply. remaining is 0 once it is empty.
+type battery struct {
+	sw        grid.SwitchIndex
+	remaining time.Duration
+}
+
+// addBatteryAlarms raises one alarm for each feeder with cabinets that are about to lose power, or have lost it.
+func (s surveyor) addBatteryAlarms() {
+	batteries := slices.SortedStableFunc(slices.Values(s.links.lowBatteries), func(a, b battery) int {
+		return cmp.Compare(a.remaining, b.remaining)
+	})
+	names := map[grid.FeederIndex][]string{}
+	for _, b := range batteries {
+		device, charge := &s.model.Switches[b.sw], "empty"
+		if b.remaining > 0 {
+			charge = fmt.Sprintf("%d min", (b.remaining+time.Minute-1)/time.Minute)
+		}
+		names[device.Feeder] = append(names[device.Feeder], fmt.Sprintf("%s (%s)", device.ID, charge))
+	}
+	for feeder, listed := range names {
+		s.addAlarm(feeder, &fenmarkv1.Alarm{
+			Id: fmt.Sprint("battery/", feeder), Priority: medium, Kind: "battery_low",
+			Text:       "Cabinets are losing power: " + wording.JoinNames(listed),
+			NextAction: advice.Advise("Do any switching there now. A switch with an empty battery moves only by hand."),
+		})
+	}
+}
+
+// addBlockAlarm raises an alarm if sw may reclose onto a confirmed tag, as after a close or an unblock by hand.
+func (s surveyor) addBlockAlarm(sw grid.SwitchIndex) {
+	device, block := &s.model.Switches[sw], s.current.Switch(sw).RecloseBlock
+	if block == nil || block.Confirmed || !s.current.MayBeClosed(sw) {
+		return
+	}
+	for _, id := range block.TagIds {
+		if tag := s.current.Tag(id); tag.GetConfirmed() && !slices.Contains(s.links.blocked, sw) {
+			s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
+				Id:       "reclosing/" + device.ID,
+				Priority: high,
+				Danger:   true,
+				Kind:     "reclosing_not_blocked",
+				Switch:   device.ID,
+				Text:     fmt.Sprintf("Switch %s may reclose onto %s", device.ID, advice.NameTag(tag)),
+				NextAction: advice.Advise(
+					"Warn the crew. Have reclosing blocked at the switch, or restore its remote control.",
+				),
+			})
+			return
+		}
+	}
+}

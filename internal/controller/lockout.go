@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// In a network that recloses, a grant acts only after the lockout. The switch that tripped announces that to the peers
+// of its dead side, and each switch on the path of the fault current relays it to its next segment. That needs
+// only fixed adjacency, so grants still survive reconfiguration. If a relay is silent, a timeout replaces the message.
+
+// lockoutRequestInterval spaces the requests to a peer that has yet to announce the lockout.
+const lockoutRequestInterval = 500 * time.Millisecond
+
+// getMaxSequenceTime returns 0 if the network does not reclose.
+func (c *Controller) getMaxSequenceTime() time.Duration {
+	return fieldlink.FromMilliseconds(uint64(c.durable.grant.GetMaxSequenceMs()))
+}
+
+// getSequenceEnd returns a time after which no reclose can end the side's present outage, or 0.
+func (c *Controller) getSequenceEnd(side int) time.Duration {
+	lossIndex := c.sensor.findLoss(side)
+	if lossIndex < 0 || c.getMaxSequenceTime() == 0 {
+		return 0
+	}
+	return c.sensor.events[lossIndex].Time + c.getMaxSequenceTime()
+}
+
+// announcesLockout reports that fault current entered the side's segment here, and that no reclose will supply it here.
+func (c *Controller) announcesLockout(side int) bool {
+	s := &c.sensor
+	return c.getMaxSequenceTime() != 0 && c.isolation.sides[side].own.isIn &&
+		(!s.Event.Closed && s.Reclose != switchio.RecloseInSequence || c.hasPeerAnnouncedLockout(1-side))
+}
+
+func (c *Controller) hasPeerAnnouncedLockout(side int) bool {
+	peers := c.isolation.sides[side].peers
+	for i := range peers {
+		if c.hasEvidence(side, &peers[i]) && peers[i].evidence.isLockedOut {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsLockout reports that a reclose may still end the side's present outage.
+func (c *Controller) awaitsLockout(now time.Duration, side int) bool {
+	return now < c.getSequenceEnd(side) && !c.announcesLockout(side) && !c.hasPeerAnnouncedLockout(side)
+}
+
+// needsLockout reports that this controller would isolate the side's segment, or relay, once p announces the lockout.
+func (c *Controller) needsLockout(now time.Duration, side int, p *peer) bool {
+	if !c.awaitsLockout(now, side) || !c.hasEvidence(side, p) || !p.evidence.isIn {
+		return false
+	}
+	sum, _ := c.sumEvidence(side)
+	return sum.balance > 0 || c.isolation.sides[1-side].own.isIn
+}
+
+// relayLockout has a lockout sent to the peers that lack it, and sets the timer for the end of the wait.
+func (c *Controller) relayLockout(now time.Duration) {
+	c.isolation.sequenceEnd = Never
+	if c.getMaxSequenceTime() == 0 {
+		return
+	}
+	for side := range c.isolation.sides {
+		view, isDue := &c.isolation.sides[side], c.announcesLockout(side)
+		if isDue && !view.hasAnnouncedLockout {
+			c.schedulePeerReports(now, side)
+		}
+		if view.hasAnnouncedLockout = isDue; c.awaitsLockout(now, side) {
+			c.isolation.sequenceEnd = min(c.isolation.sequenceEnd, c.getSequenceEnd(side))
+		}
+	}
+}

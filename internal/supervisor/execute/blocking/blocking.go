@@ -1,0 +1,153 @@
+// Package blocking blocks the reclosing of each switch that could energize a tag, and ends that block again.
+//
+// A tag relies only on a block that a command has confirmed since the tag first needed it. A status alone does not
+// suffice: an earlier unblock may still be on its way, and only a higher epoch fences that.
+// spec/reclose.pml checks this.
+package blocking
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Blocker keeps the blocks in line with the tags.
+type Blocker struct {
+	*term.Term
+	// switchesByTag indexes the records' tag ids.
+	switchesByTag map[uint64][]grid.SwitchIndex
+	dueSwitches   term.Timers[grid.SwitchIndex]
+	// refusals holds the switches that have refused their last command, until the next attempt.
+	refusals term.Timers[grid.SwitchIndex]
+}
+
+// New returns the Blocker of a term.
+func New(t *term.Term) *Blocker {
+	return &Blocker{Term: t, switchesByTag: map[uint64][]grid.SwitchIndex{}}
+}
+
+// Resume takes over the blocks of earlier terms, and of an earlier model.
+func (b *Blocker) Resume() {
+	if !b.HasReclosing() {
+		return
+	}
+	for sw := range grid.SwitchIndex(len(b.Model.Switches)) {
+		if block := b.Draft.Switch(sw).RecloseBlock; block != nil {
+			b.dueSwitches.Schedule(sw, b.Now)
+			for _, id := range block.TagIds {
+				if b.switchesByTag[id] = append(b.switchesByTag[id], sw); b.Draft.Tag(id) == nil {
+					b.ReleaseBlocks(id)
+				}
+			}
+		}
+	}
+	for _, tag := range b.Draft.Tags() {
+		b.RequireBlocks(tag, grid.None)
+	}
+}
+
+// listReclosers returns the switches whose reclosing could energize the zone of tag, if the switch closing, unless
+// it is grid.None, were closed too. isSupplied is false if no source can reach that zone.
+func (b *Blocker) listReclosers(
+	tag *statepb.Tag, closing grid.SwitchIndex,
+) (switches []grid.SwitchIndex, isSupplied bool) {
+	conducts := func(sw grid.SwitchIndex) bool { return sw == closing || b.Draft.MayReachTag(tag, sw) }
+	segment := b.Model.Buses[tag.Bus].Segment
+	component := b.Walker.WalkClosed(conducts, segment)
+	switches = b.Walker.FindSupplyPath(conducts, segment)
+	if component.HasLoop && component.IsSupplied() || len(component.Breakers) > 1 { // There are several paths.
+		for _, member := range component.Segments {
+			switches = append(switches, b.Model.Segments[member].Switches...)
+		}
+	}
+	switches = slices.DeleteFunc(switches, func(sw grid.SwitchIndex) bool {
+		return !b.Model.Switches[sw].HasReclosing() || !conducts(sw)
+	})
+	return switches, component.IsSupplied()
+}
+
+// RequireBlocks has reclosing blocked in each switch that could energize tag, and reports whether all of those blocks
+// are confirmed. The switch closing, unless it is grid.None, counts as closed.
+//
+// A block stays while the tag has no supply, so that a close by hand after a trip finds it in force.
+func (b *Blocker) RequireBlocks(tag *statepb.Tag, closing grid.SwitchIndex) (areConfirmed bool) {
+	if tag.Bus == grid.None || !b.HasReclosing() {
+		return true
+	}
+	needed, isSupplied := b.listReclosers(tag, closing)
+	for _, sw := range slices.Clone(b.switchesByTag[tag.Id]) {
+		if isSupplied && closing == grid.None && !slices.Contains(needed, sw) {
+			b.removeTag(sw, tag.Id)
+		}
+	}
+	areConfirmed = true
+	for _, sw := range needed {
+		if !slices.Contains(b.switchesByTag[tag.Id], sw) {
+			b.switchesByTag[tag.Id] = append(b.switchesByTag[tag.Id], sw)
+			b.updateBlock(sw, func(block *statepb.RecloseBlock) {
+				block.TagIds, block.Confirmed = append(block.TagIds, tag.Id), false
+			})
+		}
+		areConfirmed = areConfirmed && b.Draft.Switch(sw).RecloseBlock.Confirmed
+	}
+	return areConfirmed
+}
+
+// RequireBlocksForClose is RequireBlocks for the tags on energized, which a close of sw would supply.
+func (b *Blocker) RequireBlocksForClose(sw grid.SwitchIndex, energized []grid.SegmentIndex) (areConfirmed bool) {
+	areConfirmed = true
+	for _, segment := range energized {
+		for _, tag := range b.Draft.ListSegmentTags(segment) {
+			areConfirmed = b.RequireBlocks(tag, sw) && areConfirmed
+		}
+	}
+	return areConfirmed
+}
+
+// ReleaseBlocks follows the release of the tag with that id.
+func (b *Blocker) ReleaseBlocks(id uint64) {
+	for _, sw := range slices.Clone(b.switchesByTag[id]) {
+		b.removeTag(sw, id)
+	}
+	delete(b.switchesByTag, id)
+}
+
+func (b *Blocker) removeTag(sw grid.SwitchIndex, id uint64) {
+	b.switchesByTag[id] = slices.DeleteFunc(
+		b.switchesByTag[id],
+		func(other grid.SwitchIndex) bool { return other == sw },
+	)
+	b.updateBlock(sw, func(block *statepb.RecloseBlock) {
+		block.TagIds = slices.DeleteFunc(block.TagIds, func(other uint64) bool { return other == id })
+	})
+}
+
+// updateBlock changes a copy of the record of the block of sw, and has sw advanced.
+func (b *Blocker) updateBlock(sw grid.SwitchIndex, change func(*statepb.RecloseBlock)) {
+	block := &statepb.RecloseBlock{}
+	if logged := b.Draft.Switch(sw).RecloseBlock; logged != nil {
+		block = logged.CloneVT()
+	}
+	if change(block); len(block.TagIds) == 0 && !block.Owned && block.Pending == nil {
+		block = nil
+	}
+	b.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.RecloseBlock = block })
+	b.dueSwitches.Schedule(sw, b.Now)
+}
+
+// followPaths has the blocks of the tags around sw follow a change of its position.
+func (b *Blocker) followPaths(sw grid.SwitchIndex) {
+	if b.Draft.TagCount() == 0 || !b.HasReclosing() {
+		return
+	}
+	conducts := func(other grid.SwitchIndex) bool {
+		return !b.Model.Switches[other].Remote || b.Draft.MayBeClosed(other)
+	}
+	for _, segment := range b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments {
+		for _, tag := range b.Draft.ListSegmentTags(segment) {
+			b.RequireBlocks(tag, grid.None)
+		}
+	}
+}

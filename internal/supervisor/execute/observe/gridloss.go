@@ -1,0 +1,72 @@
+package observe
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// The transmission grid is lost if more than gridLossCount sources, and more than one in gridLossDivisor, are lost
+// within 60 s. gridLossWindow adds a margin for the delay of the reports that date those losses.
+const (
+	gridLossCount   = 10
+	gridLossDivisor = 10
+	gridLossWindow  = 61 * time.Second
+	gridLossReason  = "many sources were lost within a minute, so the transmission grid has failed"
+)
+
+// recordSourceLoss dates the latest loss of its source that the breaker sw has logged, and stops automatic closing
+// if that completes a loss of the transmission grid.
+func (o *Observer) recordSourceLoss(sw grid.SwitchIndex) {
+	feeder, link, events := o.Model.Switches[sw].Heads, o.Links.Link(sw), o.Draft.Observation(sw).Events
+	if feeder == grid.None || link.Status.Cabinet != o.Draft.Switch(sw).Cabinet {
+		return
+	}
+	index := len(events) - 1
+	for index > 0 && !switchio.IsLoss(events, index, int(o.GetSourceSide(sw))) {
+		index--
+	}
+	if index <= 0 {
+		return
+	}
+	source, lostAt := o.Model.Feeders[feeder].Source, o.Draft.LogTime(
+		o.Now,
+	)-(link.GetClockBound(o.Now)-events[index].Time)
+	resumedMS := o.Draft.Policy().ResumedMs
+	if earlier, isKnown := o.sourceLosses[source]; isKnown && lostAt < earlier+time.Second ||
+		resumedMS != 0 && lostAt <= term.FromMS(resumedMS) {
+		return
+	}
+	o.sourceLosses[source] = lostAt
+	if !o.Draft.Policy().ClosingStopped && o.isGridLost() {
+		o.Logger.Warn("automatic closing stopped", "reason", gridLossReason)
+		o.Draft.UpdatePolicy(
+			func(policy *statepb.Policy) { policy.ClosingStopped, policy.StopReason = true, gridLossReason },
+		)
+		o.WakeAllAreas()
+	}
+}
+
+func (o *Observer) isGridLost() bool {
+	limit, times := max(gridLossCount, len(o.Model.Sources)/gridLossDivisor), slices.Sorted(maps.Values(o.sourceLosses))
+	for last := limit; last < len(times); last++ {
+		if times[last]-times[last-limit] <= gridLossWindow {
+			return true
+		}
+	}
+	return false
+}
+
+// AcknowledgeGridLoss precedes a resume of closing. After a loss of the transmission grid, only new losses count.
+func (o *Observer) AcknowledgeGridLoss() {
+	if o.isGridLost() || o.Draft.Policy().StopReason == gridLossReason {
+		clear(o.sourceLosses)
+		resumedMS := term.RoundUpMS(o.StampLogTime())
+		o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.ResumedMs = resumedMS })
+	}
+}

@@ -1,0 +1,102 @@
+package term
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// sequenceMargin covers the tolerance of a device's timers.
+const sequenceMargin = time.Second
+
+// GetSequenceTime bounds the time from a trip of device until its lockout, if no reclose holds.
+func (s *Settings) GetSequenceTime(device *grid.Switch) (total time.Duration) {
+	if !device.HasReclosing() {
+		return 0
+	}
+	for _, deadTime := range device.ListDeadTimes() {
+		total += deadTime + device.GetCloseTime(s.CloseTime) + s.GetMaxTripTime()
+	}
+	return telemetry.Lengthen(total) + s.SenseTime + sequenceMargin
+}
+
+// HasReclosing reports that some switch of the model recloses.
+func (t *Term) HasReclosing() bool { return t.Contacts.Settings.MaxSequenceTime != 0 }
+
+// FindAwaitedLockout returns a switch whose reclosing may still supply the dead segment, or extend its next
+// supply, or grid.None. Automation leaves such a segment alone. Admission does not depend on this.
+func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
+	if !t.HasReclosing() || !t.Draft.IsDead(segment) {
+		return grid.None
+	}
+	age := t.Draft.GetOutageAge(t.Draft.Segment(segment))
+	isRecent := func(sw grid.SwitchIndex) bool { return age < t.Settings.GetSequenceTime(&t.Model.Switches[sw]) }
+	isInDeadTime := func(sw grid.SwitchIndex) bool {
+		return t.Draft.MayReclose(sw) && (!t.Contacts.IsSilent(sw) || isRecent(sw))
+	}
+	for _, sw := range t.Walker.FindSupplyPath(t.Draft.MayBeClosed, segment) {
+		record := t.Draft.Switch(sw)
+		hasUnreportedTrip := record.Closed && !t.IsDeadSwitch(sw) && !record.RecloseBlock.GetConfirmed() &&
+			(record.InSequence || t.Links.Link(sw).SampledAfter < t.Times[segment].ChangedBefore)
+		if isInDeadTime(sw) || hasUnreportedTrip && t.Model.Switches[sw].HasReclosing() && isRecent(sw) {
+			return sw
+		}
+	}
+	for _, member := range t.FindDeadComponent(segment) {
+		if index := slices.IndexFunc(t.Model.Segments[member].Switches, isInDeadTime); index >= 0 {
+			return t.Model.Segments[member].Switches[index]
+		}
+	}
+	return grid.None
+}
+
+// BoundLastShot returns a local time after which sw cannot reclose, or NoDeadline. The proof is the record
+// of another switch, by which a side of sw has had no voltage for longer than a sequence of sw can take.
+func (t *Term) BoundLastShot(sw grid.SwitchIndex) time.Duration {
+	bound := NoDeadline
+	device := &t.Model.Switches[sw]
+	sequenceTime := t.Settings.GetSequenceTime(device)
+	isJoint := func(other grid.SwitchIndex) bool {
+		joint := &t.Model.Switches[other]
+		return !joint.Remote && !joint.IsProtective() && t.Draft.IsClosed(other)
+	}
+	for _, member := range t.Walker.WalkClosed(isJoint, device.Segments[:]...).Segments {
+		for _, sensor := range t.Model.Segments[member].Switches {
+			if excess := t.measureDeadTime(sensor, member) - sequenceTime; sensor != sw && excess > 0 {
+				bound = min(bound, t.Links.Link(sensor).ReceivedAt-telemetry.Shorten(excess))
+			}
+		}
+	}
+	return bound
+}
+
+// describeReclose presents the next shot of sw, which is open in a sequence, to the estimator as a close in doubt.
+func (t *Term) describeReclose(sw grid.SwitchIndex) *estimate.Command {
+	lastShot := t.Now + t.Settings.GetSequenceTime(&t.Model.Switches[sw])
+	if t.Contacts.IsSilent(sw) {
+		lastShot = min(lastShot, t.BoundLastShot(sw))
+	}
+	return &estimate.Command{CanClose: true, CanOpen: true, Target: grid.None, SettledAt: t.Draft.LogTime(lastShot)}
+}
+
+// measureDeadTime returns for how long sensor has sensed neither voltage on segment nor fault current, or 0.
+func (t *Term) measureDeadTime(sensor grid.SwitchIndex, segment grid.SegmentIndex) time.Duration {
+	if t.Contacts.IsSilent(sensor) || !t.IsLogged(sensor) {
+		return 0
+	}
+	status, side := &t.Links.Link(sensor).Status, t.Model.Switches[sensor].SideOf(segment)
+	deadSince, nextSequence := status.Time, status.Sequence
+	for _, event := range slices.Backward(t.Draft.Observation(sensor).Events) {
+		if event.Live[side] || event.Sequence != nextSequence {
+			break
+		}
+		if deadSince, nextSequence = event.Time, event.Sequence-1; event.Passage != switchio.NoPassage {
+			break
+		}
+	}
+	return status.Time - deadSince
+}

@@ -1,0 +1,28 @@
+package state
+
+import (
+	"cmp"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// MayReclose reports that sw is open in a reclosing sequence, so that it may close by itself.
+func (s *State) MayReclose(sw grid.SwitchIndex) bool {
+	return s.switches[sw].InSequence && !s.switches[sw].Closed
+}
+
+// GetUnresolvedCommand returns the command that moves sw or writes its reclose block, or nil.
+func (s *State) GetUnresolvedCommand(sw grid.SwitchIndex) *statepb.Command {
+	return cmp.Or(s.switches[sw].Pending, s.switches[sw].RecloseBlock.GetPending())
+}
+
+// HasOnlyLiveLineTags reports that every tag of segment is for work on a live line.
+func (s *State) HasOnlyLiveLineTags(segment grid.SegmentIndex) bool {
+	for _, tag := range s.segmentTags[segment] {
+		if !tag.LiveLine {
+			return false
+		}
+	}
+	return true
+}
