@@ -46,7 +46,7 @@ func TestOrdinaryEquipmentActsAlikeInEveryRuntime(t *testing.T) {
 			output := t.TempDir()
 			p := startProgram(t, append(strings.Fields(command), "--seed", "1", "--out", output,
 				"--network", writeFile(t, equipmentNetwork), "--scenario", writeFile(t, equipmentScenario))...)
-			_ = p.Wait() // The refused tag breaks a time limit.
+			_ = p.Wait() // The exit status is checked below.
 			records, err := trace.ReadFile(filepath.Join(output, trace.FileName))
 			summary, auditErr := audit.Directory(output)
 			if err != nil || auditErr != nil || p.ProcessState.ExitCode() > 1 {
@@ -54,8 +54,11 @@ func TestOrdinaryEquipmentActsAlikeInEveryRuntime(t *testing.T) {
 			}
 			var actual []string
 			var batteryPositions []trace.Position
+			isTagConfirmed := false
 			for _, r := range records {
-				if element := r.Bus + r.Switch + r.Source; element != "" && r.Type != trace.TypeRepairReported {
+				if element := r.Bus + r.Switch + r.Source; r.Type == trace.TypeTagConfirmed {
+					isTagConfirmed = r.LiveLine
+				} else if element != "" && r.Type != trace.TypeRepairReported {
 					actual = append(actual, strings.TrimSpace(fmt.Sprint(r.Type, " ", element, " ", r.Cause)))
 				}
 				for _, state := range r.Switches {
@@ -66,6 +69,9 @@ func TestOrdinaryEquipmentActsAlikeInEveryRuntime(t *testing.T) {
 			}
 			if !slices.Equal(actual, expected) {
 				t.Errorf("records are %q, expected %q", actual, expected)
+			}
+			if !isTagConfirmed {
+				t.Error("the live_line tag was not confirmed")
 			}
 			positions := slices.Compact(batteryPositions)
 			if !slices.Equal(positions, []trace.Position{trace.Unknown, trace.Closed}) {
