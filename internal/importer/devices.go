@@ -196,7 +196,7 @@ func (d *deviceReader) readHeader(line int, cells []string) {
 			!slices.Contains(d.columns, &deviceColumns[number]) {
 			d.columns[index] = &deviceColumns[number]
 		} else if name != "" {
-			if d.columns[index] = (&deviceColumn{name: name}); name != "notes" {
+			if d.columns[index] = (&deviceColumn{name: name}); !notesPattern.MatchString(name) {
 				d.problems.Addf("line %d: column %.80q is unknown or repeated (known columns: %s, notes)",
 					line, cell, strings.Join(listDeviceColumns(), ", "))
 			}
@@ -265,7 +265,7 @@ func (d *deviceReader) assignCell(field any, cell string) (expected string) {
 		return d.assignCell(*field, cell)
 	case *float64:
 		if groupedPattern.MatchString(cell) && (d.hasDecimalComma || strings.Contains(cell, ",")) {
-			return "a number that cannot be read both with a decimal and with a thousands separator"
+			return "a number without a separator that could mark either decimals or thousands"
 		}
 		number, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
 		if err != nil {
@@ -284,6 +284,9 @@ func (d *deviceReader) assignCell(field any, cell string) (expected string) {
 	}
 	return ""
 }
+
+// notesPattern matches the headings of free text.
+var notesPattern = regexp.MustCompile(`^(note|remark|comment|description)s?$`)
 
 // groupedPattern matches a number whose only separator could also mark thousands.
 var groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)

@@ -149,18 +149,19 @@ func TestOpenDSSKeepsDevicesAndCustomers(t *testing.T) {
 func TestOpenDSSProblemNamesItsLine(t *testing.T) {
 	const circuit = "New Circuit.c basekv=12.47 bus1=a\nNew Line.l bus1=a bus2=b\n"
 	for text, expected := range map[string]string{
-		"Redirect other.dss":                             "other.dss:2: Redirect cycle",
-		"Redirect absent.dss":                            "master.dss:3: cannot read",
-		"New Isource.i bus1=b amps=5":                    "master.dss:3: isource.i: class isource",
-		"New Load.x bus1=b\n~ kww=5":                     `master.dss:4: load.x: unknown property in "kww=5"`,
-		"New Load.x bus1=b kw=five":                      `master.dss:3: load.x: kw is "five"`,
-		"Edit Line.l linecode=absent":                    "no linecode has that name",
-		"Edit Line.l rmatrix=[1 | 2]":                    "expected a matrix for 3 conductors",
-		"Edit Line.l bus2=b.2.3.1":                       "each conductor must keep its own phase",
-		"Open Line.l 1 2":                                "only some of its conductors are open",
-		"New Capacitor.s bus1=a bus2=b":                  "series and ungrounded wye capacitors are not supported",
-		"New Load.x bus1=b kw=1e7":                       "no solution",
-		"New Line.m b c\nNew Line.n c d\nNew Line.o d b": "forms a loop",
+		"Redirect other.dss":                                       "other.dss:2: Redirect cycle",
+		"Redirect absent.dss":                                      "master.dss:3: cannot read",
+		"New Isource.i bus1=b amps=5":                              "master.dss:3: isource.i: class isource",
+		"New Load.x bus1=b\n~ kww=5":                               `master.dss:4: load.x: unknown property in "kww=5"`,
+		"New Load.x bus1=b kw=five":                                `master.dss:3: load.x: kw is "five"`,
+		"Edit Line.l linecode=absent":                              "no linecode has that name",
+		"Edit Line.l rmatrix=[1 | 2]":                              "expected a matrix for 3 conductors",
+		"Edit Line.l bus2=b.2.3.1":                                 "each conductor must keep its own phase",
+		"Open Line.l 1 2":                                          "only some of its conductors are open",
+		"New Capacitor.s bus1=a bus2=b":                            "series and ungrounded wye capacitors are not supported",
+		"New Load.x bus1=b kw=1e7":                                 "no solution",
+		"New Line.m b c\nNew Line.n c d\nNew Line.o d b":           "line.n: forms a loop",
+		"New Transformer.t phases=1 buses=(b.2 c.1) kvs=(7.2 2.4)": "draws from node 2",
 		"Reduce": `master.dss:3: command "Reduce"`,
 	} {
 		directory := t.TempDir()
@@ -232,7 +233,8 @@ func TestOpenDSSConnectionsSurviveConversion(t *testing.T) {
 		New Line.h3 h2 h3 length=10
 		New Load.industry bus1=h3 kw=5000
 		New Transformer.s1 buses=(h2 a) conns=(delta wye) kvs=(69 12.47) kvas=(9000 9000) %noloadloss=0.2
-		New Transformer.s2 like=s1 buses=(h3 x)
+		New Transformer.s2 like=s1 buses=(h3 x.1.2.3.4)
+		New Reactor.neutral phases=1 bus1=x.4 bus2=x.0 x=2
 		New Line.a a b length=9
 		New Line.x x y length=9
 		New Line.tie b y switch=y enabled=no
@@ -247,6 +249,9 @@ func TestOpenDSSConnectionsSurviveConversion(t *testing.T) {
 		t.Errorf("regulators are %+v and source_kw is %g, expected a raised open delta", regulators, detail.SourceKW)
 	}
 	model, detail = importScript(t, twoSubstations)
+	if mutual := model.Phases.Sources[1].ImpedanceOhm[0][1]; imag(mutual) < 1.5 {
+		t.Errorf("the mutual impedance is %g ohm, expected most of the neutral reactor's", mutual)
+	}
 	held := detail.Buses["y"]
 	requireValues(t, map[string][2]float64{
 		"sources": {float64(len(model.Sources)), 2}, "generation": {math.Round(detail.GenerationKW), 2040},

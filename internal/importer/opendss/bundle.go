@@ -72,6 +72,20 @@ func (b *branch) explainOmission() string {
 	return ""
 }
 
+// checkRadial reports closed branches between two buses of which neither supplies the other.
+func (e *emitter) checkRadial(branches []*branch) {
+	b := branches[0]
+	from, to := b.terminals[0].bus, b.terminals[1].bus
+	if !b.isOpen && !slices.Contains(branches, from.parent) && !slices.Contains(branches, to.parent) {
+		e.reportObject(
+			b.Object,
+			"forms a loop or joins two sources, between buses %s and %s; open an element of that path",
+			from.name,
+			to.name,
+		)
+	}
+}
+
 func (e *emitter) emitBundle(branches []*branch) {
 	first := branches[0]
 	u := &bundle{
@@ -96,6 +110,15 @@ func (e *emitter) emitBundle(branches []*branch) {
 	for _, b := range branches {
 		if b.transformer != nil {
 			e.mergeTransformer(u, b)
+		}
+	}
+	for _, p := range (phase.All &^ u.phases).ListIndexes() {
+		if u.turns[0][p] != 0 || u.turns[1][p] != 0 || u.turns[2][p] != 0 {
+			e.reportObject(
+				first.Object,
+				"draws from node %d, which it does not supply; that is not supported on a feeder",
+				p+1,
+			)
 		}
 	}
 	if u.phases != 0 && e.problems.Err() == nil {

@@ -45,6 +45,7 @@ func (c *circuit) emitNetwork() *grid.Network {
 	e.emitSources()
 	e.foldSecondaries()
 	for _, branches := range e.groupBranches() {
+		e.checkRadial(branches)
 		e.emitBundle(branches)
 	}
 	for index := range e.network.Buses {
@@ -116,15 +117,6 @@ func (b *bus) getPhases() (set phase.Set) {
 }
 
 func (e *emitter) emitBus(b *bus, positions map[*bus][2]float64) {
-	if len(b.getPhases().ListIndexes()) < len(b.nodes) {
-		e.reportObject(
-			b.parent.Object,
-			"bus %s has nodes %v, but a feeder's buses may have only 1 to 3",
-			b.name,
-			b.nodes,
-		)
-		return
-	}
 	record := grid.BusRecord{ID: b.name}
 	if record.Phases = formatPhases(b.getPhases()); b.kv != b.sourceBus.kv {
 		record.KV = roundNumber(b.kv)
@@ -134,6 +126,12 @@ func (e *emitter) emitBus(b *bus, positions map[*bus][2]float64) {
 	}
 	e.indexByBus[b], e.network.Buses = len(e.network.Buses), append(e.network.Buses, record)
 	for _, s := range b.shunts {
+		if s.isNeutralGrounding() {
+			if b.role != roleSource {
+				e.addNote("assumed: a neutral's grounding impedance has its effect of the normal state", s.Name)
+			}
+			continue
+		}
 		load, generation := s.splitPower()
 		count := complex(float64(len(s.pairs)), 0)
 		for _, pair := range s.pairs {

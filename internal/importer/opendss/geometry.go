@@ -22,10 +22,9 @@ type earthModel uint8
 const (
 	earthDeri earthModel = iota
 	earthCarson
-	// earthFullCarson is computed as Deri's approximation of it, with no skin effect.
-	earthFullCarson
 )
 
+// parseEarthModel returns a third value for Carson's full series. That takes Deri's form, with no skin effect.
 func (v value) parseEarthModel() earthModel {
 	return earthModel(v.parseKeyword("deri", "carson", "fullcarson"))
 }

@@ -35,6 +35,11 @@ func (c *circuit) sumPhaseCurrents(at *bus, isSelected func(*branch) bool) (curr
 
 func (e *emitter) emitSources() {
 	matrix := e.buildMatrix((*branch).isUpstream)
+	for _, s := range e.shunts {
+		if s.isNeutralGrounding() {
+			s.addToMatrix(matrix)
+		}
+	}
 	for index := range matrix {
 		if matrix[index][index] == 0 {
 			matrix.AddEntry(index, index, 1)

@@ -272,3 +272,8 @@ func (c *circuit) readStorage(object *dss.Object) {
 	}
 	c.addShunt(object, i.connection).power = -i.computeOutput(n["kwrated"]*percent/100, cmp.Or(n["kva"], n["kwrated"]))
 }
+
+// isNeutralGrounding reports an impedance from a neutral's node to ground.
+func (s *shunt) isNeutralGrounding() bool {
+	return s.power == 0 && !slices.ContainsFunc(s.pairs, func(p [2]int) bool { return isPhase(p[0]) || isPhase(p[1]) })
+}

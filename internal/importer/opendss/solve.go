@@ -96,13 +96,17 @@ func (c *circuit) buildMatrix(isSelected func(*branch) bool) sparse.Matrix {
 func (c *circuit) factorCircuit() sparse.Factorization {
 	matrix := c.buildMatrix(func(*branch) bool { return true })
 	for _, s := range c.shunts {
-		for _, pair := range s.pairs {
-			if y := s.admittance; y != 0 && !s.isOff {
-				addAdmittance(matrix, []int{s.bus.getIndex(pair[0]), s.bus.getIndex(pair[1])}, dense{{y, -y}, {-y, y}})
-			}
-		}
+		s.addToMatrix(matrix)
 	}
 	return matrix.FactorMatrix()
+}
+
+func (s *shunt) addToMatrix(matrix sparse.Matrix) {
+	for _, pair := range s.pairs {
+		if y := s.admittance; y != 0 && !s.isOff {
+			addAdmittance(matrix, []int{s.bus.getIndex(pair[0]), s.bus.getIndex(pair[1])}, dense{{y, -y}, {-y, y}})
+		}
+	}
 }
 
 // drawCurrent adds to injections the current of a shunt that draws power.
