@@ -32,6 +32,7 @@ var features = []feature{
 	{name: "tight-sources", probability: 0.1, changeNetwork: (*drawer).tightenSources},
 	{name: "capacitors", probability: 0.1, changeNetwork: (*drawer).addCapacitors},
 	{name: "generation", probability: 0.1, changeNetwork: (*drawer).addGeneration},
+	{name: "unbalanced", probability: 0.15, changeNetwork: (*drawer).unbalancePhases},
 	{name: "no-line-test", probability: 0.3, singleFaultProbability: 0.6, changeNetwork: (*drawer).removeLineTests},
 	{name: "no-controller", probability: 0.1, singleFaultProbability: 0.15, changeNetwork: (*drawer).removeControllers},
 	{name: "switch-times", probability: 0.15, singleFaultProbability: 0.15, changeNetwork: (*drawer).drawSwitchTimes},

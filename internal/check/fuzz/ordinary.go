@@ -47,7 +47,7 @@ func (d *drawer) addFuses(network *grid.Network) {
 	}
 	for number := range d.DrawInteger(2, 12) {
 		bus := &network.Buses[d.IntN(len(network.Buses))]
-		if bus.KW <= 0 {
+		if bus.KW <= 0 || len(bus.Loads) > 0 {
 			continue
 		}
 		lateral := grid.BusRecord{ID: fmt.Sprint("lateral", number), KW: bus.KW / 2, KVAR: bus.KVAR / 2, Customers: 1}
