@@ -51,7 +51,8 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 		}
 		for _, incident := range response.LateralIncidents {
 			customers := fmt.Sprintf("%d-%d", incident.MinCustomers, incident.MaxCustomers)
-			printRow(table, fmt.Sprint("incident ", incident.Id), incident.Feeder, "", customers, formatTime(incident.SinceUnixMs),
+			printRow(table, fmt.Sprint("incident ", incident.Id), incident.Feeder, "", customers,
+				formatTime(incident.SinceUnixMs),
 				advice.CausePossibleTrip, incident.Text)
 			printRow(table, "", "", "", "", "", "", formatNextAction(incident.NextAction))
 		}

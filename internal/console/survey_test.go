@@ -50,9 +50,10 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 	addIncident(entry, model, 3, statepb.Segment{Held: true})
 	addIncident(entry, model, 4, statepb.Segment{Condition: statepb.Condition_CONDITION_SUSPECT})
 	entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(model.Feeders[4].Breaker), Closed: true, Stuck: true})
-	entry.LateralIncidents = []*statepb.LateralIncident{{Id: 20, BeforeMs: 1, Candidates: []*statepb.LateralIncident_Candidate{
-		{Switch: int32(model.Feeders[5].Breaker), Segments: []int32{int32(model.Feeders[5].Segments[0])}},
-	}}}
+	entry.LateralIncidents = []*statepb.LateralIncident{{Id: 20, BeforeMs: 1,
+		Candidates: []*statepb.LateralIncident_Candidate{
+			{Switch: int32(model.Feeders[5].Breaker), Segments: []int32{int32(model.Feeders[5].Segments[0])}},
+		}}}
 	for id := range uint64(2) {
 		entry.Plans = append(entry.Plans, &statepb.Plan{
 			Id: 10 + id, Version: 1, Purpose: statepb.Purpose_PURPOSE_RELIEF, State: statepb.PlanState_PLAN_STATE_APPLIED, CreatedWallMs: now.UnixMilli(), Steps: []*statepb.Step{{}},
@@ -63,7 +64,8 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 	for _, alarm := range overview.Alarms {
 		ids = append(ids, fmt.Sprint(int(alarm.Priority), " ", alarm.Kind))
 	}
-	expected := []string{"1 closing_stopped", "1 not_isolated", "1 unrestored", "1 unrestored", "2 held", "2 line_test_mismatch", "2 possible_trip", "2 relief", "2 repair", "2 stuck_switch"}
+	expected := []string{"1 closing_stopped", "1 not_isolated", "1 unrestored", "1 unrestored", "2 held",
+		"2 line_test_mismatch", "2 possible_trip", "2 relief", "2 repair", "2 stuck_switch"}
 	isRanked := slices.IsSortedFunc(overview.Alarms, func(a, b *fenmarkv1.Alarm) int { return int(a.Priority - b.Priority) }) && ids[0] == expected[0]
 	if !isRanked || !slices.Equal(slices.Sorted(slices.Values(ids)), expected) {
 		t.Errorf("the alarms are %q, expected %q by priority, with the system's first", ids, expected)

@@ -10,7 +10,8 @@ func TestBlownFuseIsOneIncidentThatBeginsAtItsFault(t *testing.T) {
 		`"buses": [`, `"buses": [{"id": "x", "kw": 500, "customers": 7}, {"id": "y", "kw": 200, "customers": 8},`,
 		`"switches": [`, `"switches": [{"id": "fx", "kind": "fuse", "from": "f2", "to": "x"},
 			{"id": "fy", "kind": "fuse", "from": "f2", "to": "y"},`).Replace(twoFeedersText)
-	f, built := playEvents(t, network, `{"at_s": 1, "type": "fault", "bus": "x"}, {"at_s": 21, "type": "repair", "bus": "x"}`)
+	f, built := playEvents(t, network,
+		`{"at_s": 1, "type": "fault", "bus": "x"}, {"at_s": 21, "type": "repair", "bus": "x"}`)
 	if len(built.Rows) != 1 || built.Rows[0].Segment != "x" {
 		t.Fatalf("the report's rows are %+v, expected one for x", built.Rows)
 	}

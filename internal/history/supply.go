@@ -56,7 +56,8 @@ func (d *derivation) addCorrections(corrections []*statepb.OutageCorrection, rec
 			evidence = "the crew's report"
 		}
 		text := fmt.Sprintf("had no supply for %s until %s ago, by %s",
-			formatSeconds(correction.EndWallMs-correction.StartWallMs), formatSeconds(d.entry.WallMs-correction.EndWallMs), evidence)
+			formatSeconds(correction.EndWallMs-correction.StartWallMs),
+			formatSeconds(d.entry.WallMs-correction.EndWallMs), evidence)
 		event := d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, index, correction.Incident, text)
 		event.DeadSinceUnixMs, event.RestoredUnixMs, event.HeldFault = correction.StartWallMs, correction.EndWallMs, hasHeldFault(d.before.Segment(index))
 	}

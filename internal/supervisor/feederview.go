@@ -121,7 +121,8 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	}
 	if described.Supply = advisor.Supply.GetSupply(index).Supply; described.Supply == supply.Unknown && !record.Dead {
 		reason := advisor.ExplainUnknown(index)
-		described.Unknown, described.Cause, described.Detail, described.NextAction = true, reason.Cause, reason.Detail, reason.NextAction
+		described.Unknown, described.Cause, described.Detail, described.NextAction = true, reason.Cause, reason.Detail,
+			reason.NextAction
 	}
 	if record.Dead {
 		reason := s.explainSegment(now, advisor, index)

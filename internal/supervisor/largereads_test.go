@@ -95,7 +95,8 @@ func TestPossibleOutagesAreSelectedByBusAndCountAsRows(t *testing.T) {
 		entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(feeder.Breaker), Closed: true})
 		entry.LateralIncidents = append(entry.LateralIncidents, &statepb.LateralIncident{
 			Id: uint64(feeder.Breaker) + 1, BeforeMs: 1,
-			Candidates: []*state.Candidate{{Switch: int32(feeder.Breaker), Segments: state.ConvertIndexes[int32](feeder.Segments)}},
+			Candidates: []*state.Candidate{{Switch: int32(feeder.Breaker),
+				Segments: state.ConvertIndexes[int32](feeder.Segments)}},
 		})
 		for _, segment := range feeder.Segments {
 			entry.Segments = append(entry.Segments, &statepb.Segment{Index: int32(segment)})
@@ -104,7 +105,8 @@ func TestPossibleOutagesAreSelectedByBusAndCountAsRows(t *testing.T) {
 	s.Committed.Apply(0, &entry)
 	s.Lead(0, 1, false)
 	request := &fenmarkv1.ListOutagesRequest{Buses: []string{"b3-2", "b7-0"}}
-	if list, _ := s.ListOutages(time.Minute, &OutageQuery{Request: request}); len(list.Segments) != 2 || list.Segments[0].Id != "b3-2" || list.Segments[1].Id != "b7-0" {
+	if list, _ := s.ListOutages(time.Minute, &OutageQuery{Request: request}); len(list.Segments) != 2 ||
+		list.Segments[0].Id != "b3-2" || list.Segments[1].Id != "b7-0" {
 		t.Errorf("the rows are %v, expected those of %v", list.Segments, request.Buses)
 	}
 	if rowCount := s.EstimateRowCount(request); rowCount < feederCount*rowsPerOutage {

@@ -132,12 +132,15 @@ func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.
 	}
 }
 
-// listPossibleOutages returns the segments that count as live, and whose supply is unknown: those of buses, or with no buses, all.
-func (s *Supervisor) listPossibleOutages(now time.Duration, advisor *advice.Advisor, buses []string) (outages []*fenmarkv1.DeadSegment) {
+// listPossibleOutages returns the segments that count as live, and whose supply is unknown: those of buses, or with no
+// buses, all.
+func (s *Supervisor) listPossibleOutages(now time.Duration, advisor *advice.Advisor,
+	buses []string) (outages []*fenmarkv1.DeadSegment) {
 	draft := s.Leader.Draft()
 	var segments []grid.SegmentIndex
 	for _, bus := range buses {
-		if segment := draft.Model.GetSegmentOfBus(bus); !draft.IsDead(segment) && advisor.Supply.GetSupply(segment).Supply == supply.Unknown {
+		if segment := draft.Model.GetSegmentOfBus(bus); !draft.IsDead(segment) &&
+			advisor.Supply.GetSupply(segment).Supply == supply.Unknown {
 			segments = append(segments, segment)
 		}
 	}
@@ -153,7 +156,8 @@ func (s *Supervisor) listPossibleOutages(now time.Duration, advisor *advice.Advi
 	for _, index := range slices.Compact(segments) {
 		segment, reason := &draft.Model.Segments[index], advisor.ExplainUnknown(index)
 		outages = append(outages, &fenmarkv1.DeadSegment{
-			Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
+			Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model,
+				segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
 			Supply: supply.Unknown, Unknown: true, MayBeLive: true,
 			Cause: reason.Cause, Detail: "it may be dead or live: " + reason.Detail, NextAction: reason.NextAction,
 		})

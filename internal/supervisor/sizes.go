@@ -95,7 +95,8 @@ func (s *Supervisor) EstimateRowCount(request proto.Message) int {
 		return cmp.Or(len(r.Ids), committed.TagCount())
 	case *fenmarkv1.ListOutagesRequest:
 		deadCount := committed.CountDeadSegments()
-		return max(len(r.Buses), rowsPerOutage*min(deadCount, cmp.Or(len(r.Buses), deadCount))) + rowsPerOutage*committed.CountCandidates()
+		return max(len(r.Buses), rowsPerOutage*min(deadCount, cmp.Or(len(r.Buses), deadCount))) +
+			rowsPerOutage*committed.CountCandidates()
 	case *fenmarkv1.GetSettingsRequest:
 		return len(committed.Policy().Forecast)
 	case *fenmarkv1.ListOrdersRequest:

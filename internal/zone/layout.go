@@ -71,8 +71,8 @@ func (l *Layout) ListFusedSegments() (segments []grid.SegmentIndex) {
 	return segments
 }
 
-// ListSegmentsBehind returns the segments of the zone that lose supply if fuse opens: those of its lateral, and those of
-// each lateral further out. It returns nil if fuse heads no lateral.
+// ListSegmentsBehind returns the segments of the zone that lose supply if fuse opens: those of its lateral, and those
+// of each lateral further out. It returns nil if fuse heads no lateral.
 func (l *Layout) ListSegmentsBehind(fuse grid.SwitchIndex) (segments []grid.SegmentIndex) {
 	isBehind := make([]bool, len(l.Laterals))
 	for index, lateral := range l.Laterals {

@@ -42,7 +42,8 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		f := &m.faults[i]
 		// The estimate assumes no unreported close by hand, and promise 1 exempts what only such a close made unsafe.
 		f.handCloses = slices.DeleteFunc(f.handCloses, func(h handClose) bool { return !m.switches[h.sw].isCloseUnlogged })
-		if !f.isGone && !c.isBehindUnrecordedOpenFuse(f.bus) && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
+		if !f.isGone && !c.isBehindUnrecordedOpenFuse(f.bus) &&
+			c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
 			clearing := difference{at: now}
 			for _, h := range f.handCloses {
 				clearing.exemptions = append(clearing.exemptions, h.exemption)
@@ -164,7 +165,8 @@ func (c comparison) allowsAnyClose(segment grid.SegmentIndex, hasLogged bool) bo
 	joined := c.leader.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 		return draft.IsClosed(sw) || draft.IsInDoubt(sw) && c.switches[c.model.SwitchByID[draft.Model.Switches[sw].ID]].closeEpoch >= draft.Switch(sw).Pending.GetEpoch()
 	}, segment)
-	if joined.IsSupplied() || slices.ContainsFunc(joined.Segments, func(s grid.SegmentIndex) bool { return !draft.IsDead(s) }) {
+	if joined.IsSupplied() || slices.ContainsFunc(joined.Segments,
+		func(s grid.SegmentIndex) bool { return !draft.IsDead(s) }) {
 		return false
 	}
 	// Every supply of an ordinary lateral passes its anchor.

@@ -31,7 +31,8 @@ func (a *Advisor) ExplainUnknown(segment grid.SegmentIndex) Reason {
 		}
 	case supply.Contradicted:
 		return Reason{
-			Cause: CausePositionUnknown, Detail: "switches that are recorded closed join it to a dead segment, so one of them is open",
+			Cause:      CausePositionUnknown,
+			Detail:     "switches that are recorded closed join it to a dead segment, so one of them is open",
 			NextAction: a.adviseInspection(segment),
 		}
 	default:
@@ -57,7 +58,8 @@ func (a *Advisor) adviseInspection(segment grid.SegmentIndex) *fenmarkv1.NextAct
 // explainCandidate returns the Reason of the segments behind sw, a candidate of a lateral incident.
 func (a *Advisor) explainCandidate(sw grid.SwitchIndex) Reason {
 	id := a.model.Switches[sw].ID
-	reason := Reason{Cause: CausePossibleTrip, Detail: "fault current that no reported trip explains may have opened " + id}
+	reason := Reason{Cause: CausePossibleTrip,
+		Detail: "fault current that no reported trip explains may have opened " + id}
 	switch {
 	case a.model.Switches[sw].Remote:
 		reason.NextAction = Advise("Restore the radio of %s.", id)
@@ -99,7 +101,8 @@ func (a *Advisor) findBlownFuse(segment grid.SegmentIndex) grid.SwitchIndex {
 	return grid.None
 }
 
-// AddPossibleFault returns the Reason of a dead segment, with the lateral incidents whose fault may lie there added to its Detail.
+// AddPossibleFault returns the Reason of a dead segment, with the lateral incidents whose fault may lie there added to
+// its Detail.
 func (a *Advisor) AddPossibleFault(segment grid.SegmentIndex, reason Reason) Reason {
 	var switches []grid.SwitchIndex
 	for _, candidate := range a.current.ListSuspectingCandidates(segment) {
@@ -140,11 +143,13 @@ func (a *Advisor) DescribeLateralIncident(incident *statepb.LateralIncident) *fe
 	for _, candidate := range incident.Candidates {
 		sw := grid.SwitchIndex(candidate.Switch)
 		isOut = isOut && isUninspected(candidate)
-		if !isUninspected(candidate) && (hasUninspected || candidate.State != state.CandidateClosed || len(a.listSuspects(sw)) == 0) {
+		if !isUninspected(candidate) &&
+			(hasUninspected || candidate.State != state.CandidateClosed || len(a.listSuspects(sw)) == 0) {
 			continue
 		}
 		row := &fenmarkv1.LateralIncident_Candidate{Switch: a.model.Switches[sw].ID, Kw: candidate.Kw}
-		for _, segment := range a.current.ListSegmentsBehind(a.walker, candidate, func(grid.SwitchIndex) bool { return true }) {
+		for _, segment := range a.current.ListSegmentsBehind(a.walker, candidate,
+			func(grid.SwitchIndex) bool { return true }) {
 			if !a.current.IsDead(segment) {
 				row.Customers += int32(a.model.Segments[segment].Customers)
 			}
@@ -176,7 +181,8 @@ func (a *Advisor) describeCandidates(described *fenmarkv1.LateralIncident, open 
 	case len(open) == 1:
 		text += names
 	case described.LoadDropKw != nil:
-		text += fmt.Sprintf("one of %d switches, by the drop of %.0f kW likeliest %s", len(open), *described.LoadDropKw, names)
+		text += fmt.Sprintf("one of %d switches, by the drop of %.0f kW likeliest %s", len(open), *described.LoadDropKw,
+			names)
 	default:
 		text += fmt.Sprintf("one of %d switches, among them %s", len(open), names)
 	}

@@ -59,7 +59,8 @@ func adviseRelease(tag *statepb.Tag) *fenmarkv1.NextAction {
 
 // PredictAttestation returns the effects of a tag whose holder attests that the fuses with ids are open.
 func PredictAttestation(ids []string) Effects {
-	return buildWarning("Records %s as open on your word. Automation may energize the zone on the supply side, so test for dead before work.",
+	return buildWarning("Records %s as open on your word. "+
+		"Automation may energize the zone on the supply side, so test for dead before work.",
 		wording.JoinNames(ids))
 }
 

@@ -25,9 +25,12 @@ func (a *Advisor) ExplainLiveUnproved(feeder grid.FeederIndex) (text string, act
 	var segments []grid.SegmentIndex
 	for _, segment := range a.model.Feeders[feeder].Segments {
 		record := a.current.Segment(segment)
-		isUnproved := record.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && record.RepairedMs < record.Finding.LogTimeMs ||
-			slices.ContainsFunc(a.current.ListSuspectingCandidates(segment), func(c *state.Candidate) bool { return !state.AwaitsMark(c) })
-		if !record.Dead && isUnproved && !slices.ContainsFunc(a.walker.WalkClosed(isUnmovedJoint, segment).Segments, a.Supply.IsSensed) {
+		isUnproved := record.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED &&
+			record.RepairedMs < record.Finding.LogTimeMs ||
+			slices.ContainsFunc(a.current.ListSuspectingCandidates(segment),
+				func(c *state.Candidate) bool { return !state.AwaitsMark(c) })
+		if !record.Dead && isUnproved &&
+			!slices.ContainsFunc(a.walker.WalkClosed(isUnmovedJoint, segment).Segments, a.Supply.IsSensed) {
 			segments = append(segments, segment)
 		}
 	}

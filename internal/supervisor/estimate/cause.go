@@ -260,7 +260,8 @@ func (e *Estimate) hasCertainExit(boundary []*border) bool {
 	return slices.ContainsFunc(boundary, func(b *border) bool {
 		return e.hasFinalExit(b) && !e.mayMatchBeyond(b, func(other border) bool {
 			// The current may have ended at the fuse of an ordinary lateral on the far side.
-			return other.mayHaveTripped() || other.switchState != b.switchState && e.hasLaterals(other.device.Segments[other.side]) ||
+			return other.mayHaveTripped() ||
+				other.switchState != b.switchState && e.hasLaterals(other.device.Segments[other.side]) ||
 				e.hasLaterals(b.getFarSegment())
 		})
 	})

@@ -142,7 +142,8 @@ func (e *Estimate) listTerminals(s *segmentState, scope walkScope) []terminal {
 	return s.terminals
 }
 
-func (e *Estimate) walkSegments(start grid.SegmentIndex, conducts func(terminal) bool, scope walkScope) (reached []*segmentState, isSupplied bool) {
+func (e *Estimate) walkSegments(start grid.SegmentIndex, conducts func(terminal) bool,
+	scope walkScope) (reached []*segmentState, isSupplied bool) {
 	if e.isSource(start) {
 		return nil, true
 	}

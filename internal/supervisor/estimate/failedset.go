@@ -274,7 +274,8 @@ func (set *FailedSet) IsOpen() bool {
 // HasFailedAlone reports that segment is suspect in a failed test that reached only it, and what switches with no controller join to it.
 func (e *Estimate) HasFailedAlone(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool {
-		node, _ := e.walkSegments(segment, func(t terminal) bool { return !t.device.Remote && t.isKnownClosed() }, withLaterals)
+		node, _ := e.walkSegments(segment, func(t terminal) bool { return !t.device.Remote && t.isKnownClosed() },
+			withLaterals)
 		return !set.IsUnanswered && set.isSuspect(segment) && isSubset(slices.Concat(set.Reached, set.Suspects, set.repaired), listIndexes(node))
 	})
 }

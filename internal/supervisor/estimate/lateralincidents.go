@@ -127,7 +127,8 @@ func (s *switchState) listUnexaminedBursts() (bursts [][]int) {
 // examineBurst returns those of the passages in the events at indexes that neither an exit nor a trip explains.
 func (e *Estimate) examineBurst(entry terminal, indexes []int) (passages []LateralPassage) {
 	cleared := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
-		return !e.hasOutlastedPassage(entry, index) && !isSuperseded(entry, index, indexes) && !e.isPassageAtOpen(entry, index)
+		return !e.hasOutlastedPassage(entry, index) && !isSuperseded(entry, index, indexes) &&
+			!e.isPassageAtOpen(entry, index)
 	})
 	if len(cleared) == 0 {
 		return nil
@@ -163,7 +164,8 @@ func (e *Estimate) examineBurst(entry terminal, indexes []int) (passages []Later
 	return passages
 }
 
-// isSuperseded reports that the passage at index is not the last of indexes before a loss of voltage. Only one caused that loss.
+// isSuperseded reports that the passage at index is not the last of indexes before a loss of voltage. Only one caused
+// that loss.
 func isSuperseded(t terminal, index int, indexes []int) bool {
 	next := slices.Index(indexes, index) + 1
 	return next < len(indexes) &&
@@ -185,8 +187,9 @@ func (e *Estimate) hasOutlastedPassage(t terminal, index int) bool {
 	return !hasOpened && e.isLivePassageUntil(t, index, sensedAt+e.settings.SenseTime)
 }
 
-// isPassageAtOpen reports that event index is fault current into the segment of t, sensed together with the start of its
-// present outage, and that a person or a command began that outage. The current may then have been cleared further out.
+// isPassageAtOpen reports that event index is fault current into the segment of t, sensed together with the start of
+// its present outage, and that a person or a command began that outage. The current may then have been cleared further
+// out.
 func (e *Estimate) isPassageAtOpen(t terminal, index int) bool {
 	if t.HasBadIndicator || !isDeadPhase(t.getLastPhase()) {
 		return false
@@ -213,7 +216,8 @@ func (e *Estimate) hasUnexaminedPassage(t terminal) bool {
 	return false
 }
 
-// visitZone calls visit once for each switch of the segments that conducts joins to the entry of p, apart from that entry.
+// visitZone calls visit once for each switch of the segments that conducts joins to the entry of p, apart from that
+// entry.
 func (e *Estimate) visitZone(p livePassage, scope walkScope, conducts func(terminal) bool, visit func(terminal)) {
 	region, _ := e.walkSegments(p.entry.device.Segments[p.entry.side], conducts, scope)
 	isVisited := map[grid.SwitchIndex]bool{p.entry.index: true}
@@ -284,7 +288,8 @@ func (e *Estimate) listCandidates(p livePassage, conducts func(terminal) bool) (
 	return candidates
 }
 
-// listProtected returns the segments behind t whose nearest protection it may have been at p, as far as conducts reaches.
+// listProtected returns the segments behind t whose nearest protection it may have been at p, as far as conducts
+// reaches.
 func (e *Estimate) listProtected(t terminal, p livePassage, conducts func(terminal) bool) []grid.SegmentIndex {
 	protected, _ := e.walkSegments(t.getFarSegment(), func(other terminal) bool {
 		return !other.device.IsProtective() && conducts(other) && !e.hasStayedLiveThrough(other.getFarSegment(), p) &&
@@ -307,7 +312,8 @@ func (e *Estimate) mayHaveCleared(t terminal, p livePassage) bool {
 		// The positions form a loop, or have changed since p.
 		return !e.isSource(t.getFarSegment()) && !e.hasStayedLiveThrough(t.getFarSegment(), p)
 	}
-	return !isSupplied && !slices.ContainsFunc(cutOff, func(s *segmentState) bool { return e.hasStayedLiveThrough(s.index, p) })
+	return !isSupplied && !slices.ContainsFunc(cutOff,
+		func(s *segmentState) bool { return e.hasStayedLiveThrough(s.index, p) })
 }
 
 // listCutOff returns the segments that may be joined to side without s, and whether they reach a source.
@@ -315,7 +321,8 @@ func (e *Estimate) listCutOff(s *switchState, side grid.SegmentIndex) ([]*segmen
 	return e.walk(side, func(other terminal) bool { return other.switchState != s && other.mayBeClosed() })
 }
 
-// markBlownCandidate sets HasBlown for a fuse that is the only candidate, or the only one behind which a controller lost voltage at p.
+// markBlownCandidate sets HasBlown for a fuse that is the only candidate, or the only one behind which a controller
+// lost voltage at p.
 func (e *Estimate) markBlownCandidate(candidates []Candidate, p livePassage) {
 	hasSensedLoss := func(c Candidate) bool {
 		cutOff, _ := e.walk(c.Segments[0], func(t terminal) bool { return t.index != c.Switch && t.IsSilent && e.mayJoin(t) })
@@ -344,11 +351,13 @@ func (e *Estimate) hasStayedLiveThrough(segment grid.SegmentIndex, p livePassage
 // manual switches join to it, have shown a supply after logTime that has outlasted a trip.
 func (e *Estimate) HasLastingSupplySince(segment grid.SegmentIndex, logTime time.Duration) bool {
 	s, moment := e.getSegment(segment), getLogStamp(logTime)
-	return s.provedPhase != unmeasured && s.provedPhase >= s.firstPhase && e.isBefore(moment, e.getPhaseStart(s, s.provedPhase+1)) ||
+	return s.provedPhase != unmeasured && s.provedPhase >= s.firstPhase &&
+		e.isBefore(moment, e.getPhaseStart(s, s.provedPhase+1)) ||
 		e.sharesLastingSupply(s, moment)
 }
 
-// IsClearedByOwnReports reports that the controllers of a dead segment have reported its outage in full, and that they show no fault in it.
+// IsClearedByOwnReports reports that the controllers of a dead segment have reported its outage in full, and that they
+// show no fault in it.
 func (e *Estimate) IsClearedByOwnReports(segment grid.SegmentIndex) bool {
 	s := e.getMatchedSegment(segment)
 	return isDeadPhase(s.phase) && !s.hasInheritedLoss() && e.GetCarriedVerdict(segment) == Clear &&

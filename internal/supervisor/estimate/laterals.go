@@ -68,7 +68,8 @@ func (e *Estimate) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.Switc
 			if !t.device.Remote || !e.mayJoin(t) && !slices.ContainsFunc(t.Events, isClosedEvent) {
 				continue
 			}
-			if all = append(all, t.index); !e.isCompleteBeyond(t.switchState, getLogStamp(s.Sighting.LogTime)) || e.hasUnexaminedPassage(t) {
+			if all = append(all, t.index); !e.isCompleteBeyond(t.switchState, getLogStamp(s.Sighting.LogTime)) ||
+				e.hasUnexaminedPassage(t) {
 				awaited = append(awaited, t.index)
 			}
 		}
@@ -85,11 +86,13 @@ func (e *Estimate) mayHoldLateralFault(segment grid.SegmentIndex, isOnPath func(
 	return slices.ContainsFunc(record.Candidates, func(c Candidate) bool {
 		return c.IsMarked || !isOnPath(e.getSwitch(c.Switch))
 	}) || e.hasSwitchAbove(segment, func(s *switchState) bool {
-		return s.Sighting != nil && s.Sighting.IsUnexamined && record.RepairedAt < cmp.Or(s.Sighting.LastOpenAt, s.Sighting.LogTime)
+		return s.Sighting != nil && s.Sighting.IsUnexamined &&
+			record.RepairedAt < cmp.Or(s.Sighting.LastOpenAt, s.Sighting.LogTime)
 	})
 }
 
-// isReachedPastBlownFuse reports that a fault is located in segment by its blown fuse, and that a supply need not pass that fuse.
+// isReachedPastBlownFuse reports that a fault is located in segment by its blown fuse, and that a supply need not pass
+// that fuse.
 func (e *Estimate) isReachedPastBlownFuse(segment grid.SegmentIndex, isOnPath func(*switchState) bool) bool {
 	return slices.ContainsFunc(e.records.GetSegmentRecord(segment).Candidates, func(c Candidate) bool {
 		return c.HasBlown && !isOnPath(e.getSwitch(c.Switch))

@@ -16,8 +16,8 @@ type supplyChain []terminal
 type currentEvidence uint8
 
 const (
-	// currentAbsent: a working indicator has recorded that time, and none flagged current.
-	currentAbsent currentEvidence = iota
+	// The zero value: a working indicator has recorded that time, and none flagged current.
+	_ currentEvidence = iota
 	// currentDiverted: a branch of the chain explains each flagged current.
 	currentDiverted
 	// currentUnknown: every indicator is silent, is marked bad, or has dropped its events.

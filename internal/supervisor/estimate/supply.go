@@ -148,14 +148,16 @@ func (e *Estimate) hasUnsensedFault(s *segmentState) bool {
 // hasSupplyFollowed reports that the segment of l, which nothing measures, has had supply since l by the marked positions of its switches.
 func (e *Estimate) hasSupplyFollowed(l *loss) bool { return e.hasSupplyFollowedThrough(l, false) }
 
-// hasSupplyFollowedThrough is hasSupplyFollowed. With includesCandidates, a fuse that may have tripped counts as closed.
+// hasSupplyFollowedThrough is hasSupplyFollowed. With includesCandidates, a fuse that may have tripped counts as
+// closed.
 func (e *Estimate) hasSupplyFollowedThrough(l *loss, includesCandidates bool) bool {
 	if l.segment.phase != unmeasured {
 		return false
 	}
 	var joints []*switchState
 	joined, isSupplied := e.walk(l.segment.index, func(t terminal) bool {
-		isMarkedClosed := !t.device.Remote && t.isKnownClosed() && (includesCandidates || !t.MayHaveTripped) && !e.IsMeasured(t.device.Segments[t.side])
+		isMarkedClosed := !t.device.Remote && t.isKnownClosed() && (includesCandidates || !t.MayHaveTripped) &&
+			!e.IsMeasured(t.device.Segments[t.side])
 		if isMarkedClosed {
 			joints = append(joints, t.switchState)
 		}

@@ -62,12 +62,14 @@ func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
 }
 
 // hasSilentIndicator reports that one of the controllers nearest to segment, through the switches for which conducts holds, may have sensed fault current
-// before moment: it is silent and its record ends earlier, or it has reported a passage that ExaminePassages has yet to examine.
+// before moment: it is silent and its record ends earlier, or it has reported a passage that ExaminePassages has yet
+// to examine.
 func (e *Estimate) hasSilentIndicator(segment grid.SegmentIndex, moment eventorder.Stamp, conducts func(terminal) bool) bool {
 	zone, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && conducts(t) })
 	return slices.ContainsFunc(zone, func(member *segmentState) bool {
 		return slices.ContainsFunc(member.terminals, func(t terminal) bool {
-			return t.device.Remote && conducts(t) && ((t.IsSilent || t.MayBeSilent) && !e.isCompleteBeyond(t.switchState, moment) || e.hasUnexaminedPassage(t))
+			return t.device.Remote && conducts(t) &&
+				((t.IsSilent || t.MayBeSilent) && !e.isCompleteBeyond(t.switchState, moment) || e.hasUnexaminedPassage(t))
 		})
 	})
 }

@@ -59,7 +59,8 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	verdict, supplyCount := e.judgeOutages(segment, isOnPath)
 	record := e.records.GetSegmentRecord(segment)
-	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore || e.mayHoldLateralFault(segment, isOnPath) {
+	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore ||
+		e.mayHoldLateralFault(segment, isOnPath) {
 		return max(verdict, Unproved)
 	}
 	return verdict

@@ -47,7 +47,8 @@ func TestReturnNamesAnUnprovedLateralUntilItsRepairReport(t *testing.T) {
 
 func TestFuseThatIsFoundBlownReleasesAnInspectedOne(t *testing.T) {
 	for _, marks := range []string{"open a3-a4, follow a5", "follow a5, open a3-a4"} {
-		p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:remote a3-a4:fuse a3-a5:fuse a3-b1:tie | false | fault a2, fault a4, "+
+		p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:remote a3-a4:fuse a3-a5:fuse a3-b1:tie | false | "+
+			"fault a2, fault a4, "+
 			marks+", repair a4, close a3-a4")
 		p.repairAndReturn("a2")
 		p.advanceTime(time.Minute)

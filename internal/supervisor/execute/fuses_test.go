@@ -100,5 +100,6 @@ func TestFuseThatBlowsJustBeforeAnOutageIsListed(t *testing.T) {
 	f.advanceTime(400 * time.Millisecond)
 	f.cycleByHand("a-cb", 1)
 	f.advanceTime(settleTime)
-	expectEqual(t, "whether the fuse is taken as intact", f.getSwitch("s-x").Closed && !f.getTerm().Draft.MayHaveTripped(f.model.SwitchByID["s-x"]), false)
+	expectEqual(t, "whether the fuse is taken as intact", f.getSwitch("s-x").Closed &&
+		!f.getTerm().Draft.MayHaveTripped(f.model.SwitchByID["s-x"]), false)
 }

@@ -53,7 +53,8 @@ func (f *fixture) replaceFuse(id string) {
 }
 
 func TestBlownFuseIsOneIncidentWithRankedCandidates(t *testing.T) {
-	for bus, expected := range map[string]string{"x": "s-x s-z s-y 10-90", "y": "s-y s-z s-x 10-90", "z": "s-z s-x s-y 10-90"} {
+	for bus, expected := range map[string]string{"x": "s-x s-z s-y 10-90", "y": "s-y s-z s-x 10-90",
+		"z": "s-z s-x s-y 10-90"} {
 		f := startFixture(t, addThreeLaterals)
 		f.playFault(bus)
 		f.expectIncidents(expected)
@@ -77,13 +78,15 @@ func TestInterruptionIsDatedFromThePassage(t *testing.T) {
 		identifyFuse(f)
 		record := f.getSegment("y")
 		if errorMS := state.GetOutageStartMS(record) - faultMS; !record.Dead || max(errorMS, -errorMS) > 1000 {
-			t.Errorf("%s: y has dead=%t, from %d ms after the fault; expected an outage from the fault", name, record.Dead, errorMS)
+			t.Errorf("%s: y has dead=%t, from %d ms after the fault; expected an outage from the fault", name, record.Dead,
+				errorMS)
 		}
 	}
 }
 
 func TestFoundFaultEndsTheSearchForTheFuse(t *testing.T) {
-	const found, nothingFound = fenmarkv1.ReportRepairRequest_FINDING_FOUND, fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
+	const found, nothingFound = fenmarkv1.ReportRepairRequest_FINDING_FOUND,
+		fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
 	for name, c := range map[string]struct {
 		playWork func(*fixture)
 		expected string
@@ -96,11 +99,15 @@ func TestFoundFaultEndsTheSearchForTheFuse(t *testing.T) {
 			f.reportWithFinding(nothingFound, "y")
 			f.replaceFuse("s-y")
 		}, ""},
-		"patrol of every lateral": {func(f *fixture) { f.replaceFuse("s-y"); f.reportWithFinding(nothingFound, "x", "y", "z") }, ""},
+		"patrol of every lateral": {func(f *fixture) {
+			f.replaceFuse("s-y")
+			f.reportWithFinding(nothingFound, "x", "y", "z")
+		}, ""},
 		"patrol of another lateral": {
 			func(f *fixture) { f.reportWithFinding(nothingFound, "x") }, "x:possible_trip y:possible_trip z:possible_trip",
 		},
-		"report with no finding": {func(f *fixture) { f.reportRepair("y"); f.replaceFuse("s-y") }, "x:possible_trip z:possible_trip"},
+		"report with no finding": {func(f *fixture) { f.reportRepair("y"); f.replaceFuse("s-y") },
+			"x:possible_trip z:possible_trip"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -137,10 +144,12 @@ func TestLateralIncidentBlocksNoIsolationAndNoPickup(t *testing.T) {
 }
 
 func TestTieBehindABlownFuseTestsNoLine(t *testing.T) {
-	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a2-a4:fuse a3-b1:tie | true | fault a3, fault a1, repair a1, wait - 15s")
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a2-a4:fuse a3-b1:tie | true | "+
+		"fault a3, fault a1, repair a1, wait - 15s")
 	p.checkError(p.checkLoggedLive("a2"))
 	p.checkError(p.checkListedCause("a3", "faulted"))
-	expectEqual(t, "the number of failed line tests", len(p.getTerm().Draft.FailedTestsOf(p.model.GetSegmentOfBus("a3"))), 0)
+	expectEqual(t, "the number of failed line tests", len(p.getTerm().Draft.FailedTestsOf(p.model.GetSegmentOfBus("a3"))),
+		0)
 }
 
 func TestFuseThatBlowsJustBeforeATripIsListed(t *testing.T) {
@@ -155,8 +164,9 @@ func TestFuseThatBlowsJustBeforeATripIsListed(t *testing.T) {
 				f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, trunkBus)
 				f.advanceTime(settleTime)
 				f.sendWrite(&fenmarkv1.ListOutagesRequest{}, "")
-				expectEqual(t, "whether y is listed", slices.ContainsFunc(f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments,
-					func(row *fenmarkv1.DeadSegment) bool { return row.Id == "y" }), true)
+				expectEqual(t, "whether y is listed",
+					slices.ContainsFunc(f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments,
+						func(row *fenmarkv1.DeadSegment) bool { return row.Id == "y" }), true)
 			})
 		}
 	}
@@ -164,11 +174,13 @@ func TestFuseThatBlowsJustBeforeATripIsListed(t *testing.T) {
 
 func TestUnmarkedOpenFlipsNoRecord(t *testing.T) {
 	p := startAfterCrewSteps(t, "a1-a2:manual a2-a3:manual a3-a4:remote | true | move a1-a2, wait - 60s")
-	expectEqual(t, "whether both switches are recorded closed", p.getSwitch("a1-a2").Closed && p.getSwitch("a2-a3").Closed, true)
+	expectEqual(t, "whether both switches are recorded closed", p.getSwitch("a1-a2").Closed &&
+		p.getSwitch("a2-a3").Closed, true)
 	p.expectOutages("a3:held a4:held a2:position_unknown")
 	p.checkError(p.playSteps("mark -"))
 	p.expectOutages("a2:held a3:held a4:held")
-	expectEqual(t, "the start of the outage of a2", state.GetOutageStartMS(p.getSegment("a2")), state.GetOutageStartMS(p.getSegment("a3")))
+	expectEqual(t, "the start of the outage of a2", state.GetOutageStartMS(p.getSegment("a2")),
+		state.GetOutageStartMS(p.getSegment("a3")))
 }
 
 func TestOpenOfAFuseIsAdvisedOnlyIfItRestoresLoad(t *testing.T) {

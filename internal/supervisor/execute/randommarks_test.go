@@ -162,6 +162,7 @@ func TestReportEndsAFaultThatAnInferredSupplyKept(t *testing.T) {
 }
 
 func TestEarlyClosedMarkKeepsAPossibleTrip(t *testing.T) {
-	p := startAfterMarkSteps(t, "a1-a2:fuse a2-a3:manual a2-a4:fuse | false | fault a3, premark a1-a2, wait - 60s, restart -")
+	p := startAfterMarkSteps(t, "a1-a2:fuse a2-a3:manual a2-a4:fuse | false | "+
+		"fault a3, premark a1-a2, wait - 60s, restart -")
 	p.expectOutages("a2:possible_trip a3:possible_trip a4:possible_trip")
 }

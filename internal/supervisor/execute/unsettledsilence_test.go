@@ -82,9 +82,10 @@ func TestDeadSegmentBehindASilentSwitchIsListed(t *testing.T) {
 		expectEqual(t, "whether the plant supplies "+bus, p.isLive(p.model.GetSegmentOfBus(bus)), false)
 		for _, buses := range [][]string{nil, {bus}} {
 			rows := p.sendRequest(&fenmarkv1.ListOutagesRequest{Buses: buses}).(*fenmarkv1.ListOutagesResponse).Segments
-			expectEqual(t, "whether "+bus+" is listed as unknown", slices.ContainsFunc(rows, func(row *fenmarkv1.DeadSegment) bool {
-				return row.Id == bus && row.Supply == fenmarkv1.Supply_SUPPLY_UNKNOWN
-			}), true)
+			expectEqual(t, "whether "+bus+" is listed as unknown",
+				slices.ContainsFunc(rows, func(row *fenmarkv1.DeadSegment) bool {
+					return row.Id == bus && row.Supply == fenmarkv1.Supply_SUPPLY_UNKNOWN
+				}), true)
 		}
 	}
 }

@@ -36,7 +36,8 @@ func TestTagBlocksItsZoneUnlessItsFuseIsAttested(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, addLateralOfKindFuse("a3", "x"), addLateralOfKindFuse("a3", "y"), addLateralOfKindFuse("x", "z"))
+			f := startFixture(t, addLateralOfKindFuse("a3", "x"), addLateralOfKindFuse("a3", "y"),
+				addLateralOfKindFuse("x", "z"))
 			f.playFault("x")()
 			id := f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "z", OpenFuses: c.openFuses})
 			c.playMarks(f)
@@ -55,7 +56,8 @@ func TestTagBlocksItsZoneUnlessItsFuseIsAttested(t *testing.T) {
 
 func TestOnlyAFuseOfTheTaggedZoneCanBeAttested(t *testing.T) {
 	f := startFixture(t, addLateralOfKindFuse("a3", "x"), addLateralOfKindFuse("a3", "y"), addLateralOfKindFuse("a2", "z"))
-	for fuse, refusal := range map[string]string{"a23": "is no fuse", "s-y": "does not lie between", "s-z": "does not lie between", "s": "no switch"} {
+	for fuse, refusal := range map[string]string{"a23": "is no fuse", "s-y": "does not lie between",
+		"s-z": "does not lie between", "s": "no switch"} {
 		f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "x", OpenFuses: []string{fuse}}, refusal)
 	}
 	f.sendWrite(&fenmarkv1.PlaceTagRequest{Switch: "a23", OpenFuses: []string{"s-x"}}, "needs a bus")

@@ -8,19 +8,23 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// checkCandidate refuses to remove a segment that may hold the fault of a lateral incident at sw, or sw while it may be open.
+// checkCandidate refuses to remove a segment that may hold the fault of a lateral incident at sw, or sw while it may
+// be open.
 func (c *conversion) checkCandidate(sw grid.SwitchIndex) {
 	id := c.base.Switches[sw].ID
 	for _, incident := range c.current.ListIncidentsOfSwitch(sw) {
 		candidate := state.FindCandidate(incident, sw)
 		for _, segment := range state.ConvertIndexes[grid.SegmentIndex](candidate.Segments) {
-			if len(c.successors[segment]) == 0 && (state.AwaitsMark(candidate) || !c.current.IsRepairedSince(segment, incident)) {
-				c.addObstacle("segment %q may hold a fault that tripped switch %q, and would be removed; have that switch inspected first",
+			if len(c.successors[segment]) == 0 &&
+				(state.AwaitsMark(candidate) || !c.current.IsRepairedSince(segment, incident)) {
+				c.addObstacle("segment %q may hold a fault that tripped switch %q, and would be removed; "+
+					"have that switch inspected first",
 					c.base.SegmentID(segment), id)
 			}
 		}
 		if c.switches[sw] == grid.None && (state.AwaitsMark(candidate) || candidate.State == state.CandidateClosed) {
-			c.addObstacle("switch %q may have tripped in incident %d, and would be removed; have it inspected, and report the repair",
+			c.addObstacle("switch %q may have tripped in incident %d, and would be removed; "+
+				"have it inspected, and report the repair",
 				id, incident.Id)
 		}
 	}

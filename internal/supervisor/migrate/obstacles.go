@@ -70,7 +70,8 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 // hasUnconfirmedSupply reports that sw is open beside a dead segment, may have tripped, or has a closed mark that may precede its close.
 func (c *conversion) hasUnconfirmedSupply(sw grid.SwitchIndex) bool {
 	record := c.current.Switch(sw)
-	return c.current.MayHaveTripped(sw) || record.Closed && record.Inferred.GetByPerson() || !record.Closed && slices.ContainsFunc(c.base.Switches[sw].Segments[:], c.current.IsDead)
+	return c.current.MayHaveTripped(sw) || record.Closed && record.Inferred.GetByPerson() ||
+		!record.Closed && slices.ContainsFunc(c.base.Switches[sw].Segments[:], c.current.IsDead)
 }
 
 // mayRejoinSides reports that each side of the removed device gains a switch with no controller, which counts as closed from the start.

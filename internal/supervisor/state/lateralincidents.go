@@ -139,7 +139,8 @@ func (s *State) ListSegmentsBehind(
 	own := ConvertIndexes[grid.SegmentIndex](candidate.Segments)
 	return walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 		// A tie leads to another supply.
-		return sw != grid.SwitchIndex(candidate.Switch) && s.IsClosed(sw) && !s.Model.Switches[sw].NormallyOpen && conducts(sw)
+		return sw != grid.SwitchIndex(candidate.Switch) && s.IsClosed(sw) && !s.Model.Switches[sw].NormallyOpen &&
+			conducts(sw)
 	}, own...).Segments
 }
 

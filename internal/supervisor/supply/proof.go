@@ -10,7 +10,8 @@ import (
 // IsCoveredByReadings reports whether the controllers for which hasReading holds would sense any supply of segment.
 //
 // A fuse or a switch under an order may be open whatever its record, so a reading holds only up to such a switch. The
-// part on its other side is covered if it has a reading too, or if it has no controller and no tie that could supply it.
+// part on its other side is covered if it has a reading too, or if it has no controller and no tie that could supply
+// it.
 func (v *View) IsCoveredByReadings(segment grid.SegmentIndex, hasReading func(grid.SwitchIndex) bool) bool {
 	isCertain := func(sw grid.SwitchIndex) bool {
 		return v.isJoint(sw) && !zone.IsFuse(&v.model.Switches[sw]) && !v.current.IsUnsettled(sw)

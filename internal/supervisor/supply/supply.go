@@ -85,7 +85,8 @@ func (v *View) isJoint(sw grid.SwitchIndex) bool {
 
 func (v *View) examineZone(start grid.SegmentIndex) {
 	z := zone.Find(v.model, v.current.IsClosed, start)
-	sensed := slices.DeleteFunc(slices.Clone(z.Segments), func(segment grid.SegmentIndex) bool { return !v.IsSensed(segment) })
+	sensed := slices.DeleteFunc(slices.Clone(z.Segments),
+		func(segment grid.SegmentIndex) bool { return !v.IsSensed(segment) })
 	common := NoDoubt
 	if len(sensed) == 0 && len(z.Boundary)+len(z.InnerControllers) > 0 {
 		common = Unobserved
@@ -119,8 +120,8 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 	}
 }
 
-// markContradicted marks the unsensed segments around each sensed dead one that the recorded positions join to a source.
-// A switch between them is open, and nothing shows which.
+// markContradicted marks the unsensed segments around each sensed dead one that the recorded positions join to a
+// source. A switch between them is open, and nothing shows which.
 func (v *View) markContradicted(sensed []grid.SegmentIndex) {
 	for _, dead := range sensed {
 		if !v.current.IsDead(dead) {
@@ -155,7 +156,8 @@ func (v *View) findLikeliestOpen(dead grid.SegmentIndex) grid.SwitchIndex {
 		if likeliest == grid.None || zone.IsFuse(device) && !zone.IsFuse(&v.model.Switches[likeliest]) {
 			likeliest = sw
 		}
-		if slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool { return !v.current.IsDead(side) && v.IsSensed(side) }) {
+		if slices.ContainsFunc(device.Segments[:],
+			func(side grid.SegmentIndex) bool { return !v.current.IsDead(side) && v.IsSensed(side) }) {
 			break
 		}
 	}
@@ -183,7 +185,8 @@ func (v *View) markBehindDoubtfulSwitches(z *zone.Zone) {
 			continue
 		}
 		for _, side := range v.model.Switches[joint].Segments {
-			if !v.walker.WalkClosed(func(sw grid.SwitchIndex) bool { return sw != joint && v.current.IsClosed(sw) }, side).IsSupplied() {
+			if !v.walker.WalkClosed(func(sw grid.SwitchIndex) bool { return sw != joint && v.current.IsClosed(sw) },
+				side).IsSupplied() {
 				v.markBehind(joint, side, BehindOrder)
 			}
 		}

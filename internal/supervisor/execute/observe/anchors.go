@@ -28,7 +28,8 @@ func (o *Observer) ScheduleAnchorChecks(sw grid.SwitchIndex) {
 			return o.Contacts.IsSilent(other) || len(events) > 0 && findPresentLoss(events, o.Model.Switches[other].SideOf(segment)) == 0
 		}
 		switches := o.Draft.Laterals.ListOuterSwitches(o.Model, segment)
-		if o.Draft.IsDead(segment) && (len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(switches, mayLackLoss)) {
+		if o.Draft.IsDead(segment) &&
+			(len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(switches, mayLackLoss)) {
 			o.anchorChecks.Schedule(segment, max(o.Now, o.Times[segment].ChangedBefore+anchorCheckDelay))
 		}
 	}

@@ -111,8 +111,10 @@ func (o *Observer) listSides(switches []grid.SwitchIndex) (segments []grid.Segme
 // no supply depends on sw, or that of a suspect does, and no sensor behind sw is live.
 func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bool {
 	dependent := slices.DeleteFunc(slices.Clone(o.FindInterrupted(sw)), o.Draft.Laterals.Contains)
-	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) || slices.ContainsFunc(dependent, e.IsUnprovedBehindMark) ||
-		slices.ContainsFunc(dependent, func(segment grid.SegmentIndex) bool { return len(o.Draft.ListSuspectingCandidates(segment)) > 0 })
+	hasSuspect := slices.ContainsFunc(dependent, o.Draft.IsDead) ||
+		slices.ContainsFunc(dependent, e.IsUnprovedBehindMark) ||
+		slices.ContainsFunc(dependent,
+			func(segment grid.SegmentIndex) bool { return len(o.Draft.ListSuspectingCandidates(segment)) > 0 })
 	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsSensedLive)
 }
 

@@ -39,9 +39,11 @@ func (o *Observer) carrySettledFindings(sw grid.SwitchIndex) {
 	o.putFindings(findings)
 }
 
-// carryMarkedFault logs the finding of a new suspect that only a closed mark joins to a source, since a neighbour's next supply would clear it.
+// carryMarkedFault logs the finding of a new suspect that only a closed mark joins to a source, since a neighbour's
+// next supply would clear it.
 func (o *Observer) carryMarkedFault(segment grid.SegmentIndex) {
-	if o.Walker.WalkClosed(o.Draft.MayBeClosed, segment).IsSupplied() && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied() {
+	if o.Walker.WalkClosed(o.Draft.MayBeClosed, segment).IsSupplied() &&
+		!o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied() {
 		findings := o.CarryFindings([]grid.SegmentIndex{segment}).Segments
 		o.putFindings(state.Findings{Segments: slices.DeleteFunc(findings, func(f state.SegmentFinding) bool { return f.Finding.GetVerdict() < statepb.Finding_VERDICT_IN_ZONE })})
 	}
@@ -209,7 +211,8 @@ func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 			if o.wasJudgedAsClosed(sw, side) && o.wasJudgedAsClosed(sw, segment) {
 				continue
 			}
-			if record.Dead && !o.Draft.Laterals.Contains(segment) && record.Finding.GetVerdict() < verdict && e.MayShareFault(segment, side) {
+			if record.Dead && !o.Draft.Laterals.Contains(segment) && record.Finding.GetVerdict() < verdict &&
+				e.MayShareFault(segment, side) {
 				finding := cmp.Or(record.Finding.CloneVT(), &statepb.Finding{})
 				o.raiseFinding(finding, verdict)
 				extended.Segments = append(extended.Segments, state.SegmentFinding{Segment: segment, Finding: finding})
@@ -261,7 +264,8 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 			continue
 		}
 		for _, segment := range slices.Clone(o.Walker.WalkClosed(isManualJoint, side).Segments) {
-			if e := o.NewEstimate(); hasOnlyMarkedSupply(segment) && !o.Draft.Laterals.Contains(segment) && !e.IsDead(segment) && !e.IsSensed(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
+			if e := o.NewEstimate(); hasOnlyMarkedSupply(segment) && !o.Draft.Laterals.Contains(segment) &&
+				!e.IsDead(segment) && !e.IsSensed(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
 				finding := o.newUnprovedFinding(e, segment)
 				finding.CanRise = true
 				o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment, Finding: finding}}})
@@ -333,10 +337,12 @@ func (o *Observer) RecordPassedSegments(segment grid.SegmentIndex) {
 	}
 }
 
-// markUnsensedUnproved makes the next close onto segment need a line test or a repair report, unless a sensor shows its supply. It lowers no verdict.
+// markUnsensedUnproved makes the next close onto segment need a line test or a repair report, unless a sensor shows
+// its supply. It lowers no verdict.
 func (o *Observer) markUnsensedUnproved(segment grid.SegmentIndex) {
 	if e := o.NewEstimate(); !e.IsSensedLive(segment) && e.GetCarriedVerdict(segment) <= estimate.Unproved {
-		o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment, Finding: o.newUnprovedFinding(e, segment)}}})
+		o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment,
+			Finding: o.newUnprovedFinding(e, segment)}}})
 	}
 }
 

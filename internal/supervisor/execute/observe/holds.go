@@ -213,7 +213,8 @@ func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentInde
 			return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) && (t.Draft.Segment(far).Held || isHoldSuspended(t.Draft.Segment(far)))
 		}, segment).Segments
 		sensed := slices.DeleteFunc(joined, func(member grid.SegmentIndex) bool { return !hasSensor(member) })
-		return len(sensed) == 0 && !isBehindCandidate || slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
+		return len(sensed) == 0 && !isBehindCandidate ||
+			slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
 	}
 	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
 	return e.IsMeasuredLive(segment) && (hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {

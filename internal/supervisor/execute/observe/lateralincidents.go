@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -15,9 +14,9 @@ import (
 	"fenmark.example/fenmark/internal/zone"
 )
 
-// A lateral incident is a logged restriction. It says two things of each candidate: that it may be open, until its mark,
-// and that its segments may hold a fault, until their repair reports or their measured supply. One passage is cleared
-// by one switch, so a person's finding at one candidate releases the others. The ranking releases none.
+// A lateral incident is a logged restriction. It says two things of each candidate: that it may be open, until its
+// mark, and that its segments may hold a fault, until their repair reports or their measured supply. One passage is
+// cleared by one switch, so a person's finding at one candidate releases the others. The ranking releases none.
 
 // getPassageReportTime returns how long the switches beyond sw have to explain fault current that passed it.
 func (o *Observer) getPassageReportTime(sw grid.SwitchIndex) time.Duration {
@@ -43,7 +42,8 @@ func (o *Observer) schedulePassages(sw grid.SwitchIndex) {
 	o.passages.Schedule(sw, o.Now+delay)
 }
 
-// ListPendingPassages returns the switches with fault current that examinePassages has yet to examine. It changes nothing.
+// ListPendingPassages returns the switches with fault current that examinePassages has yet to examine. It changes
+// nothing.
 func (o *Observer) ListPendingPassages() (switches []grid.SwitchIndex) {
 	for sw := range grid.SwitchIndex(len(o.Model.Switches)) {
 		if o.passages.IsScheduled(sw) {
@@ -77,12 +77,14 @@ func (o *Observer) examinePassages(sw grid.SwitchIndex) {
 
 func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPassage) {
 	incident := &statepb.LateralIncident{
-		Id: o.Draft.AllocateID(), BeforeMs: o.boundPassageTime(sw, passage), WallMs: o.Draft.WallMS() - passage.Age.Milliseconds(),
+		Id: o.Draft.AllocateID(), BeforeMs: o.boundPassageTime(sw, passage),
+		WallMs:     o.Draft.WallMS() - passage.Age.Milliseconds(),
 		LoadDropKw: o.measureLoadDrop(sw, passage),
 	}
 	for _, found := range passage.Candidates {
 		candidate := &state.Candidate{Switch: int32(found.Switch), Segments: state.ConvertIndexes[int32](found.Segments)}
-		candidate.Kw = o.sumNominalKW(o.Draft.ListSegmentsBehind(o.Walker, candidate, func(grid.SwitchIndex) bool { return true }))
+		candidate.Kw = o.sumNominalKW(o.Draft.ListSegmentsBehind(o.Walker, candidate,
+			func(grid.SwitchIndex) bool { return true }))
 		incident.Candidates = append(incident.Candidates, candidate)
 	}
 	slices.SortStableFunc(incident.Candidates, func(a, b *state.Candidate) int {
@@ -90,7 +92,8 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 	})
 	o.absorbConvertedTrips(incident)
 	o.Counters["lateral_incidents_opened"]++
-	o.Logger.Debug("lateral incident opened", "id", incident.Id, "switch", o.Model.Switches[sw].ID, "candidates", len(incident.Candidates))
+	o.Logger.Debug("lateral incident opened", "id", incident.Id, "switch", o.Model.Switches[sw].ID, "candidates",
+		len(incident.Candidates))
 	for _, found := range passage.Candidates {
 		if found.HasBlown {
 			// The controllers behind it have reported the same outage.
@@ -112,7 +115,8 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 	o.putIncident(incident)
 }
 
-// boundPassageTime returns a log time after passage, so that a repair report which arrived before the examination counts.
+// boundPassageTime returns a log time after passage, so that a repair report which arrived before the examination
+// counts.
 func (o *Observer) boundPassageTime(sw grid.SwitchIndex, passage estimate.LateralPassage) uint64 {
 	logged, bound := o.Draft.Observation(sw), o.StampLogTime()
 	for _, event := range logged.Events {
@@ -125,7 +129,8 @@ func (o *Observer) boundPassageTime(sw grid.SwitchIndex, passage estimate.Latera
 	return term.RoundUpMS(bound)
 }
 
-// measureLoadDrop converts the drop in the current of sw at passage to nominal load. It returns nil if none was measured.
+// measureLoadDrop converts the drop in the current of sw at passage to nominal load. It returns nil if none was
+// measured.
 func (o *Observer) measureLoadDrop(sw grid.SwitchIndex, passage estimate.LateralPassage) *float64 {
 	drop := o.Links.Link(sw).CurrentDrop
 	if drop.Sequence != passage.Sequence || drop.BeforeA == 0 {
@@ -162,7 +167,8 @@ func (o *Observer) putIncident(incident *statepb.LateralIncident) {
 		return candidate.State == state.CandidateClosed && incident.Explained
 	})
 	restricts := func(candidate *state.Candidate) bool {
-		return state.AwaitsMark(candidate) || candidate.State == state.CandidateClosed && len(o.listSuspects(incident, candidate)) > 0
+		return state.AwaitsMark(candidate) ||
+			candidate.State == state.CandidateClosed && len(o.listSuspects(incident, candidate)) > 0
 	}
 	if slices.ContainsFunc(incident.Candidates, restricts) {
 		o.Draft.PutLateralIncident(incident)
@@ -194,12 +200,14 @@ func (o *Observer) recordDisconnectedSuspects(incident *statepb.LateralIncident,
 
 // listSuspects returns the segments of candidate that have had no repair report since incident.
 func (o *Observer) listSuspects(incident *statepb.LateralIncident, candidate *state.Candidate) []grid.SegmentIndex {
-	return slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](candidate.Segments), func(segment grid.SegmentIndex) bool {
-		return o.Draft.IsRepairedSince(segment, incident)
-	})
+	return slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](candidate.Segments),
+		func(segment grid.SegmentIndex) bool {
+			return o.Draft.IsRepairedSince(segment, incident)
+		})
 }
 
-// recordBlownFuse notes in incident that candidate has cleared it, and logs the outage behind it from the time of the passage.
+// recordBlownFuse notes in incident that candidate has cleared it, and logs the outage behind it from the time of the
+// passage.
 func (o *Observer) recordBlownFuse(incident *statepb.LateralIncident, candidate *state.Candidate) {
 	candidate.State, incident.Explained = state.CandidateBlown, true
 	o.startUnsensedOutages(o.listSegmentsBehind(candidate), incident.Id, incident.WallMs)
@@ -212,162 +220,17 @@ func (o *Observer) startUnsensedOutages(segments []grid.SegmentIndex, incident u
 		if !o.Draft.IsDead(segment) && !e.IsSensed(segment) {
 			o.startOutage(segment, incident)
 		}
-		if record := o.Draft.Segment(segment); record.Dead && !e.IsMeasured(segment) && startMS < state.GetOutageStartMS(record) {
-			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.OutageOffsetMs = startMS - record.DeadSinceWallMs })
+		if record := o.Draft.Segment(segment); record.Dead && !e.IsMeasured(segment) &&
+			startMS < state.GetOutageStartMS(record) {
+			o.Draft.UpdateSegment(segment,
+				func(record *statepb.Segment) { record.OutageOffsetMs = startMS - record.DeadSinceWallMs })
 		}
 	}
-}
-
-// mark is a person's report of a position, with its wall time.
-type mark struct {
-	isClosed bool
-	wallMS   int64
-}
-
-// minReplacementTime is less than any crew takes to replace a blown fuse. An earlier closed mark reports the close that blew it.
-const minReplacementTime = 5 * time.Second
-
-// applyMark changes candidate for m. explains means that an open accounts for incident.
-func (o *Observer) applyMark(incident *statepb.LateralIncident, candidate *state.Candidate, m mark, explains bool) {
-	isExplainedByOther := incident.Explained && candidate.State == state.CandidateUninspected
-	isTooEarly := m.wallMS < incident.WallMs+minReplacementTime.Milliseconds() && !isExplainedByOther
-	switch {
-	case m.isClosed && isTooEarly, candidate.State == state.CandidateOpened:
-	case m.isClosed && candidate.State == state.CandidateClosed:
-	case m.isClosed && candidate.State == state.CandidateUninspected:
-		// The fuse may be intact, or have been replaced, or be about to be.
-		o.recordDisconnectedSuspects(incident, candidate)
-		candidate.State, candidate.ClosedWallMs = state.CandidateClosed, m.wallMS
-	default:
-		if explains && candidate.State != state.CandidateBlown {
-			o.recordBlownFuse(incident, candidate)
-		}
-		// A finding outlasts the incident, and forbids every close.
-		candidate.State = state.CandidateOpened
-		for _, segment := range o.listSuspects(incident, candidate) {
-			if !o.NewEstimate().IsSensedLive(segment) {
-				o.markInZone(segment)
-			}
-		}
-	}
-}
-
-// findLikeliestIncident returns the one of incidents that candidate sw accounts for, or nil.
-// That is one which it already explains, or else the unexplained one whose drop in load it matches best.
-func findLikeliestIncident(incidents []*statepb.LateralIncident, sw grid.SwitchIndex) (likeliest *statepb.LateralIncident) {
-	for _, incident := range incidents {
-		switch candidate := state.FindCandidate(incident, sw); {
-		case incident.Explained && (candidate.State == state.CandidateBlown || candidate.State == state.CandidateOpened):
-			return incident
-		case incident.Explained:
-		case likeliest == nil || getLoadMismatch(incident, candidate) < getLoadMismatch(likeliest, state.FindCandidate(likeliest, sw)):
-			likeliest = incident
-		}
-	}
-	return likeliest
-}
-
-// recordCandidateMark precedes a person's report of the position of sw.
-func (o *Observer) recordCandidateMark(sw grid.SwitchIndex, isClosed bool) {
-	incidents := o.Draft.ListIncidentsOfSwitch(sw)
-	likeliest := findLikeliestIncident(incidents, sw)
-	for _, logged := range incidents {
-		incident := logged.CloneVT()
-		o.applyMark(incident, state.FindCandidate(incident, sw), mark{isClosed, o.Draft.WallMS()}, logged == likeliest)
-		o.putIncident(incident)
-	}
-}
-
-// RepairFinding is what a repair report says about a fault.
-type RepairFinding = fenmarkv1.ReportRepairRequest_Finding
-
-const (
-	foundFault   = fenmarkv1.ReportRepairRequest_FINDING_FOUND
-	foundNothing = fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
-)
-
-// RecordLateralRepair follows the repair report of segments. A found fault applies to the first of them.
-func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, finding RepairFinding) {
-	var incidents []*statepb.LateralIncident
-	for _, segment := range segments {
-		o.changed = append(o.changed, segment)
-		for _, incident := range o.Draft.ListIncidentsOfSegment(segment) {
-			if o.Draft.IsRepairedSince(segment, incident) && !slices.Contains(incidents, incident) {
-				incidents = append(incidents, incident)
-			}
-		}
-	}
-	fuse, explained := o.findReportedFuse(incidents, segments[0], finding)
-	for _, logged := range incidents {
-		incident := logged.CloneVT()
-		isPatrolled := func(candidate *state.Candidate) bool {
-			return !slices.ContainsFunc(candidate.Segments, func(s int32) bool { return !slices.Contains(segments, grid.SegmentIndex(s)) })
-		}
-		switch isUnpatrolled := func(candidate *state.Candidate) bool { return !isPatrolled(candidate) }; {
-		case logged == explained:
-			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse))
-		case finding == foundNothing && len(incident.Candidates) > 1 && !slices.ContainsFunc(incident.Candidates, isUnpatrolled):
-			// The crew has passed every fuse, and marks each one that it finds open.
-			incident.Candidates = slices.DeleteFunc(incident.Candidates, o.isUninspectedFuse)
-		}
-		o.putIncident(incident)
-	}
-}
-
-func (o *Observer) isUninspectedFuse(candidate *state.Candidate) bool {
-	return candidate.State == state.CandidateUninspected && !o.Model.Switches[candidate.Switch].Remote
-}
-
-// findReportedFuse returns the fuse of segment and the one of incidents that a report shows it to have cleared, or nil.
-// A report shows that by a found fault, or by any stated finding behind a fuse that was found open.
-func (o *Observer) findReportedFuse(
-	incidents []*statepb.LateralIncident, segment grid.SegmentIndex, finding RepairFinding,
-) (grid.SwitchIndex, *statepb.LateralIncident) {
-	for _, incident := range incidents {
-		for _, candidate := range incident.Candidates {
-			if sw := grid.SwitchIndex(candidate.Switch); slices.Contains(candidate.Segments, int32(segment)) && !o.Model.Switches[sw].Remote &&
-				(finding == foundFault || finding == foundNothing && candidate.State == state.CandidateOpened) {
-				return sw, findLikeliestIncident(slices.DeleteFunc(slices.Clone(incidents), func(other *statepb.LateralIncident) bool {
-					return state.FindCandidate(other, sw) == nil
-				}), sw)
-			}
-		}
-	}
-	return grid.None, nil
-}
-
-// recordFoundFuse releases the other candidates of incident. Unless found has been seen open, it
-// may have failed to clear the current, so the candidates on its supply side still await their marks.
-func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate) {
-	isReleased := func(other *state.Candidate) bool {
-		behind := o.Draft.ListSegmentsBehind(o.Walker, other, func(grid.SwitchIndex) bool { return true })
-		return other != found && (found.State == state.CandidateOpened || !state.AwaitsMark(other) ||
-			!slices.Contains(behind, grid.SegmentIndex(found.Segments[0])))
-	}
-	switch found.State {
-	case state.CandidateUninspected:
-		o.recordBlownFuse(incident, found)
-	case state.CandidateClosed:
-		for _, segment := range o.listSegmentsBehind(found) {
-			if !o.NewEstimate().IsMeasured(segment) {
-				o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
-				o.Draft.AddOutageCorrection(statepb.OutageCorrection{
-					Segment: int32(segment), Incident: incident.Id, StartWallMs: incident.WallMs, EndWallMs: found.ClosedWallMs,
-				})
-			}
-		}
-	default:
-		for _, segment := range o.listSegmentsBehind(found) { // The fault began the outage, and not the crew.
-			if o.Draft.Laterals.Contains(segment) && o.Draft.Segment(segment).Held {
-				o.ReleaseSegment(segment)
-			}
-		}
-	}
-	incident.Candidates, incident.Explained = slices.DeleteFunc(incident.Candidates, isReleased), true
 }
 
 // recordProvedSegment takes segment out of its incidents if its controllers clear it, or have measured a lasting supply
-// since. That supply also proves the segments that share it, and a candidate through which alone it can have come is closed.
+// since. That supply also proves the segments that share it, and a candidate through which alone it can have come is
+// closed.
 func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 	for _, logged := range o.Draft.ListIncidentsOfSegment(segment) {
 		e, incident := o.NewEstimate(), logged.CloneVT()
@@ -377,10 +240,12 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 		if e.IsClearedByOwnReports(segment) {
 			cleared := state.ConvertIndexes[int32](o.listClearedWith(e, segment))
 			for _, candidate := range incident.Candidates {
-				candidate.Segments = slices.DeleteFunc(candidate.Segments, func(s int32) bool { return slices.Contains(cleared, s) })
+				candidate.Segments = slices.DeleteFunc(candidate.Segments,
+					func(s int32) bool { return slices.Contains(cleared, s) })
 			}
 			// The fault is not behind a candidate that protects nothing else.
-			incident.Candidates = slices.DeleteFunc(incident.Candidates, func(c *state.Candidate) bool { return len(c.Segments) == 0 })
+			incident.Candidates = slices.DeleteFunc(incident.Candidates,
+				func(c *state.Candidate) bool { return len(c.Segments) == 0 })
 			o.putIncident(incident)
 			continue
 		}
@@ -415,8 +280,9 @@ func (o *Observer) listClearedWith(e *estimate.Estimate, segment grid.SegmentInd
 	}, segment).Segments
 }
 
-// removeCandidate follows a report or a proof of the position of sw, which has a controller. If sw has opened, the events
-// decide. They may no longer lead to its unmeasured suspects, since marks have changed the positions, so those stay unproved.
+// removeCandidate follows a report or a proof of the position of sw, which has a controller. If sw has opened, the
+// events decide. They may no longer lead to its unmeasured suspects, since marks have changed the positions, so those
+// stay unproved.
 func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 	for _, logged := range o.Draft.ListIncidentsOfSwitch(sw) {
 		incident := logged.CloneVT()
@@ -426,7 +292,8 @@ func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 				o.markUnsensedUnproved(segment)
 			}
 		}
-		incident.Candidates = slices.DeleteFunc(incident.Candidates, func(other *state.Candidate) bool { return other == candidate })
+		incident.Candidates = slices.DeleteFunc(incident.Candidates,
+			func(other *state.Candidate) bool { return other == candidate })
 		o.putIncident(incident)
 	}
 }

@@ -10,13 +10,15 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// Nothing senses an ordinary lateral, so its records follow from those of its anchor and its switches, with no estimate.
+// Nothing senses an ordinary lateral, so its records follow from those of its anchor and its switches, with no
+// estimate.
 
 // isLateralDead reports that a segment of an ordinary lateral counts as dead, given the record of its parent.
 // A suspect does until its repair report, since a closed mark proves no repair.
 func isLateralDead(t *term.Term, segment grid.SegmentIndex) bool {
 	supply, record := t.Draft.Laterals.GetSupplySwitch(segment), t.Draft.Segment(segment)
-	return t.Draft.IsDead(t.Model.Switches[supply].Across(segment)) || !t.Draft.IsClosed(supply) || t.Draft.HasBlown(supply) ||
+	return t.Draft.IsDead(t.Model.Switches[supply].Across(segment)) || !t.Draft.IsClosed(supply) ||
+		t.Draft.HasBlown(supply) ||
 		record.Finding.GetVerdict() >= statepb.Finding_VERDICT_IN_ZONE && record.RepairedMs < record.Finding.LogTimeMs
 }
 
@@ -44,7 +46,8 @@ func (o *Observer) recordLaterals(anchor grid.SegmentIndex) {
 	o.shareOutageCause(anchor)
 }
 
-// shareOutageCause gives the ordinary laterals that lost supply with anchor its incident, and tells whether a command began it.
+// shareOutageCause gives the ordinary laterals that lost supply with anchor its incident, and tells whether a command
+// began it.
 func (o *Observer) shareOutageCause(anchor grid.SegmentIndex) {
 	shared, origin := o.Draft.Segment(anchor), statepb.Origin_ORIGIN_UNSPECIFIED
 	if shared.Origin == statepb.Origin_ORIGIN_COMMAND {
@@ -52,8 +55,10 @@ func (o *Observer) shareOutageCause(anchor grid.SegmentIndex) {
 	}
 	for _, segment := range o.Draft.Laterals.ListSegments(anchor) {
 		if record := o.Draft.Segment(segment); shared.Dead && record.DeadSinceWallMs == shared.DeadSinceWallMs &&
-			!isOriginSettled(record) && (record.Incident != shared.Incident || record.Origin != origin) && !o.hasMarkAbove(segment) {
-			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Incident, record.Origin = shared.Incident, origin })
+			!isOriginSettled(record) && (record.Incident != shared.Incident || record.Origin != origin) &&
+			!o.hasMarkAbove(segment) {
+			o.Draft.UpdateSegment(segment,
+				func(record *statepb.Segment) { record.Incident, record.Origin = shared.Incident, origin })
 		}
 	}
 }
@@ -93,7 +98,8 @@ func (o *Observer) endLateralOutage(segment, anchor grid.SegmentIndex) {
 	}
 }
 
-// shareColdLoads gives a live segment of an ordinary lateral the cold load of an outage that only its anchor's switches recorded.
+// shareColdLoads gives a live segment of an ordinary lateral the cold load of an outage that only its anchor's
+// switches recorded.
 func (o *Observer) shareColdLoads(segment, anchor grid.SegmentIndex) {
 	own := o.Draft.Segment(segment).ColdLoads
 	if merged := o.mergeColdLoads(own, o.Draft.Segment(anchor).ColdLoads); !slices.Equal(merged, own) {
@@ -122,7 +128,8 @@ func (o *Observer) mergeColdLoads(own, added []*statepb.ColdLoad) []*statepb.Col
 func (o *Observer) reviewLateralMark(sw grid.SwitchIndex) {
 	sides, sighting := o.Model.Switches[sw].Segments[:], o.Draft.Switch(sw).Inferred
 	isRestricted := func(segment grid.SegmentIndex) bool {
-		return o.Draft.Laterals.Contains(segment) && len(o.Draft.FailedTestsOf(segment))+len(o.Draft.ListSuspectingCandidates(segment)) > 0
+		return o.Draft.Laterals.Contains(segment) &&
+			len(o.Draft.FailedTestsOf(segment))+len(o.Draft.ListSuspectingCandidates(segment)) > 0
 	}
 	switch {
 	case sighting.GetUnexamined():
@@ -160,5 +167,6 @@ func (o *Observer) examineLateralMark(sw grid.SwitchIndex) {
 
 // listSegmentsBehind returns the segments of its zone that candidate supplies, by the recorded positions.
 func (o *Observer) listSegmentsBehind(candidate *state.Candidate) []grid.SegmentIndex {
-	return o.Draft.ListSegmentsBehind(o.Walker, candidate, func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote })
+	return o.Draft.ListSegmentsBehind(o.Walker, candidate,
+		func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote })
 }

@@ -18,7 +18,8 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		return
 	}
 	if !isLateral {
-		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
+		// A segment with no switch of its own shares its neighbour's events only while sw joins them.
+		o.carrySettledFindings(sw)
 	}
 	var dropped []grid.SegmentIndex
 	if !isClosed && previous.Closed {
@@ -76,19 +77,21 @@ func (o *Observer) dateContradictedOutage(sw grid.SwitchIndex) {
 		return
 	}
 	z := zone.Find(o.Model, func(other grid.SwitchIndex) bool { return other != sw && o.Draft.IsClosed(other) }, behind[0])
-	index := slices.IndexFunc(z.Segments, func(segment grid.SegmentIndex) bool { return o.Draft.IsDead(segment) && e.IsMeasured(segment) })
+	index := slices.IndexFunc(z.Segments,
+		func(segment grid.SegmentIndex) bool { return o.Draft.IsDead(segment) && e.IsMeasured(segment) })
 	if index >= 0 && !slices.ContainsFunc(z.Segments, e.IsSensedLive) {
 		sensed := o.Draft.Segment(z.Segments[index])
 		o.startUnsensedOutages(z.Segments, sensed.Incident, state.GetOutageStartMS(sensed))
 	}
 }
 
-// listPossiblySupplied returns the segments whose supply an open of sw may end. One with no sensor may be live although it is logged as dead.
-// A close in doubt may not have happened, so it is no second supply.
+// listPossiblySupplied returns the segments whose supply an open of sw may end. One with no sensor may be live
+// although it is logged as dead. A close in doubt may not have happened, so it is no second supply.
 func (o *Observer) listPossiblySupplied(sw grid.SwitchIndex) []grid.SegmentIndex {
 	for _, side := range o.Model.Switches[sw].Segments {
 		if o.Draft.Laterals.Contains(side) && o.Draft.Laterals.GetSupplySwitch(side) == sw {
-			return o.Walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && o.Draft.IsClosed(other) }, side).Segments
+			return o.Walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && o.Draft.IsClosed(other) },
+				side).Segments
 		}
 	}
 	e := o.NewEstimate()
@@ -97,8 +100,8 @@ func (o *Observer) listPossiblySupplied(sw grid.SwitchIndex) []grid.SegmentIndex
 	})
 }
 
-// suspectFusedSegments precedes the open mark of a fuse. If a fault was located on one side, the fuse may have failed to
-// clear it on the other. That side is about to leave the zone, whose restriction has covered it.
+// suspectFusedSegments precedes the open mark of a fuse. If a fault was located on one side, the fuse may have failed
+// to clear it on the other. That side is about to leave the zone, whose restriction has covered it.
 func (o *Observer) suspectFusedSegments(fuse grid.SwitchIndex) {
 	device := &o.Model.Switches[fuse]
 	for _, side := range device.Segments {

@@ -69,7 +69,10 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	}
 	if record.Cabinet != status.Cabinet {
 		closedSinceMS := o.findClosedSince(sw)
-		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ClosedSinceMs, record.ExaminedSequence = closedSinceMS, 0 })
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+			record.ClosedSinceMs,
+				record.ExaminedSequence = closedSinceMS, 0
+		})
 	}
 	o.putObservation(sw, observation, true)
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {

@@ -88,7 +88,8 @@ func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIn
 		if needsFaultFinding(t, e, segment) {
 			s.unrefuted = append(s.unrefuted, segment)
 		}
-		if len(t.Draft.ListIncidentsOfSegment(segment)) > 0 && (e.HasReportedSupply(segment) || e.IsClearedByOwnReports(segment)) {
+		if len(t.Draft.ListIncidentsOfSegment(segment)) > 0 &&
+			(e.HasReportedSupply(segment) || e.IsClearedByOwnReports(segment)) {
 			s.proved = append(s.proved, segment)
 		}
 		record := t.Draft.Segment(segment)

@@ -79,7 +79,8 @@ func (t *Term) IsUnderWay(sw grid.SwitchIndex) bool {
 	return t.Draft.Switch(sw).Pending != nil && t.Now < t.GetSettledTime(sw)
 }
 
-// ReissueGrants raises the grant version of the feeders of the zones at sw. Their controllers are sent the new grants when that commits.
+// ReissueGrants raises the grant version of the feeders of the zones at sw. Their controllers are sent the new grants
+// when that commits.
 func (t *Term) ReissueGrants(sw grid.SwitchIndex) {
 	for _, side := range t.Model.Switches[sw].Segments {
 		for _, segment := range zone.Find(t.Model, t.Draft.IsClosed, side).Segments {

@@ -30,7 +30,8 @@ type records struct{ *Term }
 func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
 	record := estimate.SwitchRecord{
-		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
+		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw),
+		IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
 		OperatorOpenEpoch: logged.OperatorOpenEpoch,
 		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
@@ -96,11 +97,13 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRecord {
 	logged := r.Draft.Segment(segment)
 	record := estimate.SegmentRecord{
-		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs), Carried: decodeFinding(logged.Finding),
+		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs),
+		Carried: decodeFinding(logged.Finding),
 	}
 	for _, candidate := range r.Draft.ListSuspectingCandidates(segment) {
 		record.Candidates = append(record.Candidates, estimate.Candidate{
-			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate), HasBlown: candidate.State == state.CandidateBlown,
+			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate),
+			HasBlown: candidate.State == state.CandidateBlown,
 		})
 	}
 	return record

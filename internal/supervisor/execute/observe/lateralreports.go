@@ -1,0 +1,168 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// This file applies people's marks and repair reports to the lateral incidents.
+
+// mark is a person's report of a position, with its wall time.
+type mark struct {
+	isClosed bool
+	wallMS   int64
+}
+
+// minReplacementTime is less than any crew takes to replace a blown fuse. An earlier closed mark reports the close
+// that blew it.
+const minReplacementTime = 5 * time.Second
+
+// applyMark changes candidate for m. explains means that an open accounts for incident.
+func (o *Observer) applyMark(incident *statepb.LateralIncident, candidate *state.Candidate, m mark, explains bool) {
+	isExplainedByOther := incident.Explained && candidate.State == state.CandidateUninspected
+	isTooEarly := m.wallMS < incident.WallMs+minReplacementTime.Milliseconds() && !isExplainedByOther
+	switch {
+	case m.isClosed && isTooEarly, candidate.State == state.CandidateOpened:
+	case m.isClosed && candidate.State == state.CandidateClosed:
+	case m.isClosed && candidate.State == state.CandidateUninspected:
+		// The fuse may be intact, or have been replaced, or be about to be.
+		o.recordDisconnectedSuspects(incident, candidate)
+		candidate.State, candidate.ClosedWallMs = state.CandidateClosed, m.wallMS
+	default:
+		if explains && candidate.State != state.CandidateBlown {
+			o.recordBlownFuse(incident, candidate)
+		}
+		// A finding outlasts the incident, and forbids every close.
+		candidate.State = state.CandidateOpened
+		for _, segment := range o.listSuspects(incident, candidate) {
+			if !o.NewEstimate().IsSensedLive(segment) {
+				o.markInZone(segment)
+			}
+		}
+	}
+}
+
+// findLikeliestIncident returns the one of incidents that candidate sw accounts for, or nil.
+// That is one which it already explains, or else the unexplained one whose drop in load it matches best.
+func findLikeliestIncident(incidents []*statepb.LateralIncident,
+	sw grid.SwitchIndex) (likeliest *statepb.LateralIncident) {
+	for _, incident := range incidents {
+		switch candidate := state.FindCandidate(incident, sw); {
+		case incident.Explained && (candidate.State == state.CandidateBlown || candidate.State == state.CandidateOpened):
+			return incident
+		case incident.Explained:
+		case likeliest == nil ||
+			getLoadMismatch(incident, candidate) < getLoadMismatch(likeliest, state.FindCandidate(likeliest, sw)):
+			likeliest = incident
+		}
+	}
+	return likeliest
+}
+
+// recordCandidateMark precedes a person's report of the position of sw.
+func (o *Observer) recordCandidateMark(sw grid.SwitchIndex, isClosed bool) {
+	incidents := o.Draft.ListIncidentsOfSwitch(sw)
+	likeliest := findLikeliestIncident(incidents, sw)
+	for _, logged := range incidents {
+		incident := logged.CloneVT()
+		o.applyMark(incident, state.FindCandidate(incident, sw), mark{isClosed, o.Draft.WallMS()}, logged == likeliest)
+		o.putIncident(incident)
+	}
+}
+
+// RepairFinding is what a repair report says about a fault.
+type RepairFinding = fenmarkv1.ReportRepairRequest_Finding
+
+const (
+	foundFault   = fenmarkv1.ReportRepairRequest_FINDING_FOUND
+	foundNothing = fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
+)
+
+// RecordLateralRepair follows the repair report of segments. A found fault applies to the first of them.
+func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, finding RepairFinding) {
+	var incidents []*statepb.LateralIncident
+	for _, segment := range segments {
+		o.changed = append(o.changed, segment)
+		for _, incident := range o.Draft.ListIncidentsOfSegment(segment) {
+			if o.Draft.IsRepairedSince(segment, incident) && !slices.Contains(incidents, incident) {
+				incidents = append(incidents, incident)
+			}
+		}
+	}
+	fuse, explained := o.findReportedFuse(incidents, segments[0], finding)
+	for _, logged := range incidents {
+		incident := logged.CloneVT()
+		isPatrolled := func(candidate *state.Candidate) bool {
+			return !slices.ContainsFunc(candidate.Segments,
+				func(s int32) bool { return !slices.Contains(segments, grid.SegmentIndex(s)) })
+		}
+		switch isUnpatrolled := func(candidate *state.Candidate) bool { return !isPatrolled(candidate) }; {
+		case logged == explained:
+			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse))
+		case finding == foundNothing && len(incident.Candidates) > 1 &&
+			!slices.ContainsFunc(incident.Candidates, isUnpatrolled):
+			// The crew has passed every fuse, and marks each one that it finds open.
+			incident.Candidates = slices.DeleteFunc(incident.Candidates, o.isUninspectedFuse)
+		}
+		o.putIncident(incident)
+	}
+}
+
+func (o *Observer) isUninspectedFuse(candidate *state.Candidate) bool {
+	return candidate.State == state.CandidateUninspected && !o.Model.Switches[candidate.Switch].Remote
+}
+
+// findReportedFuse returns the fuse of segment and the one of incidents that a report shows it to have cleared, or nil.
+// A report shows that by a found fault, or by any stated finding behind a fuse that was found open.
+func (o *Observer) findReportedFuse(
+	incidents []*statepb.LateralIncident, segment grid.SegmentIndex, finding RepairFinding,
+) (grid.SwitchIndex, *statepb.LateralIncident) {
+	for _, incident := range incidents {
+		for _, candidate := range incident.Candidates {
+			if sw := grid.SwitchIndex(candidate.Switch); slices.Contains(candidate.Segments, int32(segment)) &&
+				!o.Model.Switches[sw].Remote &&
+				(finding == foundFault || finding == foundNothing && candidate.State == state.CandidateOpened) {
+				return sw, findLikeliestIncident(slices.DeleteFunc(slices.Clone(incidents),
+					func(other *statepb.LateralIncident) bool {
+						return state.FindCandidate(other, sw) == nil
+					}), sw)
+			}
+		}
+	}
+	return grid.None, nil
+}
+
+// recordFoundFuse releases the other candidates of incident. Unless found has been seen open, it
+// may have failed to clear the current, so the candidates on its supply side still await their marks.
+func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate) {
+	isReleased := func(other *state.Candidate) bool {
+		behind := o.Draft.ListSegmentsBehind(o.Walker, other, func(grid.SwitchIndex) bool { return true })
+		return other != found && (found.State == state.CandidateOpened || !state.AwaitsMark(other) ||
+			!slices.Contains(behind, grid.SegmentIndex(found.Segments[0])))
+	}
+	switch found.State {
+	case state.CandidateUninspected:
+		o.recordBlownFuse(incident, found)
+	case state.CandidateClosed:
+		for _, segment := range o.listSegmentsBehind(found) {
+			if !o.NewEstimate().IsMeasured(segment) {
+				o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
+				o.Draft.AddOutageCorrection(statepb.OutageCorrection{
+					Segment: int32(segment), Incident: incident.Id, StartWallMs: incident.WallMs, EndWallMs: found.ClosedWallMs,
+				})
+			}
+		}
+	default:
+		for _, segment := range o.listSegmentsBehind(found) { // The fault began the outage, and not the crew.
+			if o.Draft.Laterals.Contains(segment) && o.Draft.Segment(segment).Held {
+				o.ReleaseSegment(segment)
+			}
+		}
+	}
+	incident.Candidates, incident.Explained = slices.DeleteFunc(incident.Candidates, isReleased), true
+}
