@@ -31,6 +31,7 @@ func (m *Map) checkCompleteness(problems *input.Error) {
 	if m.HasSignal(FaultForward) != m.HasSignal(FaultReverse) || m.HasSignal(Fault) && m.HasSignal(FaultForward) {
 		problems.Addf("inputs: expected either %q alone, or both %q and %q", Fault, FaultForward, FaultReverse)
 	}
+	m.checkSharedPoints(problems)
 	if len(m.Controls) > 0 && (m.SelectTimeout == 0 || m.TravelTime == 0) {
 		problems.Addf("controls need select_timeout_ms, as set in the device, and travel_ms")
 	}
@@ -45,6 +46,32 @@ func (m *Map) checkCompleteness(problems *input.Error) {
 	if m.Controls[OpenControl].Code == application.PulseClose ||
 		m.Controls[CloseControl].Code == application.PulseTrip {
 		problems.Addf("controls: \"open\" has the code \"close\", or \"close\" has the code \"trip\"")
+	}
+}
+
+// checkSharedPoints refuses one point for two quantities that can differ. A fault flag may also serve as
+// `tripped`, and the two contacts may share a point.
+func (m *Map) checkSharedPoints(problems *input.Error) {
+	names := []SignalName{
+		Closed,
+		FromVoltage,
+		ToVoltage,
+		Fault,
+		FaultForward,
+		FaultReverse,
+		Current,
+		InSequence,
+		Lockout,
+		ReclosingBlocked,
+	}
+	users := map[application.Point]SignalName{}
+	for _, name := range names {
+		for _, point := range m.Signals[name].Points {
+			if user, isUsed := users[point]; isUsed {
+				problems.Addf("inputs: %q and %q both use %v", user, name, point)
+			}
+			users[point] = name
+		}
 	}
 }
 

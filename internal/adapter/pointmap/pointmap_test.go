@@ -100,3 +100,8 @@ func TestCheckModel(t *testing.T) {
 	expectProblems(t, checkModel(`"id": "s1", "kind": "recloser", "reclose_s": [1]`),
 		"line_test", "interlock", `indicator is "directional"`, "reclose_s", `"tripped"`, "close_ms of at least")
 }
+
+func TestOnePointCannotServeBothVoltages(t *testing.T) {
+	_, err := Parse("map.json", []byte(strings.Replace(readExample(t, "recloser"), "[3]", "[2]", 1)))
+	expectProblems(t, err, `"from_voltage" and "to_voltage" both use binary 2`)
+}
