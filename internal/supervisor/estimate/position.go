@@ -247,17 +247,12 @@ func (s *switchState) wasClosedByHand() bool {
 	return s.Sighting != nil && s.Sighting.IsClosed
 }
 
-// mayHaveClosedLoop reports a close by hand that did not only energize one side. A tie between two dead sides may close a ring.
+// mayHaveClosedLoop reports a close by hand. The switch cannot tell that it only energized one side, since
+// another supply may have reached that side within the delay of its sensors.
 func (e *Estimate) mayHaveClosedLoop(t terminal) bool {
 	for index := range t.Events {
 		if event := &t.Events[index]; event.Closed && event.Cause == switchio.CauseManual && (index == 0 || !t.Events[index-1].Closed) {
-			before := index
-			for !t.startsRun(before) && event.Time-t.Events[before].Time <= e.settings.SenseTime {
-				before--
-			}
-			if live := t.Events[before].Live; before == index || live[grid.From] == live[grid.To] && (live[grid.From] || t.device.NormallyOpen) {
-				return true
-			}
+			return true
 		}
 	}
 	return !t.device.Remote && t.isKnownClosed() && (t.device.NormallyOpen || t.Sighting != nil)
