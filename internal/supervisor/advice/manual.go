@@ -19,8 +19,13 @@ func (a *Advisor) isClosedByHand(sw grid.SwitchIndex) bool {
 
 // forbidsSupply reports a segment that no advised close may energize.
 func (a *Advisor) forbidsSupply(segment grid.SegmentIndex) bool {
+	return a.forbidsManualSupply(segment) || a.current.IsUnderOrder(segment)
+}
+
+// forbidsManualSupply reports a segment that no crew may energize, even under a switching order.
+func (a *Advisor) forbidsManualSupply(segment grid.SegmentIndex) bool {
 	return a.holdsFault(segment) || a.current.IsSegmentTagged(segment) || a.current.FindTagBehindFuse(segment) != nil ||
-		a.current.NeedsRelease(segment) || a.current.IsUnderOrder(segment)
+		a.current.NeedsRelease(segment)
 }
 
 // listRequiredOpens returns the switches that may be closed between start and the segments that forbid
@@ -139,16 +144,20 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 			effects = append(effects, buildWarning("DANGER: %s may be dead and hold a fault, since a switch on its supply path may have tripped.", a.model.SegmentID(side))...)
 		}
 	}
+	return append(effects, a.warnOfSwitchTags(sw)...)
+}
+
+func (a *Advisor) warnOfSwitchTags(sw grid.SwitchIndex) Effects {
 	if tags := a.current.ListSwitchTags(sw); len(tags) > 0 {
-		effects = append(effects, buildWarning("DANGER: %s carries do-not-operate %s.", id, nameTags(tags))...)
+		return buildWarning("DANGER: %s carries do-not-operate %s.", a.model.Switches[sw].ID, nameTags(tags))
 	}
-	return effects
+	return nil
 }
 
 // nameBarriers names each fault, tag and hold in segments.
 func (a *Advisor) nameBarriers(segments []grid.SegmentIndex) (names []string) {
 	for _, segment := range segments {
-		if a.forbidsSupply(segment) {
+		if a.forbidsManualSupply(segment) {
 			names = append(names, a.nameBarrier(segment))
 		}
 		if a.holdsFault(segment) && a.current.IsSegmentTagged(segment) {

@@ -2,11 +2,13 @@ package advice
 
 import (
 	"fmt"
+	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/wording"
 )
 
 // CauseOrder is the cause of a dead segment that an open switching order covers.
@@ -73,19 +75,48 @@ func (a *Advisor) PredictOrderEnd(order *statepb.Order, moves []*statepb.OrderSt
 	for _, move := range moves {
 		positions[move.Switch] = move.Close
 	}
+	isClosed := func(sw grid.SwitchIndex) bool {
+		if position, isMoved := positions[int32(sw)]; isMoved {
+			return position
+		}
+		return a.current.IsClosed(sw)
+	}
 	isNamed := map[int32]bool{}
 	for _, step := range order.Steps {
 		device := &a.model.Switches[step.Switch]
-		isClosed, isMoved := positions[step.Switch]
-		if !isMoved {
-			isClosed = a.current.IsClosed(grid.SwitchIndex(step.Switch))
-		}
 		if !device.Remote && !isNamed[step.Switch] {
-			position := map[bool]string{true: "CLOSED", false: "OPEN"}[isClosed]
+			position := map[bool]string{true: "CLOSED", false: "OPEN"}[isClosed(grid.SwitchIndex(step.Switch))]
 			effects = append(effects, buildWarning("This states that switch %s is %s.", device.ID, position)...)
 		}
 		isNamed[step.Switch] = true
 	}
+	for _, move := range moves {
+		if sw := grid.SwitchIndex(move.Switch); move.Close && !a.current.IsClosed(sw) {
+			effects = append(effects, a.warnOfStatedClose(sw, isClosed)...)
+		}
+	}
 	return append(effects, buildWarning("Automation may then switch %s at once, where no tag, hold or other order "+
 		"prevents that.", a.NameSegments(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))...)
+}
+
+// warnOfStatedClose returns the dangers of a close of sw, if all switches end in the positions that isClosed gives.
+func (a *Advisor) warnOfStatedClose(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) (effects Effects) {
+	device := &a.model.Switches[sw]
+	isOtherClosed := func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }
+	var names []string
+	supplyCount := 0
+	for _, side := range device.Segments {
+		component := a.walker.WalkClosed(isOtherClosed, side)
+		if component.IsSupplied() || slices.Contains(component.Segments, device.Across(side)) {
+			supplyCount++
+			continue
+		}
+		names = append(names, a.nameBarriers(slices.Clone(component.Segments))...)
+	}
+	if supplyCount == len(device.Segments) {
+		effects = buildWarning("Closing %s joins two supplies, or makes a loop.", device.ID)
+	} else if len(names) > 0 {
+		effects = buildWarning("DANGER: any supply through %s reaches %s.", device.ID, wording.JoinNames(names))
+	}
+	return append(effects, a.warnOfSwitchTags(sw)...)
 }
