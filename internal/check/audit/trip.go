@@ -31,6 +31,8 @@ type trip struct {
 	bypassed []grid.SwitchIndex
 	// ambiguous lists the undirected indicators that do not count as correct.
 	ambiguous []grid.SwitchIndex
+	// loopSwitches lists the closed switches between two segments of the tree that it does not cross.
+	loopSwitches []grid.SwitchIndex
 	// causes holds the faults whose nearest protection tripped. cause is the earliest, or nil.
 	causes []*fault
 	cause  *fault
@@ -50,6 +52,9 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 			if !t.passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) &&
 				!r.lacksIndicator(index, r.now) {
 				t.incorrect[index] = true
+			}
+			if r.switches[index].closed && !t.crosses(index) && t.contains(r.model.Switches[index].Across(segment)) {
+				t.loopSwitches = append(t.loopSwitches, index)
 			}
 		}
 	}
@@ -161,7 +166,7 @@ func (r *replay) listZoneBoundary(t *trip, segment grid.SegmentIndex) (boundary 
 	protection := t.findProtection(segment)
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
 		return (!r.model.Switches[index].Remote || r.lacksIndicator(index, t.t)) && index != protection &&
-			t.crosses(index)
+			(t.crosses(index) || slices.Contains(t.loopSwitches, index))
 	}
 	for _, member := range r.collectSegments(segment, isInner) {
 		for _, index := range r.model.Segments[member].Switches {
