@@ -55,6 +55,7 @@ func newOutcome(result *virtual.Result, failures ...*Failure) *Outcome {
 // Run simulates and audits the case. The error is that of ctx.
 func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
+	options.ReplayMonitor = monitor
 	sensed := newSensingLog()
 	options.Monitor, options.ReadingMonitor = monitor, sensed
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)

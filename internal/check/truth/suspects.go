@@ -55,6 +55,7 @@ type suspectState struct {
 	records         map[grid.SwitchIndex]*estimate.Observation
 	badMarks        map[grid.SwitchIndex]bool
 	repairedMS      map[grid.SegmentIndex]uint64
+	replayedAt      map[grid.SwitchIndex]time.Duration
 	markCount       uint64
 	unansweredCount int
 	comparedAt      time.Duration
@@ -68,6 +69,7 @@ func newSuspectState() suspectState {
 	return suspectState{
 		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, records: map[grid.SwitchIndex]*estimate.Observation{},
 		badMarks: map[grid.SwitchIndex]bool{}, repairedMS: map[grid.SegmentIndex]uint64{}, snapshots: map[string]snapshot{},
+		replayedAt: map[grid.SwitchIndex]time.Duration{},
 	}
 }
 
@@ -90,6 +92,23 @@ func (c comparison) noteObservation(isPossible exemption) {
 	}})
 }
 
+// ObserveReplay takes the replay of an earlier datagram of the controller of sw. If the original was lost,
+// the replay is a true report that no record of the trace announces.
+func (m *Monitor) ObserveReplay(now time.Duration, sw grid.SwitchIndex) {
+	m.suspects.replayedAt[sw] = now
+}
+
+// maxReplayDelay bounds the time from a replay to the leader's step that logs its events.
+const maxReplayDelay = time.Second
+
+// noteNewEvents is noteObservation for events that the log has gained from sw.
+func (c comparison) noteNewEvents(sw grid.SwitchIndex) {
+	replayedAt, isReplayed := c.suspects.replayedAt[sw]
+	c.noteObservation(func(evidence audit.Evidence, at time.Duration) bool {
+		return isReplayed && at <= replayedAt+maxReplayDelay || evidence.MayReportEvent(sw, at)
+	})
+}
+
 // readSwitchInputs notes what the log has gained about the switches, and returns the set of silent controllers.
 func (c comparison) readSwitchInputs() (silence string) {
 	// One step may set a mark and remove it.
@@ -106,7 +125,7 @@ func (c comparison) readSwitchInputs() (silence string) {
 			c.noteObservation(audit.Evidence.MayLearnOfField)
 		}
 		if record.Cabinet != 0 && record.Sequence != s.sequences[record.Cabinet] {
-			c.noteObservation(func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayReportEvent(sw, at) })
+			c.noteNewEvents(sw)
 		}
 		// A heartbeat may change a verdict only in this step. It starts no observationSettleTime, or a leader that logs many would never be checked.
 		if hasLoggedHeartbeat(s.records[sw], c.leader.Draft.Observation(index)) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -52,6 +53,9 @@ func (j *injector) observeDatagram(datagram fieldlink.Datagram) {
 	default:
 		old := j.history[j.random.IntN(len(j.history))]
 		if sender, receiver, _ := fieldlink.ParseHeader(old.Data); j.radio.CanReceive(sender, receiver) {
+			if j.ReplayMonitor != nil && receiver.IsReplica() && !sender.IsReplica() {
+				j.ReplayMonitor.ObserveReplay(j.now-j.timeZero, grid.SwitchIndex(sender.Index()))
+			}
 			j.inject("replayed", receiver, old.Data)
 		}
 	}

@@ -63,6 +63,8 @@ type Options struct {
 	Monitor Monitor
 	// ReadingMonitor may be nil.
 	ReadingMonitor ReadingMonitor
+	// ReplayMonitor may be nil.
+	ReplayMonitor ReplayMonitor
 	// Observers may be nil.
 	Observers ObserverFactory
 }
@@ -83,6 +85,11 @@ type Monitor interface {
 // ReadingMonitor follows each reading of the plant. The times of those before time 0 have no meaning.
 type ReadingMonitor interface {
 	ObserveReading(now time.Duration, index grid.SwitchIndex, reading switchio.Reading)
+}
+
+// ReplayMonitor follows each replay, under Perturb, of an earlier datagram from a controller to a replica.
+type ReplayMonitor interface {
+	ObserveReplay(now time.Duration, sender grid.SwitchIndex)
 }
 
 // Result is the outcome of a simulation.
