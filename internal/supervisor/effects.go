@@ -12,7 +12,11 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.PlaceTagRequest:
 		if r.GetBus() != "" {
 			if r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE {
-				return w.advisor.PredictLiveLineTag(model.GetSegmentOfBus(r.GetBus()))
+				effects := w.advisor.PredictLiveLineTag(model.GetSegmentOfBus(r.GetBus()))
+				if len(r.GetOpenFuses()) > 0 {
+					effects = append(effects, advice.PredictAttestation(r.GetOpenFuses())...)
+				}
+				return effects
 			}
 			if len(r.GetOpenFuses()) > 0 {
 				return advice.PredictAttestation(r.GetOpenFuses())

@@ -135,8 +135,8 @@ func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refus
 		refusal = refuseInvalid("kind is %d, expected KIND_UNSPECIFIED or KIND_LIVE_LINE", r.GetKind())
 	case (r.GetBus() == "") == (r.GetSwitch() == ""):
 		refusal = refuseInvalid("set exactly one of bus and switch")
-	case isLiveLine && (r.GetBus() == "" || len(r.GetOpenFuses()) > 0):
-		refusal = refuseInvalid("kind live_line needs a bus, and takes no open_fuses")
+	case isLiveLine && r.GetBus() == "":
+		refusal = refuseInvalid("kind live_line needs a bus")
 	case w.draft.TagCount() >= maxTags:
 		refusal = refuseInvalid("the limit of %d tags is reached", maxTags)
 	case w.receipt.Reason != "" && w.draft.CountTagReasonBytes()+len(w.receipt.Reason) > maxTagReasonBytes:

@@ -30,7 +30,7 @@ func (d *Driver) placeTag(event int, t *tag, onAnswer func(result)) {
 	if t.isLiveLine {
 		request.Kind = fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE
 	}
-	if t.bus != "" && !t.isLiveLine {
+	if t.bus != "" {
 		for _, step := range slices.Backward(d.findSupplyPath(d.Model.GetSegmentOfBus(t.bus))) {
 			device := &d.Model.Switches[step.supply]
 			if device.Remote {
