@@ -49,7 +49,7 @@ func (s surveyor) addBlockAlarm(sw grid.SwitchIndex) {
 	if block == nil || block.Confirmed || !s.current.MayBeClosed(sw) {
 		return
 	}
-	for _, id := range block.TagIds {
+	for _, id := range block.HolderIds {
 		if tag := s.current.Tag(id); tag.GetConfirmed() && !slices.Contains(s.links.blocked, sw) {
 			s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
 				Id:       "reclosing/" + device.ID,

@@ -45,7 +45,7 @@ func TestConfirmedTagRaisesADangerOnlyWhileReclosingIsNotBlocked(t *testing.T) {
 	for _, isBlocked := range []bool{false, true} {
 		entry := &statepb.Entry{
 			Switches: []*statepb.Switch{
-				{Index: int32(feeder.Breaker), Closed: true, RecloseBlock: &statepb.RecloseBlock{TagIds: []uint64{1}}},
+				{Index: int32(feeder.Breaker), Closed: true, RecloseBlock: &statepb.RecloseBlock{HolderIds: []uint64{1}}},
 			},
 			Tags: []*statepb.Tag{
 				{

@@ -17,7 +17,11 @@ var reclosingByState = [...]fenmarkv1.Reclosing{
 // describeEquipment adds the state of the reclosing and the battery of sw to described.
 func (s *Supervisor) describeEquipment(now time.Duration, sw grid.SwitchIndex, described *fenmarkv1.SwitchState) {
 	if block := s.Committed.Switch(sw).RecloseBlock; !block.GetConfirmed() {
-		described.UnblockedTagIds = block.GetTagIds()
+		for _, id := range block.GetHolderIds() {
+			if s.Committed.Tag(id) != nil {
+				described.UnblockedTagIds = append(described.UnblockedTagIds, id)
+			}
+		}
 	}
 	link := s.Links.Link(sw)
 	if !link.IsHeard() {

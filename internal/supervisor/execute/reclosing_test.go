@@ -260,3 +260,24 @@ func TestEachFailedShotIsLoggedWithItsOwnTimes(t *testing.T) {
 		t.Errorf("the tests are logged %d ms apart, expected at least the dead time of 3000 ms", interval)
 	}
 }
+
+func TestNoRecloseRepeatsAnUntestedCloseOntoAHiddenFault(t *testing.T) {
+	f := startFixture(t, removeLineTests, addReclosing("b-cb", "c-cb"))
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.advanceTime(100 * time.Millisecond)
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+	f.advanceTime(2 * settleTime)
+	f.expectTripsAndFailedTests(2, 0)
+	expectEqual(t, "the number of recloses", f.countCause(trace.CauseReclose), 0)
+	f.expectDead("a3 a4")
+	f.expectBlocked("")
+}
+
+func TestUntestedCloseAvoidsABackupWhoseReclosingCannotBeBlocked(t *testing.T) {
+	for silent, expected := range map[string]string{"b-cb": "a23 a34 ac", "c-cb": "a23 a34 ab"} {
+		f := startFixture(t, removeLineTests, addReclosing("b-cb", "c-cb"))
+		f.cutRadio(silent)
+		f.playFault("a3")
+		f.expectOffNormal(expected)
+	}
+}

@@ -1,4 +1,4 @@
-// Package blocking blocks the reclosing of each switch that could energize a tag, and ends that block again.
+// Package blocking blocks the reclosing of each switch that could energize a tag, or a fault that a close connects.
 //
 // A tag relies only on a block that a command has confirmed since the tag first needed it. A status alone does not
 // suffice: an earlier unblock may still be on its way, and only a higher epoch fences that.
@@ -7,6 +7,7 @@ package blocking
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -16,16 +17,19 @@ import (
 // Blocker keeps the blocks in line with the tags.
 type Blocker struct {
 	*term.Term
-	// switchesByTag indexes the records' tag ids.
-	switchesByTag map[uint64][]grid.SwitchIndex
-	dueSwitches   term.Timers[grid.SwitchIndex]
+	// planEnds holds when the blocks of each plan end, as planTimers does.
+	planEnds   map[uint64]time.Duration
+	planTimers term.Timers[uint64]
+	// switchesByHolder indexes the records' holder ids.
+	switchesByHolder map[uint64][]grid.SwitchIndex
+	dueSwitches      term.Timers[grid.SwitchIndex]
 	// refusals holds the switches that have refused their last command, until the next attempt.
 	refusals term.Timers[grid.SwitchIndex]
 }
 
 // New returns the Blocker of a term.
 func New(t *term.Term) *Blocker {
-	return &Blocker{Term: t, switchesByTag: map[uint64][]grid.SwitchIndex{}}
+	return &Blocker{Term: t, switchesByHolder: map[uint64][]grid.SwitchIndex{}, planEnds: map[uint64]time.Duration{}}
 }
 
 // Resume takes over the blocks of earlier terms, and of an earlier model.
@@ -36,9 +40,9 @@ func (b *Blocker) Resume() {
 	for sw := range grid.SwitchIndex(len(b.Model.Switches)) {
 		if block := b.Draft.Switch(sw).RecloseBlock; block != nil {
 			b.dueSwitches.Schedule(sw, b.Now)
-			for _, id := range block.TagIds {
-				if b.switchesByTag[id] = append(b.switchesByTag[id], sw); b.Draft.Tag(id) == nil {
-					b.ReleaseBlocks(id)
+			for _, id := range block.HolderIds {
+				if b.switchesByHolder[id] = append(b.switchesByHolder[id], sw); b.Draft.Tag(id) == nil {
+					b.extendBlocks(id, b.GetCloseDelay())
 				}
 			}
 		}
@@ -77,20 +81,14 @@ func (b *Blocker) RequireBlocks(tag *statepb.Tag, closing grid.SwitchIndex) (are
 		return true
 	}
 	needed, isSupplied := b.listReclosers(tag, closing)
-	for _, sw := range slices.Clone(b.switchesByTag[tag.Id]) {
+	for _, sw := range slices.Clone(b.switchesByHolder[tag.Id]) {
 		if isSupplied && closing == grid.None && !slices.Contains(needed, sw) {
-			b.removeTag(sw, tag.Id)
+			b.removeHolder(sw, tag.Id)
 		}
 	}
 	areConfirmed = true
 	for _, sw := range needed {
-		if !slices.Contains(b.switchesByTag[tag.Id], sw) {
-			b.switchesByTag[tag.Id] = append(b.switchesByTag[tag.Id], sw)
-			b.updateBlock(sw, func(block *statepb.RecloseBlock) {
-				block.TagIds, block.Confirmed = append(block.TagIds, tag.Id), false
-			})
-		}
-		areConfirmed = areConfirmed && b.Draft.Switch(sw).RecloseBlock.Confirmed
+		areConfirmed = b.addHolder(sw, tag.Id) && areConfirmed
 	}
 	return areConfirmed
 }
@@ -106,21 +104,33 @@ func (b *Blocker) RequireBlocksForClose(sw grid.SwitchIndex, energized []grid.Se
 	return areConfirmed
 }
 
-// ReleaseBlocks follows the release of the tag with that id.
+// ReleaseBlocks ends the need of the tag or the plan with that id.
 func (b *Blocker) ReleaseBlocks(id uint64) {
-	for _, sw := range slices.Clone(b.switchesByTag[id]) {
-		b.removeTag(sw, id)
+	for _, sw := range slices.Clone(b.switchesByHolder[id]) {
+		b.removeHolder(sw, id)
 	}
-	delete(b.switchesByTag, id)
+	delete(b.switchesByHolder, id)
 }
 
-func (b *Blocker) removeTag(sw grid.SwitchIndex, id uint64) {
-	b.switchesByTag[id] = slices.DeleteFunc(
-		b.switchesByTag[id],
+// addHolder has sw blocked for the tag or the plan with that id, and reports whether the block is confirmed.
+func (b *Blocker) addHolder(sw grid.SwitchIndex, id uint64) bool {
+	if !slices.Contains(b.switchesByHolder[id], sw) {
+		b.switchesByHolder[id] = append(b.switchesByHolder[id], sw)
+		b.updateBlock(sw, func(block *statepb.RecloseBlock) {
+			block.HolderIds = append(block.HolderIds, id)
+			block.Confirmed = block.Confirmed && b.Draft.Tag(id) == nil
+		})
+	}
+	return b.Draft.Switch(sw).RecloseBlock.Confirmed
+}
+
+func (b *Blocker) removeHolder(sw grid.SwitchIndex, id uint64) {
+	b.switchesByHolder[id] = slices.DeleteFunc(
+		b.switchesByHolder[id],
 		func(other grid.SwitchIndex) bool { return other == sw },
 	)
 	b.updateBlock(sw, func(block *statepb.RecloseBlock) {
-		block.TagIds = slices.DeleteFunc(block.TagIds, func(other uint64) bool { return other == id })
+		block.HolderIds = slices.DeleteFunc(block.HolderIds, func(other uint64) bool { return other == id })
 	})
 }
 
@@ -130,7 +140,7 @@ func (b *Blocker) updateBlock(sw grid.SwitchIndex, change func(*statepb.RecloseB
 	if logged := b.Draft.Switch(sw).RecloseBlock; logged != nil {
 		block = logged.CloneVT()
 	}
-	if change(block); len(block.TagIds) == 0 && !block.Owned && block.Pending == nil {
+	if change(block); len(block.HolderIds) == 0 && !block.Owned && block.Pending == nil {
 		block = nil
 	}
 	b.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.RecloseBlock = block })

@@ -44,20 +44,22 @@ func (b *Blocker) RecordStatus(sw grid.SwitchIndex) {
 // Step releases the commands that are due.
 func (b *Blocker) Step() {
 	b.DueBlockPaths.RunDue(b.Now, nil, b.followPaths)
+	b.planTimers.RunDue(b.Now, nil, b.endPlanBlocks)
 	b.refusals.RunDue(b.Now, nil, func(sw grid.SwitchIndex) { b.dueSwitches.Schedule(sw, b.Now) })
 	b.dueSwitches.RunDue(b.Now, nil, b.advanceBlock)
 }
 
 // NextDeadline returns when Step is next due.
 func (b *Blocker) NextDeadline() time.Duration {
-	return min(b.DueBlockPaths.GetDeadline(), b.refusals.GetDeadline(), b.dueSwitches.GetDeadline())
+	return min(b.DueBlockPaths.GetDeadline(), b.refusals.GetDeadline(), b.dueSwitches.GetDeadline(),
+		b.planTimers.GetDeadline())
 }
 
 // advanceBlock releases the command that the block of sw needs. The end of a silence, of local mode or of another
 // command comes with a status, which makes sw due again.
 func (b *Blocker) advanceBlock(sw grid.SwitchIndex) {
 	record, link := b.Draft.Switch(sw), b.Links.Link(sw)
-	blocks := len(record.RecloseBlock.GetTagIds()) > 0
+	blocks := len(record.RecloseBlock.GetHolderIds()) > 0
 	switch {
 	case record.RecloseBlock == nil || blocks && record.RecloseBlock.Confirmed || b.refusals.IsScheduled(sw):
 	case b.Draft.GetUnresolvedCommand(sw) != nil || record.Local || b.Contacts.IsSilent(sw):

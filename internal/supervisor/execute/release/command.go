@@ -2,6 +2,7 @@ package release
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -153,7 +154,12 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if step.Approved && !arePickupsApproved(active, state.ConvertIndexes[int32](energized)) {
 		return errNotApproved
 	}
-	if !r.Blocker.RequireBlocksForClose(sw, energized) {
+	areBlocked, unblockable := r.Blocker.RequireBlocksForUntestedClose(active.Id, sw, energized)
+	if unblockable != grid.None {
+		return fmt.Errorf("it has no line test, and the reclosing of %s cannot be blocked",
+			r.Model.Switches[unblockable].ID)
+	}
+	if !r.Blocker.RequireBlocksForClose(sw, energized) || !areBlocked {
 		return errAwaitingStatus
 	}
 	command.Energizes, command.SupplySide = state.ConvertIndexes[int32](energized), int32(device.SideOf(energized[0]).Opposite())

@@ -692,7 +692,7 @@ type Switch struct {
 	RemovedController *RemovedController `protobuf:"bytes,170,opt,name=removed_controller,json=removedController,proto3" json:"removedController,omitempty"`
 	// Its reclosing sequence is not known to have ended. While it is open, it may then close by itself.
 	InSequence bool `protobuf:"varint,200,opt,name=in_sequence,json=inSequence,proto3" json:"inSequence,omitempty"`
-	// Present from the first tag that needs its reclosing blocked, until that block has ended.
+	// Present from the first tag or plan that needs its reclosing blocked, until that block has ended.
 	RecloseBlock *RecloseBlock `protobuf:"bytes,201,opt,name=reclose_block,json=recloseBlock,proto3" json:"recloseBlock,omitempty"`
 }
 
@@ -936,8 +936,8 @@ func (x *Switch) GetRecloseBlock() *RecloseBlock {
 // RecloseBlock is the supervisor's block of one switch's reclosing.
 type RecloseBlock struct {
 	unknownFields []byte
-	// The tags that need it. With none, it is being ended.
-	TagIds []uint64 `protobuf:"varint,1,rep,packed,name=tag_ids,json=tagIds,proto3" json:"tagIds,omitempty"`
+	// The tags that need it, and the plans whose closes with no line test do. With none, it is being ended.
+	HolderIds []uint64 `protobuf:"varint,1,rep,packed,name=holder_ids,json=holderIds,proto3" json:"holderIds,omitempty"`
 	// A command has blocked reclosing, and no later command or status has put that in doubt.
 	Confirmed bool `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Reclosing was not blocked before the supervisor's command, so the supervisor unblocks it again.
@@ -952,9 +952,9 @@ func (x *RecloseBlock) Reset() {
 
 func (*RecloseBlock) ProtoMessage() {}
 
-func (x *RecloseBlock) GetTagIds() []uint64 {
+func (x *RecloseBlock) GetHolderIds() []uint64 {
 	if x != nil {
-		return x.TagIds
+		return x.HolderIds
 	}
 	return nil
 }
@@ -3669,7 +3669,7 @@ func (m *RecloseBlock) CloneVT() *RecloseBlock {
 	r := new(RecloseBlock)
 	r.Confirmed = m.Confirmed
 	r.Owned = m.Owned
-	r.TagIds = protobuf_go_lite.CloneSlice(m.TagIds)
+	r.HolderIds = protobuf_go_lite.CloneSlice(m.HolderIds)
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -5122,8 +5122,8 @@ func (m *RecloseBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.TagIds) > 0 {
-		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.TagIds)
+	if len(m.HolderIds) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.HolderIds)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -8005,7 +8005,7 @@ func (m *RecloseBlock) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	n += protobuf_go_lite.SizeVarintPacked(1, m.TagIds)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.HolderIds)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Confirmed)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Owned)
 	if m.Pending != nil {
@@ -9651,7 +9651,7 @@ func (m *RecloseBlock) UnmarshalVT(dAtA []byte) error {
 				if err != nil {
 					return err
 				}
-				m.TagIds = append(m.TagIds, v)
+				m.HolderIds = append(m.HolderIds, v)
 			} else if wireType == 2 {
 				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
 				if err != nil {
@@ -9660,8 +9660,8 @@ func (m *RecloseBlock) UnmarshalVT(dAtA []byte) error {
 				iNdEx = packedStart
 				var elementCount int
 				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
-				if elementCount != 0 && len(m.TagIds) == 0 {
-					m.TagIds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.HolderIds) == 0 {
+					m.HolderIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -9669,10 +9669,10 @@ func (m *RecloseBlock) UnmarshalVT(dAtA []byte) error {
 					if err != nil {
 						return err
 					}
-					m.TagIds = append(m.TagIds, v)
+					m.HolderIds = append(m.HolderIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field TagIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderIds", wireType)
 			}
 		case 2:
 			if wireType != 0 {
