@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/phase"
 	"fenmark.example/fenmark/internal/powerflow"
 )
 
@@ -21,6 +22,8 @@ const nearMaxVoltagePU = 0.03
 type phaseFlow struct {
 	model  *grid.Model
 	solver *powerflow.Solver
+	// loweredPhases is the result of listLoweredPhases.
+	loweredPhases []phase.Set
 	// isNearMaxVoltage is set once a solution comes within nearMaxVoltagePU of the maximum.
 	isNearMaxVoltage bool
 }
@@ -148,10 +151,13 @@ func (c *Checker) assessPhases(s State, feeder grid.FeederIndex, level loadLevel
 	}
 	getColdScale := func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.LoadScale(segment) }
 	getWarmScale := func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.WarmScale(segment) }
-	hasColdLoad, hasMeasuredLoad := false, false
+	var cold coldSubset
+	hasMeasuredLoad := false
 	for i := range f.nodes {
 		if n := &f.nodes[i]; n.branch.kind != LineRating {
-			hasColdLoad = hasColdLoad || getColdScale(n.segment) != getWarmScale(n.segment)
+			if getColdScale(n.segment) != getWarmScale(n.segment) {
+				cold |= c.phases.getColdBit(n.segment)
+			}
 			hasMeasuredLoad = hasMeasuredLoad || math.Abs(getWarmScale(n.segment)-level.scale) > tolerance
 		}
 	}
@@ -161,11 +167,19 @@ func (c *Checker) assessPhases(s State, feeder grid.FeederIndex, level loadLevel
 			c.checkPhaseOutcomes(&result, s, feeder, outcomes, phaseLoad{getScale, level.scale, isCold})
 		}
 	}
-	if hasColdLoad {
+	if cold != 0 {
 		checkLoad(getColdScale, true)
 	}
 	if checkLoad(getWarmScale, false); hasMeasuredLoad {
 		checkLoad(newConstantScale(level.scale), false)
+	}
+	for _, subset := range listAdverseSubsets(cold) {
+		checkLoad(func(segment grid.SegmentIndex) float64 {
+			if subset&c.phases.getColdBit(segment) != 0 {
+				return getColdScale(segment)
+			}
+			return getWarmScale(segment)
+		}, true)
 	}
 	return result
 }

@@ -60,3 +60,32 @@ func TestEachPhaseKeepsItsLimits(t *testing.T) {
 		}
 	}
 }
+
+// coldState doubles the load of the segments of coldBuses.
+type coldState struct {
+	pickupState
+	coldBuses []string
+}
+
+func (s coldState) LoadScale(segment grid.SegmentIndex) float64 {
+	if slices.Contains(s.coldBuses, s.model.SegmentID(segment)) {
+		return 2
+	}
+	return 1
+}
+
+// The cold load of q balances that of p, and can end first.
+func TestCheckCoversColdLoadThatEndsEarlier(t *testing.T) {
+	text := fmt.Sprintf(pickupNetwork, 0.96, `"loads": [{"phases": "a", "kw": 300}]`, "abc")
+	model, err := grid.Parse("test", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	checker, state := limits.NewChecker(model), pickupState{model: model, closingIDs: []string{"tie"}}
+	if checker.Check(coldState{state, []string{"p"}}, 1, 1) == nil {
+		t.Fatal("the cold load of p alone breaks no limit")
+	}
+	if checker.Check(coldState{state, []string{"p", "q"}}, 1, 1) == nil {
+		t.Error("the pickup of p and q was admitted")
+	}
+}
