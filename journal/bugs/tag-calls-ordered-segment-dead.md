@@ -11,5 +11,6 @@ former zone then lost supply, and a tag on the live lateral said that it was dea
 **Tests.** `TestTagCallsNoSegmentDeadThatAnOrderMaySupply` and `TestTagCallsNoSegmentLiveBehindACandidate`.
 
 **A second case.** A lateral's fuse had blown, and a crew closed its silent tie by hand. The trunk's dead reading then crossed the fuse, which is recorded as closed now that
-no position is inferred. A reading now crosses a fuse, or a switch under an order, only into a part that has no controller and no tie
-(`TestDeadReadingCrossesAFuseOnlyToAPartWithNoOtherSupply`). So a fused lateral with a manual tie is never called dead.
+no position is inferred. The third release had the same error across a manual switch, when a backfeed was marked late. A reading now crosses a switch
+with no controller only into a segment that has no controller and no tie (`TestDeadReadingCrossesASwitchOnlyToASegmentWithNoOtherSupply`).
+So a segment with a manual tie and no sensor is never called dead.

@@ -78,8 +78,8 @@ func (f *fixture) expectTagSupply(expected string) {
 }
 
 func TestTagCallsNoSegmentDeadThatAnOrderMaySupply(t *testing.T) {
-	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:manual b1-b2:remote a3-b2:manual-tie | true | fault a2, wait - 5s")
-	orderID := p.openOrder("open a2-a3", "close a3-b2")
+	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:remote b1-b2:remote a3-b2:manual-tie | true | fault a2, wait - 5s")
+	orderID := p.openOrder("close a3-b2")
 	p.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a3"})
 	p.expectTagSupply("unknown")
 	p.sendWrite(&fenmarkv1.CancelOrderRequest{Id: orderID}, "")
@@ -95,7 +95,7 @@ func TestTagCallsNoSegmentLiveBehindACandidate(t *testing.T) {
 	}
 }
 
-func TestDeadReadingCrossesAFuseOnlyToAPartWithNoOtherSupply(t *testing.T) {
+func TestDeadReadingCrossesASwitchOnlyToASegmentWithNoOtherSupply(t *testing.T) {
 	for name, c := range map[string]struct{ silentIDs, bus, expected string }{
 		"ordinary lateral":         {"a3-b2", "a4", "dead"},
 		"own reading":              {"", "a3", "dead"},
@@ -103,12 +103,13 @@ func TestDeadReadingCrossesAFuseOnlyToAPartWithNoOtherSupply(t *testing.T) {
 		"between two fuses":        {"", "a5", "dead"},
 		"silent tie beyond a fuse": {"a6-b2", "a5", "unknown"},
 		"manual tie":               {"", "a7", "unknown"},
+		"behind a manual switch":   {"a8-b2", "a8", "unknown"},
 		"silent trunk":             {"a1-a2", "a2", "unknown"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a2-a4:fuse a2-a5:fuse a5-a6:fuse a2-a7:fuse b1-b2:remote "+
-				"a3-b2:tie a6-b2:tie a7-b2:manual-tie | true | open a1-a2, wait - 5s")
+				"a2-a8:manual a8-b2:tie a3-b2:tie a6-b2:tie a7-b2:manual-tie | true | open a1-a2, wait - 5s")
 			p.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: c.bus})
 			for id := range strings.FieldsSeq(c.silentIDs) {
 				p.cutRadio(id)

@@ -4,45 +4,25 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/zone"
 )
 
 // IsCoveredByReadings reports whether the controllers for which hasReading holds would sense any supply of segment.
 //
-// A fuse or a switch under an order may be open whatever its record, so a reading holds only up to such a switch. The
-// part on its other side is covered if it has a reading too, or if it has no controller and no tie that could supply
-// it.
+// A switch with no controller may be open whatever its record. So a segment with no reading of its own is covered only
+// if it has no controller and no tie that could supply it, and its neighbours are covered.
 func (v *View) IsCoveredByReadings(segment grid.SegmentIndex, hasReading func(grid.SwitchIndex) bool) bool {
-	isCertain := func(sw grid.SwitchIndex) bool {
-		return v.isJoint(sw) && !zone.IsFuse(&v.model.Switches[sw]) && !v.current.IsUnsettled(sw)
+	isRead := func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(v.model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
+			return v.model.Switches[sw].Remote && hasReading(sw)
+		})
 	}
-	hasAnyReading, isVisited := false, map[grid.SegmentIndex]bool{}
-	for starts := []grid.SegmentIndex{segment}; len(starts) > 0; starts = starts[1:] {
-		if isVisited[starts[0]] {
-			continue
-		}
-		var beyond []grid.SegmentIndex
-		isRead, hasOtherSupply := false, false
-		for _, member := range v.walker.WalkClosed(isCertain, starts[0]).Segments {
-			isVisited[member] = true
-			for _, sw := range v.model.Segments[member].Switches {
-				switch device := &v.model.Switches[sw]; {
-				case device.Remote:
-					isRead, hasOtherSupply = isRead || hasReading(sw), true
-				case !v.isJoint(sw):
-					hasOtherSupply = hasOtherSupply || device.NormallyOpen
-				case !isCertain(sw):
-					beyond = append(beyond, device.Across(member))
-				}
-			}
-		}
-		if hasAnyReading = hasAnyReading || isRead; isRead {
-			continue
-		}
-		if hasOtherSupply {
-			return false
-		}
-		starts = slices.Concat(starts, beyond)
+	hasOtherSupply := func(member grid.SegmentIndex) bool {
+		return !isRead(member) && slices.ContainsFunc(v.model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
+			return v.model.Switches[sw].Remote || v.model.Switches[sw].NormallyOpen && !v.current.IsClosed(sw)
+		})
 	}
-	return hasAnyReading
+	reached := v.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return v.isJoint(sw) && !isRead(v.model.Switches[sw].Across(far))
+	}, segment).Segments
+	return slices.ContainsFunc(reached, isRead) && !slices.ContainsFunc(reached, hasOtherSupply)
 }
