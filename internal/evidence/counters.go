@@ -1,0 +1,187 @@
+// Package evidence judges, from the counters of a zone's boundary switches, whether a trip has shown a fault in it.
+//
+// A Tracker folds one cabinet's events into Counters. Judge compares the losses of voltage that no proof has settled,
+// and JudgeLaterals the passages that cost no supply. Every function is pure, and what the reports do not prove is
+// never Clear.
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// HistoryLength is how many losses Counters holds for each side. Two whole reclosing sequences fit.
+const HistoryLength = 12
+
+// Never is a time before every other. It is far enough from the limit of its type that a margin can be subtracted.
+const Never = time.Duration(-1 << 61)
+
+// overlapWindowCount is the length of Loss.Preceding's window, in group windows. If one switch senses a passage within
+// one group window of a loss, every other switch senses that passage within three.
+const overlapWindowCount = 3
+
+// PassageCounts is indexed by switchio.Direction. Each count wraps at 2^32.
+type PassageCounts [switchio.Undirected + 1]uint32
+
+// Counters is what one cabinet has sensed. Its times are on that cabinet's clock.
+type Counters struct {
+	// Cabinet and FirstSequence identify the gap-free run of events that Passages and TripCount cover.
+	Cabinet       uint32
+	FirstSequence uint64
+	Passages      PassageCounts
+	TripCount     uint32
+	// LastPassageAt is the time of the latest passage or trip, or else of the first event.
+	LastPassageAt time.Duration
+	// Sides is indexed like switchio.Event.Live.
+	Sides [2]Side
+}
+
+// Side is the voltage history of one side of a switch.
+type Side struct {
+	IsLive bool
+	// SuppliedAt is the start of the latest supply.
+	SuppliedAt time.Duration
+	// LossCount is the number of the last element of Losses, modulo 2^32.
+	LossCount uint32
+	// Losses is in order and never empty. Losses[0] stands for all that preceded its LostAt, and has no other field.
+	Losses []Loss
+}
+
+// Loss is one loss of voltage, and the passages that came with it.
+type Loss struct {
+	// SuppliedAt and LostAt bound the supply that it ended.
+	SuppliedAt, LostAt time.Duration
+	// Concurrent counts the passages within one group window before LostAt. It includes that of the loss's own trip.
+	Concurrent PassageCounts
+	// Preceding counts the passages within overlapWindowCount group windows before LostAt.
+	Preceding PassageCounts
+	// EarlierPassageAt is the time of the supply's latest passage or trip that no other field counts, or Never.
+	EarlierPassageAt time.Duration
+	// HasTripped means that the switch's own protection opened within one group window of LostAt.
+	HasTripped bool
+	// WasClosed means that the switch was sensed closed at LostAt, or within one group window before it.
+	WasClosed bool
+}
+
+type passage struct {
+	sensedAt time.Duration
+	// direction is switchio.NoPassage for a trip.
+	direction switchio.Direction
+}
+
+// Tracker derives Counters from the events of one switch.
+type Tracker struct {
+	window   time.Duration
+	counters Counters
+	last     switchio.Event
+	// recent holds the passages that a later Loss.Preceding may count, and earlierAt the time of the one before them.
+	recent    []passage
+	earlierAt time.Duration
+	// closedAt is the latest time at which the switch was sensed closed.
+	closedAt time.Duration
+}
+
+// NewTracker returns the Tracker of a switch that senses each change at most senseTime late.
+func NewTracker(senseTime time.Duration) *Tracker {
+	return &Tracker{window: switchio.GetGroupWindow(senseTime)}
+}
+
+// GetCounters returns the counters after the latest event. Later events do not modify the result.
+func (t *Tracker) GetCounters() Counters { return t.counters }
+
+// AddEvent counts event, unless it is a repetition. A new cabinet or a gap in the sequence restarts the counters.
+func (t *Tracker) AddEvent(cabinet uint32, event switchio.Event) {
+	switch {
+	case cabinet != t.counters.Cabinet || event.Sequence > t.last.Sequence+1:
+		t.restartCounters(cabinet, event)
+	case event.Sequence <= t.last.Sequence:
+		return
+	default:
+		if t.last.Closed || event.Closed {
+			t.closedAt = event.Time
+		}
+		t.countPassages(event)
+		for side := range t.counters.Sides {
+			t.countVoltageChange(&t.counters.Sides[side], event.Live[side], event.Time)
+		}
+	}
+	t.last = event
+}
+
+func (t *Tracker) restartCounters(cabinet uint32, event switchio.Event) {
+	*t = Tracker{window: t.window, earlierAt: Never, closedAt: Never}
+	t.counters = Counters{Cabinet: cabinet, FirstSequence: event.Sequence, LastPassageAt: event.Time}
+	for side := range t.counters.Sides {
+		t.counters.Sides[side] = Side{
+			event.Live[side],
+			event.Time,
+			event.LossCounts[side],
+			[]Loss{{LostAt: event.Time}},
+		}
+	}
+}
+
+func (t *Tracker) countPassages(event switchio.Event) {
+	for len(t.recent) > 0 && event.Time-t.recent[0].sensedAt > overlapWindowCount*t.window {
+		t.earlierAt, t.recent = t.recent[0].sensedAt, t.recent[1:]
+	}
+	// A flag with no sag comes from a defective indicator.
+	if event.Passage != switchio.NoPassage && event.HasSag {
+		t.counters.Passages[event.Passage]++
+		t.counters.LastPassageAt, t.recent = event.Time, append(t.recent, passage{event.Time, event.Passage})
+	}
+	if !t.last.Closed || event.Closed || event.Cause != switchio.CauseProtection {
+		return
+	}
+	t.counters.TripCount++
+	t.counters.LastPassageAt, t.recent = event.Time, append(t.recent, passage{sensedAt: event.Time})
+	for index := range t.counters.Sides {
+		side := &t.counters.Sides[index]
+		if last := len(side.Losses) - 1; last > 0 && event.Time-side.Losses[last].LostAt <= t.window {
+			side.Losses = slices.Clone(side.Losses)
+			side.Losses[last].HasTripped = true
+		}
+	}
+}
+
+func (t *Tracker) countVoltageChange(side *Side, isLive bool, now time.Duration) {
+	if isLive == side.IsLive {
+		return
+	}
+	if side.IsLive = isLive; isLive {
+		side.SuppliedAt = now
+		return
+	}
+	loss := Loss{
+		SuppliedAt:       side.SuppliedAt,
+		LostAt:           now,
+		EarlierPassageAt: Never,
+		WasClosed:        now-t.closedAt <= t.window,
+	}
+	if t.earlierAt > side.Losses[len(side.Losses)-1].LostAt+t.window {
+		loss.EarlierPassageAt = t.earlierAt
+	}
+	for _, p := range t.recent {
+		isConcurrent := now-p.sensedAt <= t.window
+		if p.direction == switchio.NoPassage {
+			if loss.HasTripped = loss.HasTripped || isConcurrent; !isConcurrent && p.sensedAt > side.SuppliedAt {
+				loss.EarlierPassageAt = p.sensedAt
+			}
+			continue
+		}
+		if isConcurrent || !planted.IsActive(planted.EqualWindows) {
+			loss.Preceding[p.direction]++
+		}
+		if isConcurrent {
+			loss.Concurrent[p.direction]++
+		}
+	}
+	side.LossCount, side.Losses = side.LossCount+1, append(slices.Clip(side.Losses), loss)
+	if len(side.Losses) > HistoryLength {
+		side.Losses = side.Losses[1:]
+		side.Losses[0] = Loss{LostAt: side.Losses[0].LostAt}
+	}
+}

@@ -1,0 +1,207 @@
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/planted"
+)
+
+// Verdict is what the counters allow for a segment. A higher one is more restrictive.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Clear: no trip has shown a fault that may still be there.
+	Clear Verdict = iota
+	// Suspect: the reports prove nothing, and no missing one would. A line test may decide.
+	Suspect
+	// Incomplete: a missing report could change the verdict.
+	Incomplete
+	// Located: every boundary switch has reported, and an entry is left over.
+	Located
+)
+
+// String returns the verdict's counter label.
+func (v Verdict) String() string { return [...]string{"clear", "suspect", "incomplete", "located"}[v] }
+
+// Reason is why a segment is not Clear. Reasons ascend like their verdicts.
+type Reason uint8
+
+// The reasons.
+const (
+	NoReason Reason = iota
+	// Contradiction: the flags of two switches cannot both be correct.
+	Contradiction
+	// OuterFlagsOnly: the counts balance only by the flags of switches behind a silent one or behind a fuse.
+	OuterFlagsOnly
+	// EntriesUncounted: current left the zone, but the entry's indicator cannot count the trips.
+	EntriesUncounted
+	// FlagLatched: a latched indicator may have hidden an entry.
+	FlagLatched
+	// IndicatorMissing: a boundary switch flags nothing, and those beyond it do not bound the current.
+	IndicatorMissing
+	// InnerTrip: protection with no report may have tripped between two of the switches.
+	InnerTrip
+	// LossesDiffer: two switches lost voltage at different times.
+	LossesDiffer
+	// HistoryMissing: a cabinet is newer than a loss, or has dropped it.
+	HistoryMissing
+	// SwitchSilent: only silent switches could prove more, and no switch has flagged an entry.
+	SwitchSilent
+	// EntryBesideSilence: fault current entered, and only a silent switch could have let it leave.
+	EntryBesideSilence
+	// ReportMissing: a switch has not reported a loss, or its report cannot be matched with the others yet.
+	ReportMissing
+	// OutageUnreported: no switch has reported the present outage.
+	OutageUnreported
+	// EntryLeftOver: fault current entered the zone and did not leave it.
+	EntryLeftOver
+)
+
+// String returns the reason's counter label.
+func (r Reason) String() string {
+	return [...]string{
+		"none", "contradiction", "outer_flags_only", "entries_uncounted", "flag_latched", "indicator_missing",
+		"inner_trip", "losses_differ", "history_missing", "switch_silent", "entry_beside_silence", "report_missing",
+		"outage_unreported", "entry_left_over",
+	}[r]
+}
+
+// GetVerdict returns the verdict that r implies.
+func (r Reason) GetVerdict() Verdict {
+	switch {
+	case r == NoReason:
+		return Clear
+	case r < EntryBesideSilence:
+		return Suspect
+	case r < EntryLeftOver:
+		return Incomplete
+	}
+	return Located
+}
+
+// Zone is the input of a judgement.
+type Zone struct {
+	Settings
+	// Terminals lists every switch with a controller on the zone's boundary, open or closed.
+	Terminals []Terminal
+	// EnergizedBy is the latest time, on the caller's clock, at which a close of any kind may have begun a supply.
+	EnergizedBy time.Duration
+}
+
+// Judge returns the highest reason among the unsettled losses of segment, which must be dead and belong to the zone.
+// If no terminal of segment reports, the others of its section stand in, which assumes that the switches between them
+// are closed as recorded. A section with no terminal cannot be judged: it takes the verdict of the segment before its
+// fuse, and the result of JudgeLaterals.
+func (z *Zone) Judge(segment, section int) Reason {
+	var histories []history
+	for index := range z.Terminals {
+		if t := &z.Terminals[index]; t.Report != nil && t.Section == section {
+			histories = append(histories, t.getHistory(z.Settings))
+		}
+	}
+	reason := NoReason
+	isSensed := z.isSensed(segment, histories)
+	if !isSensed && !z.showsCommonOutage(section, histories) {
+		reason = SwitchSilent
+		if slices.ContainsFunc(z.Terminals, func(t Terminal) bool {
+			return t.Section == section && !t.IsSilent && !z.isSensed(t.Segment, histories)
+		}) {
+			reason = OutageUnreported
+		}
+	}
+	for _, h := range histories {
+		for index := h.findFirstUnsettled(); index < len(h.Losses) && (h.Segment == segment || !isSensed); index++ {
+			loss := reference{history: h, index: index, bound: h.boundLoss(index)}
+			reason = max(reason, z.judgeLoss(&loss, histories))
+		}
+	}
+	return reason
+}
+
+// showsOutage reports that h was dead after the last close that may have supplied it.
+func (z *Zone) showsOutage(h history) bool {
+	isCurrent := h.boundOutage(h.getLastIndex()).last > z.EnergizedBy
+	return !h.IsLive && (isCurrent || planted.IsActive(planted.OldOutageProves))
+}
+
+// showsCommonOutage reports that histories show the present outage, also on each segment where the last supply may
+// have entered. Otherwise they may have been cut off by hand before it began.
+func (z *Zone) showsCommonOutage(section int, histories []history) bool {
+	return slices.ContainsFunc(histories, z.showsOutage) && !slices.ContainsFunc(z.Terminals, func(t Terminal) bool {
+		return t.Section == section && t.SupplyUntil >= z.EnergizedBy && !z.isSensed(t.Segment, histories)
+	})
+}
+
+func (z *Zone) isSensed(segment int, histories []history) bool {
+	return slices.ContainsFunc(histories, func(h history) bool { return h.Segment == segment && z.showsOutage(h) })
+}
+
+func (z *Zone) judgeLoss(loss *reference, histories []history) Reason {
+	if slices.ContainsFunc(histories, loss.isCoveredBy) {
+		return NoReason
+	}
+	if loss.index == 0 && !planted.IsActive(planted.NewCabinetProves) {
+		return HistoryMissing
+	}
+	if loss.index == 0 {
+		return NoReason
+	}
+	sum := loss.measureZone(z.Terminals)
+	if sum.minExitCount > 0 && sum.maxEntryCount == 0 {
+		return Contradiction
+	}
+	if sum.isBalanced() {
+		return NoReason
+	}
+	loss.usesOuterFlags = true
+	switch sum = loss.measureZone(z.Terminals); {
+	case sum.isBalanced():
+		return OuterFlagsOnly
+	case sum.gap == SwitchSilent && sum.hasEntry:
+		return EntryBesideSilence
+	case sum.gap != NoReason:
+		return sum.gap
+	case !sum.hasEntry:
+		return InnerTrip
+	case sum.minExitCount > 0 && sum.maxEntryCount >= unbounded:
+		return EntriesUncounted
+	case loss.isContradictedBeyond(z.Terminals):
+		return Contradiction
+	}
+	return EntryLeftOver
+}
+
+// isCoveredBy reports that other, on the same segment, has settled the loss. The first element of a history is also
+// covered by one that has observed that loss, and so is judged in its stead.
+func (r *reference) isCoveredBy(other history) bool {
+	if other.Terminal == r.Terminal || other.Segment != r.Segment && !planted.IsActive(planted.RemoteSupplyProves) {
+		return false
+	}
+	if r.bound.last < other.boundSupply(other.findLastingSupply()).last {
+		return true
+	}
+	index, isAligned := r.findMatchingLoss(r.index, other)
+	first := other.findFirstUnsettled()
+	return isAligned && (first > 0 && index < first || r.index == 0 && index > 0 && index < len(other.Losses))
+}
+
+// isContradictedBeyond reports that no switch before the terminals confirms any of their entries, or that one of them
+// has flagged nothing although a switch after it has flagged an exit.
+func (r *reference) isContradictedBeyond(terminals []Terminal) bool {
+	isEntryPossible := false
+	for index := range terminals {
+		t := &terminals[index]
+		own, beyond := r.readFlow(t), flow{gap: ReportMissing}
+		if t.ListBeyond != nil && t.ClosedUntil >= r.getSince() {
+			beyond = r.sumFlows(t.ListBeyond())
+		}
+		isEntryPossible = isEntryPossible || own.mayHaveEntry && (beyond.maxEntryCount > 0 || beyond.gap != NoReason)
+		if own.wasClosed && t.HasIndicator && t.SupplyUntil < r.getSince() && beyond.minExitCount > 0 &&
+			t.Report.boundChange(t.Report.LastPassageAt, r.settings).last < r.getSince()-beyond.exitLead {
+			return true
+		}
+	}
+	return !isEntryPossible
+}

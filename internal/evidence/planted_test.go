@@ -1,0 +1,36 @@
+//go:build planted
+
+package evidence_test
+
+import (
+	"testing"
+
+	"fenmark.example/fenmark/internal/planted"
+)
+
+func TestOracleCatchesPlantedBugs(t *testing.T) {
+	const maxRoundCount = 5
+	defer planted.Activate("")
+	for _, bug := range []planted.Bug{
+		planted.ExitsSummed, planted.LoneExitProves, planted.EqualWindows, planted.LatestLossMatches,
+		planted.OldOutageProves, planted.SilenceIsEvidence, planted.OuterFlagsProve,
+		planted.InnerTripIgnored, planted.UndirectedIsExit, planted.LatchIgnored, planted.NewCabinetProves,
+		planted.UnevenBaseline, planted.ShortSupplyProves, planted.RemoteSupplyProves, planted.ProofCoversLaterLoss,
+	} {
+		t.Run(string(bug), func(t *testing.T) {
+			planted.Activate(bug)
+			result, property := newTally(), "a shown fault is never clear"
+			if bug == planted.UnevenBaseline || bug == planted.ExitsSummed {
+				property = "current that ended in the zone is not balanced"
+			}
+			result.stopAt = property
+			for round := 1; round <= maxRoundCount; round++ {
+				if result.runRound(round, 3); result.failures[property] != "" {
+					t.Logf("caught in round %d: %.200s", round, result.failures[property])
+					return
+				}
+			}
+			t.Errorf("not caught within %d rounds", maxRoundCount)
+		})
+	}
+}

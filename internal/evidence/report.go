@@ -1,0 +1,216 @@
+package evidence
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Settings describes the equipment.
+type Settings struct {
+	// SenseTime is the longest that a switch takes to sense a change.
+	SenseTime time.Duration
+	// MaxTripTime is the longest that protection takes to clear a fault.
+	MaxTripTime time.Duration
+}
+
+func (s Settings) getWindow() time.Duration { return switchio.GetGroupWindow(s.SenseTime) }
+
+// Report is the latest status of one switch. It may be of any age.
+type Report struct {
+	Counters
+	// SampledAt is the cabinet time of the sampling.
+	SampledAt time.Duration
+	// FlagResetAt is, for a latched indicator, the cabinet time since which its flag has been reset, or else Never.
+	FlagResetAt time.Duration
+	// SampledAfter and ReceivedAt bound the sampling on the caller's clock. SampledAfter is Never without a proof.
+	SampledAfter, ReceivedAt time.Duration
+}
+
+// interval is a closed range on the caller's clock. It is empty if first exceeds last.
+type interval struct{ first, last time.Duration }
+
+func (i interval) overlaps(other interval) bool {
+	return max(i.first, other.first) <= min(i.last, other.last)
+}
+func (i interval) contains(other interval) bool {
+	return i.first <= other.first && other.last <= i.last
+}
+
+// boundChange returns the interval in which a change happened that was sensed at the cabinet time sensedAt.
+func (r *Report) boundChange(sensedAt time.Duration, settings Settings) interval {
+	age := r.SampledAt - sensedAt
+	drift := switchio.GetGroupWindow(age) - age
+	return interval{r.SampledAfter - age - drift - settings.getWindow(), r.ReceivedAt - age + drift}
+}
+
+// boundState returns an interval throughout which a state held that was sensed between two cabinet times.
+func (r *Report) boundState(from, until time.Duration, settings Settings) interval {
+	return interval{r.boundChange(from, settings).last, r.boundChange(until, settings).first}
+}
+
+// Baseline states that a proof for the judged segment has settled the losses of one terminal up to LossCount. It is zero
+// without a proof. Each segment has its own for each terminal of its zone.
+type Baseline struct{ Cabinet, LossCount uint32 }
+
+// Terminal is the side of a switch with a controller that lies in a zone. Its times are on the caller's clock.
+type Terminal struct {
+	// Side is 0 for `from` and 1 for `to`.
+	Side int
+	// Segment identifies the segment that it touches. Terminals of one segment sense the same losses.
+	Segment int
+	// Section is equal for two terminals only if no fuse, or other protection with no controller, lies between them.
+	Section int
+	// Report is nil if the switch has never reported.
+	Report   *Report
+	Baseline Baseline
+	// LateralBaseline is the result of the last JudgeLaterals that gave one.
+	LateralBaseline LateralBaseline
+	// HasIndicator and IsProtective are those of the model.
+	HasIndicator, IsProtective bool
+	// IsSilent means that the controller has exceeded its silence timeout, so its report is not merely late.
+	IsSilent bool
+	// IsLatched means that a flag hides further passages until it resets.
+	IsLatched bool
+	// These are the latest times at which the switch may have been closed, may have supplied the zone, and may have
+	// carried current to protection that trips without a loss in the zone, its own included. Each may be Never.
+	ClosedUntil, SupplyUntil, ProtectionUntil time.Duration
+	// ListBeyond, unless nil, returns the other terminals of the zone on the far side. Its recursion must end.
+	ListBeyond func() []Terminal
+}
+
+// history is the voltage history of a terminal that has a Report.
+type history struct {
+	*Terminal
+	*Side
+	settings Settings
+}
+
+func (t *Terminal) getHistory(settings Settings) history {
+	return history{t, &t.Report.Sides[t.Side], settings}
+}
+
+func (h history) getLastIndex() int { return len(h.Losses) - 1 }
+
+func (h history) boundLoss(index int) interval {
+	return h.Report.boundChange(h.Losses[index].LostAt, h.settings)
+}
+
+// getSupplyTimes returns the cabinet times of the supply that loss index ends. The index after the last loss selects the
+// present supply. ok is false if there is no such supply.
+func (h history) getSupplyTimes(index int) (from, until time.Duration, ok bool) {
+	if index > 0 && index < len(h.Losses) {
+		return h.Losses[index].SuppliedAt, h.Losses[index].LostAt, true
+	}
+	return h.SuppliedAt, h.Report.SampledAt, index == len(h.Losses) && h.IsLive
+}
+
+// boundSupply returns an interval throughout which the supply of getSupplyTimes lasted.
+func (h history) boundSupply(index int) interval {
+	if from, until, ok := h.getSupplyTimes(index); ok {
+		return h.Report.boundState(from, until, h.settings)
+	}
+	return interval{0, Never}
+}
+
+// boundOutage returns an interval throughout which the outage after loss index lasted.
+func (h history) boundOutage(index int) interval {
+	until, _, hasEnded := h.getSupplyTimes(index + 1)
+	if !hasEnded {
+		until = h.Report.SampledAt
+	}
+	return h.Report.boundState(h.Losses[index].LostAt, until, h.settings)
+}
+
+// findLastingSupply returns the index of the latest supply that outlasted a trip, or 0.
+func (h history) findLastingSupply() int {
+	// Its start and its end are sensed with separate delays, and the cabinet's clock may be fast.
+	limit := switchio.GetGroupWindow(h.settings.MaxTripTime + h.settings.SenseTime)
+	if planted.IsActive(planted.ShortSupplyProves) {
+		limit = h.settings.MaxTripTime
+	}
+	for index := len(h.Losses); index > 0; index-- {
+		if from, until, ok := h.getSupplyTimes(index); ok && until-from > limit {
+			return index
+		}
+	}
+	return 0
+}
+
+// findFirstUnsettled returns the index of the first loss that neither the baseline nor a lasting supply settles.
+func (h history) findFirstUnsettled() int {
+	first := h.findLastingSupply()
+	if h.Baseline.Cabinet == h.Report.Cabinet {
+		first = max(first, len(h.Losses)-int(int32(h.LossCount-h.Baseline.LossCount)))
+	}
+	return first
+}
+
+// SettleBefore returns the baseline of t after a proof that the judged segment held no fault at a moment at or after provedAt:
+// a repair report, or a passed line test that reached it. A loss that may have followed provedAt stays unsettled.
+func (t *Terminal) SettleBefore(provedAt time.Duration, settings Settings) Baseline {
+	if t.Report == nil {
+		return t.Baseline
+	}
+	h := t.getHistory(settings)
+	for index := h.getLastIndex(); index >= max(h.findFirstUnsettled()-1, 0); index-- {
+		bound := h.boundLoss(index)
+		if bound.last < provedAt || planted.IsActive(planted.ProofCoversLaterLoss) && bound.first < provedAt {
+			return Baseline{t.Report.Cabinet, h.LossCount - uint32(h.getLastIndex()-index)}
+		}
+	}
+	return t.Baseline
+}
+
+// SettleAll returns the baseline of t after Judge has found its own segment Clear with the same Report.
+func (t *Terminal) SettleAll() Baseline {
+	if t.Report == nil {
+		return t.Baseline
+	}
+	return Baseline{t.Report.Cabinet, t.Report.Sides[t.Side].LossCount}
+}
+
+// findMatchingLoss returns the index in other of loss index of h. It may lie outside other.Losses. Two histories are
+// aligned at a supply that both provably shared, and counted forward from there. Those of one segment may also be
+// aligned at an outage or a later supply.
+func (h history) findMatchingLoss(index int, other history) (otherIndex int, ok bool) {
+	if h.Terminal == other.Terminal {
+		return index, true
+	}
+	if planted.IsActive(planted.LatestLossMatches) {
+		return index + len(other.Losses) - len(h.Losses), true
+	}
+	for own := index; own > 0; own-- {
+		if shared := other.findSupply(h.boundSupply(own).overlaps); shared > 0 {
+			return index - own + shared, true
+		}
+	}
+	for own := 0; own < len(h.Losses) && h.Segment == other.Segment; own++ {
+		if shared := other.findSupply(h.boundSupply(own + 1).overlaps); shared > 0 {
+			return index - own - 1 + shared, true
+		}
+		if shared := other.findOutage(h.boundOutage(own).overlaps); shared >= 0 {
+			return index - own + shared, true
+		}
+	}
+	return 0, false
+}
+
+// findSupply returns the index of the latest supply whose boundSupply matches, or 0.
+func (h history) findSupply(matches func(interval) bool) int {
+	index := len(h.Losses)
+	for index > 0 && !matches(h.boundSupply(index)) {
+		index--
+	}
+	return index
+}
+
+// findOutage returns the index of the latest outage whose boundOutage matches, or -1.
+func (h history) findOutage(matches func(interval) bool) int {
+	index := h.getLastIndex()
+	for index >= 0 && !matches(h.boundOutage(index)) {
+		index--
+	}
+	return index
+}
