@@ -36,6 +36,8 @@ type fuzzCommand struct {
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
 	Shrink      int      `default:"1" help:"Number of seeds to shrink in each class of failure."`
 	Out         string   `default:"fuzz-out" placeholder:"DIR" help:"Directory for the shrunk cases."`
+	Shadow      bool     `help:"Also judge each outage by the count rule, and count where it differs from the estimator."`
+	FailOn      string   `placeholder:"PREFIX" help:"Imply --shadow, and fail each seed that has a counter with this prefix."`
 	Counters    bool     `help:"Print every counter, to show which rare paths were reached."`
 }
 
@@ -84,6 +86,7 @@ func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
 	}
 	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, IsSingleFault: c.SingleFault, MaxFailures: c.MaxFailures}
 	search.IsOrdinary = c.Ordinary || slices.ContainsFunc(c.Only, fuzz.IsOrdinaryFeature)
+	search.Shadow = fuzz.Shadow{IsEnabled: c.Shadow || c.FailOn != "", FailOn: c.FailOn}
 	if len(c.Only) > 0 {
 		search.Excluded = slices.DeleteFunc(features, func(name string) bool { return slices.Contains(c.Only, name) })
 	}
@@ -111,6 +114,11 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 	}
 	if c.Ordinary {
 		replay += " --ordinary"
+	}
+	if c.FailOn != "" {
+		replay += " --fail-on " + c.FailOn
+	} else if c.Shadow {
+		replay += " --shadow"
 	}
 	if len(c.Without) > 0 {
 		replay += " --without " + strings.Join(c.Without, ",")

@@ -24,7 +24,7 @@ func runTwoFeeders(t *testing.T, events string) (*Case, *Outcome, *audit.Summary
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Case{model, played, virtual.Options{Seed: 1}}
+	c := &Case{Model: model, Scenario: played, Options: virtual.Options{Seed: 1}}
 	outcome, err := c.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)

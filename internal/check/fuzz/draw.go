@@ -146,7 +146,7 @@ func drawFeatures(seed uint64, features []feature, excluded []string, getProbabi
 	if err := d.scenario.Validate(d.model); err != nil {
 		return nil, err
 	}
-	return &Case{d.model, d.scenario, d.options}, nil
+	return &Case{Model: d.model, Scenario: d.scenario, Options: d.options}, nil
 }
 
 func (d *drawer) selectStream(name string) {

@@ -78,7 +78,7 @@ func TestCaseReplaysFromItsFilesByteForByte(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !slices.Equal(encodeTrace(drawn), encodeTrace(&Case{model, played, drawn.Options})) {
+		if !slices.Equal(encodeTrace(drawn), encodeTrace(&Case{Model: model, Scenario: played, Options: drawn.Options})) {
 			t.Errorf("seed %d gives two different traces", seed)
 		}
 	}

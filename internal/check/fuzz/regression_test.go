@@ -127,7 +127,7 @@ func iterateRegressionFailures(t *testing.T, name string, changeScenario func(*s
 	changeScenario(played)
 	return func(yield func(seedError) bool) {
 		for _, options := range listRegressionOptions(t, name, seedCount) {
-			outcome, err := (&Case{model, played, options}).Run(t.Context())
+			outcome, err := (&Case{Model: model, Scenario: played, Options: options}).Run(t.Context())
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -22,6 +22,8 @@ type Search struct {
 	IsSingleFault bool
 	// IsOrdinary selects DrawOrdinary instead of Draw.
 	IsOrdinary bool
+	// Shadow is that of each case.
+	Shadow Shadow
 	// MaxFailures, unless 0, stops the search early once that many seeds have failed.
 	MaxFailures int
 	// OnProgress, if set, is called after each case, by one goroutine at a time.
@@ -85,13 +87,17 @@ func (s *Search) Run(ctx context.Context) (*Report, error) {
 
 // DrawCase returns the case that the search plays for a seed.
 func (s *Search) DrawCase(seed uint64) (*Case, error) {
+	draw := Draw
 	if s.IsSingleFault {
-		return DrawSingleFault(seed, s.Excluded)
+		draw = DrawSingleFault
+	} else if s.IsOrdinary {
+		draw = DrawOrdinary
 	}
-	if s.IsOrdinary {
-		return DrawOrdinary(seed, s.Excluded)
+	drawn, err := draw(seed, s.Excluded)
+	if err == nil {
+		drawn.Shadow = s.Shadow
 	}
-	return Draw(seed, s.Excluded)
+	return drawn, err
 }
 
 func (s *Search) runSeed(ctx context.Context, seed uint64) (*Outcome, error) {

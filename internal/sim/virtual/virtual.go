@@ -82,7 +82,8 @@ type Monitor interface {
 	ObserveLeader(now time.Duration, leader *term.Term)
 }
 
-// ReadingMonitor follows each reading of the plant. The times of those before time 0 have no meaning.
+// ReadingMonitor follows each reading of the plant. The times of those before time 0 have no meaning. An event's own
+// time is on its cabinet's clock.
 type ReadingMonitor interface {
 	ObserveReading(now time.Duration, index grid.SwitchIndex, reading switchio.Reading)
 }
@@ -247,6 +248,7 @@ func (s *simulation) flushPlant() {
 	for _, change := range output.Readings {
 		s.deliverReading(change.Switch, change.Reading)
 		if s.ReadingMonitor != nil {
+			change.Reading.Event.Time = s.controllers[change.Switch].clock.convertToLocal(change.Reading.Event.Time)
 			s.ReadingMonitor.ObserveReading(s.now-s.timeZero, change.Switch, change.Reading)
 		}
 	}

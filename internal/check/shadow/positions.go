@@ -1,0 +1,185 @@
+package shadow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/zone"
+)
+
+// role is what a switch may do for the zone on one of its sides.
+type role struct {
+	maySupply, mayFeedProtection              bool
+	closedUntil, supplyUntil, protectionUntil time.Duration
+}
+
+// positions holds what the leader's positions allow, and until when they have allowed it.
+type positions struct {
+	mayBeClosed, isSurelyClosed []bool
+	// mayBeSupplied and isSurelySupplied are indexed by segment.
+	mayBeSupplied, isSurelySupplied []bool
+	roles                           [][2]role
+}
+
+func newPositions(model *grid.Model) positions {
+	unused := role{closedUntil: evidence.Never, supplyUntil: evidence.Never, protectionUntil: evidence.Never}
+	return positions{roles: slices.Repeat([][2]role{{unused, unused}}, len(model.Switches))}
+}
+
+// listJoined returns start and the segments that the switches for which conducts holds join to it, up to the sources.
+func listJoined(model *grid.Model, start grid.SegmentIndex, conducts func(grid.SwitchIndex) bool) []grid.SegmentIndex {
+	joined := []grid.SegmentIndex{start}
+	for next := 0; next < len(joined); next++ {
+		if next > 0 && model.Segments[joined[next]].Source != grid.None {
+			continue
+		}
+		for _, sw := range model.Segments[joined[next]].Switches {
+			if far := model.Switches[sw].Across(joined[next]); conducts(sw) && !slices.Contains(joined, far) {
+				joined = append(joined, far)
+			}
+		}
+	}
+	return joined
+}
+
+// findSupplied returns, by segment, whether closed switches join it to a source that is not lost.
+func findSupplied(model *grid.Model, isClosed []bool, isLost map[string]bool) []bool {
+	isSupplied := make([]bool, len(model.Segments))
+	for index := range model.Sources {
+		source := &model.Sources[index]
+		for _, segment := range listJoined(model, source.Segment, func(sw grid.SwitchIndex) bool { return isClosed[sw] }) {
+			isSupplied[segment] = isSupplied[segment] || !isLost[source.ID]
+		}
+	}
+	return isSupplied
+}
+
+// updatePositions follows the leader's draft. A device in a reclosing sequence may be closed.
+func (m *Monitor) updatePositions(leader *term.Term) {
+	mayBeClosed, isSurelyClosed := make([]bool, len(m.controllers)), make([]bool, len(m.controllers))
+	for sw := range grid.SwitchIndex(len(m.controllers)) {
+		c := &m.controllers[sw]
+		latest := c.snapshots[c.latest]
+		mayReclose := latest.reclose == switchio.RecloseInSequence && !latest.event.Closed
+		mayBeClosed[sw] = leader.Draft.MayBeClosed(sw) || c.hasClosed || mayReclose
+		isClosed := leader.Draft.IsClosed(sw) && !mayReclose
+		isSurelyClosed[sw] = isClosed && !m.hasLostSource(sw)
+		// A doubt that ends with no close in the switch's own events has energized nothing.
+		wasInDoubt := m.mayBeClosed != nil && m.mayBeClosed[sw] && !m.isSurelyClosed[sw]
+		isRefuted := leader.IsLogged(sw) && !leader.Contacts.IsSilent(sw) && latest.event.Sequence > 0
+		if isClosed || c.hasClosed || wasInDoubt && !mayBeClosed[sw] && !isRefuted {
+			c.conductedAt = m.now
+		}
+		c.hasClosed = false
+	}
+	m.extendRoles()
+	wasSurelySupplied := m.isSurelySupplied
+	if !slices.Equal(mayBeClosed, m.mayBeClosed) || !slices.Equal(isSurelyClosed, m.isSurelyClosed) {
+		m.mayBeClosed, m.mayBeSupplied = mayBeClosed, findSupplied(m.model, mayBeClosed, nil)
+		m.isSurelyClosed, m.isSurelySupplied = isSurelyClosed, findSupplied(m.model, isSurelyClosed, nil)
+		m.assignRoles()
+		m.extendRoles()
+	}
+	for segment, wasSupplied := range wasSurelySupplied {
+		m.followSupply(grid.SegmentIndex(segment), wasSupplied)
+	}
+}
+
+// hasLostSource reports that sw has sensed a dead source. Its return energizes the feeder like a close in doubt.
+func (m *Monitor) hasLostSource(sw grid.SwitchIndex) bool {
+	side, report := slices.IndexFunc(m.model.Switches[sw].Segments[:], m.isSource), m.controllers[sw].report
+	return side >= 0 && report != nil && !report.Sides[side].IsLive
+}
+
+// followSupply updates the time by which segment was last energized.
+func (m *Monitor) followSupply(segment grid.SegmentIndex, wasSupplied bool) {
+	switch s := &m.segments[segment]; {
+	case m.isSurelySupplied[segment]:
+		if !wasSupplied || s.doubtSince != 0 {
+			s.energizedBy, s.doubtSince = m.now, 0
+		}
+	case m.mayBeSupplied[segment]:
+		s.doubtSince = cmp.Or(s.doubtSince, m.now)
+	case s.doubtSince != 0:
+		hasConducted := func(sw grid.SwitchIndex) bool { return m.controllers[sw].conductedAt >= s.doubtSince }
+		if slices.ContainsFunc(listJoined(m.model, segment, hasConducted), m.isSource) {
+			s.energizedBy = m.now
+		}
+		s.doubtSince = 0
+	}
+}
+
+// extendRoles records that the stored positions have been possible until now.
+func (m *Monitor) extendRoles() {
+	for sw, mayBeClosed := range m.mayBeClosed {
+		for side := 0; side < len(m.roles[sw]) && mayBeClosed; side++ {
+			r := &m.roles[sw][side]
+			if r.closedUntil = m.now; r.maySupply {
+				r.supplyUntil = m.now
+			}
+			if r.mayFeedProtection {
+				r.protectionUntil = m.now
+			}
+		}
+	}
+}
+
+func (m *Monitor) assignRoles() {
+	for sw := range grid.SwitchIndex(len(m.roles)) {
+		device := &m.model.Switches[sw]
+		for side := 0; side < len(device.Segments) && device.Remote && m.mayBeClosed[sw]; side++ {
+			r := &m.roles[sw][side]
+			r.mayFeedProtection = device.IsProtective()
+			beyond := listJoined(m.model, device.Segments[1-side], func(other grid.SwitchIndex) bool {
+				conducts := other != sw && m.mayBeClosed[other]
+				r.mayFeedProtection = r.mayFeedProtection || conducts && m.model.Switches[other].IsProtective()
+				return conducts
+			})
+			r.maySupply = slices.ContainsFunc(beyond, m.isSource)
+		}
+	}
+}
+
+func (m *Monitor) isSource(segment grid.SegmentIndex) bool {
+	return m.model.Segments[segment].Source != grid.None
+}
+
+// listTerminals returns the terminals of the zone of segment, but for the switches on path. A terminal's Section is 0
+// unless a fuse lies between it and the judged segment.
+func (m *Monitor) listTerminals(
+	leader *term.Term, segment grid.SegmentIndex, isBehindFuse bool, path []grid.SwitchIndex,
+) (terminals []evidence.Terminal, switches []grid.SwitchIndex) {
+	z := zone.Find(m.model, leader.Draft.IsClosed, segment)
+	unfused := listJoined(m.model, segment, func(sw grid.SwitchIndex) bool {
+		return slices.Contains(z.Joints, sw) && !zone.IsFuse(&m.model.Switches[sw])
+	})
+	for _, boundary := range z.Boundary {
+		sw, device := boundary.Switch, &m.model.Switches[boundary.Switch]
+		if slices.Contains(path, sw) {
+			continue
+		}
+		r := &m.roles[sw][boundary.Side]
+		t := evidence.Terminal{
+			Side: int(boundary.Side), Segment: int(z.GetSegment(boundary)), Report: m.controllers[sw].report,
+			HasIndicator: device.Indicator != grid.IndicatorNone, IsProtective: device.IsProtective(),
+			IsSilent:    leader.Contacts.IsSilent(sw),
+			ClosedUntil: r.closedUntil, SupplyUntil: r.supplyUntil, ProtectionUntil: r.protectionUntil,
+		}
+		if isBehindFuse || !slices.Contains(unfused, z.GetSegment(boundary)) {
+			t.Section = 1
+		}
+		if far := device.Segments[boundary.Side.Opposite()]; !m.isSource(far) {
+			t.ListBeyond = func() []evidence.Terminal {
+				beyond, _ := m.listTerminals(leader, far, t.Section != 0, append(slices.Clip(path), sw))
+				return beyond
+			}
+		}
+		terminals, switches = append(terminals, t), append(switches, sw)
+	}
+	return terminals, switches
+}
