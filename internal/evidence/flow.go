@@ -130,8 +130,8 @@ func (r *reference) readFlow(t *Terminal) flow {
 // readHistory returns the flow that h has sensed, and the reason if that is not all.
 func (r *reference) readHistory(h history, maySupply bool) (flow, Reason) {
 	if h.Segment != r.Segment {
-		if f, gap, isDecided := r.readOtherSegment(h); isDecided {
-			return f, gap
+		if gap, isDecided := r.readOtherSegment(h); isDecided {
+			return flow{}, gap
 		}
 	}
 	index, isAligned := r.findMatchingLoss(r.index, h)
@@ -169,20 +169,20 @@ func (r *reference) readHistory(h history, maySupply bool) (flow, Reason) {
 	return f, NoReason
 }
 
-// readOtherSegment is readHistory where h need not share the loss. isDecided is false if it may do so.
-func (r *reference) readOtherSegment(h history) (f flow, gap Reason, isDecided bool) {
+// readOtherSegment decides that h has no flags for the loss, since it provably did not share it or lies behind a fuse.
+func (r *reference) readOtherSegment(h history) (gap Reason, isDecided bool) {
 	if h.findOutage(func(i interval) bool { return i.contains(interval{r.getSince(), r.bound.last}) }) >= 0 {
-		return f, NoReason, true
+		return NoReason, true
 	}
 	if h.Section != r.Section && !r.usesOuterFlags && !planted.IsActive(planted.InnerTripIgnored) {
-		return f, InnerTrip, true
+		return InnerTrip, true
 	}
 	supply := h.findSupply(func(i interval) bool { return i.contains(r.bound) })
 	if supply > 0 && r.usesOuterFlags &&
 		(!h.HasIndicator || h.IsLatched || h.boundLastPassage(supply) >= r.getSince()) {
 		gap = InnerTrip
 	}
-	return f, gap, supply > 0
+	return gap, supply > 0
 }
 
 // readLoss returns the flags of loss index. Those of an undirected indicator are exits only if it cannot have supplied.

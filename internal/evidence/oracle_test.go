@@ -51,7 +51,7 @@ type tally struct {
 func (l *leader) check(property string, segment int, holds bool, reason evidence.Reason) {
 	if l.counts[property]++; !holds && l.failures[property] == "" {
 		l.failures[property] = fmt.Sprintf("%s\n  segment %d is %v at %v; sampled at %v\n  sensed %v",
-			l.history(), segment, reason, l.state.now, l.sampledAt, fmt.Sprint(l.plant.changes))
+			l.history(), segment, reason, l.state.now, l.sampledAt, l.changes)
 	}
 }
 
