@@ -168,6 +168,11 @@ func TestCrewRegressions(t *testing.T) {
 	}
 }
 
+func TestBlownFuseOutlastsTheRepairReportAndABackfeed(t *testing.T) {
+	checkCrewCase(t, "a1-a2:manual a2-a3:fuse a3-a5:recloser a3-b1:tie | false | fault a3, open b0-b1, repair a3, "+
+		"move a1-a2, mark -, follow a5, follow a2, close b0-b1")
+}
+
 func TestFuseTripSoonAfterATieMarkListsItsWholeOutage(t *testing.T) {
 	checkCrewCase(t, "a1-a2:manual a2-a3:fuse a2-a4:manual a4-a5:remote a3-b1:manual-tie | true | open a1-a2, close a3-b1, fault a5")
 }

@@ -181,13 +181,16 @@ func (v *View) markBehindDoubtfulSwitches(z *zone.Zone) {
 		}
 	}
 	for _, joint := range z.Joints {
-		if !v.current.IsUnsettled(joint) {
-			continue
-		}
+		isOtherClosed := func(sw grid.SwitchIndex) bool { return sw != joint && v.current.IsClosed(sw) }
 		for _, side := range v.model.Switches[joint].Segments {
-			if !v.walker.WalkClosed(func(sw grid.SwitchIndex) bool { return sw != joint && v.current.IsClosed(sw) },
-				side).IsSupplied() {
-				v.markBehind(joint, side, BehindOrder)
+			doubt := NoDoubt
+			if v.current.IsUnsettled(joint) {
+				doubt = BehindOrder
+			} else if v.current.MayHaveTripped(joint) && !v.current.IsDead(side) && v.answers[side].Doubt == NoDoubt {
+				doubt = BehindCandidate // The supply may since have changed its direction.
+			}
+			if doubt != NoDoubt && !v.walker.WalkClosed(isOtherClosed, side).IsSupplied() {
+				v.markBehind(joint, side, doubt)
 			}
 		}
 	}
@@ -223,6 +226,9 @@ func (v *View) ListPossiblyDead(silent []grid.SwitchIndex) (segments []grid.Segm
 	}
 	for _, incident := range v.current.ListLateralIncidents() {
 		for _, candidate := range incident.Candidates {
+			for _, side := range v.model.Switches[candidate.Switch].Segments {
+				v.GetSupply(side)
+			}
 			for _, segment := range candidate.Segments {
 				v.GetSupply(grid.SegmentIndex(segment))
 			}

@@ -237,7 +237,8 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 		hasSupply := func(member int32) bool {
 			return e.HasLastingSupplySince(grid.SegmentIndex(member), term.FromMS(incident.BeforeMs))
 		}
-		if e.IsClearedByOwnReports(segment) {
+		// A repair report clears the verdict too, and says nothing about the position of a candidate.
+		if !o.Draft.IsRepairedSince(segment, incident) && e.IsClearedByOwnReports(segment) {
 			cleared := state.ConvertIndexes[int32](o.listClearedWith(e, segment))
 			for _, candidate := range incident.Candidates {
 				candidate.Segments = slices.DeleteFunc(candidate.Segments,
