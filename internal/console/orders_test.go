@@ -85,3 +85,20 @@ func TestConsoleOpensCompletesAndCancelsAnOrder(t *testing.T) {
 	b.waitForElement(`[aria-label="Open orders"]`, "No order is open.")
 	u.waitForOutput(`a3 .* held`, "outages")
 }
+
+func TestRepairIsCreditedWithTheLoadThatAReservationKeepsDead(t *testing.T) {
+	network := buildLine(t, "")
+	network.Feeders[1].RatingKVA = 280 // That suffices for b1 with either a3 or c2.
+	network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "fc", Breaker: "cbc"})
+	network.Buses = append(network.Buses,
+		grid.BusRecord{ID: "b2"}, grid.BusRecord{ID: "c1"}, grid.BusRecord{ID: "c2", KW: 100})
+	network.Switches = append(network.Switches, grid.SwitchRecord{ID: "sb2", From: "b1", To: "b2"},
+		grid.SwitchRecord{ID: "cbc", Kind: "breaker", From: "sub", To: "c1"},
+		grid.SwitchRecord{ID: "sc2", From: "c1", To: "c2", Remote: new(false)},
+		grid.SwitchRecord{ID: "tcb", From: "c2", To: "b2", NormallyOpen: true, Remote: new(false)})
+	u := startUtility(t, network)
+	u.runCommand("orders", "open", "--step", "sc2=open", "--step", "tcb=closed")
+	u.injectFault("a2")
+	u.waitForOutput(`a3 .* switching_order +with the load that is reserved`, "outages")
+	u.waitForOutput(`(?m)^1 +a2 .* 200 +0 *$`, "repairs")
+}

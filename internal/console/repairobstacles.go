@@ -24,6 +24,9 @@ var (
 	noPathObstacle = advice.RepairObstacle{
 		Cause: plan.CauseNoPath, Phrase: "a supply path that automation may close, within every limit, to",
 	}
+	reservationObstacle = advice.RepairObstacle{
+		Cause: advice.CauseOrder, Phrase: "the end of a switching order, which reserves the capacity behind",
+	}
 	pendingObstacle = advice.RepairObstacle{Cause: advice.CauseRestoring, Phrase: "a plan that needs no repair, for"}
 )
 
@@ -41,6 +44,17 @@ func findRepairObstacles(current *state.State, advisor *advice.Advisor) repairOb
 		}
 	}
 	return found
+}
+
+// addReservation follows the leader's answer that only the reservation of an order keeps segment dead.
+func (o repairObstacles) addReservation(current *state.State, segment grid.SegmentIndex) {
+	for _, sw := range current.Model.Segments[segment].Switches {
+		device, obstacle := &current.Model.Switches[sw], reservationObstacle
+		if device.Remote && device.NormallyOpen && !current.IsClosed(sw) && o.ofSwitches[sw].Cause == "" {
+			obstacle.Element = device.ID
+			o.ofSwitches[sw] = obstacle
+		}
+	}
 }
 
 func putObstacle[Key comparable](obstacles map[Key]advice.RepairObstacle, key Key, obstacle advice.RepairObstacle) {

@@ -127,10 +127,6 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 		needsLineTest: map[grid.SegmentIndex]bool{}, deadSinceMS: map[grid.SegmentIndex]int64{},
 		measuredScales: map[grid.SegmentIndex]float64{}, heldColdFactors: map[grid.SegmentIndex]float64{},
 	}
-	for i := range model.Switches {
-		sw := grid.SwitchIndex(i)
-		input.isClosed[i], input.isOperable[i] = current.IsClosed(sw), advisor.IsOperable(sw) && input.obstacles.ofSwitches[sw].Cause == ""
-	}
 	for feeder := range grid.FeederIndex(len(model.Feeders)) {
 		if current.FeederMode(feeder) != state.Automatic {
 			input.restrictedFeeders[feeder] = true
@@ -139,7 +135,15 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 	for _, segment := range current.DeadSegments() {
 		input.incidents = append(input.incidents, current.Segment(segment).Incident)
 		input.deadSinceMS[segment] = state.GetOutageStartMS(current.Segment(segment))
-		input.needsLineTest[segment] = advice.NeedsLineTest(answers[buildLeaderQuery(current, segment, advisor.ExplainSegment(segment))].reason.Cause)
+		cause := answers[buildLeaderQuery(current, segment, advisor.ExplainSegment(segment))].reason.Cause
+		input.needsLineTest[segment] = advice.NeedsLineTest(cause)
+		if cause == advice.CauseOrder && !current.IsUnderOrder(segment) {
+			input.obstacles.addReservation(current, segment)
+		}
+	}
+	for i := range model.Switches {
+		sw := grid.SwitchIndex(i)
+		input.isClosed[i], input.isOperable[i] = current.IsClosed(sw), advisor.IsOperable(sw) && input.obstacles.ofSwitches[sw].Cause == ""
 	}
 	for segment := range grid.SegmentIndex(len(model.Segments)) {
 		if record := current.Segment(segment); record.MeasuredScale > 0 || len(record.ColdLoads) > 0 {

@@ -125,6 +125,7 @@ func TestOrderReservesItsLoadOnTheOtherFeeder(t *testing.T) {
 			f.playFault("a2")
 			f.expectDead(c.expectedDead)
 			if c.expectedDead != "a2" {
+				f.expectOutages("a2:faulted a3:switching_order d2:position_unknown")
 				f.closeSwitch("a34", "reserved for an open switching order")
 			}
 			f.sendWrite(&fenmarkv1.CancelOrderRequest{Id: id}, "")

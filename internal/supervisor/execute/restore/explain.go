@@ -34,6 +34,7 @@ const (
 	causeRestoring      = "restoring"
 	causeReclosing      = "reclosing"
 	causeApproval       = "awaiting_approval"
+	causeOrder          = "switching_order"
 )
 
 var obstacleCauses = map[error]string{release.ErrTagged: causeTagged, release.ErrTaggedZone: causeTagged,
@@ -79,6 +80,7 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 	for _, reason := range v.planPickups(plan.Options{Explain: true}).Unrestored {
 		reasons[reason.Segment] = reason
 	}
+	v.blameReservations(reasons)
 	for index, member := range v.area {
 		reason, isUnrestored := reasons[member]
 		if cause, sw := v.findCause(member, isUnrestored || !v.CanEnergize(member)); cause != "" {

@@ -24,7 +24,7 @@ func (v orderView) IsClosed(sw grid.SwitchIndex) bool {
 
 // reserveOrderedLoad returns view with the reservations of the open orders. The area itself keeps its positions.
 func (v *planView) reserveOrderedLoad(view plan.View) plan.View {
-	if v.Draft.CountOrders() == 0 {
+	if v.Draft.CountOrders() == 0 || v.ignoresOrders {
 		return view
 	}
 	breakers := v.listBackupBreakers(view)
@@ -67,4 +67,22 @@ func (v *planView) listBackupBreakers(view plan.View) []grid.SwitchIndex {
 		}
 	}
 	return breakers
+}
+
+// blameReservations changes those of reasons whose limit binds only because of the load that open orders reserve.
+func (v *planView) blameReservations(reasons map[grid.SegmentIndex]plan.Reason) {
+	if v.Draft.CountOrders() == 0 || len(reasons) == 0 {
+		return
+	}
+	v.ignoresOrders = true
+	unrestored := v.planPickups(plan.Options{Explain: true}).Unrestored
+	v.ignoresOrders = false
+	for segment, reason := range reasons {
+		isSame := func(other plan.Reason) bool { return other.Segment == segment }
+		if reason.Cause == plan.CauseLimit && !slices.ContainsFunc(unrestored, isSame) {
+			reason.Cause = causeOrder
+			reason.Detail = "with the load that is reserved for an open switching order, " + reason.Detail
+			reasons[segment] = reason
+		}
+	}
 }

@@ -47,6 +47,8 @@ type planView struct {
 	isAutomaticOnly bool
 	// avoidsStuck leaves out the closes that only retry a stuck mechanism.
 	avoidsStuck bool
+	// ignoresOrders omits the load that open switching orders reserve.
+	ignoresOrders bool
 	// avoidsTies permits only closes that restore the normal supply.
 	avoidsTies bool
 	// keepsCuts permits no open that is not logged already.
