@@ -95,6 +95,11 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 			}
 		}
 		placed.Effects = advice.DescribeProtection(tag) // The write's own effects predate the confirmation.
+		if tag.SupplyUnknown {
+			// The tag is confirmed whether or not the orders can be read, and its warning already says to treat it as live.
+			orders, _ := api.ListOrders(ctx, &fenmarkv1.ListOrdersRequest{})
+			placed.Effects = append(placed.Effects, advice.WarnOfCoveringOrders(tag.Segment, orders.GetOrders())...)
+		}
 		return c.printOutcome(console, placed, fmt.Sprintf("tag %d is confirmed", placed.Id))
 	})
 }

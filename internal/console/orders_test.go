@@ -102,3 +102,13 @@ func TestRepairIsCreditedWithTheLoadThatAReservationKeepsDead(t *testing.T) {
 	u.waitForOutput(`a3 .* switching_order +with the load that is reserved`, "outages")
 	u.waitForOutput(`(?m)^1 +a2 .* 200 +0 *$`, "repairs")
 }
+
+func TestTagAndCompletionNameEachOther(t *testing.T) {
+	u, _ := startLineWithManualSwitches(t)
+	u.moveByHand("sa3", "open")
+	u.runCommand("switches", "mark", "sa3", "open")
+	output := u.runCommand("orders", "open", "--step", "sa3=closed")
+	id := regexp.MustCompile(`with id (\d+)`).FindStringSubmatch(output)[1]
+	expectMatch(t, u.runCommand("tags", "place", "--bus", "a3"), "switching order "+id+" of admin may energize")
+	expectMatch(t, u.runCommand("orders", "complete", id, "--dry-run"), "DANGER: .* tagged segment a3")
+}

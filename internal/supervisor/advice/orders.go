@@ -120,3 +120,14 @@ func (a *Advisor) warnOfStatedClose(sw grid.SwitchIndex, isClosed func(grid.Swit
 	}
 	return append(effects, a.warnOfSwitchTags(sw)...)
 }
+
+// WarnOfCoveringOrders names each of orders that covers the tagged segment with that id.
+func WarnOfCoveringOrders(segment string, orders []*fenmarkv1.Order) (effects Effects) {
+	for _, order := range orders {
+		if slices.Contains(order.Segments, segment) {
+			effects = append(effects, buildWarning("The crew of switching order %d of %s may energize segment %s by hand, "+
+				"which the tag cannot stop. Tell that crew.", order.Id, order.Holder, segment)...)
+		}
+	}
+	return effects
+}
