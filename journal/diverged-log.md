@@ -21,6 +21,9 @@ witnesses hold them, so C never gets six.
 
 The forwarding of queries by a diverged replica is deleted, since that state now lasts for one transfer.
 
+That argument fails if C overwrites the witnesses:
+see [the forgotten leader](bugs/forgotten-leader-replaces-secured-log.md).
+
 ## Results
 
 The two shrunk fuzz cases had lost the operator's `resume_closing`, which the fuzzer always draws after such a rollback.

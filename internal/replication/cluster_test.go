@@ -26,7 +26,9 @@ func failf(format string, values ...any) { panic(violation(fmt.Sprintf(format, v
 // hashMachine's state is a hash of every entry applied.
 type hashMachine struct {
 	index, hash uint64
-	check       func(*hashMachine)
+	// previousHash is the hash before the last call of Apply, or 0 after Restore.
+	previousHash uint64
+	check        func(*hashMachine)
 	// paddingBytes enlarges each snapshot.
 	paddingBytes int
 }
@@ -35,7 +37,7 @@ func (m *hashMachine) Apply(index, term uint64, data []byte) {
 	if index != m.index+1 {
 		failf("applied index %d after %d", index, m.index)
 	}
-	m.index, m.hash = index, crc64.Update(m.hash+term, hashTable, data)
+	m.index, m.previousHash, m.hash = index, m.hash, crc64.Update(m.hash+term, hashTable, data)
 	m.check(m)
 }
 
@@ -44,7 +46,7 @@ func (m *hashMachine) Snapshot() []byte {
 }
 
 func (m *hashMachine) Restore(index uint64, data []byte) error {
-	m.index, m.hash = index, binary.BigEndian.Uint64(data)
+	m.index, m.previousHash, m.hash = index, 0, binary.BigEndian.Uint64(data)
 	m.check(m)
 	return nil
 }
@@ -110,6 +112,8 @@ type cluster struct {
 	counters     map[string]uint64
 	messageHash  uint64
 	messageCount int
+	// ledger, if set, replaces the checks of the committed history, and moves witness.
+	ledger *ledger
 }
 
 func newCluster(seed uint64, replicaCount int) *cluster {
@@ -128,6 +132,10 @@ func newCluster(seed uint64, replicaCount int) *cluster {
 }
 
 func (c *cluster) checkMachine(m *hashMachine) {
+	if c.ledger != nil {
+		c.ledger.recordState(m)
+		return
+	}
 	if hash, isKnown := c.hashes[m.index]; isKnown && hash != m.hash {
 		failf("at %v: committed history changed at index %d", c.now, m.index)
 	}
@@ -237,6 +245,10 @@ func (c *cluster) checkStatus(index int) {
 	status := r.node.Status()
 	if status.Applied != r.machine.index {
 		failf("replica %d reports applied index %d, expected %d", index, status.Applied, r.machine.index)
+	}
+	if c.ledger != nil {
+		c.checkSecuredHistory(index)
+		return
 	}
 	if expected := c.getCommittedBefore(r.bootedAt + status.ProvedAt); status.ProvedAt >= 0 && status.Applied < expected {
 		failf("at %v: replica %d is proved with applied index %d, expected %d", c.now, index, status.Applied, expected)

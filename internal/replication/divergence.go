@@ -40,10 +40,13 @@ type divergenceState struct {
 // checkLeaderHistory reports whether a leader's message agrees with the entries committed here.
 // Raft assumes so, and would otherwise diverge silently or panic.
 func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *replicationpb.Envelope) bool {
+	d, skips, end := &n.divergence, decodeSkips(envelope.Skips), position{message.GetLogTerm(), message.GetIndex()}
 	if message.GetType() == raftpb.MsgHeartbeat {
+		if n.hasSkipExcludedBy(skips) {
+			message.Context = nil // The answer must not prove that leader's view.
+		}
 		return true
 	}
-	d, skips, end := &n.divergence, decodeSkips(envelope.Skips), position{message.GetLogTerm(), message.GetIndex()}
 	for _, entry := range message.GetEntries() {
 		if entry.GetIndex() > n.log.commit {
 			break
@@ -63,11 +66,22 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)
 	}
 	d.isIrreplaceableLost = d.isIrreplaceableLost || isContradicted && end.index <= last.index
+	if d.contradictedAt = n.now; n.hasSkipExcludedBy(skips) && n.proofs.latest.GetTerm() != message.GetTerm() {
+		return false // That leader has yet to show a majority without this replica.
+	}
 	if envelope.ReplacesLog {
 		d.replacement, d.replacementSkips = message, skips
 	}
-	n.peers[from].isDivergenceDue, d.contradictedAt = d.replacement == nil, n.now
+	n.peers[from].isDivergenceDue = d.replacement == nil
 	return false
+}
+
+// hasSkipExcludedBy reports that this log, and one with skips, have each begun with an unproved election since they
+// parted. The other's may be the earlier, whatever its term. This log may then hold secured entries, and no witness
+// rules that out, since a witness takes any position of a higher term in place of its own.
+func (n *Node) hasSkipExcludedBy(skips skipList) bool {
+	own := n.log.skips.selectThrough(n.log.commit)
+	return len(own) > 0 && skips.excludes(position{own[len(own)-1].NextTerm, own[len(own)-1].LastIndex + 1})
 }
 
 func (n *Node) isDiverged() bool {

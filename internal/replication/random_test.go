@@ -22,11 +22,13 @@ type faultInjector struct {
 	*cluster
 	copies    []*memstore.Store
 	isDamaged []bool
+	// keepsDisks disables damageDisk.
+	keepsDisks bool
 }
 
 func runRandomFaults(seed uint64) *cluster {
 	count := []int{3, 5, 3, 5, 3, 5, 1, 2, 4}[seed%9]
-	f := faultInjector{newCluster(seed, count), make([]*memstore.Store, count), make([]bool, count)}
+	f := faultInjector{newCluster(seed, count), make([]*memstore.Store, count), make([]bool, count), false}
 	f.hasWitnesses = seed%2 == 0
 	f.commitEntries(1, 2*time.Second)
 	f.lossRate = []float64{0, 0.01, 0.2}[f.random.IntN(3)]
@@ -102,7 +104,8 @@ func (f *faultInjector) injectFault(index int) {
 	}
 }
 
-func (f *faultInjector) damageDisk(index int) {
+// mayDamageDisk reports that the damaged disks stay a minority with that of the replica with index.
+func (f *faultInjector) mayDamageDisk(index int) bool {
 	damagedCount := 0
 	for other, r := range f.replicas {
 		if r.node != nil && r.node.Status().ProvedAt >= 0 && !r.node.Status().Recovering {
@@ -113,7 +116,11 @@ func (f *faultInjector) damageDisk(index int) {
 			damagedCount++
 		}
 	}
-	if 2*damagedCount >= len(f.replicas) {
+	return 2*damagedCount < len(f.replicas)
+}
+
+func (f *faultInjector) damageDisk(index int) {
+	if f.keepsDisks || !f.mayDamageDisk(index) {
 		return
 	}
 	f.crashReplica(index)

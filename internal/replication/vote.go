@@ -55,7 +55,7 @@ func (n *Node) mayVoteFor(c candidate) bool {
 // a quorum of witnesses vouches for c, with answers that follow this replica's last part in the securing of any entry.
 func (n *Node) mayAbandonLogFor(c candidate) bool {
 	r := &n.recovery
-	if c.last.isBehind(n.log.getLast()) {
+	if c.last.isBehind(n.log.getLast()) || n.hasSkipExcludedBy(c.skips) {
 		return false
 	}
 	if !c.isWitnessedBy(n.divergence.witnesses) {

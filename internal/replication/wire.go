@@ -176,6 +176,9 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message, envelope *replicationp
 		if follower.isReset {
 			message.Commit = nil
 		}
+		if message.GetCommit() == 0 { // The follower has acknowledged nothing, so it may have another history.
+			envelope.Skips = n.log.skips.encodeSkips()
+		}
 	case raftpb.MsgHeartbeatResp:
 		envelope.Receiving, n.peers[to].isSending = n.peers[to].isSending, false
 		if envelope.Stamp = int64(n.takeStamp()); message.GetTerm() == n.securing.heardTerm {

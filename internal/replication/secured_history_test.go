@@ -1,0 +1,313 @@
+package replication_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/replication/memstore"
+)
+
+// ledger checks the secured history. Unlike the committed one, it must survive a rollback that no witness exposes.
+type ledger struct {
+	// parents maps the hash after each entry to the hash before it. So it holds every history as a tree.
+	parents map[uint64]uint64
+	// secured is ascending.
+	secured []securedState
+}
+
+type securedState struct {
+	at          time.Duration
+	index, hash uint64
+}
+
+// startLedger ends the checks of the committed history.
+func (c *cluster) startLedger() {
+	c.ledger = &ledger{parents: map[uint64]uint64{}}
+	for index, hash := range c.hashes {
+		c.ledger.parents[hash] = c.hashes[index-1]
+	}
+}
+
+func (l *ledger) recordState(m *hashMachine) {
+	if m.previousHash != 0 {
+		l.parents[m.hash] = m.previousHash
+	}
+}
+
+// getHashAt returns the hash that m had at index, or 0 if it has not reached index.
+func (l *ledger) getHashAt(m *hashMachine, index uint64) uint64 {
+	if index > m.index {
+		return 0
+	}
+	hash := m.hash
+	for range m.index - index {
+		hash = l.parents[hash]
+	}
+	return hash
+}
+
+// checkHolds requires that m has every entry that was secured before at.
+func (l *ledger) checkHolds(m *hashMachine, at time.Duration, description string) {
+	for _, state := range slices.Backward(l.secured) {
+		if state.at >= at {
+			continue
+		}
+		if l.getHashAt(m, state.index) != state.hash {
+			failf("at %v: %s lacks index %d, which was secured at %v", at, description, state.index, state.at)
+		}
+		return
+	}
+}
+
+// checkSecuredHistory also plays the witness, which saves the position of any leader that is not behind it.
+func (c *cluster) checkSecuredHistory(index int) {
+	r, l := c.replicas[index], c.ledger
+	status := r.node.Status()
+	if status.ProvedAt >= 0 {
+		l.checkHolds(r.machine, r.bootedAt+status.ProvedAt, "a proved view")
+	}
+	if !status.Leading {
+		return
+	}
+	if c.hasWitnesses && status.Term >= c.witness[0] {
+		c.witness = [2]uint64{status.AppliedTerm, status.Applied}
+		r.node.ObserveWitnessedIndex(status.Applied)
+	}
+	if count := len(
+		l.secured,
+	); status.SecuredIndex > 0 &&
+		(count == 0 || status.SecuredIndex > l.secured[count-1].index) {
+		l.checkHolds(r.machine, c.now+1, "a leader that secures an entry")
+		l.secured = append(
+			l.secured,
+			securedState{c.now, status.SecuredIndex, l.getHashAt(r.machine, status.SecuredIndex)},
+		)
+	}
+}
+
+// hasElectedWithoutSecuredEntry also sees a leader that can commit nothing.
+func (c *cluster) hasElectedWithoutSecuredEntry() bool {
+	first := c.ledger.secured[0]
+	for index, r := range c.replicas {
+		if r.node.Status().Leader == index && c.ledger.getHashAt(r.machine, first.index) != first.hash {
+			return true
+		}
+	}
+	return false
+}
+
+// secureEntry requires that one of indexes leads, and secures a new entry.
+func (c *cluster) secureEntry(indexes []int) {
+	c.waitUntil("a secured entry", 20*time.Second, func() bool {
+		return slices.ContainsFunc(indexes, func(index int) bool {
+			node := c.replicas[index].node
+			status := node.Status()
+			if status.Leading && status.SecuredIndex < status.TermStartIndex+1 && node.NextIndex() == status.Applied+1 {
+				_, _ = node.Propose([]byte{1})
+			}
+			return status.Leading && status.SecuredIndex > status.TermStartIndex
+		})
+	})
+}
+
+// forgetTerm lets a bare majority elect a leader, which pauses before a witness hears it. One of its voters then rolls
+// back, and helps the others to secure an entry. It returns 5 s before the first leader resumes, still partitioned.
+// shared is that voter, and isHigher means that the forgotten term exceeds that of the secured entry.
+func (c *cluster) forgetTerm(order []int) (shared int, isHigher bool) {
+	c.startLedger()
+	c.crashAll()
+	first, others := order[:len(order)/2+1], slices.Clone(order[len(order)/2+1:])
+	oldStores := map[int]*memstore.Store{}
+	for _, index := range first {
+		oldStores[index] = c.replicas[index].store.Clone()
+		c.startReplica(index)
+	}
+	c.hasWitnesses = false
+	c.waitUntil("a leader", 5*time.Second, func() bool { return c.findLeader() >= 0 })
+	stale := c.findLeader()
+	c.replicas[stale].pausedUntil = c.now + 30*time.Second
+	shared = first[(slices.Index(first, stale)+1)%len(first)]
+	for _, index := range first {
+		c.blockLinks(index, index != shared, index != shared)
+	}
+	c.runFor(10 * millisecond) // A message in flight would expose the rollback.
+	c.restartOnStore(shared, oldStores[shared])
+	for _, index := range others {
+		c.startReplica(index)
+	}
+	c.hasWitnesses = true
+	c.secureEntry(append(others, shared))
+	c.runFor(c.replicas[stale].pausedUntil - c.now - 5*time.Second)
+	return shared, c.getStatus(stale).Term > c.getStatus(shared).Term
+}
+
+// The first leader overwrites the witness as it resumes. It then meets the others as a leader, or as a candidate.
+func TestLeaderOfAForgottenTermReplacesNoSecuredEntry(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		for _, isCandidate := range []bool{false, true} {
+			higherCount := 0
+			runStory(t, count, func(c *cluster, order []int) {
+				shared, isHigher := c.forgetTerm(order)
+				if isHigher {
+					higherCount++
+				}
+				if c.runFor(5 * time.Second); isCandidate {
+					c.runFor(2 * time.Second)
+					c.healLinks()
+					c.blockLinks(shared, true, true)
+					if c.runUntil(10*time.Second, c.hasElectedWithoutSecuredEntry) {
+						failf("at %v: a replica that lacks the secured entry has won an election", c.now)
+					}
+				}
+				c.healLinks()
+				c.runFor(10 * time.Second)
+				c.waitForConvergence(20 * time.Second)
+			})
+			if higherCount == 0 {
+				t.Errorf("%d replicas: no seed secured an entry below the forgotten term", count)
+			}
+		}
+	}
+}
+
+// The empty replica finds that the overwritten witness vouches for the first leader's log, and votes for it.
+func TestSecondDiskLossBesideAForgottenTermLosesNoSecuredEntry(t *testing.T) {
+	knownbug.ExpectFailure(t, "forgotten-leader-overwrites-witnesses", func() error {
+		for seed := range uint64(20) {
+			c, order := newSettledCluster(seed, 3)
+			c.forgetTerm(order)
+			c.runFor(7 * time.Second)
+			c.restartOnStore(order[2], memstore.New())
+			c.healLinks()
+			if failure := catchViolation(func() { c.runFor(10 * time.Second) }); failure != "" {
+				return errors.New(string(failure))
+			}
+		}
+		return nil
+	})
+}
+
+// forkInjector draws rollbacks that no witness exposes. A run has either any number of disk losses, or one and pauses
+// that outlast a recovery. TestSecondDiskLossBesideAForgottenTermLosesNoSecuredEntry has the combination.
+type forkInjector struct {
+	faultInjector
+	hasLongPauses, hasRolledBack bool
+}
+
+func (f *forkInjector) mayRollBack(index int) bool {
+	return f.mayDamageDisk(index) && (!f.hasLongPauses || !f.hasRolledBack)
+}
+
+func (f *forkInjector) rollBack(index int, old *memstore.Store) {
+	f.isDamaged[index], f.hasRolledBack = true, true
+	f.restartOnStore(index, old.Clone())
+}
+
+func (f *forkInjector) pauseReplica(index int) {
+	limitMS := 900
+	if f.hasLongPauses {
+		limitMS = 8000
+	}
+	f.replicas[index].pausedUntil = f.now + time.Duration(f.random.IntN(limitMS))*millisecond
+}
+
+// forkHistory lets a bare majority run, and then moves one of its members to the others, on its earlier disk.
+func (f *forkInjector) forkHistory() {
+	order, quorum := f.random.Perm(len(f.replicas)), len(f.replicas)/2+1
+	shared, first, others := order[0], order[1:quorum], order[quorum:]
+	if !f.mayRollBack(shared) {
+		return
+	}
+	f.healLinks()
+	for _, index := range others {
+		f.crashReplica(index)
+	}
+	old, restarts := f.replicas[shared].store.Clone(), f.random.IntN(2) == 0
+	for _, index := range order[:quorum] {
+		if restarts {
+			f.crashReplica(index)
+		}
+		f.startReplica(index)
+	}
+	f.hasWitnesses = f.random.IntN(4) == 0
+	for range 1 + f.random.IntN(6) {
+		f.proposeEntry()
+		f.runFor(500 * millisecond)
+	}
+	f.crashReplica(shared)
+	for _, index := range first {
+		f.blockLinks(index, true, true)
+		f.pauseReplica(index)
+	}
+	f.runFor(50 * millisecond)
+	f.hasWitnesses = true
+	f.rollBack(shared, old)
+	f.startAll()
+	f.runFor(2 * time.Second)
+}
+
+// runHiddenRollbacks checks safety alone: two histories that each follow an unproved election may need an operator.
+func runHiddenRollbacks(seed uint64) *cluster {
+	count := []int{3, 3, 5}[seed%3]
+	c, order := newSettledCluster(seed, count)
+	c.startLedger()
+	f := forkInjector{faultInjector{cluster: c, copies: make([]*memstore.Store, count)}, seed%2 == 0, false}
+	f.isDamaged, f.keepsDisks = make([]bool, count), f.hasLongPauses
+	copies := make([][]*memstore.Store, count)
+	f.maxDelay = []time.Duration{1, 5, 40}[f.random.IntN(3)] * millisecond
+	for range 40 {
+		index := f.random.IntN(count)
+		copies[index] = append(copies[index], f.replicas[index].store.Clone())
+		switch f.random.IntN(12) {
+		case 0:
+			f.hasWitnesses = f.random.IntN(3) == 0
+		case 1:
+			f.pauseReplica(max(f.findLeader(), 0))
+		case 2:
+			f.replicas[index].saveTime = []time.Duration{0, 3, 40}[f.random.IntN(3)] * millisecond
+		case 3, 4:
+			if !f.hasLongPauses && f.mayRollBack(index) {
+				f.rollBack(index, copies[index][f.random.IntN(len(copies[index]))])
+			}
+		case 5, 6:
+			f.forkHistory()
+		default:
+			f.injectFault(index)
+		}
+		stepTime := []time.Duration{1, 50, 300, 600}[f.random.IntN(4)] * millisecond
+		for range f.random.IntN(8) {
+			f.proposeEntry()
+			f.runFor(stepTime)
+		}
+	}
+	f.hasWitnesses = true
+	f.repairReplicas(order)
+	f.runFor(15 * time.Second)
+	f.crashAll()
+	return c
+}
+
+func TestHiddenRollbacksLoseNoSecuredEntry(t *testing.T) {
+	totals := map[string]uint64{}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
+		failure := catchViolation(func() {
+			for name, count := range runHiddenRollbacks(seed).counters {
+				totals[name] += count
+			}
+		})
+		if failure != "" {
+			t.Errorf(
+				"%s\nreplay: go test ./internal/replication -run HiddenRollbacks -first-seed %d -seeds 4",
+				failure,
+				seed,
+			)
+		}
+	}
+	t.Log(totals)
+	if *seedCount >= 400 && totals["log_set_aside"] == 0 {
+		t.Error("no seed set a log aside")
+	}
+}
