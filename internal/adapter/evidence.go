@@ -38,19 +38,21 @@ type evidence struct {
 	// isOn holds each event signal's last determined state, pending changes included.
 	isOn    map[pointmap.SignalName]bool
 	pending []change
-	// heldSince is when a pending change was first seen that a flag may yet explain, or never.
+	// heldSince is when the latest pending change was seen that a flag may yet explain, or never.
 	heldSince time.Duration
 	// provedAt is the latest time as of which the reading is known to be true.
 	provedAt time.Duration
 	// The latest times of a passage, of a set fault flag, of a loss and a return of voltage, and of a trip.
 	passedAt, flaggedAt, lostAt, returnedAt, trippedAt time.Duration
+	// clearedAt is when a fault flag last fell while current could pass. It may have hidden a passage until then.
+	clearedAt time.Duration
 }
 
 func newEvidence() evidence {
 	return evidence{
 		isOn:      map[pointmap.SignalName]bool{},
 		heldSince: never, provedAt: never,
-		passedAt: never, flaggedAt: never, lostAt: never, returnedAt: never, trippedAt: never,
+		passedAt: never, flaggedAt: never, lostAt: never, returnedAt: never, trippedAt: never, clearedAt: never,
 	}
 }
 
@@ -89,6 +91,9 @@ func (a *Adapter) collectChanges(now time.Duration) {
 		}
 		if (isOn || e.isOn[name]) && name != pointmap.Tripped {
 			e.flaggedAt = now
+			if !isOn && e.isOn[pointmap.Closed] && (e.isOn[pointmap.FromVoltage] || e.isOn[pointmap.ToVoltage]) {
+				e.clearedAt = now
+			}
 		}
 		e.isOn[name] = isOn
 	}
@@ -100,7 +105,7 @@ func (a *Adapter) collectChanges(now time.Duration) {
 		}
 		e.isOn[name], e.pending = isOn, append(e.pending, change{name, isOn})
 		// A loss of voltage and an open mean something else with a flag, which the device may report after them.
-		if !isOn && e.heldSince == never && (name != pointmap.Closed || !a.isMovingTo(false)) {
+		if !isOn && (name != pointmap.Closed || !a.isMovingTo(false)) {
 			e.heldSince, a.association.nextPollAt = now, now+a.points.ReportTime
 		}
 	}
@@ -225,14 +230,26 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	switch {
 	case hasPassage && !hasVoltage(true) && a.durable.Reading.Event.Live == [2]bool{}:
 		return "a fault flag rose more than report_ms after the loss of voltage"
+	case hasPassage && hasRepeatedLoss(changes):
+		return "voltage was lost twice with one rise of a fault flag"
 	case hasPassage || !hasVoltage(false):
 	case now-e.passedAt <= window && e.returnedAt < e.passedAt && !hasVoltage(true): // The same trip.
 	case isFlagged || now-e.flaggedAt <= window:
 		return "voltage was lost while a fault flag was still set"
 	case now-e.passedAt <= switchio.PassageWindow && e.lostAt < e.passedAt:
 		return "a fault flag rose more than sense_ms before the loss of voltage"
+	case now-e.clearedAt <= switchio.PassageWindow && e.lostAt < e.clearedAt:
+		return "a fault flag was reset shortly before the loss of voltage"
 	}
 	return ""
+}
+
+// hasRepeatedLoss reports that one side loses its voltage more than once in changes.
+func hasRepeatedLoss(changes []change) bool {
+	return slices.ContainsFunc(levelSignals[1:], func(side pointmap.SignalName) bool {
+		loss := change{side, false}
+		return slices.Contains(changes[slices.Index(changes, loss)+1:], loss)
+	})
 }
 
 // attributeMove sets the cause of a move. What nothing else explains is a person's.

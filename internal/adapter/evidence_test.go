@@ -150,6 +150,21 @@ func TestPossibleGapInTheHistoryBeginsANewCabinet(t *testing.T) {
 			f.advanceTime(time.Second)
 			loseBothSides(f)
 		},
+		"two losses with one latched flag": func(f *fixture) {
+			f.setSignal(pointmap.FaultForward, pointmap.On)
+			f.interruptBriefly()
+			f.advanceTime(5 * ms)
+			loseBothSides(f)
+		},
+		"flag that is reset during a passage": func(f *fixture) {
+			reset := f.points.Controls[pointmap.ResetFault]
+			delete(f.points.Controls, pointmap.ResetFault)
+			f.setSignal(pointmap.FaultForward, pointmap.On)
+			f.advanceTime(time.Minute)
+			f.points.Controls[pointmap.ResetFault] = reset // The flag hides a passage that begins now.
+			f.advanceTime(500 * ms)
+			loseBothSides(f)
+		},
 		"flag that is never reset": func(f *fixture) {
 			delete(f.points.Controls, pointmap.ResetFault)
 			f.setSignal(pointmap.FaultForward, pointmap.On)
@@ -262,5 +277,21 @@ func TestEventsThatAreSentAgainCountOnce(t *testing.T) {
 	f.advanceTime(time.Second)
 	if f.expectCabinetCount(1); len(f.events) != 3 {
 		t.Fatalf("got %+v, expected the first state, one loss and one return", f.events)
+	}
+}
+
+func TestEachLossWaitsForItsFlag(t *testing.T) {
+	for interval := ms; interval < 80*ms; interval += ms {
+		f := createFixture(t, "recloser", false)
+		f.closeAndSupply()
+		f.interruptBriefly()
+		f.advanceTime(interval)
+		f.setSignal(pointmap.ToVoltage, pointmap.Off)
+		f.advanceTime(f.points.ReportTime - ms)
+		f.setSignal(pointmap.FaultForward, pointmap.On)
+		f.advanceTime(time.Second)
+		if f.cabinetCount == 1 && f.groupLastLoss(1).Passage != switchio.Forward {
+			t.Fatalf("the loss %v after another has no passage: %+v", interval, f.events)
+		}
 	}
 }
