@@ -9,7 +9,7 @@ A [retest](retests.md) closed one switch dead, tested half of the suspects, and 
 A passed test ends an interruption, and a failed one does not. So a retest closes every switch that it needs dead, in parallel, and reaches as many suspects as it may. After a failure, the farthest suspect is cut off, and the tester closes again.
 The first pass locates the fault. A second retest restores the branches that were cut off on the way. The log counts the interruptions of each segment for each incident, and a third is refused until a repair report.
 
-`spec/dead.pml` has one dead close. Several are independent of each other: admission counts each that is in doubt as closed, and the tester waits for all of them.
+`spec/dead.pml` checks two dead closes in a row: admission counts each that is in doubt as closed, and the tester waits for all of them.
 
 ## Measurements
 
