@@ -1,12 +1,15 @@
 package execute_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -61,4 +64,44 @@ func TestTagBehindALostSourceWaitsForAnOpenSwitch(t *testing.T) {
 	expectEqual(t, "whether the tag is confirmed", f.getTerm().Draft.Tags()[0].Confirmed, false)
 	f.moveByHand("a-cb", "open")
 	f.waitUntil(func() bool { return f.getTerm().Draft.Tags()[0].Confirmed })
+}
+
+func TestSilentBreakerOfAReportedLostSourceStaysClosed(t *testing.T) {
+	f := startFixture(t, changeSwitch("b-cb", func(record *grid.SwitchRecord) { record.From = "a0" }),
+		func(network *grid.Network) {
+			network.Sources = slices.Delete(network.Sources, 1, 2)
+			network.Buses = slices.DeleteFunc(network.Buses, func(bus grid.BusRecord) bool { return bus.ID == "b0" })
+		})
+	f.cutRadio("a-cb")
+	f.advanceTime(settleTime)
+	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether a-cb is logged as closed", f.getSwitch("a-cb").Closed, true)
+}
+
+func TestOnlyBreakerOfALostSourceStaysClosedWhileSilent(t *testing.T) {
+	f := startFixture(t)
+	f.cutRadio("a-cb")
+	f.advanceTime(settleTime)
+	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.advanceTime(settleTime)
+	knownbug.ExpectFailure(t, "lost-source-opens-silent-breaker", func() error {
+		if !f.getSwitch("a-cb").Closed {
+			return errors.New("a-cb is logged as open, expected closed")
+		}
+		return nil
+	})
+}
+
+func TestTagWaitsForALossOfItsSourceThatIsNotYetReported(t *testing.T) {
+	f := startFixture(t)
+	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a2"}, "")
+	f.advanceTime(2 * time.Second)
+	knownbug.ExpectFailure(t, "tag-races-source-loss", func() error {
+		if f.getTerm().Draft.Tags()[0].Confirmed {
+			return errors.New("the tag is confirmed with a-cb closed, expected it to wait")
+		}
+		return nil
+	})
 }

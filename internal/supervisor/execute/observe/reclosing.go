@@ -30,12 +30,17 @@ func (o *Observer) recordSequence(sw grid.SwitchIndex, status *fieldlink.Status)
 	}
 }
 
-// inferPosition is the estimator's inference, except that a switch that recloses counts as open only with no shot left.
+// inferPosition is the estimator's inference, with two exceptions. A switch that recloses counts as open only with no
+// shot left. And a dead feeder does not prove its breaker open if the source has been dead too.
 func inferPosition(t *term.Term, e *estimate.Estimate, sw grid.SwitchIndex) estimate.Inference {
 	inference, record := e.InferPosition(sw), t.Draft.Switch(sw)
 	isNeverClosed := inference.HasStayedOpen && !record.Closed && !record.InSequence
 	if t.Model.Switches[sw].HasReclosing() && inference.Position == estimate.Open && !isNeverClosed &&
 		t.BoundLastShot(sw) == term.NoDeadline {
+		inference.Position = estimate.Unknown
+	}
+	if feeder := t.Model.Switches[sw].Heads; feeder != grid.None && inference.Position == estimate.Open &&
+		t.HasSourceOutage(t.Model.Feeders[feeder].Source) {
 		inference.Position = estimate.Unknown
 	}
 	return inference
