@@ -15,7 +15,7 @@ var switchFields = []struct {
 	isSet        func(*grid.Switch) bool
 }{
 	{
-		"reclose_s", "it could misjudge the evidence of a sequence, and let reclosing repeat a close onto a fault",
+		"reclose_s", "it could misjudge where the fault of a sequence lies, and close onto it",
 		func(s *grid.Switch) bool { return s.HasReclosing() },
 	},
 	{
