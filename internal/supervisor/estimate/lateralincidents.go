@@ -138,8 +138,11 @@ func (e *Estimate) examineBurst(entry terminal, indexes []int) (passages []Later
 	// The zone ends at the next indicators. If it holds no candidate, one of those has missed the current.
 	for _, trustsIndicators := range []bool{true, false} {
 		conducts := func(t terminal) bool {
-			return t.index != entry.index && (t.mayBeClosed() || e.mayBeMarkedAfter(t, p)) &&
-				(!trustsIndicators || !e.hasIndicated(t, p))
+			if t.index == entry.index || trustsIndicators && e.hasIndicated(t, p) {
+				return false
+			}
+			return t.mayBeClosed() || e.mayBeMarkedAfter(t, p) ||
+				t.device.Remote && e.getPositionAt(t.switchState, p.earliest, true) != Open
 		}
 		count := min(len(cleared), len(indexes)-e.countExplanations(p, conducts))
 		if count <= 0 {
