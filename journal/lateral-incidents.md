@@ -20,13 +20,17 @@ and no decision reads that ranking. Possible trips in a log of format 3 become i
 Ending the search at an open mark cleared the true fault when a crew pulled another fuse.
 
 **Measurements.** 800 fuzz seeds with fused laterals added to the generator failed 18 times on the third release. 400 of them failed 5 times with incidents, and none
-with an unsafe close: 3 because a model change gave a lateral a controller and so a stricter verdict, and 2 that strand load.
+with an unsafe close: 3 because a model change gave a lateral a controller and so a stricter verdict, and 2 that strand load. Another 800, with the kind `fuse`, failed 6 times: 4 strand or delay load,
+and the check of estimates rejects one stricter verdict and one hold that a repair report ended. A seventh cleared a fault behind a missed indicator, and is now
+the regression case `fuse-behind-missed-indicator-that-opens`.
 
 **Open.**
 
 - Two fuses that blow in the same instant share one passage. A found fault behind one then releases the other, whose customers must call. Its fuse is open, so no close reaches that fault.
 - `open-mark-of-other-fuse-blocks-trunk`: a fuse that is marked open in an incident and closed with no report keeps its zone dead at the next outage.
 - `open-mark-before-late-report-leaves-suspect`: an open mark makes a suspect of a segment beyond a silent controller, and the controller's later report does not clear it.
+- `inspected-fuse-blocks-untested-pickup`: while the blown fuse is still sought, a candidate's closed mark makes its zone need a line test. An early mark is the same request.
+- `failed-test-suspects-blown-lateral`: a failed line test suspects a lateral whose fuse has blown and has no mark, so its zone waits for that lateral's repair.
 - An incident with several candidates is not in the repair queue, since nothing is known to be dead.
 
 **What cumulative counters must keep.** They replace the source of verdicts, and not the restrictions: incidents, unexamined marks, failed tests and holds stay logged
