@@ -1,16 +1,17 @@
-# Fuzzed failures whose cause is not traced
+# Eight wrong estimates that the fuzzer found
 
-Found by `fuzz --seed 600000001 --seeds 195000` at `57aa468`.
+Seven came from `fuzz --seed 600000001 --seeds 195000` at `57aa468`, and one from seed 770047948. A test replayed the whole seeds, and five
+stopped failing when the draws shifted, with no fix. So each is now a shrunk regression case, `seed-N`. They were shrunk with `bf84d1c9`.
 
-| seed | kind | failure |
-| --- | --- | --- |
-| 600018359 | `wrong_estimate` | at 36.994 s: segment "f1-b8" needed nothing, and with no new observation or report needs a line test |
-| 600059135 | `wrong_estimate` | at 66.859 s: segment "f1-b7" needed nothing, and with no new observation or report needs a line test |
-| 600094875 | `wrong_estimate` | at 44.630 s: segment "f3-b1" needed a repair report, and with no new observation or report needs nothing |
-| 600139276 | `wrong_estimate` | at 47.006 s: segment "f3-b3" needed a repair report, and with no new observation or report needs nothing |
-| 600142865 | `wrong_estimate` | at 48.101 s: segment "f1-b1" needed a line test, and with no new observation or report needs nothing |
-| 600172796 | `wrong_estimate` | at 58.156 s: the estimate clears the fault on bus "f4-b10", which was shown at 23.897 s |
-| 600183254 | `wrong_estimate` | at 9.687 s: the estimate clears the fault on bus "f2-b9", which was shown at 9.398 s |
+| seed | failure | cause | outcome |
+| --- | --- | --- | --- |
+| 600183254 | The estimate cleared a shown fault, in 11 of 100 seeds. | [A close by hand passed for a pickup](bugs/hand-close-passes-for-pickup.md). | Fixed; 0 of 200. |
+| 600172796 | The same, in 25 of 30. | The auditor. A closed manual tie formed a loop, and the tree of the trip did not cross it. The zone so lacked a segment, whose false indicator hid the fault. | The auditor is corrected; 0 of 20. |
+| 600139276, 600142865, 600094875 | A restriction ended with no new observation, in at most 2 of 200. | The check. `--perturb` replayed a lost report of a stopped controller, 22 to 46 s late. That is a true observation, which no record of the trace announces. | The check now counts a replay, for that controller and for 1 s. |
+| 770047948 | Admission counted a closed manual switch as open, in 49 of 200. | Not traced, since the position of such a switch is no longer inferred. | 0 of 200. |
+| 600059135 | A segment that needed nothing came to need a line test, in 11 of 30. | Compaction; see below. | **Open**, as `compaction-raises-restriction`. |
+| 600018359 | The same, in 1 of 60 at `bf84d1c9`. | Not traced. No event and no finding was logged at that time. | 0 of 260, which proves no fix. |
 
-**Open.** Each seed is shrunk to a regression case `seed-N`, since a change of the draws hides a whole seed. Those that fail have a known-bug marker.
-The seeds of this and earlier sweeps that only restore late or strand load mostly have no case.
+**600059135.** A silent recloser may have tripped, so a supply through it cannot reach a fault behind it, and needs no line test. The
+carried finding grants that only if every retained event of the recloser shows it closed, and an earlier, repaired trip is among them.
+The error is on the safe side. It stays, because the estimator that is to replace findings has no such second copy of a verdict.

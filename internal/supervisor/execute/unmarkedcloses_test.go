@@ -31,6 +31,15 @@ func (f *fixture) describeReadings(id string) (description string) {
 	return description
 }
 
+// The sensor of a6 would have shown the supply of b2, but for the unmarked open of a6-b2.
+func TestUnmarkedCloseBesideAnUnmarkedOpenHidesNoFault(t *testing.T) {
+	const text = "a1-a5:remote a5-a6:recloser b1-b2:manual a6-b2:manual-tie | true | " +
+		"fault a5, close a6-b2, move a6-b2, open b1-b2, move b1-b2, fault b2, move b1-b2"
+	knownbug.ExpectFailure(t, "unmarked-close-hides-unsensed-fault", func() error {
+		return playCrewCase(t, parseCrewCase(text))
+	})
+}
+
 // Promise 6 requires the close after the fault in a2, and the observations of the fault in a3 are the same.
 func TestUnmarkedCloseOntoAnUnsensedLateralIsNotEnergized(t *testing.T) {
 	ordinary := startAfterCrewSteps(t, openLateralSteps+"wait -, fault a2")
