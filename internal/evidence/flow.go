@@ -22,8 +22,8 @@ type flow struct {
 	hasOwnExit bool
 	// exitLead is the most by which a loss with an exit on another segment may precede the reference's getSince.
 	exitLead time.Duration
-	// wasClosed is that of a single terminal's Loss.
-	wasClosed bool
+	// These two are those of a single terminal's Loss.
+	wasClosed, hasTripped bool
 	// gap is why the bounds are not exact, or NoReason.
 	gap Reason
 }
@@ -188,7 +188,7 @@ func (r *reference) readOtherSegment(h history) (gap Reason, isDecided bool) {
 // readLoss returns the flags of loss index. Those of an undirected indicator are exits only if it cannot have supplied.
 func (h history) readLoss(index int, maySupply bool) flow {
 	loss := &h.Losses[index]
-	f := flow{wasClosed: loss.WasClosed}
+	f := flow{wasClosed: loss.WasClosed, hasTripped: loss.HasTripped}
 	entry, exit := getDirections(h.Terminal.Side)
 	entryCount, exitCount := loss.Concurrent[entry], loss.Concurrent[exit]
 	f.maxEntryCount = int(loss.Preceding[entry])

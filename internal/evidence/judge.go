@@ -31,7 +31,7 @@ type Reason uint8
 // The reasons.
 const (
 	NoReason Reason = iota
-	// Contradiction: the flags of two switches cannot both be correct.
+	// Contradiction: the flags of two switches cannot both be correct, or the positions allow no supply before a loss.
 	Contradiction
 	// OuterFlagsOnly: the counts balance only by the flags of switches behind a silent one or behind a fuse.
 	OuterFlagsOnly
@@ -120,6 +120,21 @@ func (z *Zone) Judge(segment, section int) Reason {
 	return reason
 }
 
+// FindEarliestLoss returns a time before the trip of each unsettled loss, or -Never if there is none. Terminals must be
+// those of the zone as it may have been at any time since then.
+func (z *Zone) FindEarliestLoss() time.Duration {
+	earliest := -Never
+	for index := range z.Terminals {
+		if t := &z.Terminals[index]; t.Report != nil {
+			h := t.getHistory(z.Settings)
+			if first := h.findFirstUnsettled(); first < len(h.Losses) {
+				earliest = min(earliest, (&reference{history: h, bound: h.boundLoss(first)}).getSince())
+			}
+		}
+	}
+	return earliest
+}
+
 // showsOutage reports that h was dead after the last close that may have supplied it.
 func (z *Zone) showsOutage(h history) bool {
 	isCurrent := h.boundOutage(h.getLastIndex()).last > z.EnergizedBy
@@ -149,7 +164,8 @@ func (z *Zone) judgeLoss(loss *reference, histories []history) Reason {
 		return NoReason
 	}
 	sum := loss.measureZone(z.Terminals)
-	if sum.minExitCount > 0 && sum.maxEntryCount == 0 {
+	hadSupply := slices.ContainsFunc(z.Terminals, func(t Terminal) bool { return t.SupplyUntil >= loss.getSince() })
+	if sum.maxEntryCount == 0 && (sum.minExitCount > 0 || !hadSupply) {
 		return Contradiction
 	}
 	if sum.isBalanced() {
@@ -179,12 +195,13 @@ func (r *reference) isCoveredBy(other history) bool {
 	if other.Terminal == r.Terminal || other.Segment != r.Segment && !planted.IsActive(planted.RemoteSupplyProves) {
 		return false
 	}
-	if r.bound.last < other.boundSupply(other.findLastingSupply()).last {
-		return true
-	}
 	index, isAligned := r.findMatchingLoss(r.index, other)
+	if !isAligned {
+		// Counts are preferred, since a small error in the time bounds can change this order.
+		return r.bound.last < other.boundSupply(other.findLastingSupply()).last
+	}
 	first := other.findFirstUnsettled()
-	return isAligned && (first > 0 && index < first || r.index == 0 && index > 0 && index < len(other.Losses))
+	return first > 0 && index < first || r.index == 0 && index > 0 && index < len(other.Losses)
 }
 
 // isContradictedBeyond reports that no switch before the terminals confirms any of their entries, or that one of them
@@ -197,7 +214,8 @@ func (r *reference) isContradictedBeyond(terminals []Terminal) bool {
 		if t.ListBeyond != nil && t.ClosedUntil >= r.getSince() {
 			beyond = r.sumFlows(t.ListBeyond())
 		}
-		isEntryPossible = isEntryPossible || own.mayHaveEntry && (beyond.maxEntryCount > 0 || beyond.gap != NoReason)
+		isDenied := !own.hasTripped && beyond.maxEntryCount == 0 && beyond.gap == NoReason
+		isEntryPossible = isEntryPossible || own.mayHaveEntry && !isDenied
 		if own.wasClosed && t.HasIndicator && t.SupplyUntil < r.getSince() && beyond.minExitCount > 0 &&
 			t.Report.boundChange(t.Report.LastPassageAt, r.settings).last < r.getSince()-beyond.exitLead {
 			return true
