@@ -1,8 +1,13 @@
 package fuzz
 
 import (
+	"path/filepath"
 	"reflect"
 	"testing"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 func TestShadowAgreesAndChangesNoTrace(t *testing.T) {
@@ -24,6 +29,42 @@ func TestShadowAgreesAndChangesNoTrace(t *testing.T) {
 	}
 	if count := counters["shadow.shown_faults_cleared"]; count != 0 {
 		t.Errorf("the count rule cleared %d shown faults, expected none", count)
+	}
+}
+
+// In each of these cases, the positions that the leader holds after the trip differ from those at the trip.
+func TestShadowClearsNoFaultOfRegression(t *testing.T) {
+	for _, name := range []string{
+		"blown-fuse-marked-as-open", "open-mark-behind-unreported-close", "second-trip-after-blown-fuse",
+		"trip-sensed-before-supply", "verdict-tightens-after-restarts", "wall-clock-set-back-by-downtime-2",
+	} {
+		model, err := grid.Load(filepath.Join(regressionDirectory, name, audit.NetworkFileName))
+		if err != nil {
+			t.Fatal(err)
+		}
+		played, err := scenario.Load(filepath.Join(regressionDirectory, name, audit.ScenarioFileName), model)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := Case{
+			Model:    model,
+			Scenario: played,
+			Options:  listRegressionOptions(t, name, 1)[0],
+			Shadow:   Shadow{IsEnabled: true},
+		}
+		outcome, err := c.Run(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		shownCount, clearedCount := outcome.Counters["shadow.shown_faults"], outcome.Counters["shadow.shown_faults_cleared"]
+		if shownCount == 0 || clearedCount > 0 {
+			t.Errorf(
+				"%s: the count rule cleared %d of %d shown faults, expected 0 of at least 1",
+				name,
+				clearedCount,
+				shownCount,
+			)
+		}
 	}
 }
 

@@ -70,7 +70,7 @@ func (m *Monitor) updatePositions(leader *term.Term) {
 		isClosed := leader.Draft.IsClosed(sw) && !mayReclose
 		isSurelyClosed[sw] = isClosed && !m.hasLostSource(sw)
 		// A doubt that ends with no close in the switch's own events has energized nothing.
-		wasInDoubt := m.mayBeClosed != nil && m.mayBeClosed[sw] && !m.isSurelyClosed[sw]
+		wasInDoubt := m.mayBeClosed[sw] && !m.isSurelyClosed[sw]
 		isRefuted := leader.IsLogged(sw) && !leader.Contacts.IsSilent(sw) && latest.event.Sequence > 0
 		if isClosed || c.hasClosed || wasInDoubt && !mayBeClosed[sw] && !isRefuted {
 			c.conductedAt = m.now
@@ -79,14 +79,18 @@ func (m *Monitor) updatePositions(leader *term.Term) {
 	}
 	m.extendRoles()
 	wasSurelySupplied := m.isSurelySupplied
+	m.setPositions(mayBeClosed, isSurelyClosed)
+	for segment, wasSupplied := range wasSurelySupplied {
+		m.followSupply(grid.SegmentIndex(segment), wasSupplied)
+	}
+}
+
+func (m *Monitor) setPositions(mayBeClosed, isSurelyClosed []bool) {
 	if !slices.Equal(mayBeClosed, m.mayBeClosed) || !slices.Equal(isSurelyClosed, m.isSurelyClosed) {
 		m.mayBeClosed, m.mayBeSupplied = mayBeClosed, findSupplied(m.model, mayBeClosed, nil)
 		m.isSurelyClosed, m.isSurelySupplied = isSurelyClosed, findSupplied(m.model, isSurelyClosed, nil)
 		m.assignRoles()
 		m.extendRoles()
-	}
-	for segment, wasSupplied := range wasSurelySupplied {
-		m.followSupply(grid.SegmentIndex(segment), wasSupplied)
 	}
 }
 
@@ -106,7 +110,9 @@ func (m *Monitor) followSupply(segment grid.SegmentIndex, wasSupplied bool) {
 	case m.mayBeSupplied[segment]:
 		s.doubtSince = cmp.Or(s.doubtSince, m.now)
 	case s.doubtSince != 0:
-		hasConducted := func(sw grid.SwitchIndex) bool { return m.controllers[sw].conductedAt >= s.doubtSince }
+		hasConducted := func(sw grid.SwitchIndex) bool {
+			return m.mayBeClosed[sw] || m.controllers[sw].conductedAt >= s.doubtSince
+		}
 		if slices.ContainsFunc(listJoined(m.model, segment, hasConducted), m.isSource) {
 			s.energizedBy = m.now
 		}
@@ -149,33 +155,44 @@ func (m *Monitor) isSource(segment grid.SegmentIndex) bool {
 	return m.model.Segments[segment].Source != grid.None
 }
 
+// zoneView selects the zones as they may have been at any time from since on.
+type zoneView struct {
+	*Monitor
+	leader *term.Term
+	since  time.Duration
+}
+
+func (v zoneView) wasClosed(sw grid.SwitchIndex) bool {
+	return v.mayBeClosed[sw] || v.roles[sw][grid.From].closedUntil >= v.since
+}
+
 // listTerminals returns the terminals of the zone of segment, but for the switches on path. A terminal's Section is 0
 // unless a fuse lies between it and the judged segment.
-func (m *Monitor) listTerminals(
-	leader *term.Term, segment grid.SegmentIndex, isBehindFuse bool, path []grid.SwitchIndex,
+func (v zoneView) listTerminals(
+	segment grid.SegmentIndex, isBehindFuse bool, path []grid.SwitchIndex,
 ) (terminals []evidence.Terminal, switches []grid.SwitchIndex) {
-	z := zone.Find(m.model, leader.Draft.IsClosed, segment)
-	unfused := listJoined(m.model, segment, func(sw grid.SwitchIndex) bool {
-		return slices.Contains(z.Joints, sw) && !zone.IsFuse(&m.model.Switches[sw])
+	z := zone.Find(v.model, v.wasClosed, segment)
+	unfused := listJoined(v.model, segment, func(sw grid.SwitchIndex) bool {
+		return slices.Contains(z.Joints, sw) && !zone.IsFuse(&v.model.Switches[sw])
 	})
 	for _, boundary := range z.Boundary {
-		sw, device := boundary.Switch, &m.model.Switches[boundary.Switch]
+		sw, device := boundary.Switch, &v.model.Switches[boundary.Switch]
 		if slices.Contains(path, sw) {
 			continue
 		}
-		r := &m.roles[sw][boundary.Side]
+		r := &v.roles[sw][boundary.Side]
 		t := evidence.Terminal{
-			Side: int(boundary.Side), Segment: int(z.GetSegment(boundary)), Report: m.controllers[sw].report,
+			Side: int(boundary.Side), Segment: int(z.GetSegment(boundary)), Report: v.controllers[sw].report,
 			HasIndicator: device.Indicator != grid.IndicatorNone, IsProtective: device.IsProtective(),
-			IsSilent:    leader.Contacts.IsSilent(sw),
+			IsSilent:    v.leader.Contacts.IsSilent(sw),
 			ClosedUntil: r.closedUntil, SupplyUntil: r.supplyUntil, ProtectionUntil: r.protectionUntil,
 		}
 		if isBehindFuse || !slices.Contains(unfused, z.GetSegment(boundary)) {
 			t.Section = 1
 		}
-		if far := device.Segments[boundary.Side.Opposite()]; !m.isSource(far) {
+		if far := device.Segments[boundary.Side.Opposite()]; !v.isSource(far) {
 			t.ListBeyond = func() []evidence.Terminal {
-				beyond, _ := m.listTerminals(leader, far, t.Section != 0, append(slices.Clip(path), sw))
+				beyond, _ := v.listTerminals(far, t.Section != 0, append(slices.Clip(path), sw))
 				return beyond
 			}
 		}

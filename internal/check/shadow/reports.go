@@ -97,13 +97,6 @@ func (m *Monitor) receiveReport(leader *term.Term, sw grid.SwitchIndex) {
 	}
 	// The link truncates a status's time, so it can precede that of its event.
 	report.SampledAt = max(report.SampledAt, newest.event.Time)
-	if old := c.report; old != nil && old.Cabinet == report.Cabinet {
-		// The bounds of an earlier status of the same clock still hold.
-		elapsed := report.SampledAt - old.SampledAt
-		margin := fieldlink.GetMaxDrift(elapsed) + time.Millisecond
-		report.SampledAfter = max(report.SampledAfter, old.SampledAfter+elapsed-margin)
-		report.ReceivedAt = min(report.ReceivedAt, old.ReceivedAt+elapsed+margin)
-	}
 	c.report, c.latest = report, id
 }
 
@@ -114,7 +107,7 @@ func (m *Monitor) isNewer(leader *term.Term, sw grid.SwitchIndex, id eventID) bo
 		return true
 	}
 	return id.sequence > c.latest.sequence || id.sequence == c.latest.sequence &&
-		(sampledAt > c.report.SampledAt || c.report.SampledAfter < evidence.Never/2 && leader.IsStatusDated(sw))
+		(sampledAt > c.report.SampledAt || c.report.SampledAfter == evidence.Never && leader.IsStatusDated(sw))
 }
 
 // convertLogTime returns the time of the simulation for a recent log time.

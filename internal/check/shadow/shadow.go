@@ -63,6 +63,7 @@ func NewMonitor(model *grid.Model, senseTime time.Duration) *Monitor {
 			provedAt:  evidence.Never, energizedBy: evidence.Never / 4, clearAt: evidence.Never,
 		})
 	}
+	m.setPositions(slices.Clone(m.isClosed), slices.Clone(m.isClosed))
 	return m
 }
 
@@ -112,27 +113,38 @@ func haveSameIndexes(a, b *grid.Model) bool {
 	})
 }
 
-// judgeSegment applies the proofs for a dead segment, and compares the result.
-func (m *Monitor) judgeSegment(leader *term.Term, segment grid.SegmentIndex) {
-	s := &m.segments[segment]
-	terminals, switches := m.listTerminals(leader, segment, false, nil)
-	if !slices.ContainsFunc(terminals, func(t evidence.Terminal) bool { return t.Section == 0 }) {
-		return
-	}
-	z := evidence.Zone{Terminals: terminals, EnergizedBy: s.energizedBy}
-	z.Settings = evidence.Settings{SenseTime: leader.Settings.SenseTime, MaxTripTime: leader.Settings.GetMaxTripTime()}
-	wasClear, hasNewLoss := s.clearAt > s.energizedBy, false
+// buildZone returns the zone of segment in view, with the baselines that its proofs give.
+func (v zoneView) buildZone(segment grid.SegmentIndex) (z evidence.Zone, switches []grid.SwitchIndex) {
+	s, settings := &v.segments[segment], &v.leader.Settings
+	z.Settings = evidence.Settings{SenseTime: settings.SenseTime, MaxTripTime: settings.GetMaxTripTime()}
+	z.Terminals, switches = v.listTerminals(segment, false, nil)
+	z.EnergizedBy = s.energizedBy
 	for index, sw := range switches {
-		t := &terminals[index]
+		t := &z.Terminals[index]
 		t.Baseline = s.baselines[sw]
 		t.Baseline = t.SettleBefore(s.provedAt, z.Settings)
 		// A cabinet that starts within an outage that is already proved has missed nothing.
-		if wasClear && t.Report != nil && len(t.Report.Sides[t.Side].Losses) == 1 {
+		if s.clearAt > s.energizedBy && t.Report != nil && len(t.Report.Sides[t.Side].Losses) == 1 {
 			t.Baseline = t.SettleAll()
 		}
 		s.baselines[sw] = t.Baseline
-		hasNewLoss = hasNewLoss || t.Segment == int(segment) && t.Baseline != t.SettleAll()
 	}
+	return z, switches
+}
+
+// judgeSegment applies the proofs for a dead segment, and compares the result.
+func (m *Monitor) judgeSegment(leader *term.Term, segment grid.SegmentIndex) {
+	s := &m.segments[segment]
+	present, _ := zoneView{m, leader, m.now}.buildZone(segment)
+	z, switches := zoneView{m, leader, min(present.FindEarliestLoss(), m.now)}.buildZone(segment)
+	terminals := z.Terminals
+	if !slices.ContainsFunc(terminals, func(t evidence.Terminal) bool { return t.Section == 0 }) {
+		return
+	}
+	wasClear := s.clearAt > s.energizedBy
+	hasNewLoss := slices.ContainsFunc(terminals, func(t evidence.Terminal) bool {
+		return t.Segment == int(segment) && t.Baseline != t.SettleAll()
+	})
 	reason := z.Judge(int(segment), 0)
 	switch {
 	case wasClear && (reason == evidence.OutageUnreported || reason == evidence.SwitchSilent) && !hasNewLoss:
@@ -149,7 +161,7 @@ func (m *Monitor) judgeSegment(leader *term.Term, segment grid.SegmentIndex) {
 	default:
 		s.clearAt = evidence.Never
 	}
-	s.isLocated = reason == evidence.EntryLeftOver
+	s.isLocated = reason == evidence.EntryLeftOver || s.isLocated && reason.GetVerdict() == evidence.Incomplete
 	m.compareVerdicts(leader, segment, reason, slices.ContainsFunc(terminals, func(t evidence.Terminal) bool {
 		return t.IsSilent
 	}))
