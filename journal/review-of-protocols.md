@@ -29,14 +29,14 @@ although current had passed. Each has a test that fails without its fix.
 | Two losses in one hold shared a latched flag, as after a fast reclose. | A new cabinet begins. |
 | An old flag hid a passage, and was reset more than `sense_ms` before the trip. | A new cabinet begins, for a loss within 5 s of a reset on a closed, live switch. |
 
-A map may still give `closed` and an inverted `open` one point. That passes for two contacts, so a broken wire would read as open.
+A map could give `closed` and an inverted `open` one point, so that a broken wire would read as open. That is now refused.
 
 The indication bits and the meaning of the select timeout agree with vendors' public manuals. One of them resends its
 last response to a repeated request, which a repeated read survives, since it keeps its first sending time.
 The standard's text was not available, so the rule that another request cancels a select is unconfirmed; the deadline does not rest on it.
 
-Left as they are: the device-trouble indication is ignored, since each device defines its own meaning. An unblock of
-reclosing that is in flight is not saved, so for one select timeout after a restart the adapter could report a block that is about to end.
+The device-trouble indication stays ignored, since each device defines its own meaning. An unblock of reclosing that was
+in flight was not saved, so a restarted adapter could report a block that was about to end. It is now saved.
 
 ## The auditor and the cases
 

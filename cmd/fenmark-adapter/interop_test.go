@@ -27,7 +27,7 @@ func createPeerCommand(t *testing.T, program string, arguments ...string) *exec.
 const independentMap = `{"format": "fenmark-point-map/1", "switch": "s", "master_address": 1, "outstation_address": 10,
 	"report_ms": 100, "select_timeout_ms": 1000, "travel_ms": 2000, "unsolicited": %t,
 	"inputs": {
-		"closed": {"type": "binary", "indexes": [0]}, "open": {"type": "binary", "indexes": [0], "inverted": true},
+		"closed": {"type": "binary", "indexes": [0]}, "open": {"type": "binary_output", "indexes": [0], "inverted": true},
 		"from_voltage": {"type": "binary", "indexes": [1]}, "to_voltage": {"type": "binary", "indexes": [2]},
 		"local": {"type": "binary", "indexes": [3]}, "current": {"type": "analog", "indexes": [1]}},
 	"controls": {"open": {"index": 0, "code": "trip"}, "close": {"index": 0, "code": "close"}}}`

@@ -75,9 +75,9 @@ type Adapter struct {
 	association association
 	image       image
 	evidence    evidence
-	// block and reset are the operations other than durable.Move, and selected is the one that has the stream.
-	block, reset, selected *operation
-	nextResetAt            time.Duration
+	// reset clears the fault flags, and selected is the operation that has the stream.
+	reset, selected *operation
+	nextResetAt     time.Duration
 }
 
 // GetMinSenseTime returns the least sense time that a device's delays allow, given its longest round trip.
@@ -112,7 +112,7 @@ func (a *Adapter) Detach() {
 	if move := a.durable.Move; move != nil && !move.IsOperated {
 		a.endOperation(move, switchio.OutcomeCancelled)
 	}
-	if block := a.block; block != nil && !block.IsOperated {
+	if block := a.durable.Block; block != nil && !block.IsOperated {
 		a.endOperation(block, switchio.OutcomeExpired)
 	}
 }
@@ -139,7 +139,7 @@ func (a *Adapter) Flush(now time.Duration) Output {
 
 // NextDeadline returns when Flush must next be called. It is valid after a Flush.
 func (a *Adapter) NextDeadline() time.Duration {
-	deadline := min(a.master.NextDeadline(), a.getExpiry(a.durable.Move), a.getExpiry(a.block))
+	deadline := min(a.master.NextDeadline(), a.getExpiry(a.durable.Move), a.getExpiry(a.durable.Block))
 	if a.association.isConnected && a.master.IsIdle() {
 		deadline = min(deadline, a.association.nextPollAt)
 	}

@@ -170,6 +170,9 @@ func (a *Adapter) updateStatus() {
 	r.Local = !a.canControl || mayBeOn(pointmap.Local) || mayBeOn(pointmap.HotLineTag) ||
 		a.association.indications&application.LocalControl != 0
 	r.RecloseBlocked, r.OnBattery = isOn(pointmap.ReclosingBlocked), mayBeOn(pointmap.OnBattery)
+	if block := a.durable.Block; block != nil && block.Control == pointmap.UnblockReclosing {
+		r.RecloseBlocked = r.RecloseBlocked && !block.IsOperated // That operate may take effect at any moment.
+	}
 	r.Moving = a.durable.Move != nil || a.evidence.provedAt < a.durable.BusyUntil
 	switch {
 	case isOn(pointmap.Lockout):

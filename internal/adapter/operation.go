@@ -52,16 +52,16 @@ func (a *Adapter) HandleRequest(now time.Duration, request switchio.Request) {
 	case request.WritesInhibit:
 		r.InhibitVersion, a.isStateDue = request.InhibitVersion, true
 		a.emitReading()
-	case request.WritesBlock && (a.block != nil || !a.points.HasControl(pointmap.BlockReclosing)):
+	case request.WritesBlock && (a.durable.Block != nil || !a.points.HasControl(pointmap.BlockReclosing)):
 		r.BlockRequestID, r.BlockOutcome = request.ID, switchio.OutcomeLocal
-		if a.block != nil {
+		if a.durable.Block != nil {
 			r.BlockOutcome = switchio.OutcomeExpired
 		}
 		a.advanceReading()
 	case request.WritesBlock:
-		a.block = &operation{Request: request, Control: pointmap.UnblockReclosing}
+		a.durable.Block = &operation{Request: request, Control: pointmap.UnblockReclosing}
 		if request.RecloseBlocked {
-			a.block.Control = pointmap.BlockReclosing
+			a.durable.Block.Control = pointmap.BlockReclosing
 		}
 	case request.Cancel && move != nil && !move.IsOperated && move.Request.ID == request.ID:
 		a.endOperation(move, switchio.OutcomeCancelled)
@@ -81,7 +81,8 @@ func (a *Adapter) HandleRequest(now time.Duration, request switchio.Request) {
 func (a *Adapter) isReached(o *operation) bool {
 	r := &a.durable.Reading
 	if o.Request.WritesBlock {
-		return r.RecloseBlocked == o.Request.RecloseBlocked
+		state := a.points.GetCommonState(pointmap.ReclosingBlocked, a.image.values)
+		return state != pointmap.Undetermined && (state == pointmap.On) == o.Request.RecloseBlocked
 	}
 	return r.Event.Closed == o.Request.Close && (o.Request.Close || r.Reclose != switchio.RecloseInSequence)
 }
@@ -134,11 +135,12 @@ func (a *Adapter) endOperation(o *operation, outcome switchio.Outcome) {
 	case a.reset:
 		a.reset = nil
 		return
-	case a.block:
+	case a.durable.Block:
 		if outcome != switchio.OutcomeDone && outcome != switchio.OutcomeLocal {
 			outcome = switchio.OutcomeExpired
 		}
-		a.block, r.BlockRequestID, r.BlockOutcome = nil, o.Request.ID, outcome
+		a.durable.Block, r.BlockRequestID, r.BlockOutcome = nil, o.Request.ID, outcome
+		a.updateStatus()
 	default:
 		a.durable.Move, r.Outcome, r.Moving = nil, outcome, false
 	}
@@ -147,7 +149,7 @@ func (a *Adapter) endOperation(o *operation, outcome switchio.Outcome) {
 
 func (a *Adapter) listOperations() []*operation {
 	return slices.DeleteFunc(
-		[]*operation{a.durable.Move, a.block, a.reset},
+		[]*operation{a.durable.Move, a.durable.Block, a.reset},
 		func(o *operation) bool { return o == nil },
 	)
 }

@@ -186,3 +186,21 @@ func TestMoveLastsWhileItsOperateMayStillArrive(t *testing.T) {
 	f.advanceTime(time.Second)
 	f.expectOutcome(switchio.OutcomeDone, true, 0)
 }
+
+func TestUnblockInFlightOutlivesTheProcess(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.setSignal(pointmap.ReclosingBlocked, pointmap.On)
+	f.advanceTime(time.Second)
+	f.onDeviceBytes = func() { f.isLinkDown = f.durable.Block != nil && f.durable.Block.IsOperated }
+	for f.sendRequest(switchio.Request{WritesBlock: true}); !f.isLinkDown; {
+		f.advanceTime(ms)
+	}
+	f.isLinkDown, f.onDeviceBytes = false, nil
+	f.restartAdapter()
+	if f.advanceTime(500 * ms); !f.isKnown() || f.reading.RecloseBlocked {
+		t.Fatalf("got %+v, expected no block while the operate may arrive", f.reading)
+	}
+	if f.advanceTime(2 * time.Second); !f.reading.RecloseBlocked || f.reading.BlockOutcome != switchio.OutcomeExpired {
+		t.Fatalf("got %+v, expected the block to stand", f.reading)
+	}
+}

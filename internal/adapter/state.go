@@ -22,8 +22,8 @@ type durableState struct {
 	// Events ends with Reading.Event. It is empty before the first cabinet.
 	Events []switchio.Event
 	// HasGap means that the device has reported something that Events lacks.
-	HasGap bool
-	Move   *operation
+	HasGap      bool
+	Move, Block *operation
 	// BusyUntil bounds any move that an earlier process started and left no record of.
 	BusyUntil time.Duration
 }

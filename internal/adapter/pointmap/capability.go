@@ -50,10 +50,11 @@ func (m *Map) checkCompleteness(problems *input.Error) {
 }
 
 // checkSharedPoints refuses one point for two quantities that can differ. A fault flag may also serve as
-// `tripped`, and the two contacts may share a point.
+// `tripped`.
 func (m *Map) checkSharedPoints(problems *input.Error) {
 	names := []SignalName{
 		Closed,
+		Open,
 		FromVoltage,
 		ToVoltage,
 		Fault,
