@@ -96,7 +96,7 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 		}
 		placed.Effects = advice.DescribeProtection(tag) // The write's own effects predate the confirmation.
 		if tag.SupplyUnknown {
-			// The tag is confirmed whether or not the orders can be read, and its warning already says to treat it as live.
+			// If the orders cannot be read, the tag is still confirmed, and still warns that it may be live.
 			orders, _ := api.ListOrders(ctx, &fenmarkv1.ListOrdersRequest{})
 			placed.Effects = append(placed.Effects, advice.WarnOfCoveringOrders(tag.Segment, orders.GetOrders())...)
 		}

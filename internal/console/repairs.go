@@ -143,7 +143,8 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 	}
 	for i := range model.Switches {
 		sw := grid.SwitchIndex(i)
-		input.isClosed[i], input.isOperable[i] = current.IsClosed(sw), advisor.IsOperable(sw) && input.obstacles.ofSwitches[sw].Cause == ""
+		input.isClosed[i] = current.IsClosed(sw)
+		input.isOperable[i] = advisor.IsOperable(sw) && input.obstacles.ofSwitches[sw].Cause == ""
 	}
 	for segment := range grid.SegmentIndex(len(model.Segments)) {
 		if record := current.Segment(segment); record.MeasuredScale > 0 || len(record.ColdLoads) > 0 {

@@ -125,8 +125,8 @@ func (a *Advisor) warnOfStatedClose(sw grid.SwitchIndex, isClosed func(grid.Swit
 func WarnOfCoveringOrders(segment string, orders []*fenmarkv1.Order) (effects Effects) {
 	for _, order := range orders {
 		if slices.Contains(order.Segments, segment) {
-			effects = append(effects, buildWarning("The crew of switching order %d of %s may energize segment %s by hand, "+
-				"which the tag cannot stop. Tell that crew.", order.Id, order.Holder, segment)...)
+			effects = append(effects, buildWarning("The crew of switching order %d of %s may energize segment %s "+
+				"by hand, which the tag cannot stop. Tell that crew.", order.Id, order.Holder, segment)...)
 		}
 	}
 	return effects
