@@ -114,7 +114,7 @@ type Checker struct {
 func NewChecker(model *grid.Model) *Checker {
 	c := &Checker{model: model, normal: map[normalKey]*normalExcesses{}}
 	if model.Phases != nil {
-		c.phases = &phaseFlow{model: model, solver: powerflow.NewSolver(model), loweredPhases: listLoweredPhases(model)}
+		c.phases = &phaseFlow{model: model, solver: powerflow.NewSolver(model), drops: listPhaseDrops(model)}
 	}
 	return c
 }

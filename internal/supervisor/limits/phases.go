@@ -22,8 +22,8 @@ const nearMaxVoltagePU = 0.03
 type phaseFlow struct {
 	model  *grid.Model
 	solver *powerflow.Solver
-	// loweredPhases is the result of listLoweredPhases.
-	loweredPhases []phase.Set
+	// drops is the result of listPhaseDrops.
+	drops [][phase.Count]float64
 	// isNearMaxVoltage is set once a solution comes within nearMaxVoltagePU of the maximum.
 	isNearMaxVoltage bool
 }
@@ -145,10 +145,7 @@ func (c *Checker) listPhaseViolations(s State, feeder grid.FeederIndex) (violati
 // assessPhases is assessLevel for a model with phases, whose tree c.flow holds.
 func (c *Checker) assessPhases(s State, feeder grid.FeederIndex, level loadLevel) Assessment {
 	f := &c.flow
-	outcomes := f.listOutcomes(s)
-	if len(outcomes) > maxOutcomeCount {
-		return Assessment{Violation: c.describeExcess(measurement{element: element{TooManyCloses, int32(feeder)}})}
-	}
+	outcomes := c.listPhaseOutcomes(s)
 	getColdScale := func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.LoadScale(segment) }
 	getWarmScale := func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.WarmScale(segment) }
 	var cold coldSubset
@@ -173,6 +170,8 @@ func (c *Checker) assessPhases(s State, feeder grid.FeederIndex, level loadLevel
 	if checkLoad(getWarmScale, false); hasMeasuredLoad {
 		checkLoad(newConstantScale(level.scale), false)
 	}
+	// Cold load outlasts the closes, so its end is checked only in their final outcome.
+	outcomes = slices.Delete(outcomes, 1, max(1, len(outcomes)-1))
 	for _, subset := range listAdverseSubsets(cold) {
 		checkLoad(func(segment grid.SegmentIndex) float64 {
 			if subset&c.phases.getColdBit(segment) != 0 {

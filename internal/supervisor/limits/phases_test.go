@@ -89,3 +89,37 @@ func TestCheckCoversColdLoadThatEndsEarlier(t *testing.T) {
 		t.Error("the pickup of p and q was admitted")
 	}
 }
+
+// Six closes have too many outcomes to solve. The voltage is too low only while just those on phase a have completed.
+func TestManyClosesAreCheckedAtTheirWorst(t *testing.T) {
+	model, err := grid.Parse("test", fmt.Appendf(nil, pickupNetwork, 0.965, `"kw": 3`, "abc"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	network := model.Network()
+	network.Buses[5] = grid.BusRecord{ID: "q"}
+	var closingIDs []string
+	for index, phases := range []string{"a", "b", "c", "a", "b", "c"} {
+		id, load := fmt.Sprint("lateral", index), grid.LoadRecord{Phases: phases, KW: 200}
+		bus := grid.BusRecord{ID: id, BusPhaseFields: grid.BusPhaseFields{Loads: []grid.LoadRecord{load}}}
+		network.Buses, closingIDs = append(network.Buses, bus), append(closingIDs, id)
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: id, From: "q", To: id})
+	}
+	for minVoltagePU, isAdmitted := range map[float64]bool{0.965: false, 0.9: true} {
+		network.MinVoltagePU = &minVoltagePU
+		if model, err = network.Build(); err != nil {
+			t.Fatal(err)
+		}
+		checker := limits.NewChecker(model)
+		if violation := checker.Check(pickupState{model: model}, 1, 1); violation != nil {
+			t.Fatalf("the final state is refused: %v", violation)
+		}
+		if violation := checker.Check(
+			pickupState{model: model, closingIDs: closingIDs},
+			1,
+			1,
+		); (violation == nil) != isAdmitted {
+			t.Errorf("with min_voltage_pu %g, the violation is %v", minVoltagePU, violation)
+		}
+	}
+}

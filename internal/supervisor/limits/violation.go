@@ -11,16 +11,15 @@ type Kind uint8
 
 // The limit types. The comment gives the type of the element's index.
 const (
-	FeederRating  Kind = iota + 1 // grid.FeederIndex
-	SourceRating                  // grid.SourceIndex
-	LineRating                    // grid.LineIndex
-	SwitchRating                  // grid.SwitchIndex
-	LowVoltage                    // grid.BusIndex
-	Loop                          // grid.SwitchIndex of a switch that closes a loop or joins two sources
-	Divergence                    // grid.FeederIndex; the load flow has no solution
-	HighVoltage                   // grid.BusIndex
-	MissingPhase                  // grid.BusIndex of a bus that its supply reaches on too few phases
-	TooManyCloses                 // grid.FeederIndex; the closes in progress have more outcomes than one check covers
+	FeederRating Kind = iota + 1 // grid.FeederIndex
+	SourceRating                 // grid.SourceIndex
+	LineRating                   // grid.LineIndex
+	SwitchRating                 // grid.SwitchIndex
+	LowVoltage                   // grid.BusIndex
+	Loop                         // grid.SwitchIndex of a switch that closes a loop or joins two sources
+	Divergence                   // grid.FeederIndex; the load flow has no solution
+	HighVoltage                  // grid.BusIndex
+	MissingPhase                 // grid.BusIndex of a bus that its supply reaches on too few phases
 )
 
 // Violation describes one broken limit.
@@ -62,8 +61,6 @@ func (v *Violation) formatSentence(branchVerb, sourceVerb, busVerb string) strin
 		return fmt.Sprintf("bus %s %s %.4f pu, above its limit of %.4f pu", v.ID, busVerb, v.Value, v.Limit)
 	case MissingPhase:
 		return fmt.Sprintf("the supply of bus %s lacks one of its phases", v.ID)
-	case TooManyCloses:
-		return fmt.Sprintf("too many closes would be in progress on the source of feeder %s", v.ID)
 	case Loop:
 		return fmt.Sprintf("switch %s would be part of a loop or join two sources", v.ID)
 	default:
