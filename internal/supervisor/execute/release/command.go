@@ -25,7 +25,9 @@ var (
 	errAwaitingOpen   = errors.New("an open that the close needs has not been read back")
 )
 
-var transientErrors = []error{errAwaitingStatus, errAwaitingClose, errAwaitingOpen, admit.ErrNoSupply, admit.ErrDeadClose}
+var transientErrors = []error{
+	errAwaitingStatus, errAwaitingClose, errAwaitingOpen, errPaced, admit.ErrNoSupply, admit.ErrDeadClose,
+}
 
 // releaseStep logs the command of a waiting step, or returns why it cannot yet. The command leaves when its entry
 // commits, and that entry's index is its epoch. Its stamp is a cabinet time that provably precedes the proposal.
@@ -61,6 +63,7 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 			r.noteRefusal(sw, err)
 			return err
 		}
+		r.pacer.recordClose(r.Model, sw, r.Now)
 	} else if r.isUnderTest(sw) {
 		return errAwaitingClose
 	}
@@ -137,6 +140,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	}
 	if step.Dead {
 		return r.admitDeadClose(e, sw, command)
+	}
+	if r.pacer.isPaced(r.Model, sw, r.Now) {
+		return errPaced
 	}
 	energized, err := r.checkClose(e, sw, getAuthority(active, step))
 	if err != nil {

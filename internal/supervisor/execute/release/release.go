@@ -29,6 +29,7 @@ type Releaser struct {
 	failureCommitTimes map[uint64]time.Duration
 	// replacedRecords holds the last record that a new cabinet replaced while its switch was in failedPlans.
 	replacedRecords map[grid.SwitchIndex]*replacedRecord
+	pacer           pacer
 }
 
 // stepFailure is the latest failure of a switch's step.
@@ -44,7 +45,8 @@ type stepFailure struct {
 // New returns the Releaser of a term.
 func New(t *term.Term) *Releaser {
 	return &Releaser{
-		Term: t, Blocker: blocking.New(t),
+		pacer: pacer{},
+		Term:  t, Blocker: blocking.New(t),
 		blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
 		stepFailures: map[grid.SwitchIndex]stepFailure{}, replacedRecords: map[grid.SwitchIndex]*replacedRecord{},
 		failedPlans: map[grid.SwitchIndex][]*statepb.Plan{}, failureCommitTimes: map[uint64]time.Duration{},
