@@ -64,7 +64,7 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 	}
 	c.exceptions, c.possibleHighVoltage = c.exceptions[:0], Violation{}
 	if c.phases != nil {
-		c.phases.isNearMaxVoltage = false
+		c.phases.isNearMaxVoltage, c.phases.isAtThreshold = false, false
 	}
 	result := c.assessLevel(s, in, feeder, peak, isCoarse)
 	if result.Violation.Kind != 0 {
@@ -112,6 +112,9 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 		addLevel(nearState{s, nearScale}, loadLevel{nearScale, 1, nearScale})
 	}
 	if result.Violation.Kind == 0 && len(c.exceptions) > 0 {
+		if c.phases != nil {
+			c.phases.isAtThreshold = true
+		}
 		isWithinLimits(c.listUnconfirmedThresholds(s)...)
 	}
 	if result.Violation.Kind == 0 && c.possibleHighVoltage.Kind != 0 {

@@ -240,7 +240,7 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 		}
 	}
 	if c.phases != nil {
-		return c.assessPhases(s, feeder, level)
+		return c.assessPhases(s, feeder, level, isCoarse)
 	}
 	// The rating of a source that is not coupled has more cases than the limits of one feeder, and so its own result.
 	var ofFeeder, ofSource struct{ isEnumerated, isWithinLimits bool }

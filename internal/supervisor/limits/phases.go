@@ -18,6 +18,9 @@ import (
 // line drop compensation raises a voltage with the load only until the tap reaches its end.
 const nearMaxVoltagePU = 0.03
 
+// LargeSourceBusCount is the size of a source with phases above which a full check takes tens of milliseconds.
+const LargeSourceBusCount = 500
+
 // phaseFlow solves a model with phases.
 type phaseFlow struct {
 	model  *grid.Model
@@ -26,6 +29,8 @@ type phaseFlow struct {
 	drops [][phase.Count]float64
 	// isNearMaxVoltage is set once a solution comes within nearMaxVoltagePU of the maximum.
 	isNearMaxVoltage bool
+	// isAtThreshold is set for the scales of listUnconfirmedThresholds, where only the whole cold load matters.
+	isAtThreshold bool
 }
 
 // phaseCase is the powerflow.State of one load flow.
@@ -142,10 +147,18 @@ func (c *Checker) listPhaseViolations(s State, feeder grid.FeederIndex) (violati
 	return violations
 }
 
-// assessPhases is assessLevel for a model with phases, whose tree c.flow holds.
-func (c *Checker) assessPhases(s State, feeder grid.FeederIndex, level loadLevel) Assessment {
+// assessPhases is assessLevel for a model with phases, whose tree c.flow holds. For a search on a large source, it
+// solves only the final outcome, with all cold load and with none. Admission checks the rest.
+func (c *Checker) assessPhases(s State, feeder grid.FeederIndex, level loadLevel, isSearch bool) Assessment {
 	f := &c.flow
-	outcomes := c.listPhaseOutcomes(s)
+	outcomes, isBrief := c.listPhaseOutcomes(
+		s,
+	), c.phases.isAtThreshold ||
+		isSearch && len(f.nodes) > LargeSourceBusCount
+	ends := slices.Delete(slices.Clone(outcomes), 1, max(1, len(outcomes)-1))
+	if isBrief {
+		outcomes = ends
+	}
 	getColdScale := func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.LoadScale(segment) }
 	getWarmScale := func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.WarmScale(segment) }
 	var cold coldSubset
@@ -167,11 +180,16 @@ func (c *Checker) assessPhases(s State, feeder grid.FeederIndex, level loadLevel
 	if cold != 0 {
 		checkLoad(getColdScale, true)
 	}
+	if c.phases.isAtThreshold {
+		return result
+	}
 	if checkLoad(getWarmScale, false); hasMeasuredLoad {
 		checkLoad(newConstantScale(level.scale), false)
 	}
-	// Cold load outlasts the closes, so its end is checked only in their final outcome.
-	outcomes = slices.Delete(outcomes, 1, max(1, len(outcomes)-1))
+	if isBrief {
+		return result
+	}
+	outcomes = ends // Cold load outlasts the closes, so its end is checked only in their final outcome.
 	for _, subset := range listAdverseSubsets(cold) {
 		checkLoad(func(segment grid.SegmentIndex) float64 {
 			if subset&c.phases.getColdBit(segment) != 0 {
@@ -197,13 +215,25 @@ func (c *Checker) checkPhaseOutcomes(
 ) {
 	// existing holds the excesses that every outcome so far has, at their mildest.
 	var existing map[element]float64
-	for index, closed := range outcomes {
-		isClosed := c.flow.excludeLoops(func(sw grid.SwitchIndex) bool {
+	solveOutcome := func(closed []grid.SwitchIndex) phaseSolution {
+		state := phaseCase{c.flow.excludeLoops(func(sw grid.SwitchIndex) bool {
 			return s.IsClosed(sw) && (!s.MayBeOpen(sw) || slices.Contains(closed, sw))
-		})
-		state, isLast := phaseCase{isClosed, load.getScale}, index == len(outcomes)-1
+		}), load.getScale}
 		solution := c.phases.solveCase(c.model.Feeders[feeder].Source, feeder, state, powerflow.Options{})
-		if result.Work += len(c.flow.nodes) + solution.work; !solution.isSolved {
+		result.Work += len(c.flow.nodes) + solution.work
+		return solution
+	}
+	last := solveOutcome(outcomes[len(outcomes)-1])
+	needsFirst := len(outcomes) > 2 ||
+		slices.ContainsFunc(last.excesses, func(e phaseExcess) bool { return e.kind == HighVoltage })
+	for index, closed := range outcomes {
+		solution, isLast := last, index == len(outcomes)-1
+		if !isLast && !needsFirst {
+			continue
+		} else if !isLast {
+			solution = solveOutcome(closed)
+		}
+		if !solution.isSolved {
 			result.Violation = solution.excesses[0].Violation
 			return
 		}

@@ -14,6 +14,9 @@ import (
 // thresholdStepCount is the number of bisection steps for one threshold.
 const thresholdStepCount = 14
 
+// largeThresholdStepCount replaces it on a large source with phases. It resolves 0.4% of the scale.
+const largeThresholdStepCount = 8
+
 // listUnconfirmedThresholds returns the threshold of each of c.exceptions that does not apply at the confirmed
 // fraction of the scale in force, unless cold load ends before the exception's scale can apply.
 // It returns none if s has no cold load, and stops once it has more than maxLevelCount.
@@ -25,6 +28,10 @@ func (c *Checker) listUnconfirmedThresholds(s State) (thresholds []float64) {
 	}
 	if !hasColdLoad {
 		return nil
+	}
+	stepCount := thresholdStepCount
+	if c.phases != nil && len(c.flow.nodes) > LargeSourceBusCount {
+		stepCount = largeThresholdStepCount
 	}
 	var visited []element
 	fractions := map[loadGroup]float64{}
@@ -42,7 +49,7 @@ func (c *Checker) listUnconfirmedThresholds(s State) (thresholds []float64) {
 		}
 		// The interval starts at 0, so that the cached scales do not depend on the measurement.
 		low, high := 0.0, e.scale
-		for range thresholdStepCount {
+		for range stepCount {
 			if middle := (low + high) / 2; middle > confirmedScale && c.isExceptedAt(e, middle) {
 				high = middle
 			} else {

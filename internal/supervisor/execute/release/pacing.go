@@ -6,15 +6,13 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/limits"
 )
-
-// maxUnpacedBusCount is the size of a source with phases above which one admission takes tens of milliseconds.
-// A chain of such closes in one turn would stall the leader. See journal/per-phase-limits.md.
-const maxUnpacedBusCount = 500
 
 var errPaced = errors.New("another close on its source has just been released")
 
 // pacer holds, for each large source with phases, the local time before which no further close is admitted.
+// A chain of such closes in one turn would stall the leader. See journal/per-phase-limits.md.
 type pacer map[grid.SourceIndex]time.Duration
 
 func getNormalSource(m *grid.Model, sw grid.SwitchIndex) grid.SourceIndex {
@@ -35,7 +33,7 @@ func (p pacer) recordClose(m *grid.Model, sw grid.SwitchIndex, now time.Duration
 			busCount += len(m.Segments[segment].Buses)
 		}
 	}
-	if busCount > maxUnpacedBusCount {
+	if busCount > limits.LargeSourceBusCount {
 		p[source] = now + term.StepInterval
 	}
 }

@@ -7,9 +7,11 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/limits"
 )
 
 func TestOnlyLargeSourcesWithPhasesArePaced(t *testing.T) {
+	const maxUnpacedBusCount = limits.LargeSourceBusCount
 	for _, c := range []struct {
 		busCount int
 		phases   string
