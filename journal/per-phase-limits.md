@@ -1,0 +1,42 @@
+# Limits on each phase
+
+## The problem
+
+The model was balanced. On the IEEE test feeders the worst phase carries 6 to 23% more than that model says, and a plan for a pandapower
+network with an asymmetric load put 167 A on a line rated 100 A.
+
+## The load flow
+
+`powerflow` sweeps three coupled phases in actual volts and amperes. One real matrix, `turns`, covers wye, delta and step-down windings, since an ideal
+transformer's currents follow from its transpose. A list of named connections would have needed a case for each, and two for the phase shift.
+
+Taps are continuous. Stepped taps depend on their history, so two programs would disagree by a band, and a result would jump with the load. The limits
+use two solutions, with every regulator at the lower and at the upper edge of its band. A regulator that is fed in reverse, with no settings for that,
+is at the two ends of its range. `powerflow`, the plant and the fit to measured currents use one solution, in which a tap stays at its listed value until it leaves the band.
+
+The first sweep read each line's matrices through pointers, and spent a third of its time on the charging. Copying the terms into one array in sweep order,
+with the charging summed by bus, took the 43 single faults of the IEEE 8500-node feeder from 1.76 s to 1.07 s (one run against three, on a busy machine).
+
+Balanced networks keep their own solvers. A 200-feeder storm gave the same trace before and after, in 2.09 to 2.20 s and 2.02 to 2.13 s of CPU time (three alternate runs each).
+
+## The check
+
+The balanced check bounds every set of opens with one sweep. That needs less load to mean less drop, which coupling breaks: on the 8500-node feeder, dropping a
+one-phase lateral raises the current of another phase by up to 6 A. So `limits` solves cases exactly, and shares the rules for the forecast and the normal-state exception.
+
+| attempt | result |
+| --- | --- |
+| Each outcome of the closes in progress, up to 32, with all cold load and with none | 7,500 fuzz seeds broke no limit. But a written test did: one segment's cold load balanced another's, and could end first. |
+| Add the cold load of only the segments that lower, or that raise, each phase, in each outcome | That test passed. On real processes, one turn of the leader took 46 s on the 8500-node feeder, as it admitted a chain of closes. |
+| Those subsets only in the final outcome; at most 8 outcomes on a large source; its closes 0.1 s apart | Turns still took 8 to 10 s. The guess that admission was the cost was wrong. Timing each check showed up to 390 load flows in one check of the search, at 14 thresholds of unconfirmed exceptions. A new leader has no measurements, so each election caused the next. |
+| Only the final outcome with cold load at a threshold, found in 8 steps instead of 14; only the final outcome in the search of a large source | The same storm passed, and its longest turn took 0.5 s, with a load average of 45 on 32 cores. |
+
+The adverse subsets come from a linear estimate with one impedance matrix for the whole model. Solving each segment's effect separately would be exact to first order, but costs a load flow a segment.
+
+## What remains
+
+- Further opens are not covered, so a trip or an isolation can take another phase past a limit.
+- A check still costs in proportion to the buses. Planning one fault on the 8500-node feeder took 12 to 25 ms, and 55 to 92 ms for the 10 of 39 faults where a limit binds, on the busy machine.
+  The next step is to reduce each zone's laterals to one load for each phase, with a bound on their drop and their loss, and to solve them in full only near a limit. `buildPhaseNodes` is where the reduced tree belongs.
+- Those 10 faults strand up to 500 kW because the feeder's file gives most lines no rating. Its trunk is then above OpenDSS's default of 400 A, and is held to its normal current, which the coupling exceeds.
+- Switched capacitors keep their normal state, and regulators of one bank are at the same edge of their bands.
