@@ -56,6 +56,11 @@ func TestImportRules(t *testing.T) {
 			[]string{"internal/grid", "internal/supervisor", "internal/fieldlink"},
 		},
 		{
+			"a controller can keep the counters of the count rule",
+			[]string{"./internal/evidence"},
+			[]string{"internal/grid", "internal/fieldlink", "internal/supervisor"},
+		},
+		{
 			"a controller knows only its own switch",
 			[]string{"./cmd/fenmark-controller"},
 			[]string{"internal/grid", "internal/powerflow", "internal/supervisor"},

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/planted"
@@ -17,23 +18,30 @@ type LateralBaseline struct {
 	TakenAt time.Duration
 }
 
-// JudgeLaterals compares the entries and the exits since the terminals' LateralBaseline. EntryLeftOver in a zone that
-// has kept its supply means that a fuse in it has blown.
-//
-// next has the new baseline of each terminal, which the caller stores together with any incident. It is nil, and the
-// reason is ReportMissing, until the reports share a moment after their last passages.
-func (z *Zone) JudgeLaterals() (reason Reason, next []LateralBaseline) {
+// LateralJudgement covers the trips between two baselines.
+type LateralJudgement struct {
+	Reason Reason
+	// LeftOverCount is, with EntryLeftOver, at least the number of trips whose current ended in the zone. In a zone that
+	// has kept its supply, each is a lateral incident.
+	LeftOverCount int
+	// Baselines has the next one of each terminal, which the caller stores together with those incidents. It is nil, with
+	// ReportMissing, until the reports share a moment after their last passages.
+	Baselines []LateralBaseline
+}
+
+// JudgeLaterals compares the entries and the exits since the terminals' LateralBaseline.
+func (z *Zone) JudgeLaterals() (result LateralJudgement) {
 	quiet := interval{Never, -Never}
 	for index := range z.Terminals {
 		report := z.Terminals[index].Report
 		if report == nil {
-			return ReportMissing, nil
+			return LateralJudgement{Reason: ReportMissing}
 		}
 		own := report.boundState(report.LastPassageAt, report.SampledAt, z.Settings)
 		quiet = interval{max(quiet.first, own.first), min(quiet.last, own.last)}
 	}
 	if quiet.first > quiet.last && !planted.IsActive(planted.UnevenBaseline) {
-		return ReportMissing, nil
+		return LateralJudgement{Reason: ReportMissing}
 	}
 	entryCount, exitCount := uint32(0), uint32(0)
 	for index := range z.Terminals {
@@ -46,17 +54,25 @@ func (z *Zone) JudgeLaterals() (reason Reason, next []LateralBaseline) {
 			exits += exitCount
 		}
 		// The current of one trip can leave through several switches, so exits are never summed.
-		entryCount, exitCount, reason = entryCount+entries, max(exitCount, exits), max(reason, gap)
+		entryCount, exitCount, result.Reason = entryCount+entries, max(exitCount, exits), max(result.Reason, gap)
 		r := t.Report
-		next = append(next, LateralBaseline{r.Cabinet, r.FirstSequence, r.Passages, r.TripCount, quiet.first})
+		next := LateralBaseline{r.Cabinet, r.FirstSequence, r.Passages, r.TripCount, quiet.first}
+		result.Baselines = append(result.Baselines, next)
 	}
 	switch {
-	case reason != NoReason || entryCount == exitCount:
-		return reason, next
+	case result.Reason != NoReason:
 	case entryCount < exitCount:
-		return Contradiction, next
+		result.Reason = Contradiction
+	case entryCount > exitCount && slices.ContainsFunc(z.Terminals, mayHideExit):
+		result.Reason = IndicatorMissing
+	case entryCount > exitCount:
+		result.Reason, result.LeftOverCount = EntryLeftOver, int(entryCount-exitCount)
 	}
-	return EntryLeftOver, next
+	return result
+}
+
+func mayHideExit(t Terminal) bool {
+	return !t.HasIndicator && t.ClosedUntil >= t.LateralBaseline.TakenAt
 }
 
 // countSinceBaseline returns the passages since t.LateralBaseline, and the reason if they may be too few.

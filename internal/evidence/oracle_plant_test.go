@@ -118,7 +118,10 @@ type truth struct {
 	closedUntil, supplyUntil, protectionUntil [controllerCount][2]time.Duration
 	// lateralTrips holds the time of each trip whose current entered the zone and did not leave it.
 	lateralTrips []time.Duration
-	// hasCloseTrips means that two trips, or a trip and a close, were within the windows in which sensors may confuse them.
+	// exitSet has a bit for each switch through which current has left the zone.
+	exitSet int
+	// hasCloseTrips means that two trips, or a trip and a close, were within the windows in which sensors may confuse
+	// them.
 	hasCloseTrips                                  bool
 	hasNewCabinet, hasOpenedJoint, hasHadZoneFault bool
 }
@@ -311,7 +314,8 @@ func (p *plant) tripProtection(faulted int) {
 			p.isShown[segment] = p.isShown[segment] || p.showsFault(segment, tripped, flagged, isInterrupted)
 		}
 	}
-	if flagged&(1<<entry|1<<tie) != 0 && flagged&(1<<branch|1<<exit) == 0 {
+	if p.exitSet |= flagged & (1<<branch | 1<<exit); flagged&(1<<entry|1<<tie) != 0 &&
+		flagged&(1<<branch|1<<exit) == 0 {
 		p.lateralTrips = append(p.lateralTrips, p.now)
 	}
 	p.hasCloseTrips, p.lastTripAt = p.hasCloseTrips || p.now-p.lastTripAt <= 7*senseTime, p.now

@@ -192,20 +192,30 @@ func (l *leader) checkSegment(segment int, reason evidence.Reason) {
 
 // checkLaterals requires the counts between two baselines to show whether a trip's current ended in the zone.
 func (l *leader) checkLaterals(z *evidence.Zone) {
-	reason, next := z.JudgeLaterals()
+	result := z.JudgeLaterals()
+	reason, next := result.Reason, result.Baselines
 	if next == nil {
 		return
 	}
 	from, until := l.lateralBaselines[entry].TakenAt, next[0].TakenAt
-	hasEnded := slices.ContainsFunc(
-		l.state.lateralTrips,
-		func(at time.Duration) bool { return from < at && at <= until },
-	)
-	if l.wrongSwitch == noSwitch && hasEnded {
-		l.check("current that ended in the zone is not balanced", trunk, reason != evidence.NoReason, reason)
+	endedCount := 0
+	for _, at := range l.state.lateralTrips {
+		if from < at && at <= until {
+			endedCount++
+		}
+	}
+	if l.wrongSwitch == noSwitch && endedCount > 0 {
+		isCovered := reason.GetVerdict() == evidence.Suspect || result.LeftOverCount >= endedCount
+		l.check("current that ended in the zone is not balanced", trunk, isCovered, reason)
 	}
 	if l.wrongSwitch == noSwitch && l.indicators == [controllerCount]indicator{} && !l.state.hasHadZoneFault {
 		l.check("correct counts of a healthy zone do not contradict", trunk, reason != evidence.Contradiction, reason)
+	}
+	isUncounted := func(kind indicator) bool { return kind == undirected || kind == latched }
+	if l.wrongSwitch == noSwitch && l.isPrompt && !l.state.hasHadZoneFault &&
+		!slices.ContainsFunc(l.indicators[:], isUncounted) &&
+		l.state.exitSet != 1<<branch|1<<exit {
+		l.check("a healthy zone has no lateral incident", trunk, reason != evidence.EntryLeftOver, reason)
 	}
 	for index, baseline := range next {
 		l.lateralBaselines[zoneSwitches[index]] = baseline
@@ -257,7 +267,7 @@ func (t *tally) runRound(round, stepCount int) {
 }
 
 func TestOracleConfirmsEachProof(t *testing.T) {
-	const minCheckCount, propertyCount = 100, 7
+	const minCheckCount, propertyCount = 100, 8
 	result := newTally()
 	for round := *firstRound; round < *firstRound+*roundCount; round++ {
 		for stepCount := 1; stepCount <= *maxStepCount; stepCount++ {

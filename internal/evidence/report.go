@@ -50,8 +50,8 @@ func (r *Report) boundState(from, until time.Duration, settings Settings) interv
 	return interval{r.boundChange(from, settings).last, r.boundChange(until, settings).first}
 }
 
-// Baseline states that a proof for the judged segment has settled the losses of one terminal up to LossCount. It is zero
-// without a proof. Each segment has its own for each terminal of its zone.
+// Baseline states that a proof for the judged segment has settled the losses of one terminal up to LossCount. It is
+// zero without a proof. Each segment has its own for each terminal of its zone.
 type Baseline struct{ Cabinet, LossCount uint32 }
 
 // Terminal is the side of a switch with a controller that lies in a zone. Its times are on the caller's clock.
@@ -97,8 +97,8 @@ func (h history) boundLoss(index int) interval {
 	return h.Report.boundChange(h.Losses[index].LostAt, h.settings)
 }
 
-// getSupplyTimes returns the cabinet times of the supply that loss index ends. The index after the last loss selects the
-// present supply. ok is false if there is no such supply.
+// getSupplyTimes returns the cabinet times of the supply that loss index ends. The index after the last loss
+// selects the present supply. ok is false if there is no such supply.
 func (h history) getSupplyTimes(index int) (from, until time.Duration, ok bool) {
 	if index > 0 && index < len(h.Losses) {
 		return h.Losses[index].SuppliedAt, h.Losses[index].LostAt, true
@@ -147,8 +147,9 @@ func (h history) findFirstUnsettled() int {
 	return first
 }
 
-// SettleBefore returns the baseline of t after a proof that the judged segment held no fault at a moment at or after provedAt:
-// a repair report, or a passed line test that reached it. A loss that may have followed provedAt stays unsettled.
+// SettleBefore returns the baseline of t after a proof that the judged segment held no fault at a moment at or
+// after provedAt: a repair report, or a passed line test that reached it. A loss that may have followed provedAt
+// stays unsettled.
 func (t *Terminal) SettleBefore(provedAt time.Duration, settings Settings) Baseline {
 	if t.Report == nil {
 		return t.Baseline
