@@ -29,8 +29,8 @@ type plant struct {
 	isClosed, isLive []bool
 	isSourceLost     map[string]bool
 	faults           []fault
-	// handMoves holds the moves by hand.
-	handMoves []trace.Record
+	// handMoves holds the moves by hand, and blows the trips of switches with no controller.
+	handMoves, blows []trace.Record
 }
 
 type fault struct {
@@ -70,6 +70,8 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		m.isClosed[m.model.SwitchByID[record.Switch]] = record.Position == trace.Closed
 		if m.isLive = findSupplied(m.model, m.isClosed, m.isSourceLost); record.Cause == trace.CauseManual {
 			m.handMoves = append(m.handMoves, record)
+		} else if !m.model.Switches[m.model.SwitchByID[record.Switch]].Remote {
+			m.blows = append(m.blows, record)
 		}
 	default:
 	}

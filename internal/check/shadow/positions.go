@@ -187,6 +187,7 @@ func (v zoneView) listTerminals(
 			IsSilent:    v.leader.Contacts.IsSilent(sw),
 			ClosedUntil: r.closedUntil, SupplyUntil: r.supplyUntil, ProtectionUntil: r.protectionUntil,
 		}
+		t.LateralBaseline = v.controllers[sw].lateralBaselines[t.Side]
 		if isBehindFuse || !slices.Contains(unfused, z.GetSegment(boundary)) {
 			t.Section = 1
 		}

@@ -35,6 +35,8 @@ type controller struct {
 	hasClosed bool
 	// conductedAt is the latest time at which the switch was closed, or may have been and has not denied it.
 	conductedAt time.Duration
+	// lateralBaselines is indexed by side.
+	lateralBaselines [2]evidence.LateralBaseline
 	// test is the latest close that the leader released with a line test.
 	test lineTest
 }

@@ -86,6 +86,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	}
 	m.judgedAt, m.version = now, leader.Draft.Version
 	m.updatePositions(leader)
+	m.judgeLaterals(leader)
 	for segment := range grid.SegmentIndex(len(m.segments)) {
 		s, isDead := &m.segments[segment], leader.Draft.IsDead(segment)
 		if repairedMS := leader.Draft.Segment(segment).RepairedMs; repairedMS > s.repairedMS {
