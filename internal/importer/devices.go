@@ -229,11 +229,17 @@ func (d *deviceReader) readRow(line int, cells []string) {
 		return
 	}
 	d.lineBySwitch[index] = line
+	s := &d.network.Switches[index]
+	defer func(hadReclosing bool) {
+		if hadReclosing && s.RecloseS == nil {
+			s.ResetS = 0
+		}
+	}(s.RecloseS != nil)
 	for number, cell := range cells {
 		if cell != "" && (number >= len(d.columns) || d.columns[number] == nil) {
 			d.problems.Addf("line %d: cell %d, %.80q, has no heading", line, number+1, cell)
 		} else if cell != "" && d.columns[number].getField != nil {
-			if expected := d.assignCell(d.columns[number].getField(&d.network.Switches[index]), cell); expected != "" {
+			if expected := d.assignCell(d.columns[number].getField(s), cell); expected != "" {
 				d.problems.Addf(
 					"line %d: switch %.80q: %s is %.80q, expected %s",
 					line,
@@ -273,6 +279,9 @@ func (d *deviceReader) assignCell(field any, cell string) (expected string) {
 		}
 		*field = number
 	case *[]float64:
+		if *field = nil; strings.EqualFold(cell, "none") {
+			return ""
+		}
 		parts := strings.Fields(strings.NewReplacer(", ", " ", ";", " ", "[", "", "]", "").Replace(cell))
 		*field = make([]float64, len(parts))
 		for index, part := range parts {

@@ -44,6 +44,9 @@ func (c *circuit) convertOpenDSS(path string, text []byte, options Options) *gri
 		if options.Remote == RemoteList && !isFeederBreaker && s.Kind != grid.Fuse.String() {
 			if s.Remote = new(false); slices.Contains(options.RemoteSwitches, s.ID) {
 				s.Remote = nil
+			} else if s.RecloseS != nil {
+				s.RecloseS, s.ResetS = nil, 0
+				c.addNote("dropped: the reclosing of switches with no controller", s.ID)
 			}
 		}
 		options.applyLineTest(s)

@@ -5,6 +5,7 @@ import (
 	"math/cmplx"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -257,5 +258,33 @@ func TestOpenDSSConnectionsSurviveConversion(t *testing.T) {
 		"sources": {float64(len(model.Sources)), 2}, "generation": {math.Round(detail.GenerationKW), 2040},
 		"load of b": {math.Round(model.Buses[model.BusByID["b"]].KW), 950},
 		"setpoint":  {math.Round((*held[0]+*held[1]+*held[2])/3*1e4) / 1e4, 1.02},
+	})
+}
+
+func TestOpenDSSDevicesKeepTheirTerminalsAndSettings(t *testing.T) {
+	m, _ := importScript(t, `New Circuit.c basekv=12.47 bus1=a
+		New Line.head a b switch=y
+		New Line.span c b
+		New Line.lateral c d
+		New Line.back b d
+		New Recloser.near Line.span 2 shots=3 reset=20
+		New Relay.far Line.span 1 recloseintervals=none
+		New Fuse.f Line.lateral 2 ratedcurrent=25
+		Open Line.back 2
+		Close Line.back 1
+		New Load.floating bus1=d.1.2.3.4 kw=300`)
+	for id, bus := range map[string]string{"near": "b", "far": "c", "f": "d", "back": "d"} {
+		if !slices.Contains(m.Switches[m.SwitchByID[id]].Buses[:], m.BusByID[bus]) {
+			t.Errorf("switch %s does not touch bus %s", id, bus)
+		}
+	}
+	near, far := m.Switches[m.SwitchByID["near"]], m.Switches[m.SwitchByID["far"]]
+	if !slices.Equal(near.RecloseS, []float64{0.5, 2}) || far.HasReclosing() ||
+		!m.Switches[m.SwitchByID["back"]].NormallyOpen {
+		t.Errorf("switches are %+v", m.Switches)
+	}
+	requireValues(t, map[string][2]float64{
+		"reset_s": {near.ResetS, 20}, "fuse rating": {m.Switches[m.SwitchByID["f"]].RatingA, 25},
+		"load": {m.Buses[m.BusByID["d"]].KW, 300},
 	})
 }

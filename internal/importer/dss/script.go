@@ -170,7 +170,7 @@ func (r *interpreter) runCommand(command string, parameters []parameter) {
 
 // options is in the order that abbreviations rely on. Any other option is kept under its own spelling.
 var options = strings.Fields("mode frequency loadmodel loadmult voltagebases controlmode genmult " +
-	"defaultbasefrequency basefrequency earthmodel cktmodel allocationfactors cfactors datapath kvll kvln")
+	"defaultbasefrequency basefrequency earthmodel cktmodel allocationfactors cfactors datapath kvll kvln year")
 
 func (r *interpreter) addOptions(command string, parameters []parameter) {
 	for _, p := range parameters {
@@ -283,7 +283,7 @@ func (r *interpreter) editObject(object *Object, parameters []parameter) {
 func (r *interpreter) copyProperties(object, original *Object) {
 	isOwn := func(p Property) bool {
 		return p.Name == "bus1" || p.Name == "bus2" || p.Name == "buses" || p.Name == "enabled" ||
-			p.Name == OpenProperty
+			strings.HasPrefix(p.Name, "(")
 	}
 	copied := slices.DeleteFunc(slices.Clone(original.Properties), isOwn)
 	own := slices.DeleteFunc(slices.Clone(object.Properties), func(p Property) bool { return !isOwn(p) })
@@ -294,12 +294,17 @@ func (r *interpreter) copyProperties(object, original *Object) {
 // moveTerminal implements Open and Close, whose parameters are a terminal and a conductor.
 func (r *interpreter) moveTerminal(object *Object, isOpen bool, parameters []parameter) {
 	for index, p := range parameters {
-		if isConductor := strings.HasPrefix(p.name, "c") || p.name == "" && index == 1; isConductor && p.value != "0" {
+		if isConductor := strings.HasPrefix(p.name, "c") || p.name == "" && index == 1; !isConductor {
+			r.addProperty(object, TerminalProperty, p.value)
+		} else if p.value != "0" {
 			r.addProperty(object, ConductorProperty, p.value)
 		}
 	}
 	r.addProperty(object, OpenProperty, map[bool]string{true: "yes", false: "no"}[isOpen])
 }
 
-// ConductorProperty precedes an OpenProperty that moves only the conductor with that number.
-const ConductorProperty = "(conductor)"
+// These precede an OpenProperty, with the number of its terminal and of its only conductor.
+const (
+	TerminalProperty  = "(terminal)"
+	ConductorProperty = "(conductor)"
+)

@@ -185,38 +185,44 @@ func invertPhases(m *phase.Matrix, set phase.Set) *phase.Matrix {
 	return inverse
 }
 
-// emitElements writes u as a switch, a line, or both in series. A breaker is added at a source's bus.
+// emitElements writes u as a line with a switch at either end, or as a switch alone. A source's bus gets a breaker.
 func (e *emitter) emitElements(u *bundle) {
 	ids, near := [2]string{u.ends[grid.From].name, u.ends[grid.To].name}, grid.From
 	if u.ends[grid.To].role == roleSource {
 		near = grid.To
 	}
-	if target := e.findRealBus(u); target != nil {
+	target, switches := e.findRealBus(u), e.mergeSwitches(u, near)
+	if target != nil {
 		// The dummy bus stays, at the end of a line, so that it keeps its voltage.
-		e.emitSwitch(u, e.describeSwitch(u), [2]string{ids[grid.To], target.name}, true)
+		tie := grid.SwitchRecord{ID: u.branches[0].Name, Kind: grid.Sectionalizer.String(), NormallyOpen: true}
+		tie.RatingA = u.formatRating()
+		e.emitSwitch(u, tie, [2]string{ids[grid.To], target.name})
 		e.emitLine(u, ids)
 		return
 	}
-	device, isAtSource := e.describeSwitch(u), u.ends[near].role == roleSource
-	if isAtSource && device.ID == "" {
-		device.ID = u.branches[0].Name + "-breaker"
-		e.addNote("assumed: a breaker heads each feeder", device.ID)
+	isAtSource := u.ends[near].role == roleSource
+	if head := &switches[near]; isAtSource {
+		if head.Kind, head.Remote = grid.Breaker.String(), nil; head.ID == "" {
+			head.ID = u.branches[0].Name + "-breaker"
+			e.addNote("assumed: a breaker heads each feeder", head.ID)
+		}
 	}
-	needsLine := u.turns != phase.NewDiagonal(u.phases, 1) || len(u.regulators) > 0 || !u.isIdeal()
-	if device.ID != "" {
+	needsLine := u.turns != phase.NewDiagonal(u.phases, 1) || len(u.regulators) > 0 || !u.isIdeal() ||
+		(switches[grid.From].ID == "") == (switches[grid.To].ID == "")
+	for side, device := range switches {
+		if device.ID == "" {
+			continue
+		}
 		switchIDs := ids
 		if needsLine {
-			ids[near] = e.addInnerBus(device.ID+"-inner", u.ends[near], u.phases)
-			switchIDs[near.Opposite()] = ids[near]
+			ids[side] = e.addInnerBus(device.ID+"-inner", u.ends[side], u.phases)
+			switchIDs[1-side] = ids[side]
 		}
-		if isAtSource {
-			device.Kind = grid.Breaker.String()
-		}
-		if id := e.emitSwitch(u, device, switchIDs, u.branches[0].isOpen); isAtSource {
+		if id := e.emitSwitch(u, device, switchIDs); isAtSource && grid.Side(side) == near {
 			e.network.Feeders = append(e.network.Feeders, grid.FeederRecord{ID: "feeder-" + id, Breaker: id})
 		}
 	}
-	if needsLine || device.ID == "" {
+	if needsLine {
 		e.emitLine(u, ids)
 	}
 }
@@ -235,37 +241,11 @@ func (e *emitter) findRealBus(u *bundle) *bus {
 	target := e.busByName[name]
 	if !isDummy || target == nil || target.role != rolePrimary || u.ends[grid.From].role != rolePrimary ||
 		len(dummy.shunts) > 0 || len(dummy.branches) > 1 || b.line == nil ||
-		target.kv != dummy.kv || !target.getPhases().Contains(u.phases) {
+		b.line.devices[0].ID+b.line.devices[1].ID != "" || target.kv != dummy.kv || !target.getPhases().Contains(u.phases) {
 		return nil
 	}
 	e.addNote("assumed: a line to a bus X_open that has nothing else is an open tie to bus X", b.Name)
-	b.line.switchName = cmp.Or(b.line.switchName, b.Name)
 	return target
-}
-
-// describeSwitch returns the id, the kind and the phase ids of the switch of u. The id is empty if it has none.
-func (e *emitter) describeSwitch(u *bundle) (record grid.SwitchRecord) {
-	isSwitch := func(b *branch) bool { return b.line != nil && (b.line.switchName != "" || b.isOpen) }
-	index := slices.IndexFunc(u.branches, isSwitch)
-	if index < 0 {
-		return record
-	}
-	if slices.ContainsFunc(u.branches, func(b *branch) bool { return !isSwitch(b) }) {
-		e.addNote("dropped: closed switches on only some of the conductors between two buses", u.branches[index].Name)
-		return record
-	}
-	b, kind := u.branches[index], u.branches[index].line.switchKind
-	if record.ID = cmp.Or(b.line.switchName, b.Name); b.isOpen && b.line.switchName == "" {
-		e.addNote("assumed: lines that are open or disabled are ties", b.Name)
-	}
-	if b.isOpen && kind == grid.Fuse {
-		kind, record.Remote = grid.Sectionalizer, new(false)
-		e.addNote("assumed: open fuses are ties with no controller", record.ID)
-	}
-	if record.Kind, record.PhaseIDs = kind.String(), u.listPhaseIDs(); record.PhaseIDs != nil {
-		e.addNote("assumed: switches between the same two buses move together", record.ID)
-	}
-	return record
 }
 
 // listPhaseIDs returns the element on each phase, or nil if there is only one.
@@ -286,13 +266,10 @@ func (u *bundle) formatRating() float64 {
 	return roundNumber(u.ratingA)
 }
 
-// emitSwitch returns the id that the switch gets. An added breaker has no rating.
-func (e *emitter) emitSwitch(u *bundle, record grid.SwitchRecord, busIDs [2]string, isOpen bool) string {
-	if b := u.branches[0]; b.line != nil && (b.line.switchName != "" || b.isOpen) {
-		record.RatingA = u.formatRating()
-	}
+// emitSwitch returns the id that the switch gets.
+func (e *emitter) emitSwitch(u *bundle, record grid.SwitchRecord, busIDs [2]string) string {
 	record.ID, record.From, record.To = e.reserveID("switch", record.ID), busIDs[grid.From], busIDs[grid.To]
-	record.NormallyOpen, record.Phases = isOpen, formatPhases(u.phases)
+	record.Phases = formatPhases(u.phases)
 	e.network.Switches = append(e.network.Switches, record)
 	return record.ID
 }

@@ -128,6 +128,10 @@ func (c *circuit) readOptions() {
 			c.areControlsOff = v.parseKeyword("off", "static", "event", "time", "multirate") == 0
 		case "mode":
 			c.addNote("assumed: loads and generators have their nominal power, whatever the solution mode")
+		case "year":
+			if v.parseNumber() > 1 {
+				v.reportProblem("is %.80q, but load growth is not supported; use loadmult", v.Value)
+			}
 		case "cktmodel":
 			if v.parseKeyword("multiphase", "positive") != 0 {
 				v.refuseAny(v.Name)
@@ -194,23 +198,37 @@ func (c *circuit) getBus(name string) *bus {
 	return b
 }
 
-// isOutOfService reports that the object is disabled, or that a terminal is open.
-func (c *circuit) isOutOfService(object *dss.Object, phaseCount int) bool {
-	var isOpen [maxConductorCount]bool
-	first, end := 0, phaseCount
+// listOpenTerminals returns what the Open and Close commands have left of each terminal.
+func (c *circuit) listOpenTerminals(object *dss.Object, phaseCount int) []bool {
+	// masks has a bit for each open conductor.
+	var masks [maxConductorCount]int
+	all := 1<<phaseCount - 1
+	terminalIndex, moved := 0, all
 	for _, p := range object.Properties {
-		if v := (value{p, object, c}); p.Name == dss.ConductorProperty {
-			end = v.parseCount(phaseCount)
-			first = end - 1
-		} else if p.Name == dss.OpenProperty {
-			copy(isOpen[first:end], slices.Repeat([]bool{v.parseBool()}, end-first))
-			first, end = 0, phaseCount
+		switch v := (value{p, object, c}); p.Name {
+		case dss.TerminalProperty:
+			terminalIndex = v.parseCount(maxConductorCount) - 1
+		case dss.ConductorProperty:
+			moved = 1 << (v.parseCount(phaseCount) - 1)
+		case dss.OpenProperty:
+			if masks[terminalIndex] &^= moved; v.parseBool() {
+				masks[terminalIndex] |= moved
+			}
+			moved = all // A command without a terminal moves that of the last one.
 		}
 	}
-	if slices.Contains(isOpen[:phaseCount], !isOpen[0]) {
-		c.reportObject(object, "only some of its conductors are open, which is not supported")
+	isOpen := make([]bool, len(masks))
+	for index, mask := range masks {
+		if isOpen[index] = mask != 0; mask != 0 && mask != all {
+			c.reportObject(object, "only some of its conductors are open, which is not supported")
+		}
 	}
-	return isOpen[0] || !c.isEnabled(object)
+	return isOpen
+}
+
+// isOutOfService reports that the object is disabled, or that a terminal is open.
+func (c *circuit) isOutOfService(object *dss.Object, phaseCount int) bool {
+	return slices.Contains(c.listOpenTerminals(object, phaseCount), true) || !c.isEnabled(object)
 }
 
 func (c *circuit) addBranch(b *branch, phaseCount int) {

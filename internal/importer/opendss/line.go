@@ -24,9 +24,9 @@ type line struct {
 	// hasDefaultRating is set if neither the line nor its conductors give a rating.
 	hasDefaultRating bool
 	lengthMetres     float64 // 0 if unknown
-	// switchName is empty unless the line is a switch, or a protective device operates it.
-	switchName string
-	switchKind grid.SwitchKind
+	isSwitch         bool
+	// devices holds, by terminal, the device that operates it, and whether it is open. The id is empty if there is none.
+	devices [2]grid.SwitchRecord
 }
 
 // conductors are the properties that a Line shares with a LineCode. Values are for one unit of length.
@@ -169,9 +169,9 @@ func (c *circuit) readLine(object *dss.Object) {
 		case "geometry":
 			k, isShared = c.readGeometry(v, earth), true
 		case "switch":
-			if l.switchName = ""; v.parseBool() {
+			if l.isSwitch = v.parseBool(); l.isSwitch {
 				k.r1, k.x1, k.r0, k.x0, k.c1, k.c0, k.resistance, k.unitMetres = 1, 1, 1, 1, 1.1, 1, nil, 0
-				l.switchName, length, unitMetres, statedUnitMetres, isShared = object.Name, 0.001, 0, 0, false
+				length, unitMetres, statedUnitMetres, isShared = 0.001, 0, 0, false
 			}
 		default:
 			v.refuseAny("spacing", "wires", "cncables", "tscables")
@@ -194,6 +194,9 @@ func (c *circuit) addLine(object *dss.Object, l *line, busTexts [2]string) {
 		b.terminals = append(b.terminals, c.parseTerminal(object, text, count, count))
 	}
 	c.addBranch(b, count)
+	for index, isOpen := range c.listOpenTerminals(object, count)[:len(l.devices)] {
+		l.devices[index].NormallyOpen = isOpen
+	}
 }
 
 func invertImpedance(impedance dense) dense {
@@ -249,35 +252,4 @@ func (c *circuit) readReactor(object *dss.Object) {
 func isGround(busText string) bool {
 	_, nodes, hasNodes := strings.Cut(busText, ".")
 	return busText == "" || hasNodes && strings.Trim(nodes, ".0") == ""
-}
-
-// readDevice makes a switch of the line that a Fuse, Recloser, Relay or SwtControl operates.
-func (c *circuit) readDevice(object *dss.Object) {
-	var target value
-	isOpen := false
-	for _, v := range c.listValues(object) {
-		switch v.Name {
-		case "monitoredobj", "switchedobj":
-			target = v
-		case "action", "normal", "state":
-			isOpen = slices.ContainsFunc(v.splitArray(), func(state value) bool {
-				return state.parseKeyword("close", "open", "trip") > 0
-			})
-		}
-	}
-	if !c.isEnabled(object) {
-		return
-	}
-	b := c.branchByObject[c.script.FindObject(target.Value)]
-	if element := c.script.FindObject(target.Value); element == nil {
-		c.reportObject(object, "operates %.80q, which is not defined", target.Value)
-	} else if b == nil || b.line == nil {
-		if c.addNote("dropped: protective devices that operate no line", object.String()); isOpen {
-			c.reportObject(object, "is open on %v, which is not supported; disable that element instead", element)
-		}
-	} else {
-		kinds := map[string]grid.SwitchKind{"fuse": grid.Fuse, "recloser": grid.Recloser, "relay": grid.Breaker}
-		b.isOpen, b.line.switchName = b.isOpen || isOpen, cmp.Or(b.line.switchName, object.Name)
-		b.line.switchKind = cmp.Or(kinds[object.Class], b.line.switchKind)
-	}
 }

@@ -124,6 +124,13 @@ func (c *circuit) removeDeadParts() {
 	}
 	for _, s := range c.shunts {
 		count := len(s.pairs)
+		for index, pair := range s.pairs {
+			if isPhase(pair[0]) && !isPhase(pair[1]) && !s.bus.isLive(pair[1]) {
+				if s.pairs[index][1] = 0; index == 0 {
+					c.addNote("assumed: a neutral that no line or transformer reaches is grounded, in", s.String())
+				}
+			}
+		}
 		s.pairs = slices.DeleteFunc(s.pairs, func(pair [2]int) bool {
 			return pair[0] == pair[1] || !s.bus.isLive(pair[0]) || !s.bus.isLive(pair[1])
 		})
