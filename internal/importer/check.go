@@ -26,7 +26,11 @@ func (c *circuit) checkNetwork(network *grid.Network) {
 	}
 	solver, lossKW := powerflow.NewSolver(model), 0.0
 	for index, source := range model.Sources {
-		result, err := solver.Solve(grid.SourceIndex(index), powerflow.NormalState{Model: model, Scale: 1}, powerflow.Options{NetGeneration: true})
+		result, err := solver.Solve(
+			grid.SourceIndex(index),
+			powerflow.NormalState{Model: model, Scale: 1},
+			powerflow.Options{NetGeneration: true},
+		)
 		if err != nil {
 			c.problems.Addf("source %s of the converted network: %v", source.ID, err)
 			continue
@@ -34,15 +38,27 @@ func (c *circuit) checkNetwork(network *grid.Network) {
 		lossKW += result.LossKW
 		for _, node := range result.Nodes {
 			id := model.Buses[node.Bus].ID
-			if original, exists := c.busByID[id]; exists && math.Abs(node.VoltagePU-c.buses[original].voltagePU) > maxVoltageErrorPU {
-				c.problems.Addf("bus %s: is at %.4f pu in the file, but at %.4f pu after conversion; the network format has no "+
-					"shunt loss along a feeder, or circulating current between parallel transformers", id, c.buses[original].voltagePU, node.VoltagePU)
+			if original, exists := c.busByID[id]; exists &&
+				math.Abs(node.VoltagePU-c.buses[original].voltagePU) > maxVoltageErrorPU {
+				c.problems.Addf(
+					"bus %s: is at %.4f pu in the file, but at %.4f pu after conversion; the network format has no "+
+						"shunt loss along a feeder, or circulating current between parallel transformers",
+					id,
+					c.buses[original].voltagePU,
+					node.VoltagePU,
+				)
 				break
 			}
 		}
 	}
 	if math.Abs(lossKW-c.lossKW) > maxLossError*c.lossKW+minNotedLossErrorKW {
-		c.addNote(fmt.Sprintf("warning: the loss is %.1f kW in the file and %.1f kW after conversion, since each source stands only for its own current in the branches above it", c.lossKW, lossKW))
+		c.addNote(
+			fmt.Sprintf(
+				"warning: the loss is %.1f kW in the file and %.1f kW after conversion, since each source stands only for its own current in the branches above it",
+				c.lossKW,
+				lossKW,
+			),
+		)
 	}
 }
 
@@ -66,13 +82,20 @@ func (c *circuit) noteNormalExcesses(model *grid.Model) {
 		}
 		for _, node := range result.Nodes {
 			if model.Phases != nil && node.Line != grid.None && node.Amps > model.Lines[node.Line].RatingA {
-				c.addNote("warning: the normal state is above the rating of these lines, so no close may add to their current",
-					model.Lines[node.Line].ID)
+				c.addNote(
+					"warning: the normal state is above the rating of these lines, so no close may add to their current",
+					model.Lines[node.Line].ID,
+				)
 			}
 		}
 		if !result.IsIdle() && result.MinVoltagePU < model.MinVoltagePU {
-			c.addNote(fmt.Sprintf("warning: the normal state is below min_voltage_pu %g, which --min-voltage sets, at buses", model.MinVoltagePU),
-				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU))
+			c.addNote(
+				fmt.Sprintf(
+					"warning: the normal state is below min_voltage_pu %g, which --min-voltage sets, at buses",
+					model.MinVoltagePU,
+				),
+				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU),
+			)
 		}
 	}
 }

@@ -65,7 +65,12 @@ type Result struct {
 // Import converts the contents of the file called name. The error is an *input.Error.
 func Import(name string, data []byte, options Options) (*Result, error) {
 	if format := DetectUnsupportedFormat(name, data); format != "" {
-		return nil, input.Errorf(name, "this is %s, which cannot be imported; expected pandapower JSON, a MATPOWER .m case or an OpenDSS .dss script", format)
+		return nil, input.Errorf(
+			name,
+			"this is %s, which cannot be imported; "+
+				"expected pandapower JSON, a MATPOWER .m case or an OpenDSS .dss script",
+			format,
+		)
 	}
 	c := &circuit{problems: &input.Error{File: name}, busByID: map[string]int{}}
 	text, err := input.DecodeText(name, data)
@@ -140,7 +145,11 @@ func (c *circuit) formatNotes() []string {
 	for _, n := range c.notes {
 		line := n.text
 		if count := len(n.elements); count > maxListedElements && !n.isListedInFull {
-			line += fmt.Sprintf(": %s and %d more", strings.Join(n.elements[:maxListedElements], ", "), count-maxListedElements)
+			line += fmt.Sprintf(
+				": %s and %d more",
+				strings.Join(n.elements[:maxListedElements], ", "),
+				count-maxListedElements,
+			)
 		} else if count > 0 {
 			line += ": " + strings.Join(n.elements, ", ")
 		}

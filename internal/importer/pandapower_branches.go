@@ -31,7 +31,8 @@ func (r *pandapowerReader) readLines() {
 		}
 		kv, lengthKM, parallel := r.buses[b.ends[0]].kv, element.requireNumber("length_km"), element.getNumber("parallel", 1)
 		b.impedance = complex(element.requireNumber("r_ohm_per_km"), element.requireNumber("x_ohm_per_km")) * complex(lengthKM/parallel/(kv*kv), 0)
-		if zero := complex(element.getNumber("r0_ohm_per_km", 0), element.getNumber("x0_ohm_per_km", 0)); b.impedance != 0 {
+		zero := complex(element.getNumber("r0_ohm_per_km", 0), element.getNumber("x0_ohm_per_km", 0))
+		if b.impedance != 0 {
 			b.zeroSequenceRatio = zero * complex(lengthKM/parallel/(kv*kv), 0) / b.impedance
 		}
 		b.susceptance = 2 * math.Pi * frequencyHz * element.getNumber("c_nf_per_km", 0) * 1e-9 * lengthKM * parallel * kv * kv

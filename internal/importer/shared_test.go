@@ -28,7 +28,8 @@ func TestSourcesDivideTheRatingOfTheirCommonLine(t *testing.T) {
 			n.addLoad(3, test.upstreamMW)
 			model, notes := n.importModel(t)
 			firstKVA, sumKVA := model.Sources[0].RatingKVA, model.Sources[0].RatingKVA+model.Sources[1].RatingKVA
-			if math.Abs(firstKVA/test.expectedFirstKVA-1) > 0.002 || math.Abs((sumKVA+1000*test.upstreamMW)/lineKVA-1) > 0.002 {
+			if math.Abs(firstKVA/test.expectedFirstKVA-1) > 0.002 ||
+				math.Abs((sumKVA+1000*test.upstreamMW)/lineKVA-1) > 0.002 {
 				t.Errorf("the first rating is %.0f of %.0f kVA, expected %.0f", firstKVA, sumKVA, test.expectedFirstKVA)
 			}
 			if !strings.Contains(notes, "own ratings: line0 (51962 kVA)") {
@@ -53,7 +54,10 @@ func TestFeedersDivideTheRatingOfTheirCoupler(t *testing.T) {
 		n.addLoad(1, 1)
 		model, _ := n.importModel(t)
 		requireValues(t, map[string][2]float64{
-			"the sum of the ratings": {findTightestRatingA(t, model, "1") + findTightestRatingA(t, model, "3"), expectedSumA},
+			"the sum of the ratings": {
+				findTightestRatingA(t, model, "1") + findTightestRatingA(t, model, "3"),
+				expectedSumA,
+			},
 		})
 	}
 }
@@ -81,7 +85,8 @@ func TestAsymmetricLoadKeepsItsPhases(t *testing.T) {
 					cells{"bus": 1, "p_a_mw": mw[0], "p_b_mw": mw[1], "p_c_mw": mw[2], "type": test.connection})
 			}
 			model, _ := n.importModel(t)
-			result, err := powerflow.NewSolver(model).Solve(0, powerflow.NormalState{Model: model, Scale: 1}, powerflow.Options{})
+			result, err := powerflow.NewSolver(model).
+				Solve(0, powerflow.NormalState{Model: model, Scale: 1}, powerflow.Options{})
 			if err != nil || (model.Phases != nil) != test.hasPhases {
 				t.Fatalf("error is %v, and phases are %v", err, model.Phases)
 			}

@@ -17,8 +17,8 @@ const (
 
 // propertiesByClass lists each class's properties in the order that abbreviations and unnamed values rely on.
 var propertiesByClass = splitProperties(map[string]string{
-	"vsource": "bus1 basekv pu angle frequency phases mvasc3 mvasc1 x1r1 x0r0 isc3 isc1 r1 x1 r0 x0 scantype sequence " +
-		"bus2 z1 z0 z2 puz1 puz0 puz2 basemva yearly daily duty model puzideal spectrum" + elementProperties,
+	"vsource": "bus1 basekv pu angle frequency phases mvasc3 mvasc1 x1r1 x0r0 isc3 isc1 r1 x1 r0 x0 scantype " +
+		"sequence bus2 z1 z0 z2 puz1 puz0 puz2 basemva yearly daily duty model puzideal spectrum" + elementProperties,
 	"line": "bus1 bus2 linecode length phases r1 x1 r0 x0 c1 c0 rmatrix xmatrix cmatrix switch rg xg rho geometry " +
 		"units spacing wires earthmodel cncables tscables b1 b0 seasons ratings linetype" +
 		deliveryProperties + elementProperties,

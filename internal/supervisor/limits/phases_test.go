@@ -1,11 +1,13 @@
 package limits_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/limits"
 )
 
@@ -122,4 +124,19 @@ func TestManyClosesAreCheckedAtTheirWorst(t *testing.T) {
 			t.Errorf("with min_voltage_pu %g, the violation is %v", minVoltagePU, violation)
 		}
 	}
+}
+
+// The load of q balances that of p, so a trip of the switch between them lowers a voltage.
+func TestCheckCoversLaterOpens(t *testing.T) {
+	text := fmt.Appendf(nil, pickupNetwork, 0.975, `"loads": [{"phases": "a", "kw": 300}]`, "abc")
+	model, err := grid.Parse("test", text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "open-unbalances-phases", func() error {
+		if limits.NewChecker(model).Check(pickupState{model: model, closingIDs: []string{"tie"}}, 1, 1) == nil {
+			return errors.New("the pickup is admitted, although an open of inner breaks min_voltage_pu")
+		}
+		return nil
+	})
 }
