@@ -66,3 +66,27 @@ func (s surveyor) addBlockAlarm(sw grid.SwitchIndex) {
 		}
 	}
 }
+
+// addLiveLineAlarms raises an alarm for each live-line tag whose segment holds a fault, which its crew may have caused.
+func (s surveyor) addLiveLineAlarms() {
+	for _, tag := range s.current.Tags() {
+		if !tag.LiveLine {
+			continue
+		}
+		if segment := s.model.Buses[tag.Bus].Segment; s.current.HoldsKnownFault(segment) {
+			id := s.model.SegmentID(segment)
+			s.addAlarm(s.model.Segments[segment].Feeder, &fenmarkv1.Alarm{
+				Id: fmt.Sprint(
+					"live-line/",
+					tag.Id,
+				),
+				Priority:   high,
+				Danger:     true,
+				Kind:       "live_line_fault",
+				Segment:    id,
+				Text:       fmt.Sprintf("A fault lies in segment %s, under live-line %s", id, advice.NameTag(tag)),
+				NextAction: advice.Advise("Call the crew now."),
+			})
+		}
+	}
+}

@@ -45,7 +45,11 @@ func TestConfirmedTagRaisesADangerOnlyWhileReclosingIsNotBlocked(t *testing.T) {
 	for _, isBlocked := range []bool{false, true} {
 		entry := &statepb.Entry{
 			Switches: []*statepb.Switch{
-				{Index: int32(feeder.Breaker), Closed: true, RecloseBlock: &statepb.RecloseBlock{HolderIds: []uint64{1}}},
+				{
+					Index:        int32(feeder.Breaker),
+					Closed:       true,
+					RecloseBlock: &statepb.RecloseBlock{HolderIds: []uint64{1}},
+				},
 			},
 			Tags: []*statepb.Tag{
 				{
@@ -64,5 +68,21 @@ func TestConfirmedTagRaisesADangerOnlyWhileReclosingIsNotBlocked(t *testing.T) {
 		if text := findAlarmText(model, entry, sample, "tagged_live"); text != "" {
 			t.Errorf("the live-line tag raises the alarm %q, expected none", text)
 		}
+	}
+}
+
+func TestFaultUnderALiveLineTagRaisesADanger(t *testing.T) {
+	model := generateModel(t, 8)
+	segment := model.Feeders[0].Segments[0]
+	entry := &statepb.Entry{
+		Segments: []*statepb.Segment{
+			{Index: int32(segment), Dead: true, Condition: statepb.Condition_CONDITION_SUSPECT},
+		},
+		Tags: []*statepb.Tag{
+			{Id: 1, Bus: int32(model.Segments[segment].Buses[0]), Switch: grid.None, LiveLine: true},
+		},
+	}
+	if text := findAlarmText(model, entry, replica.LinkSample{}, "live_line_fault"); !strings.Contains(text, "tag 1") {
+		t.Errorf("the alarm is %q, expected it to name tag 1", text)
 	}
 }

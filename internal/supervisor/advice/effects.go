@@ -97,7 +97,8 @@ func (a *Advisor) findUnsuppliedSide(sw grid.SwitchIndex) (segments []grid.Segme
 func (a *Advisor) PredictMove(sw grid.SwitchIndex, closing bool) Effects {
 	id, segments := a.model.Switches[sw].ID, a.findUnsuppliedSide(sw)
 	if closing {
-		return append(buildNote("Closing %s energizes %s.", id, a.nameLoad(segments)), a.warnOfSupplyTag(sw)...)
+		return slices.Concat(buildNote("Closing %s energizes %s.", id, a.nameLoad(segments)),
+			a.warnOfLiveLineTags(segments), a.warnOfSupplyTag(sw))
 	}
 	effects := buildNote("Opening %s drops no customers.", id)
 	if dropped := slices.DeleteFunc(segments, a.current.IsDead); len(dropped) > 0 {

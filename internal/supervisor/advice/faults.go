@@ -74,7 +74,11 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 	}
 	for _, segment := range fault {
 		if a.current.HasOnlyLiveLineTags(segment) {
-			return a.adviseOnSegment(fenmarkv1.NextAction_KIND_PLACE_TAG, segment, "Tag %s, then send a crew.")
+			action := a.adviseOnSegment(fenmarkv1.NextAction_KIND_PLACE_TAG, segment, "Tag %s, then send a crew.")
+			if tags := a.current.ListSegmentTags(segment); len(tags) > 0 {
+				action.Text = "DANGER: a crew works there under live-line " + nameTags(tags) + ". Call it NOW. " + action.Text
+			}
+			return action
 		}
 		if !a.HasConfirmedTag(segment) {
 			return Advise("Keep the crew clear until tag %d is confirmed.", a.current.ListSegmentTags(segment)[0].Id)

@@ -156,7 +156,10 @@ func (a *Advisor) warnOfSwitchTags(sw grid.SwitchIndex) Effects {
 
 // nameBarriers names each fault, tag and hold in segments.
 func (a *Advisor) nameBarriers(segments []grid.SegmentIndex) (names []string) {
-	for _, segment := range segments {
+	// A long list is cut short, so the tagged segments come first.
+	isUntagged := func(segment grid.SegmentIndex) bool { return !a.current.IsSegmentTagged(segment) }
+	for _, segment := range slices.Concat(slices.DeleteFunc(slices.Clone(segments), isUntagged),
+		slices.DeleteFunc(slices.Clone(segments), a.current.IsSegmentTagged)) {
 		if a.forbidsManualSupply(segment) {
 			names = append(names, a.nameBarrier(segment))
 		}

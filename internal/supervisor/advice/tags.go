@@ -69,3 +69,17 @@ func (a *Advisor) PredictLiveLineTag(segment grid.SegmentIndex) Effects {
 	return buildWarning("Segment %s stays LIVE. Wait until the tag is confirmed, with reclosing blocked.",
 		a.model.SegmentID(segment))
 }
+
+// warnOfLiveLineTags returns a warning for each of segments that carries only live-line tags.
+func (a *Advisor) warnOfLiveLineTags(segments []grid.SegmentIndex) (effects Effects) {
+	for _, segment := range segments {
+		if tags := a.current.ListSegmentTags(segment); len(tags) > 0 && a.current.HasOnlyLiveLineTags(segment) {
+			effects = append(effects, buildWarning(
+				"DANGER: it energizes segment %s under live-line %s. First have the holder confirm that the crew is clear.",
+				a.model.SegmentID(segment),
+				nameTags(tags),
+			)...)
+		}
+	}
+	return effects
+}

@@ -117,6 +117,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.releaser.RetainReplacedRecord(sw)
 		l.observer.RecordStatus(sw)
 		l.blocker.RecordStatus(sw)
+		l.CheckAttestations(sw)
 		l.releaser.CompleteFailedPlan(sw)
 		l.reviewer.NoteCurrent(sw)
 		// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.

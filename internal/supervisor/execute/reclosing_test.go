@@ -207,7 +207,8 @@ func TestOnlyAnOperatorEnergizesALiveLineTagAndTheBlocksMoveFirst(t *testing.T) 
 	f.playFault("a3")
 	f.expectOutages("a3:faulted a4:tagged")
 	f.expectBlocked("a-cb")
-	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "ab", Position: fenmarkv1.Position_POSITION_CLOSED}, "")
+	f.expectEffects(&fenmarkv1.OperateSwitchRequest{Switch: "ab", Position: fenmarkv1.Position_POSITION_CLOSED},
+		`\(true\) DANGER: it energizes segment a4 under live-line tag`)
 	f.waitUntil(func() bool { return f.getSwitch("ab").Pending != nil })
 	f.expectBlocked("a-cb ab b-cb")
 	f.advanceTime(2 * time.Second)
@@ -235,6 +236,7 @@ func TestLiveLineTagNeverCallsItsSegmentDead(t *testing.T) {
 	isFalse, isTrue := func(grid.SegmentIndex) bool { return false }, func(grid.SegmentIndex) bool { return true }
 	expectEqual(t, "Live", supervisor.DescribeTag(f.model, f.getTerm().Draft.Tag(id), isFalse, isTrue).Live, true)
 	expectEqual(t, "the kind of the next action", f.getNextAction("a3").Kind, fenmarkv1.NextAction_KIND_PLACE_TAG)
+	f.expectMatch(f.getNextAction("a3").Text, "^DANGER: a crew works there under live-line tag")
 }
 
 func TestRemainingBatteryTimeIsReported(t *testing.T) {

@@ -80,7 +80,7 @@ func (h *Handler) GetTagDeadline() time.Duration { return h.tagTimers.GetDeadlin
 
 func (h *Handler) confirmTag(id uint64) {
 	tag := h.Draft.Tag(id)
-	if tag == nil || tag.Confirmed {
+	if tag == nil || tag.Confirmed || h.checkAttestation(tag) {
 		return
 	}
 	isBlocked := h.releaser.Blocker.RequireBlocks(tag, grid.None)

@@ -1,0 +1,66 @@
+package request
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// CheckAttestations follows a status of sw. It ends the attestations that a voltage at sw disproves.
+func (h *Handler) CheckAttestations(sw grid.SwitchIndex) {
+	if h.Draft.TagCount() == 0 {
+		return
+	}
+	for side, segment := range h.Model.Switches[sw].Segments {
+		if !h.Links.Link(sw).Status.Live[side] {
+			continue
+		}
+		unsupplied := h.Walker.WalkToSource(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
+			return h.Draft.MayBeClosed(other)
+		}, segment)
+		if unsupplied.IsSupplied() {
+			continue
+		}
+		zone := h.Walker.WalkClosed(func(other grid.SwitchIndex) bool {
+			return !h.Model.Switches[other].Remote || h.Draft.MayBeClosed(other)
+		}, segment)
+		for _, member := range zone.Segments {
+			for _, tag := range slices.Clone(h.Draft.ListSegmentTags(member)) {
+				h.checkAttestation(tag)
+			}
+		}
+	}
+}
+
+// checkAttestation ends the attestation of tag if a controller has since read a voltage behind its fuses that no other
+// supply explains. The tag then blocks its whole zone, and must be confirmed again. It reports whether that happened.
+func (h *Handler) checkAttestation(tag *statepb.Tag) (hasEnded bool) {
+	if len(tag.OpenFuses) == 0 {
+		return false
+	}
+	mayReachTag := func(sw grid.SwitchIndex) bool { return h.Draft.MayReachTag(tag, sw) }
+	behind := h.Walker.WalkClosed(mayReachTag, h.Model.Buses[tag.Bus].Segment)
+	if behind.IsSupplied() {
+		return false
+	}
+	for _, segment := range behind.Segments {
+		for _, sw := range h.Model.Segments[segment].Switches {
+			switch link := h.Links.Link(sw); {
+			case !link.Status.Live[h.Model.Switches[sw].SideOf(segment)]:
+			case link.SampledAfter > h.ToLocalTime(tag.AttestedMs)+h.Settings.SenseTime:
+				hasEnded = true
+			default:
+				h.Contacts.RequestStatus(sw, h.Settings.SenseTime, false)
+			}
+		}
+	}
+	if hasEnded {
+		ended := tag.CloneVT()
+		ended.OpenFuses, ended.Confirmed = nil, false
+		h.Draft.PutTag(ended)
+		h.tagTimers.Schedule(tag.Id, h.Now)
+		h.noteTagChange(ended)
+	}
+	return hasEnded
+}
