@@ -10,7 +10,7 @@ import (
 // A trip has shown a fault in a segment only under this hypothesis about one of the segment's supply paths:
 //
 //  1. the current of the trip that caused the loss entered through that path,
-//  2. the nearest protective switch of the path tripped, and
+//  2. the nearest working protective switch of the path tripped, and
 //  3. each exit of current belongs to an earlier trip, which left the segment live.
 //
 // A loss is clear only if the records refute it for every path. An indicator on the segment's own boundary is
@@ -100,9 +100,12 @@ func (e *Estimate) precedesRepair(l *loss, b *border, p passage) bool {
 	return repairedAt != 0 && p.age > e.getOverlapTime() && e.isBefore(e.getLatestCause(b.switchState, p.time), getLogStamp(repairedAt))
 }
 
-// findNearestProtection returns the index of the first protective switch on a supply path, or -1.
+// findNearestProtection returns the index of the first protective switch on a supply path, or -1. It omits one that
+// has passed fault current and stayed closed, since its protection may have failed.
 func findNearestProtection(path []*border) int {
-	return slices.IndexFunc(path, func(b *border) bool { return b.device.IsProtective() })
+	return slices.IndexFunc(path, func(b *border) bool {
+		return b.device.IsProtective() && (b.mayHaveCausedLoss() || !b.isLastEntry())
+	})
 }
 
 // mayBeClosedUnreported reports a switch that counts as open only because it has reported no close by hand.
