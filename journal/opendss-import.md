@@ -30,6 +30,7 @@ The OpenDSS engine itself was not available. So geometries, cables, open deltas,
 ## Decisions that a first attempt got wrong or left open
 
 - Three of the 8500-node feeder's five ties end on a phase that their bus lacks. They were first dropped with the dead conductors. They are real open points, so the format now accepts them, and no close may use them.
+- A device's terminal was ignored, and its switch placed at the supply end. That put a live span inside a segment that counted as dead. A model that tested the import found it, with the lost reclosing settings and fuse ratings.
 - The IEEE 123-node master ends its ties on dummy buses such as `300_open`. The dummy bus stays, and the switch becomes a tie from it to bus `300`. That keeps both the file's voltages and its meaning.
 - A line without `normamps` has 400 A in OpenDSS. Taking it as unlimited, as for other formats, would restore more load, but could overload a small conductor. The default stays, with a warning where the normal state exceeds it.
 - A sectionalizer on each line, the default for other formats, would put 2,500 controllers on one feeder. OpenDSS lists its switches, so none is added.

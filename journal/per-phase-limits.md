@@ -36,7 +36,9 @@ The adverse subsets come from a linear estimate with one impedance matrix for th
 ## What remains
 
 - Further opens are not covered, so a trip or an isolation can take another phase past a limit.
-- A check still costs in proportion to the buses. Planning one fault on the 8500-node feeder took 12 to 25 ms, and 55 to 92 ms for the 10 of 39 faults where a limit binds, on the busy machine.
+- A check still costs in proportion to the buses. Planning one fault on the 8500-node feeder took up to 28 ms, and 55 to 138 ms for the 10 of 39 faults where a limit binds (two runs), on the busy machine.
   The next step is to reduce each zone's laterals to one load for each phase, with a bound on their drop and their loss, and to solve them in full only near a limit. `buildPhaseNodes` is where the reduced tree belongs.
 - Those 10 faults strand up to 500 kW because the feeder's file gives most lines no rating. Its trunk is then above OpenDSS's default of 400 A, and is held to its normal current, which the coupling exceeds.
+- With the final check, 13,440 unbalanced seeds with the load and rating features broke no limit, and 3 left load dead that the audit could restore. One of them fails on the balanced network too.
+  The other two have a rising forecast and heavy cold load, like an earlier seed that an unconfirmed exception blocked. Their cause was not traced.
 - Switched capacitors keep their normal state, and regulators of one bank are at the same edge of their bands.
