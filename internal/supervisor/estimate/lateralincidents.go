@@ -144,7 +144,12 @@ func (e *Estimate) examineBurst(entry terminal, indexes []int) (passages []Later
 			return t.mayBeClosed() || e.mayBeMarkedAfter(t, p) ||
 				t.device.Remote && e.getPositionAt(t.switchState, p.earliest, true) != Open
 		}
-		count := min(len(cleared), len(indexes)-e.countExplanations(p, conducts))
+		// A trip beyond a switch that may have been open all along explains nothing.
+		hasConducted := func(t terminal) bool {
+			return conducts(t) && (!t.device.Remote || t.mayBeClosed() || t.Sighting != nil ||
+				slices.ContainsFunc(t.Events, isClosedEvent))
+		}
+		count := min(len(cleared), len(indexes)-e.countExplanations(p, hasConducted))
 		if count <= 0 {
 			return nil
 		}
