@@ -149,10 +149,29 @@ func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
 // No command can energize it, and no close by hand is advised, until a person closes or marks that fuse.
 func (c comparison) isBehindUnrecordedOpenFuse(bus string) bool {
 	model, draft := c.leader.Model, c.leader.Draft
-	return draft.Laterals.HasSwitchAbove(model, model.GetSegmentOfBus(bus), func(index grid.SwitchIndex) bool {
+	segment := model.GetSegmentOfBus(bus)
+	return draft.Laterals.HasSwitchAbove(model, segment, func(index grid.SwitchIndex) bool {
 		sw, exists := c.model.SwitchByID[model.Switches[index].ID]
-		return exists && draft.IsClosed(index) && !c.switches[sw].isClosed && c.switches[sw].cause == trace.CauseProtection
+		return exists && draft.IsClosed(index) && !c.switches[sw].isClosed && c.switches[sw].cause == trace.CauseProtection &&
+			!reachesController(model, segment, index)
 	})
+}
+
+// reachesController reports a path from segment to a switch with a controller that avoids fuse, in any positions.
+// It checks the leader's index of laterals, whose error would otherwise exempt the verdicts that it makes wrong.
+func reachesController(model *grid.Model, segment grid.SegmentIndex, fuse grid.SwitchIndex) bool {
+	segments := []grid.SegmentIndex{segment}
+	for next := 0; next < len(segments); next++ {
+		for _, sw := range model.Segments[segments[next]].Switches {
+			if model.Switches[sw].Remote {
+				return true
+			}
+			if far := model.Switches[sw].Across(segments[next]); sw != fuse && !slices.Contains(segments, far) {
+				segments = append(segments, far)
+			}
+		}
+	}
+	return false
 }
 
 // allowsAnyClose reports that a segment, by the leader's index, is clear, and is logged as dead with no supply. A released
