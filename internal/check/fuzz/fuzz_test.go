@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -54,6 +55,23 @@ func TestQuickSetPassesAndReachesRarePaths(t *testing.T) {
 		if report.Counters[name] == 0 {
 			t.Errorf("counter %s is 0 after %d seeds", name, quickSeedCount)
 		}
+	}
+}
+
+// The feature "unbalanced" replaces the network of a seed, so those seeds are also played without it.
+func TestQuickSetPassesOnBalancedNetworks(t *testing.T) {
+	for seed := uint64(1); seed <= quickSeedCount; seed++ {
+		if drawCase(t, seed, nil).Model.Phases == nil {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			search := Search{FirstSeed: seed, SeedCount: 1, Workers: 1, Excluded: []string{"unbalanced"}}
+			for _, failed := range runSearch(t, search).Failures {
+				t.Errorf("%s: %s\nreplay: fenmark fuzz --seed %d --seeds 1 --without unbalanced",
+					failed.Kind, failed.Message, seed)
+			}
+		})
 	}
 }
 
