@@ -46,11 +46,13 @@ func TestOrdinaryEquipmentActsAlikeInEveryRuntime(t *testing.T) {
 			output := t.TempDir()
 			p := startProgram(t, append(strings.Fields(command), "--seed", "1", "--out", output,
 				"--network", writeFile(t, equipmentNetwork), "--scenario", writeFile(t, equipmentScenario))...)
-			_ = p.Wait() // The exit status is checked below.
+			if err := p.Wait(); err != nil {
+				t.Fatalf("the run failed (%v):\n%s", err, p.getOutput())
+			}
 			records, err := trace.ReadFile(filepath.Join(output, trace.FileName))
 			summary, auditErr := audit.Directory(output)
-			if err != nil || auditErr != nil || p.ProcessState.ExitCode() > 1 {
-				t.Fatalf("the run failed (%v, %v):\n%s", err, auditErr, p.getOutput())
+			if err != nil || auditErr != nil {
+				t.Fatalf("the output is unreadable (%v, %v):\n%s", err, auditErr, p.getOutput())
 			}
 			var actual []string
 			var batteryPositions []trace.Position
