@@ -11,6 +11,7 @@ and no decision reads that ranking. Possible trips in a log of format 3 become i
 | Evidence | Effect | Why |
 | --- | --- | --- |
 | A report of a found fault, or of none behind a fuse that was found open | Ends the search | One passage is cleared by one switch. The fuses on the supply side stay unless this one was seen open, since it may have failed. |
+| A found fault behind a fuse in doubt, while both sides of that fuse are dead | None on the other candidates | That fault may have begun in the outage, with no passage. The report used to unlist the lateral whose fuse had blown. |
 | An open mark | Dates the outage from the passage, and locates the fault there. The other candidates stay. | A crew may have pulled that fuse for other work. |
 | A closed mark | Ends only that candidate's doubt about its position | An early mark, a replacement and an inspection are the same request. |
 | A closed mark within 5 s of an unexplained passage | None | It reports the close that blew the fuse. |
@@ -26,7 +27,11 @@ the regression case `fuse-behind-missed-indicator-that-opens`.
 
 **Open.**
 
-- Two fuses that blow in the same instant share one passage. A found fault behind one then releases the other, whose customers must call. Its fuse is open, so no close reaches that fault.
+- `shared-passage-unlists-second-fuse`: a real indicator latches one passage for two fuses that blow together. A found fault behind one then releases the other, whose customers must call.
+  Its fuse is open, so no close reaches that fault. The plant latches two passages, which give two incidents, so the test makes the indicators miss the second.
+  The measured load cannot decide it: laterals of 900 and 100 kW gave a drop of 1,014 kW, and the first alone, 15% above its nominal load, gave 1,006 kW.
+  By the time of a repair the trunk's load has drifted by more than that, so waiting for its return was not built.
+- A fault that begins and is repaired in an outage of the trunk, but is reported only after it, still ends the search.
 - `open-mark-of-other-fuse-blocks-trunk`: a fuse that is marked open in an incident and closed with no report keeps its zone dead at the next outage.
 - `open-mark-before-late-report-leaves-suspect`: an open mark makes a suspect of a segment beyond a silent controller, and the controller's later report does not clear it.
 - `inspected-fuse-blocks-untested-pickup`: while the blown fuse is still sought, a candidate's closed mark makes its zone need a line test. An early mark is the same request.

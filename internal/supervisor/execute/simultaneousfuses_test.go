@@ -56,3 +56,33 @@ func TestSimultaneousFusesWithOnePassageStayListed(t *testing.T) {
 		return f.checkOtherLateralStaysListed(removeFault)
 	})
 }
+
+func TestFaultFoundInADeadZoneEndsTheSearchOnlyBehindAnOpenFuse(t *testing.T) {
+	const found = fenmarkv1.ReportRepairRequest_FINDING_FOUND
+	for name, c := range map[string]struct {
+		repairLateral func(f *fixture, removeFaultOfX func())
+		expected      string
+	}{
+		"fault that began in the outage": {func(f *fixture, _ func()) {
+			f.playFault("y")()
+			f.reportWithFinding(found, "y")
+		}, "x:possible_trip y:possible_trip z:possible_trip"},
+		"fuse that was found open": {func(f *fixture, removeFaultOfX func()) {
+			f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+			removeFaultOfX()
+			f.reportWithFinding(found, "x")
+			f.replaceFuse("s-x")
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, addThreeLaterals)
+			removeFaultOfX, removeTrunkFault := f.playFault("x"), f.playFault("a2")
+			c.repairLateral(f, removeFaultOfX)
+			removeTrunkFault()
+			f.reportWithFinding(found, "a2")
+			f.advanceTime(settleTime)
+			f.expectOutages(c.expected)
+		})
+	}
+}

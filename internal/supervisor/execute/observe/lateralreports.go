@@ -118,7 +118,6 @@ func (o *Observer) isUninspectedFuse(candidate *state.Candidate) bool {
 }
 
 // findReportedFuse returns the fuse of segment and the one of incidents that a report shows it to have cleared, or nil.
-// A report shows that by a found fault, or by any stated finding behind a fuse that was found open.
 func (o *Observer) findReportedFuse(
 	incidents []*statepb.LateralIncident, segment grid.SegmentIndex, finding RepairFinding,
 ) (grid.SwitchIndex, *statepb.LateralIncident) {
@@ -126,7 +125,7 @@ func (o *Observer) findReportedFuse(
 		for _, candidate := range incident.Candidates {
 			if sw := grid.SwitchIndex(candidate.Switch); slices.Contains(candidate.Segments, int32(segment)) &&
 				!o.Model.Switches[sw].Remote &&
-				(finding == foundFault || finding == foundNothing && candidate.State == state.CandidateOpened) {
+				o.showsClearing(candidate, finding) {
 				return sw, findLikeliestIncident(slices.DeleteFunc(slices.Clone(incidents),
 					func(other *statepb.LateralIncident) bool {
 						return state.FindCandidate(other, sw) == nil
@@ -135,6 +134,19 @@ func (o *Observer) findReportedFuse(
 		}
 	}
 	return grid.None, nil
+}
+
+// showsClearing reports whether finding, behind the fuse of candidate, shows that it has cleared an incident.
+// A fault that begins on a dead lateral causes no passage, so one in a dead zone shows nothing about a fuse in doubt.
+func (o *Observer) showsClearing(candidate *state.Candidate, finding RepairFinding) bool {
+	switch sides := o.Model.Switches[candidate.Switch].Segments; candidate.State {
+	case state.CandidateOpened:
+		return finding == foundFault || finding == foundNothing
+	case state.CandidateBlown:
+		return finding == foundFault
+	default:
+		return finding == foundFault && !(o.Draft.IsDead(sides[grid.From]) && o.Draft.IsDead(sides[grid.To]))
+	}
 }
 
 // recordFoundFuse releases the other candidates of incident. Unless found has been seen open, it
