@@ -152,8 +152,8 @@ func (c comparison) isBehindUnrecordedOpenFuse(bus string) bool {
 	segment := model.GetSegmentOfBus(bus)
 	return draft.Laterals.HasSwitchAbove(model, segment, func(index grid.SwitchIndex) bool {
 		sw, exists := c.model.SwitchByID[model.Switches[index].ID]
-		return exists && draft.IsClosed(index) && !c.switches[sw].isClosed && c.switches[sw].cause == trace.CauseProtection &&
-			!reachesController(model, segment, index)
+		return exists && draft.IsClosed(index) && !c.switches[sw].isClosed &&
+			c.switches[sw].cause == trace.CauseProtection && !reachesController(model, segment, index)
 	})
 }
 

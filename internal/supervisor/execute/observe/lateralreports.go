@@ -145,7 +145,8 @@ func (o *Observer) showsClearing(candidate *state.Candidate, finding RepairFindi
 	case state.CandidateBlown:
 		return finding == foundFault
 	default:
-		return finding == foundFault && !(o.Draft.IsDead(sides[grid.From]) && o.Draft.IsDead(sides[grid.To]))
+		isZoneDead := o.Draft.IsDead(sides[grid.From]) && o.Draft.IsDead(sides[grid.To])
+		return finding == foundFault && !isZoneDead
 	}
 }
 
