@@ -71,3 +71,32 @@ each on a single seed. Two of them needed a former leader to lose its uncommitte
 - One slow radio at any switch around an outage, an unused tie included, lifts the time limit of all its segments.
 - The loss of a substation with two sources has the storm's limit, not 30 s.
 - An abandoned search adds no avoidable minutes, and `searches_abandoned` does not count it.
+
+## Second review
+
+Another model read the later changes to the same checks, up to `cb14d226`, with the earlier ones for phases and for the truth monitor.
+
+| change | verdict |
+| --- | --- |
+| `dd388346` accepts a clear lateral behind a blown fuse | Looser. It took "no command can reach it" from the leader's own index of laterals. **Tightened:** the monitor now searches the model for a controller behind the fuse. |
+| `9ee1ef5c` needs a clear anchor too | Looser, and accepted: the check applies once the anchor is clear, and every supply passes the anchor. |
+| `05eab9f3` draws unbalanced networks | It replaced the networks of 15% of the quick set's fixed seeds. **Tightened:** those seeds are played on their balanced networks too, and pass. |
+| `90a44120` expects a confirmed `live_line` tag | Stricter, but it kept a tolerance of exit status 1 whose cause had gone. **Tightened** to status 0. |
+| `e5951ba8` audits each phase | Follows the promises. A missing phase is a violation, the maximum takes the highest phase, and light load is always solved. |
+| `d3dd34c1` measures the worst phase, `a2911a43` gives an added bus its phases | Balanced files are unchanged. The plant takes the balanced solution after any error of a tree. In 400 seeds that happened once, for a missing phase. |
+| `fbde328d` audits a zone across a loop | Looser, and required: closed switches with no controller join a zone, whichever of them the trip's tree crosses. |
+| `eb82b128` counts a replay as an observation | Looser by 1 s after a replay, for new events of that controller only. Accepted, although no test bounds it. |
+| `c75d770e` attests fuses for a `live_line` tag | Required, and it closes that item above. |
+| `d10f374d` and `fbde328d` remove markers, `a7853e0f` renames one | Each `options.json` adds a seed to the fixed ones. The renamed marker covers the same kind. |
+| `e80af089` changes a story's counter | The story's events and expected outages are the same. No story requires `trip_proved_by_passage` now. |
+| Shadow mode, the secured-history test, and the tests of a tag's supply | They add checks. The existing random test of replication still damages disks as before. |
+
+Without the first two relaxations, 6 of the 147 stored cases with a fuse or a manual switch fail. All six are newer than the release. Four were traced to the first:
+in three it covers under 2 s. In `failed-test-suspects-blown-lateral` it hid a wrong answer for 46 s: the report of a fault that began on a dead lateral
+ended the incident of another fuse. That is [fixed](lateral-incidents.md).
+
+**Left open.**
+
+- The monitor does not require an incident for the lateral that it exempts, so the fuzzer cannot see a blown fuse that leaves the list of outages.
+- `addFuses` skips buses with loads by phase, so no draw has an added fused lateral on an unbalanced network.
+- The auditor and the supervisor share the per-phase load flow, as they do the balanced one.
