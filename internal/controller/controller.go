@@ -241,6 +241,10 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 		c.counters.add(downlinksOfOldTerm)
 		return
 	}
+	if c.isUninformedSkip(m) {
+		c.refuseSkip(now, replica, m)
+		return
+	}
 	c.observeWitness(now, m)
 	u, hasCommand := &c.uplink, m.Command.Epoch != 0
 	if c.followLeader(now, replica, m) && !hasCommand {

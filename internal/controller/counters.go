@@ -9,6 +9,7 @@ const (
 	statusesSent
 	eventRetries
 	downlinksOfOldTerm
+	termSkipsRefused
 	commandsAccepted
 	commandsDuplicated
 	commandsOfOldEpoch
@@ -29,6 +30,7 @@ var counterNames = [counterCount]string{
 	statusesSent:        "statuses_sent",
 	eventRetries:        "event_retries",
 	downlinksOfOldTerm:  "downlinks_of_old_term",
+	termSkipsRefused:    "term_skips_refused",
 	commandsAccepted:    "commands_accepted",
 	commandsDuplicated:  "commands_duplicated",
 	commandsOfOldEpoch:  "commands_of_old_epoch",

@@ -53,6 +53,8 @@ type durableState struct {
 
 type storage struct {
 	witnessDelay time.Duration
+	// skippedAt is when the witness last skipped terms in this boot, or 0.
+	skippedAt time.Duration
 	// saveAt is when unsaved state is written, or Never if there is none.
 	saveAt  time.Duration
 	store   Store
@@ -164,19 +166,4 @@ func (c *Controller) saveState(now time.Duration) bool {
 	}
 	c.storage.saveAt = Never
 	return true
-}
-
-// observeWitness records the leader's committed position. On request it is
-// durable before the reply, since a tag's confirmation may rest on that reply.
-func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {
-	d := &c.durable
-	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex {
-		d.witnessTerm, d.witnessIndex = m.WitnessTerm, m.WitnessIndex
-		if c.storage.saveAt == Never {
-			c.storage.saveAt = now + c.drawDelay(c.storage.witnessDelay/2, c.storage.witnessDelay)
-		}
-	}
-	if m.SaveWitness && c.storage.saveAt != Never {
-		c.storage.saveAt = now
-	}
 }

@@ -27,6 +27,13 @@ type Command struct {
 // commandFlagCount is the number of flag bits of a command on the wire. LifetimeExtension follows them.
 const commandFlagCount = 9
 
+// maxTermStep is the largest rise of WitnessTerm that a controller attributes to ordinary elections. A larger one costs
+// at most a round trip. Two random skips come this close in fewer than 1 of 50,000 cases.
+const maxTermStep = 4
+
+// IsTermSkip reports that a recovery may have drawn nextTerm without knowing of term.
+func IsTermSkip(term, nextTerm uint64) bool { return nextTerm > term+maxTermStep }
+
 // Acknowledgement tells a controller what its reports may omit. A wrong one costs
 // only time, since a digest guards each report and the switch retains its events.
 type Acknowledgement struct {

@@ -42,7 +42,7 @@ type divergenceState struct {
 func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *replicationpb.Envelope) bool {
 	d, skips, end := &n.divergence, decodeSkips(envelope.Skips), position{message.GetLogTerm(), message.GetIndex()}
 	if message.GetType() == raftpb.MsgHeartbeat {
-		if n.hasSkipExcludedBy(skips) {
+		if n.hasCommittedSkipExcludedBy(skips) {
 			message.Context = nil // The answer must not prove that leader's view.
 		}
 		return true
@@ -66,7 +66,8 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)
 	}
 	d.isIrreplaceableLost = d.isIrreplaceableLost || isContradicted && end.index <= last.index
-	if d.contradictedAt = n.now; n.hasSkipExcludedBy(skips) && n.proofs.latest.GetTerm() != message.GetTerm() {
+	d.contradictedAt = n.now
+	if n.hasCommittedSkipExcludedBy(skips) && n.proofs.latest.GetTerm() != message.GetTerm() {
 		return false // That leader has yet to show a majority without this replica.
 	}
 	if envelope.ReplacesLog {
@@ -76,12 +77,9 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 	return false
 }
 
-// hasSkipExcludedBy reports that this log, and one with skips, have each begun with an unproved election since they
-// parted. The other's may be the earlier, whatever its term. This log may then hold secured entries, and no witness
-// rules that out, since a witness takes any position of a higher term in place of its own.
-func (n *Node) hasSkipExcludedBy(skips skipList) bool {
-	own := n.log.skips.selectThrough(n.log.commit)
-	return len(own) > 0 && skips.excludes(position{own[len(own)-1].NextTerm, own[len(own)-1].LastIndex + 1})
+// hasCommittedSkipExcludedBy is skipList.hasSkipExcludedBy for the committed entries.
+func (n *Node) hasCommittedSkipExcludedBy(skips skipList) bool {
+	return n.log.skips.selectThrough(n.log.commit).hasSkipExcludedBy(skips)
 }
 
 func (n *Node) isDiverged() bool {

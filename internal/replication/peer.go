@@ -27,7 +27,9 @@ type peer struct {
 	// checksClockSince is the since of that replica's bound on the local clock.
 	checksClockSince time.Duration
 	// report is the replica's answer to this boot's probes.
-	report      *replicationpb.Report
+	report *replicationpb.Report
+	// reportSkips are the skips of the log that report describes.
+	reportSkips skipList
 	isReportDue bool
 	// isSending means that ObserveTransfer has run since the last answer to a heartbeat of the replica.
 	isSending bool

@@ -179,11 +179,25 @@ func (n *Node) countReports() (counts reportCounts) {
 	return counts
 }
 
-// hasEveryReport reports that every peer has reported, and that a majority with this replica knows of no loss.
+// hasForkedReports reports that two of the reported logs, or one of them and a log with ownSkips, each follow a skip
+// that the other lacks. The longest log may then lack secured entries, and only the witnesses can tell.
+func (n *Node) hasForkedReports(ownSkips skipList) bool {
+	logs := []skipList{ownSkips}
+	for replica := range n.peers {
+		if p := &n.peers[replica]; p.report != nil {
+			logs = append(logs, p.reportSkips)
+		}
+	}
+	return slices.ContainsFunc(logs, func(s skipList) bool { return slices.ContainsFunc(logs, s.hasSkipExcludedBy) })
+}
+
+// hasEveryReport reports that every peer has reported, with no fork, and that a majority with this replica knows of no
+// loss.
 // If at most a minority of disks is lost or old, the longest log then holds every committed entry.
 func (n *Node) hasEveryReport() bool {
 	counts := n.countReports()
-	return !n.recovery.isLost && counts.all+1 == n.config.Count && counts.intact+1 >= n.getQuorum()
+	return !n.recovery.isLost && counts.all+1 == n.config.Count && counts.intact+1 >= n.getQuorum() &&
+		!n.hasForkedReports(n.log.skips)
 }
 
 func (n *Node) evaluateReports() {
@@ -193,7 +207,7 @@ func (n *Node) evaluateReports() {
 		// The group has run before, and this store may be an early copy of one that took part.
 		r.isFirstStart = false
 	}
-	isProved := counts.trusted > n.config.Count-n.getQuorum()
+	isProved := counts.trusted > n.config.Count-n.getQuorum() && !n.hasForkedReports(nil)
 	isGroupComplete := n.hasEveryReport() && counts.all >= n.getQuorum()
 	r.isBoundByPeers = isProved || n.hasEveryReport()
 	switch {
@@ -396,7 +410,7 @@ func (n *Node) sendReports() {
 		}
 		n.peers[replica].isReportDue = false
 		last, commit := n.log.getLast(), n.log.getPosition(n.log.commit)
-		n.sendEnvelope(replica, &replicationpb.Envelope{Report: &replicationpb.Report{
+		n.sendEnvelope(replica, &replicationpb.Envelope{Skips: n.log.skips.encodeSkips(), Report: &replicationpb.Report{
 			Term: n.log.term, LastTerm: last.term, LastIndex: last.index, CommitTerm: commit.term, CommitIndex: commit.index,
 			Trusted: n.recovery.isTrusted && !n.status.Diverged && !n.isContradicted(), Lost: n.recovery.isLost,
 		}})

@@ -41,6 +41,12 @@ func (s skipList) excludes(p position) bool {
 	return isFound
 }
 
+// hasSkipExcludedBy reports that the logs with s and other have each begun with an unproved election since they parted.
+// Either election may be the later one, whatever its term, so either log may hold secured entries that the other lacks.
+func (s skipList) hasSkipExcludedBy(other skipList) bool {
+	return len(s) > 0 && other.excludes(position{s[len(s)-1].NextTerm, s[len(s)-1].LastIndex + 1})
+}
+
 // selectThrough returns the skips among the entries up to lastIndex.
 func (s skipList) selectThrough(lastIndex uint64) skipList {
 	for len(s) > 0 && s[len(s)-1].LastIndex >= lastIndex {

@@ -39,6 +39,8 @@ func (n *Node) mayVoteFor(c candidate) bool {
 		return n.mayAbandonLogFor(c)
 	case !c.holdsCommitted(commit):
 		return false
+	case n.log.skips.hasSkipExcludedBy(c.skips): // The stored commit index lags, so that skip may be secured.
+		return n.mayAbandonLogFor(c)
 	case r.isTrusted:
 		return true
 	case r.isBoundByPeers && !c.last.isBehind(r.reportedFloor) && !slices.ContainsFunc(r.reportedCommits, func(p position) bool { return !c.holdsCommitted(p) }):
@@ -55,7 +57,7 @@ func (n *Node) mayVoteFor(c candidate) bool {
 // a quorum of witnesses vouches for c, with answers that follow this replica's last part in the securing of any entry.
 func (n *Node) mayAbandonLogFor(c candidate) bool {
 	r := &n.recovery
-	if c.last.isBehind(n.log.getLast()) || n.hasSkipExcludedBy(c.skips) {
+	if c.last.isBehind(n.log.getLast()) || n.hasCommittedSkipExcludedBy(c.skips) {
 		return false
 	}
 	if !c.isWitnessedBy(n.divergence.witnesses) {

@@ -51,7 +51,7 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	switch {
 	case envelope.Report != nil:
 		if isCurrent {
-			sender.report = envelope.Report
+			sender.report, sender.reportSkips = envelope.Report, decodeSkips(envelope.Skips)
 		}
 	case envelope.Probe || !isCurrent:
 		// The report also tells the sender the current incarnations.

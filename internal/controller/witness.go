@@ -1,0 +1,47 @@
+package controller
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+)
+
+// A recovery that may have forgotten entries skips a random number of terms. Of two such terms, the higher may be the
+// earlier, and its leader may be paused or its messages delayed. If it overwrote the witnesses, nothing would show that
+// writes were acknowledged since. So a skip replaces a witness only if its leader has read the result of the last skip.
+// A leader that reads a position which its log lacks needs a majority to commit the loss, before it sends its own.
+
+// isUninformedSkip reports that m skips terms, and acknowledges no status that follows the boot and the last skip.
+func (c *Controller) isUninformedSkip(m *fieldlink.Downlink) bool {
+	return c.durable.witnessTerm != 0 && fieldlink.IsTermSkip(c.durable.witnessTerm, m.WitnessTerm) &&
+		c.history.findAcknowledgedTime(m) <= c.storage.skippedAt
+}
+
+// refuseSkip answers a poll or a command with the witness. It takes a grant that has only a version, since the
+// replicas keep no status of a removed controller, and so acknowledge none.
+func (c *Controller) refuseSkip(now time.Duration, replica int, m *fieldlink.Downlink) {
+	c.counters.add(termSkipsRefused)
+	isRevocation := m.Grant != nil && m.Grant.SizeVT() == (&fieldpb.Grant{Version: m.Grant.Version}).SizeVT()
+	if isRevocation && c.acceptGrant(now, m) || m.Poll || m.Command.Epoch != 0 {
+		c.queueLeaderlessReply(replica, leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours})
+	}
+}
+
+// observeWitness records the leader's committed position. On request it is
+// durable before the reply, since a tag's confirmation may rest on that reply.
+func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {
+	d := &c.durable
+	if fieldlink.IsTermSkip(d.witnessTerm, m.WitnessTerm) {
+		c.storage.skippedAt = now
+	}
+	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex {
+		d.witnessTerm, d.witnessIndex = m.WitnessTerm, m.WitnessIndex
+		if c.storage.saveAt == Never {
+			c.storage.saveAt = now + c.drawDelay(c.storage.witnessDelay/2, c.storage.witnessDelay)
+		}
+	}
+	if m.SaveWitness && c.storage.saveAt != Never {
+		c.storage.saveAt = now
+	}
+}

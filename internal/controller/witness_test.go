@@ -1,0 +1,76 @@
+package controller
+
+import (
+	"testing"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+const laterTerm, forgottenTerm = 600_000, 900_000
+
+// sendInTerm sends m from the leader of term, and returns the term of the witness afterwards.
+func (f *fixture) sendInTerm(term uint64, m *fieldlink.Downlink) uint64 {
+	m.Clock, m.Stamp, m.WitnessTerm, m.WitnessIndex, m.SaveWitness = uint32(term), f.now, term, 40, true
+	f.sendRawDownlink(0, m)
+	f.advanceTime(2 * f.pacing.ReplyGap)
+	return f.durable.witnessTerm
+}
+
+// createSkippedFixture has the witness skip to laterTerm. staleAnswer acknowledges the last status before that.
+func createSkippedFixture(t *testing.T) (f *fixture, staleAnswer *fieldlink.Downlink) {
+	f = createFixture(t, 0, true)
+	f.pollStatus()
+	staleAnswer = f.buildAnswer()
+	if term := f.sendInTerm(laterTerm, f.buildAnswer()); term != laterTerm {
+		t.Fatalf("the witness has term %d after an informed skip, expected %d", term, laterTerm)
+	}
+	return f, staleAnswer
+}
+
+func TestSkipReplacesOnlyAWitnessThatItsLeaderHasRead(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		f, staleAnswer := createSkippedFixture(t)
+		if reboots {
+			f.rebootController()
+		}
+		staleAnswer.Command = fieldlink.Command{Epoch: 7, Boot: f.boot, Time: f.now}
+		staleAnswer.Grant = &fieldpb.Grant{Version: 7, ReportsIsolation: true}
+		for _, m := range []*fieldlink.Downlink{staleAnswer, {Poll: true}} {
+			f.statuses = nil
+			if term := f.sendInTerm(forgottenTerm, m); term != laterTerm || f.durable.grant.GetVersion() != 0 {
+				t.Fatalf("the state is %+v, expected term %d and no grant", f.durable, laterTerm)
+			}
+			if len(f.statuses) == 0 || f.stored.WitnessTerm != laterTerm {
+				t.Fatalf("the replies are %+v, expected one with term %d", f.statuses, laterTerm)
+			}
+		}
+		f.expectRequestCount(0)
+		if term := f.sendInTerm(forgottenTerm, f.buildAnswer()); term != forgottenTerm {
+			t.Errorf("the witness has term %d after its reply was acknowledged, expected %d", term, forgottenTerm)
+		}
+	}
+}
+
+func TestOrdinaryElectionNeedsNoAcknowledgement(t *testing.T) {
+	f, _ := createSkippedFixture(t)
+	if term := f.sendInTerm(laterTerm+1, &fieldlink.Downlink{}); term != laterTerm+1 {
+		t.Errorf("the witness has term %d, expected %d", term, laterTerm+1)
+	}
+}
+
+func TestRemovedControllerTakesAnEmptyGrantAcrossASkip(t *testing.T) {
+	f, _ := createSkippedFixture(t)
+	f.sendInTerm(forgottenTerm, &fieldlink.Downlink{Poll: true, Grant: &fieldpb.Grant{Version: 7}})
+	f.changeReading(func(*switchio.Reading) {})
+	f.sendInTerm(forgottenTerm, &fieldlink.Downlink{Poll: true, Grant: &fieldpb.Grant{Version: 7}})
+	if f.stored.GrantVersion != 7 || f.stored.WitnessTerm != laterTerm {
+		t.Errorf("the status is %+v, expected grant version 7 and term %d", f.stored, laterTerm)
+	}
+	// The replicas answer each report of a removed controller with this message, so a reply would start a loop.
+	f.sendInTerm(forgottenTerm, &fieldlink.Downlink{Grant: &fieldpb.Grant{Version: 7}})
+	if count := len(f.statuses); f.statuses[count-1].at >= f.now-2*f.pacing.ReplyGap {
+		t.Errorf("the repeated grant got the reply %+v, expected none", f.statuses[count-1])
+	}
+}
