@@ -21,7 +21,7 @@ witnesses hold them, so C never gets six.
 
 The forwarding of queries by a diverged replica is deleted, since that state now lasts for one transfer.
 
-That argument fails if C overwrites the witnesses:
+That argument needs controllers that do not let C overwrite the witnesses:
 see [the forgotten leader](bugs/forgotten-leader-replaces-secured-log.md).
 
 ## Results

@@ -6,7 +6,7 @@ A model that wrote none of them tried to break each with a concrete history.
 
 | change | verdict |
 | --- | --- |
-| A diverged replica votes and takes the leader's log | **Broken**, by one old disk and a paused leader. [Fixed, with one case open](bugs/forgotten-leader-replaces-secured-log.md). |
+| A diverged replica votes and takes the leader's log | **Broken**, by one old disk and a paused leader. [Fixed](bugs/forgotten-leader-replaces-secured-log.md). |
 | A crash while the log is set aside | Holds. The copy is named and synced before the one write that replaces the log, and acknowledgements wait for that write. |
 | The quorum for a replacement | Holds, by reading: each majority with the revoked replica has a member that stores the revocation, for 2 to 5 replicas. |
 | The stop on a later restore | Holds, by reading, until a restart. It is not stored, so a restart of every replica with no radio resumes the old cluster. |

@@ -22,13 +22,11 @@ type faultInjector struct {
 	*cluster
 	copies    []*memstore.Store
 	isDamaged []bool
-	// keepsDisks disables damageDisk.
-	keepsDisks bool
 }
 
 func runRandomFaults(seed uint64) *cluster {
 	count := []int{3, 5, 3, 5, 3, 5, 1, 2, 4}[seed%9]
-	f := faultInjector{newCluster(seed, count), make([]*memstore.Store, count), make([]bool, count), false}
+	f := faultInjector{newCluster(seed, count), make([]*memstore.Store, count), make([]bool, count)}
 	f.hasWitnesses = seed%2 == 0
 	f.commitEntries(1, 2*time.Second)
 	f.lossRate = []float64{0, 0.01, 0.2}[f.random.IntN(3)]
@@ -120,7 +118,7 @@ func (f *faultInjector) mayDamageDisk(index int) bool {
 }
 
 func (f *faultInjector) damageDisk(index int) {
-	if f.keepsDisks || !f.mayDamageDisk(index) {
+	if !f.mayDamageDisk(index) {
 		return
 	}
 	f.crashReplica(index)

@@ -1,12 +1,12 @@
 package replication_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 )
 
@@ -16,6 +16,47 @@ type ledger struct {
 	parents map[uint64]uint64
 	// secured is ascending.
 	secured []securedState
+	// skipCount counts the witness's skips of terms.
+	skipCount int
+	// readings holds what each replica's latest leadership knows of the witness.
+	readings [replication.MaxReplicas]witnessReading
+}
+
+// witnessReading is a leader's copy of the witness after skipCount skips.
+type witnessReading struct {
+	term      uint64
+	skipCount int
+	// conflictIndex is the entry that records a loss which the reading has shown, or 0.
+	conflictIndex uint64
+}
+
+// updateWitness plays the controller and the leader's contact with it. A leader is taken to have read the witness at
+// its election, so it may overwrite it at any later time, unless the witness has skipped terms since.
+func (c *cluster) updateWitness(index int) {
+	node, l := c.replicas[index].node, c.ledger
+	status, reading := node.Status(), &l.readings[index]
+	if reading.term != status.Term {
+		*reading = witnessReading{term: status.Term, skipCount: l.skipCount}
+	}
+	if !c.hasWitnesses || status.Term < c.witness[0] {
+		return
+	}
+	isSkip := fieldlink.IsTermSkip(c.witness[0], status.Term)
+	if isSkip && reading.skipCount != l.skipCount {
+		reading.skipCount = l.skipCount
+		if node.IsWitnessRelevant(c.witness[0], c.witness[1]) {
+			reading.conflictIndex = node.NextIndex()
+			_, _ = node.Propose([]byte{1})
+		}
+	}
+	if status.Applied < reading.conflictIndex {
+		return
+	}
+	if isSkip {
+		l.skipCount++
+	}
+	c.witness = [2]uint64{status.AppliedTerm, status.Applied}
+	node.ObserveWitnessedIndex(status.Applied)
 }
 
 type securedState struct {
@@ -62,7 +103,7 @@ func (l *ledger) checkHolds(m *hashMachine, at time.Duration, description string
 	}
 }
 
-// checkSecuredHistory also plays the witness, which saves the position of any leader that is not behind it.
+// checkSecuredHistory checks the view of a replica, and records what a leader has secured.
 func (c *cluster) checkSecuredHistory(index int) {
 	r, l := c.replicas[index], c.ledger
 	status := r.node.Status()
@@ -72,20 +113,15 @@ func (c *cluster) checkSecuredHistory(index int) {
 	if !status.Leading {
 		return
 	}
-	if c.hasWitnesses && status.Term >= c.witness[0] {
-		c.witness = [2]uint64{status.AppliedTerm, status.Applied}
-		r.node.ObserveWitnessedIndex(status.Applied)
-	}
+	c.updateWitness(index)
 	if count := len(
 		l.secured,
-	); status.SecuredIndex > 0 &&
-		(count == 0 || status.SecuredIndex > l.secured[count-1].index) {
-		l.checkHolds(r.machine, c.now+1, "a leader that secures an entry")
-		l.secured = append(
-			l.secured,
-			securedState{c.now, status.SecuredIndex, l.getHashAt(r.machine, status.SecuredIndex)},
-		)
+	); status.SecuredIndex == 0 ||
+		count > 0 && status.SecuredIndex <= l.secured[count-1].index {
+		return
 	}
+	l.checkHolds(r.machine, c.now+1, "a leader that secures an entry")
+	l.secured = append(l.secured, securedState{c.now, status.SecuredIndex, l.getHashAt(r.machine, status.SecuredIndex)})
 }
 
 // hasElectedWithoutSecuredEntry also sees a leader that can commit nothing.
@@ -173,52 +209,49 @@ func TestLeaderOfAForgottenTermReplacesNoSecuredEntry(t *testing.T) {
 	}
 }
 
-// The empty replica finds that the overwritten witness vouches for the first leader's log, and votes for it.
+// A holder of the secured entry loses its disk before the first leader resumes, as it does, or after it has stepped
+// down. The other holder is reachable or not.
 func TestSecondDiskLossBesideAForgottenTermLosesNoSecuredEntry(t *testing.T) {
-	knownbug.ExpectFailure(t, "forgotten-leader-overwrites-witnesses", func() error {
-		for seed := range uint64(20) {
-			c, order := newSettledCluster(seed, 3)
-			c.forgetTerm(order)
-			c.runFor(7 * time.Second)
-			c.restartOnStore(order[2], memstore.New())
-			c.healLinks()
-			if failure := catchViolation(func() { c.runFor(10 * time.Second) }); failure != "" {
-				return errors.New(string(failure))
+	for _, delay := range []time.Duration{4900 * millisecond, 5 * time.Second, 7 * time.Second} {
+		for _, isEmpty := range []bool{true, false} {
+			for _, isHolderCutOff := range []bool{false, true} {
+				runStory(t, 3, func(c *cluster, order []int) {
+					store := memstore.New()
+					if !isEmpty {
+						store = c.replicas[order[2]].store.Clone()
+					}
+					shared, _ := c.forgetTerm(order)
+					c.runFor(delay)
+					c.restartOnStore(order[2], store)
+					c.healLinks()
+					c.blockLinks(shared, isHolderCutOff, isHolderCutOff)
+					c.runFor(15 * time.Second)
+				})
 			}
 		}
-		return nil
-	})
+	}
 }
 
-// forkInjector draws rollbacks that no witness exposes. A run has either any number of disk losses, or one and pauses
-// that outlast a recovery. TestSecondDiskLossBesideAForgottenTermLosesNoSecuredEntry has the combination.
+// forkInjector draws rollbacks that no witness exposes, together with pauses of up to maxPauseMS.
 type forkInjector struct {
 	faultInjector
-	hasLongPauses, hasRolledBack bool
-}
-
-func (f *forkInjector) mayRollBack(index int) bool {
-	return f.mayDamageDisk(index) && (!f.hasLongPauses || !f.hasRolledBack)
+	maxPauseMS int
 }
 
 func (f *forkInjector) rollBack(index int, old *memstore.Store) {
-	f.isDamaged[index], f.hasRolledBack = true, true
+	f.isDamaged[index] = true
 	f.restartOnStore(index, old.Clone())
 }
 
 func (f *forkInjector) pauseReplica(index int) {
-	limitMS := 900
-	if f.hasLongPauses {
-		limitMS = 8000
-	}
-	f.replicas[index].pausedUntil = f.now + time.Duration(f.random.IntN(limitMS))*millisecond
+	f.replicas[index].pausedUntil = f.now + time.Duration(f.random.IntN(f.maxPauseMS))*millisecond
 }
 
 // forkHistory lets a bare majority run, and then moves one of its members to the others, on its earlier disk.
 func (f *forkInjector) forkHistory() {
 	order, quorum := f.random.Perm(len(f.replicas)), len(f.replicas)/2+1
 	shared, first, others := order[0], order[1:quorum], order[quorum:]
-	if !f.mayRollBack(shared) {
+	if !f.mayDamageDisk(shared) {
 		return
 	}
 	f.healLinks()
@@ -254,8 +287,8 @@ func runHiddenRollbacks(seed uint64) *cluster {
 	count := []int{3, 3, 5}[seed%3]
 	c, order := newSettledCluster(seed, count)
 	c.startLedger()
-	f := forkInjector{faultInjector{cluster: c, copies: make([]*memstore.Store, count)}, seed%2 == 0, false}
-	f.isDamaged, f.keepsDisks = make([]bool, count), f.hasLongPauses
+	f := forkInjector{faultInjector{cluster: c, copies: make([]*memstore.Store, count)}, []int{8000, 900}[seed%2]}
+	f.isDamaged = make([]bool, count)
 	copies := make([][]*memstore.Store, count)
 	f.maxDelay = []time.Duration{1, 5, 40}[f.random.IntN(3)] * millisecond
 	for range 40 {
@@ -269,7 +302,7 @@ func runHiddenRollbacks(seed uint64) *cluster {
 		case 2:
 			f.replicas[index].saveTime = []time.Duration{0, 3, 40}[f.random.IntN(3)] * millisecond
 		case 3, 4:
-			if !f.hasLongPauses && f.mayRollBack(index) {
+			if f.mayDamageDisk(index) {
 				f.rollBack(index, copies[index][f.random.IntN(len(copies[index]))])
 			}
 		case 5, 6:

@@ -25,16 +25,50 @@ against the secured entries. It has 3 or 5 replicas, one witness, crashes during
 | runs | lost a secured entry: before, after | had not converged 40 s after the last fault: before, after |
 | --- | --- | --- |
 | 2,000, with many disk losses and pauses of up to 8 s together | 49, 9 | 103, 203 |
-| 3,000 as committed: many disk losses, or one and long pauses | 45, 0 | not checked |
+| 3,000, with many disk losses, or one and long pauses | 45, 0 | not checked |
 
-## Open
+The second row left out the combination of long pauses and a second lost disk, which the nine losses had.
 
-- **`forgotten-leader-overwrites-witnesses`.** Nine of the remaining losses were traced, in the first row and in an
-  intermediate version. Each had a resumed leader that overwrote the witness, and a second lost disk, whose replica then
-  voted for that leader or followed it by the ordinary rules of recovery. So the committed test does not combine them, and
-  `TestSecondDiskLossBesideAForgottenTermLosesNoSecuredEntry` is expected to fail. A witness that also kept its last
-  position before a skip would expose it. That changes the field link and the controller's storage, and is not built.
-- **The fix costs availability** in such histories, as the first row shows. The stalled groups that were read had two
-  histories that each followed a skip. A restarted replica takes the higher term as its floor, and votes for neither.
+## The second lost disk
 
-**Tests.** `TestLeaderOfAForgottenTermReplacesNoSecuredEntry`, with 3 and 5 replicas, and the two above.
+A second reader (a model) reviewed that fix. It holds for a holder that knows its skip as committed, and left three gaps.
+
+1. C overwrote the witnesses as it resumed. A second replica with a lost disk then found that they vouched for C.
+2. A recovery by peers took the longest log as complete. Between two forked logs, that may be C's.
+3. The check used the commit index. A holder that had not learned of the commit, or not stored it, voted by Raft's rule.
+
+**The loss was not new.** The released bf84d1c9 has it, so setting a log aside did not introduce it. With real replicas
+and controllers, an acknowledged tag was lost in 3 of 6 seeds, both in that release and after the first fix. Those are the
+seeds in which the forgotten term is the higher. A scripted history with an empty disk lost 20 of 200 in both.
+
+**Fix.** A controller takes a skip of terms only from a leader that acknowledges a status from after its last skip.
+That is a compare-and-swap on the witness, with a field that each message already has. The leader already had to commit
+a loss that it reads before it sends its own position, and C cannot commit. Reports now carry the skips, and forked ones
+prove no recovery. A voter whose uncommitted skip the candidate lacks asks the witnesses. No stored format changes.
+
+Seeds 1 to 2,000, each with many disk losses and pauses of up to 8 s. The test's witness models the controller's rule.
+
+| version | lost a secured entry | had not converged 40 s after the last fault |
+| --- | --- | --- |
+| bf84d1c9 | 18 | not checked |
+| the first fix | 9 | 329 |
+| with the replicas' rules alone | 9 | 337 |
+| with the controller's rule alone | 1 | 320 |
+| with both | 0 | 329 |
+| with both, on 5,000 other seeds | 0 | 778 |
+
+Convergence means a new proof at every replica. That check was written anew, so it does not compare with the first table.
+
+**Rejected.**
+
+- An empty replica that votes beside two forked peers, once the witnesses vouch. It cut the stalled runs to 221 with no
+  loss. But with controllers of the earlier release it lost 40, so an upgrade of the replicas alone would have done harm.
+- A lease on the leader's messages to the field, by reasoning: a suspended clock or a delayed downlink defeats it.
+- A wait for every replica while a skip is not secured, by reasoning: an intact bare majority would no longer recover.
+
+**What remains.** Forked groups still may need an administrator, and the [manual](../../docs/replication.md#what-is-not-covered)
+lists the cases in which a witness can still be overwritten. The random test has one witness, so it covers no partial quorum.
+
+**Tests.** `TestLeaderOfAForgottenTermReplacesNoSecuredEntry`, `TestSecondDiskLossBesideAForgottenTermLosesNoSecuredEntry`,
+`TestForkedPeersProveNoRecovery`, `TestVoterWithAnUncommittedSkipAsksTheWitnesses` and the random test in `internal/replication`;
+`TestTagSurvivesAForgottenLeaderAndASecondOldDisk` in `internal/replica`; `internal/controller/witness_test.go`.
