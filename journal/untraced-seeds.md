@@ -15,3 +15,13 @@ stopped failing when the draws shifted, with no fix. So each is now a shrunk reg
 **600059135.** A silent recloser may have tripped, so a supply through it cannot reach a fault behind it, and needs no line test. The
 carried finding grants that only if every retained event of the recloser shows it closed, and an earlier, repaired trip is among them.
 The error is on the safe side. It stays, because the estimator that is to replace findings has no such second copy of a verdict.
+
+## Later sweeps
+
+Five sweeps of default seeds, on builds from before and after those fixes, failed 21 of 27,985: 75 in 100,000, against 47 for `bf84d1c9` on other
+seeds. (One more failure came from a temporary check.) One failure was a late isolation, and the others were late or stranded load. None was unsafe.
+Three causes are new since that release, and each has a case: `tripped-manual-recloser-counts-as-load` (two seeds),
+`unfound-fault-suspects-blown-lateral` and `later-step-delays-cold-pickup`.
+
+With `--ordinary`, less the equipment that a deployment refuses and lost sources, 27 of 3,977 seeds failed. They showed
+[failed protection](bugs/failed-recloser-clears-fault-behind-it.md) and [a hidden blown fuse](bugs/trip-beyond-open-tie-hides-blown-fuse.md).

@@ -8,7 +8,10 @@ stayed clear, and a tie with no line test was allowed to close onto the fault.
 
 **Fix.** That inference no longer uses a switch that has flagged the current and stayed closed. The next protection toward the source counts.
 
-**Remaining.** A recloser with no controller flags nothing, so the segments behind one that fails keep the verdict clear. They are still
-joined to the faulted trunk, and become unproved at its open mark. The fuzzer reports that as `wrong_estimate` (seed 1280001422).
+Nor does a fuse count as intact protection once an indicator beyond it has flagged the current.
 
-**Tests.** `TestRecloserThatFailsToTripClearsNothingBehindIt`, and the regression case `failed-recloser-clears-fault-behind-it`.
+**Open,** as `failed-fuse-clears-segments-behind-it`. A fuse or a recloser with no controller flags nothing, so the segments behind one that
+fails have the verdict clear until a controller there reports. They are still joined to the faulted trunk, and an open mark makes them
+unproved, so no close onto them was seen.
+
+**Tests.** `failedprotection_test.go` in `execute`, and the regression case `failed-recloser-clears-fault-behind-it`.

@@ -6,6 +6,7 @@ neighbour. No lateral incident was opened, so the faulted lateral counted as cle
 **Cause.** After the suspension, the clocks could not place the passage inside the record of the tie between the feeders. The search for
 candidates rightly passed that tie. So did the search for explanations, which took the neighbour's trip for one.
 
-**Fix.** An explanation counts beyond an open switch only if its record shows it closed at some time.
+**Fix.** An explanation counts beyond an open switch only if its record shows it closed at some time. The first version still
+passed a tie with a close in doubt, which a second seed showed.
 
-**Test.** The regression case `trip-beyond-open-tie-hides-blown-fuse`.
+**Tests.** The regression cases `trip-beyond-open-tie-hides-blown-fuse` and `trip-beyond-doubtful-tie-hides-blown-fuse`.

@@ -287,6 +287,8 @@ func (e *Estimate) mayMatchBeyond(start *border, isMatch func(border) bool) bool
 // earlier one of an exit, or the witness's own. Only a fuse is cleared by the latter, since a controller may yet report the trip.
 func (e *Estimate) hasTooFewPassages(l *loss, path []*border, nearest int, hasExit bool) bool {
 	isBehindFuse := nearest >= 0 && !path[nearest].device.Remote && (path[nearest].Sighting == nil || !path[nearest].Sighting.HasTripped)
+	// A flag beyond the fuse shows that it may have failed to blow.
+	isBehindFuse = isBehindFuse && !slices.ContainsFunc(path[:nearest], (*border).isLastEntry)
 	return slices.ContainsFunc(path, func(witness *border) bool {
 		return (hasExit || isBehindFuse && witness.hasTripped) && len(witness.passages) > 0 &&
 			!slices.ContainsFunc(witness.passages[1:], func(p passage) bool {

@@ -146,7 +146,7 @@ func (e *Estimate) examineBurst(entry terminal, indexes []int) (passages []Later
 		}
 		// A trip beyond a switch that may have been open all along explains nothing.
 		hasConducted := func(t terminal) bool {
-			return conducts(t) && (!t.device.Remote || t.mayBeClosed() || t.Sighting != nil ||
+			return conducts(t) && (!t.device.Remote || t.isKnownClosed() || t.Sighting != nil ||
 				slices.ContainsFunc(t.Events, isClosedEvent))
 		}
 		count := min(len(cleared), len(indexes)-e.countExplanations(p, hasConducted))

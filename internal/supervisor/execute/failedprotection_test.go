@@ -24,3 +24,10 @@ func TestLateralBehindAFailedManualRecloserIsUnprovedOnceSeparated(t *testing.T)
 	p.checkError(p.playSteps("fault a3", "open a2-a3", "release a3", "wait - 15s"))
 	p.expectDead("a2 a3")
 }
+
+func TestFuseThatFailsToBlowClearsNothingBehindAFlag(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:fuse a2-a3:remote a3-a4:remote a4-a5:remote a5-b1:tie | false | wait - 1s")
+	p.beginEvent(scenario.Event{Type: scenario.ProtectionFail, Switches: []string{"a1-a2"}})
+	p.cutRadio("a3-a4", "a4-a5")
+	p.checkError(p.playSteps("wait - 15s", "fault a5", "wait - 15s"))
+}
