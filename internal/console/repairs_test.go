@@ -29,7 +29,8 @@ func TestOutageThatNeedsALineTestNamesTheSwitchAndTheRepair(t *testing.T) {
 	// The second fault begins in a dead segment, so the indications do not clear those behind it.
 	u.runCommand("closing", "stop")
 	u.injectFault("f12-b35")
-	b.waitForElement(`.plan[data-state="applied"]`, "open f12-s11")
+	u.waitForOutput(`f12-s11 +open`, "switches", "--switch", "f12-s11") // Its grant may open it before any plan.
+	u.waitForOutput(`f12-b35 .* faulted`, "outages")
 	u.injectFault("f12-b27")
 	u.runCommand("closing", "resume")
 	const alarm = `#alarms [data-key="outage/f12-b29"]`
