@@ -25,6 +25,18 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [limit-check](limit-check.md) | A rating and voltage check that stays true when more switches open. |
 | [cold-load-bounds](cold-load-bounds.md) | Load bounds that are safe and within 2%: measured outages, and trips of silent reclosers. |
 | [model-change](model-change.md) | Replacing the network while the cluster runs. |
+| [zones](zones.md) | Grants and verdicts by zone, ordinary laterals, and their measured cost. |
+| [lateral-incidents](lateral-incidents.md) | One logged incident for fault current that no trip explains, and what ends it. |
+| [three-valued-supply](three-valued-supply.md) | Live, dead or unknown, derived and not logged. |
+| [counters](counters.md) | The count rule, the counterexamples to its first design, its oracle and shadow mode. |
+| [estimator-switch-over](estimator-switch-over.md) | The plan for replacing the estimator with that rule. |
+| [switching-orders](switching-orders.md) | Keeping automation out of manual work, and reserving its load. |
+| [repair-findings](repair-findings.md) | What a repair report says about a zone and its laterals. |
+| [device-ids](device-ids.md) | A switch has one id, and a rename is explicit. |
+| [retry-backoff](retry-backoff.md) | Retries of a stuck switch. |
+| [two-interruptions-per-search](two-interruptions-per-search.md) | Searching for a hidden fault within one interruption. |
+| [reclose-blocks](reclose-blocks.md) | Blocking reclosing for tags, waiting for the lockout, and what ordinary equipment still breaks. |
+| [per-phase-limits](per-phase-limits.md) | The per-phase load flow, and which cases the limit check solves. |
 
 ## Replication and the replica's runtime
 
@@ -45,6 +57,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [gateway](gateway.md) | Two gateways for a substation with no probes, and what bundling datagrams saves. |
 | [first-release-data](first-release-data.md) | Testing the upgrade with data that the released programs wrote in a storm. |
 | [credentials](credentials.md) | Tokens, certificates and field keys in a signed manifest outside the log. |
+| [narrow-peer-link](narrow-peer-link.md) | Pacing bulk data between replicas. |
+| [diverged-log](diverged-log.md) | A diverged replica sets its log aside, and rejoins. |
 
 ## Field link
 
@@ -56,6 +70,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [compact-reports](compact-reports.md) | The field format, deferred reports, and learning a narrow collector. |
 | [feeder-gathering](feeder-gathering.md) | Pacing by the uplink's backlog won; gathering by feeder and polls on demand lost. |
 | [detours](detours.md) | Copies through neighbours instead of copies on one link. |
+| [dnp3-adapter](dnp3-adapter.md) | Leases, select timeouts and new cabinets in place of the guarantees that a real device lacks. |
 
 ## Operators and input files
 
@@ -65,6 +80,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [history-store](history-store.md) | Keeping timelines and the audit log beyond log compaction. |
 | [input-decoding](input-decoding.md) | A JSON decoder that reports all of a file's problems in one pass. |
 | [network-import](network-import.md) | Converting pandapower and MATPOWER networks. |
+| [opendss-import](opendss-import.md) | Solving an OpenDSS circuit, and reducing it to a radial model. |
 
 ## Simulation and checking
 
@@ -94,576 +110,11 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [estimator-oracle](estimator-oracle.md) | The estimator against enumerated histories and against the plant, and what that found. |
 | [retests](retests.md) | Suspects that no line test could reach, a voltage bound that was too wide, and needless cuts. |
 | [repair-reports](repair-reports.md) | Ordering a repair report against trips and line tests, and a retry that lost its date. |
+| [plant-equipment](plant-equipment.md) | Reclosing, lost sources and batteries in the plant, and what a deployment refuses. |
+| [audit-ordinary-equipment](audit-ordinary-equipment.md) | How the audit reads the promises on that equipment. |
+| [review-of-ordinary-equipment](review-of-ordinary-equipment.md) | An independent review of the plant, the auditor and the changed tests. |
+| [review-of-protocols](review-of-protocols.md) | An independent review of diverged logs, dead closes and the adapter. |
 
 ## Bugs
 
-Each entry has who found the bug, its cause, its fix and its test. [open-leads](open-leads.md) lists the suspected ones.
-
-| entry | bug |
-| --- | --- |
-| [abort-says-held-but-energizes](abort-says-held-but-energizes.md) | `plans abort` promised a hold that a released close defeated |
-| [aborted-return-closes-anyway](aborted-return-closes-anyway.md) | After an aborted return, a new plan closed the cancelled switch |
-| [absent-replica-hides-stalled-leader](absent-replica-hides-stalled-leader.md) | With a replica down, a leader that cannot commit keeps leading |
-| [admin-token-lockout](admin-token-lockout.md) | Ctrl-C during `token add admin` locked the administrator out |
-| [advice-checks-only-first-manual-tie](advice-checks-only-first-manual-tie.md) | The next action checked only the first manual tie |
-| [advice-closes-manual-tie-onto-tag](advice-closes-manual-tie-onto-tag.md) | The next action closed a manual tie onto a tag |
-| [advised-hand-close-assumes-line-test](advised-hand-close-assumes-line-test.md) | The check of a close by hand relied on a line test |
-| [advised-open-refused-by-proposed-plan](advised-open-refused-by-proposed-plan.md) | The advised open was refused, since a proposed plan held it |
-| [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
-| [advised-tie-takes-supply-from-blown-fuse](advised-tie-takes-supply-from-blown-fuse.md) | A crew was told to close a tie to a lateral whose fuse may have blown |
-| [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
-| [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
-| [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |
-| [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
-| [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks (open) |
-| [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late behind one slow datagram (open) |
-| [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
-| [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
-| [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |
-| [audit-log-silently-stale](audit-log-silently-stale.md) | The audit log omitted writes while one disk was low |
-| [audit-matches-open-request-twice](audit-matches-open-request-twice.md) | The auditor required a hold that a person's close had ended |
-| [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
-| [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
-| [backup-needs-leaders-history](backup-needs-leaders-history.md) | `admin backup` saved no history while the leader's was damaged |
-| [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stayed off normal after all repairs |
-| [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | An indicator that was marked bad stranded healthy load |
-| [bad-indicator-on-side-branch](bad-indicator-on-side-branch.md) | A bad indicator made its branch a suspect of every trip on the feeder |
-| [blown-fuse-raises-no-alarm](blown-fuse-raises-no-alarm.md) | A blown fuse raised no alarm if another lay further down the feeder |
-| [branch-current-never-measured](branch-current-never-measured.md) | A sectionalizer's excess current was never measured |
-| [breaker-cycles-during-return](breaker-cycles-during-return.md) | A return to normal repeated a close that had no supply |
-| [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
-| [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
-| [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
-| [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | Bypass takes removed controller record (open) |
-| [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
-| [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
-| [change-model-errors-lack-refusal](change-model-errors-lack-refusal.md) | `ChangeModel`'s errors lacked the `Refusal`, or its next action |
-| [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
-| [clear-load-stays-off-after-backup-load-rises](clear-load-stays-off-after-backup-load-rises.md) | A failed line test beside a silent switch kept healthy load off |
-| [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
-| [cleared-lateral-becomes-suspect](cleared-lateral-becomes-suspect.md) | A cleared lateral with no sensor became a suspect again |
-| [clients-keep-trusting-retired-authority](clients-keep-trusting-retired-authority.md) | Clients kept trusting a retired authority |
-| [close-released-to-replaced-cabinet](close-released-to-replaced-cabinet.md) | A close that was released to a replaced cabinet counted as a failed line test |
-| [closed-mark-clears-outage-behind-silent-indicator](closed-mark-clears-outage-behind-silent-indicator.md) | A closed mark clears an outage behind a silent indicator |
-| [closed-mark-clears-unproved-lateral](closed-mark-clears-unproved-lateral.md) | An early closed mark cleared an unproved lateral |
-| [closed-mark-ends-outage-late](closed-mark-ends-outage-late.md) | A closed mark ended an unsensed outage late |
-| [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erased a failed line test |
-| [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
-| [closed-switch-counts-open-after-marked-tie](closed-switch-counts-open-after-marked-tie.md) | A closed switch counts as open after a fault behind a marked tie |
-| [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that had compacted lost automatic entries did not rejoin |
-| [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | Compaction of an early closed mark erased a located fault |
-| [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
-| [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
-| [compaction-revives-void-test](compaction-revives-void-test.md) | Compaction revives an unanswered test that had no supply |
-| [compressed-write-loses-its-reserve](compressed-write-loses-its-reserve.md) | Viewers' uploads blocked an operator's compressed write |
-| [confirmed-trip-drops-suspect-behind-tie-mark](confirmed-trip-drops-suspect-behind-tie-mark.md) | A confirmed trip drops a suspect behind an early tie mark |
-| [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
-| [conservative-forecast-strands-last-segment](conservative-forecast-strands-last-segment.md) | A slightly high forecast keeps a repaired feeder's last segment dead at 37% loading |
-| [console-blames-radio-for-missing-line-test](console-blames-radio-for-missing-line-test.md) | A missing line test was blamed on the radio |
-| [console-blames-radio-without-leader](console-blames-radio-without-leader.md) | With no majority, the console blamed the radio |
-| [console-calls-unproved-segment-dead](console-calls-unproved-segment-dead.md) | The console called a tagged segment dead with no proof |
-| [console-cannot-record-intact-fuse](console-cannot-record-intact-fuse.md) | The console could record an inspected fuse only as open |
-| [console-history-view](console-history-view.md) | The history view lost clicks, hid failures and misread filters |
-| [console-leftover-messages](console-leftover-messages.md) | The console kept messages that were no longer true |
-| [console-misstates-return](console-misstates-return.md) | The console promised moves that a return does not make |
-| [console-overstates-radio-outage](console-overstates-radio-outage.md) | A radio outage of 14 s was shown as 33 s |
-| [console-reason-reverses-line](console-reason-reverses-line.md) | A tag's reason could reverse the rest of an audit line |
-| [console-repair-queue-misstates-gain](console-repair-queue-misstates-gain.md) | The repair queue misstated what a repair restores |
-| [controller-ignores-new-address](controller-ignores-new-address.md) | A controller fell silent when its own IP address changed |
-| [controller-needs-both-gateways-at-boot](controller-needs-both-gateways-at-boot.md) | A controller exited if one of its two gateways had no route at boot |
-| [copied-manifest-locks-out-admin](copied-manifest-locks-out-admin.md) | A restore with a replica's manifest locked the administrator out |
-| [corrected-forecast-blocks-restoration](corrected-forecast-blocks-restoration.md) | One mistyped forecast disabled restoration, even after its correction |
-| [correction-invents-incident](correction-invents-incident.md) | A corrected outage got a new incident |
-| [counterexample-steps-break-nothing](counterexample-steps-break-nothing.md) | The steps of a counterexample broke nothing on the plant |
-| [crash-restart-forgets-fault](crash-restart-forgets-fault.md) | New cabinets erased part of a located fault |
-| [crash-restart-invents-faults](crash-restart-invents-faults.md) | New cabinets made healthy segments faulted |
-| [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | A segment behind a possible trip stays listed as held after its feeder returns |
-| [damaged-history-fails-client](damaged-history-fails-client.md) | One damaged history failed the command |
-| [delayed-gateway-alarm-flaps](delayed-gateway-alarm-flaps.md) | A gateway that was 100 ms behind raised its alarm only now and then |
-| [delayed-gateway-still-used](delayed-gateway-still-used.md) | A gateway that was seconds behind stayed in use |
-| [delayed-reports-shift-outage](delayed-reports-shift-outage.md) | Delayed reports shifted an outage in the report |
-| [delayed-substation-link-never-rerouted](delayed-substation-link-never-rerouted.md) | A leader whose link to one substation was delayed let every command expire |
-| [delayed-write-commits-after-refusal](delayed-write-commits-after-refusal.md) | A refused close ran later |
-| [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
-| [distant-leader-hands-over-late](distant-leader-hands-over-late.md) | A distant leader kept leading for 11 s after the others' field links had returned |
-| [diverged-manifest-leader-refuses-writes](diverged-manifest-leader-refuses-writes.md) | A replica that refused every token stayed leader |
-| [diverged-pair-waits-for-lost-replica](diverged-pair-waits-for-lost-replica.md) | One old disk left three running replicas with no leader |
-| [diverged-peer-counts-as-proof](diverged-peer-counts-as-proof.md) | A diverged replica that never restarted blocks the election |
-| [diverged-replica-completes-no-majority](diverged-replica-completes-no-majority.md) | A replica that holds a lost write completes no majority (open) |
-| [diverged-replica-waits-for-log-index](diverged-replica-waits-for-log-index.md) | A replica with lost automatic entries could not rejoin an idle log |
-| [doubtful-fuse-blamed-on-radio](doubtful-fuse-blamed-on-radio.md) | An outage behind two fuses was blamed on the radio |
-| [dropped-events-tighten-verdicts](dropped-events-tighten-verdicts.md) | Dropping events made verdicts stricter |
-| [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
-| [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
-| [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
-| [early-cut-divides-retest](early-cut-divides-retest.md) | An early cut divided the segments of a running retest |
-| [early-fuse-mark-erases-possible-trip](early-fuse-mark-erases-possible-trip.md) | An early closed mark of a fuse erases its possible trip |
-| [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
-| [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
-| [early-mark-erases-unproved-verdict](early-mark-erases-unproved-verdict.md) | An early closed mark erases an unproved verdict |
-| [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) | Two marks of a fuse left its fault unlisted |
-| [early-tie-mark-hides-later-fault](early-tie-mark-hides-later-fault.md) | An early closed mark of a tie hides a later fault |
-| [election-raises-carried-verdict](election-raises-carried-verdict.md) | An election briefly made a segment behind a silent recloser need a line test |
-| [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
-| [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
-| [empty-disk-never-recovers-on-slow-link](empty-disk-never-recovers-on-slow-link.md) | A replica with an empty disk never recovered over a slow link |
-| [empty-witnesses-block-recovery](empty-witnesses-block-recovery.md) | A restarted bare majority waits if five witnesses have lost their disks |
-| [empty-witnesses-count-toward-recovery](empty-witnesses-count-toward-recovery.md) | Witnesses with empty disks completed a recovery quorum |
-| [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
-| [failed-close-keeps-return](failed-close-keeps-return.md) | A transfer whose close failed did not withdraw the return to normal |
-| [failed-controller-disk-is-not-named](failed-controller-disk-is-not-named.md) | A controller's failed disk kept customers out, and nothing named it |
-| [failed-disk-retry-delays-relief](failed-disk-retry-delays-relief.md) | The retries of a tie with a failed disk delay the relief of an overload |
-| [failed-flush-busy-loop](failed-flush-busy-loop.md) | A failed flush of the log was retried in a busy loop |
-| [failed-open-blocks-later-restoration](failed-open-blocks-later-restoration.md) | A trip completed an operator's failed open |
-| [failed-open-holds-later-trip](failed-open-holds-later-trip.md) | A failed open of a silent breaker turned its later trip into a hold |
-| [failed-probe-counts-as-tested](failed-probe-counts-as-tested.md) | A probe that tested nothing counted as the one test |
-| [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
-| [failed-transfer-starts-no-pause](failed-transfer-starts-no-pause.md) | A transfer whose close failed started no pause |
-| [failover-clears-suspect-beside-silent-controller](failover-clears-suspect-beside-silent-controller.md) | A new leader counted a silent controller as a sensor |
-| [failover-discards-shared-load-floor](failover-discards-shared-load-floor.md) | After a failover, a returning meter discards measured load, and a pickup overloads the feeder |
-| [failover-forgets-load-of-dead-feeder](failover-forgets-load-of-dead-feeder.md) | After a failover, a tripped feeder of an overloaded source stayed dead |
-| [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
-| [failover-reexamines-explained-passage](failover-reexamines-explained-passage.md) | A failover makes cleared segments suspect behind a marked fuse |
-| [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
-| [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
-| [feeder-tags-exhaust-memory](feeder-tags-exhaust-memory.md) | Views of a feeder with many tags exhausted a replica's memory |
-| [finished-plan-stays-failed](finished-plan-stays-failed.md) | A plan whose steps were all reached stays `failed` (open) |
-| [first-forecast-arrives-late](first-forecast-arrives-late.md) | A run blamed the supervisor for a forecast that it had not received |
-| [first-format-copy-syncs-to-one-replica](first-format-copy-syncs-to-one-replica.md) | After an upgrade, an older copy revived a token through a single replica |
-| [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
-| [first-start-ignores-witnesses](first-start-ignores-witnesses.md) | Two initial disks started a second history |
-| [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answered `unknown` just after a new cluster was ready |
-| [forced-retire-erases-every-witness](forced-retire-erases-every-witness.md) | Key files from after `key retire --force` erased every controller's state |
-| [forecast-future-step-applies-now](forecast-future-step-applies-now.md) | A forecast that starts in the future applied at once |
-| [forecast-raised-in-outage-excuses-cold-load](forecast-raised-in-outage-excuses-cold-load.md) | A feeder's live part confirmed a raised forecast for its dead part |
-| [full-remote-tie-hides-manual-supply](full-remote-tie-hides-manual-supply.md) | A remote tie with no headroom hid the advice for every other supply |
-| [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
-| [fuse-blown-just-before-trip-stays-unlisted](fuse-blown-just-before-trip-stays-unlisted.md) | Fuse blown just before trip stays unlisted (open) |
-| [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
-| [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |
-| [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that was pulled during another feeder's fault held nothing |
-| [fuse-trip-after-earlier-outage-counts-as-clear](fuse-trip-after-earlier-outage-counts-as-clear.md) | A crew was advised to replace a fuse onto its fault |
-| [fuse-trip-after-tie-mark-omits-segment](fuse-trip-after-tie-mark-omits-segment.md) | A blown fuse left a dead segment with no sensor unlisted |
-| [fuse-trip-at-operator-open](fuse-trip-at-operator-open.md) | A fuse that blew just before an operator's open was not listed |
-| [fuse-trip-blames-disconnected-lateral](fuse-trip-blames-disconnected-lateral.md) | A blown fuse places its fault in a lateral that was already disconnected |
-| [fuse-trip-under-backfeed-stays-locating](fuse-trip-under-backfeed-stays-locating.md) | A fuse that blew under backfeed left its segments `locating` |
-| [fuse-zone-omits-faulted-lateral](fuse-zone-omits-faulted-lateral.md) | Behind a blown fuse, the segment that held the fault was called healthy |
-| [future-forecast-drops-started-step](future-forecast-drops-started-step.md) | A forecast with only future steps dropped a step that had started |
-| [gained-controller-erases-mark](gained-controller-erases-mark.md) | A manual switch that gained a controller lost its marked position |
-| [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
-| [go-client-cancel-without-key](go-client-cancel-without-key.md) | The Go client cancelled a key that it had just made up |
-| [go-client-overwrites-key-header](go-client-overwrites-key-header.md) | The Go client replaced a key in the caller's header |
-| [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
-| [group-resize-disables-local-isolation](group-resize-disables-local-isolation.md) | A backup restored into a new cluster left local isolation off |
-| [hand-close-discards-measured-load](hand-close-discards-measured-load.md) | A close by hand discarded measured load, and a pickup overloaded the backup |
-| [hand-close-in-fault-hides-grant-open](hand-close-in-fault-hides-grant-open.md) | After a close by hand during a fault, the estimate excluded an open under a grant |
-| [hand-close-onto-located-fault-during-test](hand-close-onto-located-fault-during-test.md) | A close by hand just before a failed line test stranded a healthy segment |
-| [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
-| [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
-| [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
-| [heartbeat-removes-supply-path](heartbeat-removes-supply-path.md) | A heartbeat made a clear segment unproved while reports were on their way |
-| [held-switch-released-by-unrelated-close](held-switch-released-by-unrelated-close.md) | An unrelated close released a held switch |
-| [high-forecast-excuses-cold-load](high-forecast-excuses-cold-load.md) | A forecast that was too high let cold load overload a feeder |
-| [history-accepts-unknown-feeder](history-accepts-unknown-feeder.md) | The history of a misspelled feeder was empty |
-| [history-calls-hand-open-isolation](history-calls-hand-open-isolation.md) | The history said that an open by hand isolated a fault |
-| [history-derivation-panic-ends-replicas](history-derivation-panic-ends-replicas.md) | A panic in the derivation of events would end every replica |
-| [history-export-omits-rows-during-copy](history-export-omits-rows-during-copy.md) | An export omitted rows that were being copied |
-| [history-follow-never-fails-over](history-follow-never-fails-over.md) | `history follow` spun on one replica |
-| [history-list-incomplete-without-warning](history-list-incomplete-without-warning.md) | The audit log was exported empty, with no warning |
-| [history-omits-outage-ended-before-report](history-omits-outage-ended-before-report.md) | The report's interruptions differed from the plant's |
-| [history-pages-sleep-in-their-slots](history-pages-sleep-in-their-slots.md) | Pages of the history waited for it in their slots |
-| [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) | A partial resupply ended the rest of a hold |
-| [hold-ends-behind-possible-trip](hold-ends-behind-possible-trip.md) | A supply on one side of a blown fuse ended the hold on the other |
-| [http2-buffers-exhaust-memory](http2-buffers-exhaust-memory.md) | HTTP/2 buffers exhausted a replica's memory |
-| [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) | A hung disk stopped a controller altogether |
-| [idempotency-key-ignores-reason](idempotency-key-ignores-reason.md) | A reused key with another reason returned the first crew's tag |
-| [import-drops-series-ratings](import-drops-series-ratings.md) | Import dropped the ratings of merged switches |
-| [import-drops-tie-switch-impedance](import-drops-tie-switch-impedance.md) | Import lost a tie's impedance, a generator bus's voltage limit and a DC link |
-| [import-hides-absorbed-reactive-power](import-hides-absorbed-reactive-power.md) | Reactive power that a generator absorbs counted toward no limit |
-| [import-ignores-max-loading](import-ignores-max-loading.md) | Import ignored `max_loading_percent` |
-| [import-loss-differs-silently](import-loss-differs-silently.md) | An import changed the loss, and cut the list of shared ratings, with no note |
-| [import-negative-generator-hides-load](import-negative-generator-hides-load.md) | Negative generation hid load |
-| [import-overrates-parallel-transformers](import-overrates-parallel-transformers.md) | Import overrated a substation with parallel supplies |
-| [import-refuses-three-winding-on-feeder](import-refuses-three-winding-on-feeder.md) | Import refused a three-winding transformer on a feeder |
-| [import-switch-rating-not-referred](import-switch-rating-not-referred.md) | Import left a switch's rating unreferred |
-| [import-voltage-control-diverges](import-voltage-control-diverges.md) | The importer refused solvable files with voltage control |
-| [incident-timeline-omits-close](incident-timeline-omits-close.md) | A timeline omitted the close that ended its outage |
-| [indicator-mark-clears-located-fault](indicator-mark-clears-located-fault.md) | Marking an indicator bad closed onto a located fault |
-| [inferred-fault-expires](inferred-fault-expires.md) | A fault behind a blown fuse became testable with no new event |
-| [inferred-outage-shown-as-known](inferred-outage-shown-as-known.md) | Two live segments were shown as dead for 2 s |
-| [inferred-supply-ends-hold](inferred-supply-ends-hold.md) | An inferred supply ended a hold |
-| [inferred-supply-ends-logged-fault](inferred-supply-ends-logged-fault.md) | A supply that was only inferred ended a logged fault |
-| [inferred-trip-awaits-heartbeat](inferred-trip-awaits-heartbeat.md) | A healthy segment behind a manual recloser was a suspect until a heartbeat came |
-| [intact-fuse-mark-blocks-return](intact-fuse-mark-blocks-return.md) | The mark of an intact fuse blocks a return to normal, and nothing says why |
-| [interrupted-backup-deletes-history](interrupted-backup-deletes-history.md) | An interrupted backup deleted the previous backup's history |
-| [interrupted-revoke-looks-done](interrupted-revoke-looks-done.md) | After a killed `token revoke`, the token looked revoked and still worked |
-| [k1-old-disk-loses-confirmed-write](k1-old-disk-loses-confirmed-write.md) | A bare majority with one old disk lost a confirmed tag |
-| [k10-delayed-report-clears-newer-fault](k10-delayed-report-clears-newer-fault.md) | A delayed repair report could clear a newer fault |
-| [k11-untested-close-onto-hidden-fault](k11-untested-close-onto-hidden-fault.md) | A switch with no line test can close onto a fault that nothing showed |
-| [k12-cold-load-and-new-ratings](k12-cold-load-and-new-ratings.md) | The cold-load bound after a close by hand, and new ratings |
-| [k13-stale-position-after-suspend](k13-stale-position-after-suspend.md) | A stale position passed as fresh after a suspend |
-| [k14-version-falls-after-two-recoveries](k14-version-falls-after-two-recoveries.md) | The version of an answer fell after two unproved recoveries |
-| [k15-plan-shown-applied-late](k15-plan-shown-applied-late.md) | A finished plan was shown as applied over 5 s late (K15) |
-| [k16-counterexample-at-its-trip](k16-counterexample-at-its-trip.md) | The plant seemed to refute a proof that a segment is undecidable (K16) |
-| [k17-restarted-replica-accepts-revoked-token](k17-restarted-replica-accepts-revoked-token.md) | K17: a replica that was down accepted revoked tokens until it reached a peer |
-| [k18-gateway-learns-wrong-address](k18-gateway-learns-wrong-address.md) | One unauthenticated datagram diverted a controller's commands |
-| [k19-recovery-waits-with-no-cause](k19-recovery-waits-with-no-cause.md) | No leader was elected, and nothing said why |
-| [k2-repair-report-clears-nothing](k2-repair-report-clears-nothing.md) | An accepted repair report could clear nothing, with no warning |
-| [k21-pauses-at-scale](k21-pauses-at-scale.md) | Pauses at 12,000 controllers (K21) |
-| [k22-late-isolation](k22-late-isolation.md) | K22: faults were isolated late |
-| [k23-untested-suspects](k23-untested-suspects.md) | K23: a suspect stays dead although the auditor finds a line test for it |
-| [k24-estimate-too-wide](k24-estimate-too-wide.md) | After a close by hand, the estimate was wider than the auditor's (partly open) |
-| [k25-stranded-load](k25-stranded-load.md) | K25: healthy load stays dead (open cases) |
-| [k26-slow-sensors-strand-load](k26-slow-sensors-strand-load.md) | With slow sensors, a healthy segment stayed dead |
-| [k27-brief-supplies-and-slow-search](k27-brief-supplies-and-slow-search.md) | K27: three brief supplies lock a segment out, and a slow search exceeds 60 s (open) |
-| [k27-pickup-refused-beside-capacitors](k27-pickup-refused-beside-capacitors.md) | K27: a pickup was refused on a feeder with capacitors |
-| [k28-repeated-retests](k28-repeated-retests.md) | K28: the search for one hidden fault interrupted the same customers three times |
-| [k3-damaged-manifest-drops-table](k3-damaged-manifest-drops-table.md) | One damaged bit could drop the newest table of the log |
-| [k33-contradictions-between-documents](k33-contradictions-between-documents.md) | The documents contradicted each other in 21 places |
-| [k4-restore-loses-later-entries](k4-restore-loses-later-entries.md) | A restore, or the loss of most disks, loses later entries |
-| [k5-line-test-meets-known-fault](k5-line-test-meets-known-fault.md) | A line test met a located fault, or repeated a failed test |
-| [k6-missed-holds](k6-missed-holds.md) | K6: holds that raced a trip were missed |
-| [k7-silent-tie-counted-as-open](k7-silent-tie-counted-as-open.md) | A tie that fell silent as it closed was inferred open |
-| [k8-estimate-too-narrow](k8-estimate-too-narrow.md) | The estimate cleared a shown fault, or excluded an open |
-| [k9-unequal-settings](k9-unequal-settings.md) | Nothing checked that the settings were equal |
-| [key-change-without-leader](key-change-without-leader.md) | A key change with no leader never reissued the grants |
-| [key-commands-use-stale-model](key-commands-use-stale-model.md) | From an older cluster directory, `key revoke` succeeded and revoked nothing |
-| [killed-first-up-cannot-start](killed-first-up-cannot-start.md) | After a kill of the first `up`, its directory never started |
-| [killed-up-drops-holds](killed-up-drops-holds.md) | A kill of `up` ended holds |
-| [killed-up-invents-fault-in-storm](killed-up-invents-fault-in-storm.md) | A clear finding could still rise when a cabinet was replaced |
-| [known-hold-ends-40s-after-trip](known-hold-ends-40s-after-trip.md) | A crew's hold ended after 41 s |
-| [known-leader-loses-one-collector](known-leader-loses-one-collector.md) | A leader that lost one collector restored nothing behind it (K20) |
-| [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
-| [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
-| [late-heartbeat-completes-move](late-heartbeat-completes-move.md) | The heartbeat that completed a move lowered a verdict, and was not logged |
-| [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
-| [late-mark-holds-supplied-segment](late-mark-holds-supplied-segment.md) | The check of holds missed a supply that followed a hold |
-| [late-open-mark-forgets-failed-test](late-open-mark-forgets-failed-test.md) | A late open mark does not reinstate a fault that a line test found |
-| [late-open-mark-forgets-possible-trip](late-open-mark-forgets-possible-trip.md) | A late open mark did not reinstate the fault of a possible trip |
-| [late-open-mark-in-radio-outage-strands-load](late-open-mark-in-radio-outage-strands-load.md) | Late open mark in radio outage strands load (open) |
-| [late-open-mark-misses-silent-lateral](late-open-mark-misses-silent-lateral.md) | A late open mark reinstated no fault in a lateral whose sensor was silent |
-| [late-open-mark-widens-failed-test](late-open-mark-widens-failed-test.md) | A late open mark leaves a failed test too wide |
-| [late-passage-behind-open-mark-locates-no-fault](late-passage-behind-open-mark-locates-no-fault.md) | A late passage behind an open mark locates no fault |
-| [late-replica-misses-majority-suspend](late-replica-misses-majority-suspend.md) | A replica that resumed late showed a stale position as fresh |
-| [late-report-after-new-cabinets](late-report-after-new-cabinets.md) | A late report cleared nothing once a cabinet had been replaced |
-| [late-report-leaves-live-lateral-faulted](late-report-leaves-live-lateral-faulted.md) | Late report leaves live lateral faulted (open) |
-| [late-report-strands-unsensed-lateral](late-report-strands-unsensed-lateral.md) | A late report does not clear a segment that has a lateral with no sensor |
-| [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
-| [later-high-forecast-excuses-cold-load](later-high-forecast-excuses-cold-load.md) | A later forecast step that is too high excuses cold load |
-| [later-trip-clears-possible-trip-zone](later-trip-clears-possible-trip-zone.md) | A later trip cleared a segment in the zone of a possible trip |
-| [later-trip-explains-crew-outage](later-trip-explains-crew-outage.md) | After new cabinets, a later trip explained a crew's outage |
-| [later-trip-hides-open-by-hand](later-trip-hides-open-by-hand.md) | A later trip hid a crew's open |
-| [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
-| [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
-| [light-load-overload-admitted](light-load-overload-admitted.md) | A restoration overloaded a feeder at light load |
-| [limit-advice-omits-open-that-fits](limit-advice-omits-open-that-fits.md) | A manual tie that could carry part of an outage was advised against for all of it |
-| [line-test-meets-located-fault](line-test-meets-located-fault.md) | Two more line tests met a located fault |
-| [list-plans-deposes-leader](list-plans-deposes-leader.md) | Viewers that listed the plans deposed the leader |
-| [listed-segment-is-live](listed-segment-is-live.md) | An outage's row did not say that its segment may be live |
-| [live-part-replaces-feeder-measurement](live-part-replaces-feeder-measurement.md) | After a trip, the live part replaces the measurement of the whole feeder |
-| [load-draws](load-draws.md) | What the fuzzer's new load draws found |
-| [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment |
-| [logged-anchor-weaker-than-status](logged-anchor-weaker-than-status.md) | A verdict alternates although its anchors are logged |
-| [logged-minority-change-undoes-revocation](logged-minority-change-undoes-revocation.md) | A change that had reached one replica outranked a majority's revocation |
-| [long-forecast-stalls-every-leader](long-forecast-stalls-every-leader.md) | One valid forecast stalled each leader in turn |
-| [long-history-export-times-out](long-history-export-times-out.md) | `history -o` exported nothing of a long history |
-| [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
-| [lost-close-proves-recloser-open](lost-close-proves-recloser-open.md) | A close that the log had lost left a closed recloser counted as open |
-| [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a possible loss of entries, healthy segments with no line test stayed dead |
-| [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
-| [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
-| [lost-next-authority-blocks-rotation](lost-next-authority-blocks-rotation.md) | A safe copy could not finish a rotation of the authority |
-| [lost-open-awaits-events](lost-open-awaits-events.md) | After lost entries, an open switch counted as closed until its events arrived |
-| [lost-open-widens-hold](lost-open-widens-hold.md) | A hold crossed a tie that was only in doubt |
-| [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault was isolated late when its only report was lost and repeated to a dead replica |
-| [lost-test-result-is-forgotten](lost-test-result-is-forgotten.md) | A line test whose result was lost with its cabinet was forgotten |
-| [lower-nominal-load-lowers-measurement](lower-nominal-load-lowers-measurement.md) | Lowering a dead segment's `kw` lowered its measured load |
-| [manual-open-blocks-upstream-restoration](manual-open-blocks-upstream-restoration.md) | An open manual switch blocked the restoration of the segments upstream of it |
-| [manual-open-strands-fused-lateral](manual-open-strands-fused-lateral.md) | An open by hand left a healthy fused lateral unproved |
-| [manual-switch-open-not-held](manual-switch-open-not-held.md) | An open of a switch with no controller was backfed |
-| [many-tags-depose-leader](many-tags-depose-leader.md) | With many tags, `fenmark tags place` deposed each leader in turn |
-| [mark-closed-effects-are-false](mark-closed-effects-are-false.md) | A mark that followed its move printed false effects |
-| [mark-closed-hides-second-fuse-trip](mark-closed-hides-second-fuse-trip.md) | `mark closed` hid a fuse that had blown again |
-| [mark-during-field-outage](mark-during-field-outage.md) | A closed mark made suspects of segments that the same trip had cleared |
-| [mark-erases-fault-at-silent-sectionalizer](mark-erases-fault-at-silent-sectionalizer.md) | An early closed mark erased a fault before a silent sectionalizer |
-| [mark-open-invents-faults](mark-open-invents-faults.md) | A prompt `mark open` placed faults in healthy segments |
-| [marks-left-segments-unproved](marks-left-segments-unproved.md) | 22 healthy segments were dead at the end of two record checks |
-| [measured-load-counted-twice](measured-load-counted-twice.md) | Raising the forecast to the measured load counted that load twice |
-| [merged-skips-exclude-intact-replica](merged-skips-exclude-intact-replica.md) | After 65 restarts within a bare majority, the third replica could not rejoin |
-| [missed-trip-in-loop](missed-trip-in-loop.md) | A missed flag at a tripped breaker stranded a segment of a loop |
-| [mode-change-heard-late](mode-change-heard-late.md) | Nearly half of the controllers heard a new mode later than 2 s |
-| [model-apply-commits-after-refusal](model-apply-commits-after-refusal.md) | `admin model apply` reported a refusal, and the change committed later |
-| [model-change-drops-hold](model-change-drops-hold.md) | A model change ended a hold |
-| [model-change-drops-late-interruption](model-change-drops-late-interruption.md) | A model change dropped an interruption that was reported late |
-| [model-change-drops-masked-mode](model-change-drops-masked-mode.md) | A strict system mode made a model change drop a feeder's mode |
-| [model-change-erases-interruption](model-change-erases-interruption.md) | Removing a dead segment erased its interruption |
-| [model-change-faults-healthy-segments](model-change-faults-healthy-segments.md) | A model change placed faults in healthy segments |
-| [model-change-forgets-located-fault](model-change-forgets-located-fault.md) | A model change forgot a fault behind a manual switch |
-| [model-change-hides-blown-fuse](model-change-hides-blown-fuse.md) | A model change just after a fuse blew suppressed its alarm |
-| [model-change-invents-hold](model-change-invents-hold.md) | A model change held a tripped segment |
-| [model-change-keeps-approval-version](model-change-keeps-approval-version.md) | An approval was accepted after a model change had raised the plan's load |
-| [model-change-moves-manual-switch](model-change-moves-manual-switch.md) | A model change overwrote a manual switch's position |
-| [model-change-needs-unlisted-keys](model-change-needs-unlisted-keys.md) | After a `key revoke`, a model change left an untouched controller unable to take a grant |
-| [model-change-orphans-return](model-change-orphans-return.md) | After a model change, a return could not be listed or withdrawn, and still approved closes |
-| [model-change-removes-closed-tie](model-change-removes-closed-tie.md) | A model change could remove a tie that carried load |
-| [model-change-rewrites-past-indices](model-change-rewrites-past-indices.md) | A model change altered past indices |
-| [model-change-strands-witness-set](model-change-strands-witness-set.md) | A model change removed the witnesses, and a majority acknowledged nothing |
-| [model-change-upstream-drops-hold](model-change-upstream-drops-hold.md) | A model change on the live side ended a hold |
-| [model-diff-crashes-replicas](model-diff-crashes-replicas.md) | `admin model diff` crashed a majority of the replicas |
-| [moved-controller-loses-local-isolation](moved-controller-loses-local-isolation.md) | A controller that moved to another gateway lost its local isolation |
-| [near-step-excuses-measured-load](near-step-excuses-measured-load.md) | A near forecast step excuses cold load on measured load |
-| [neighbouring-gateways-forward-in-loop](neighbouring-gateways-forward-in-loop.md) | Neighbouring gateways forwarded peer datagrams to each other for ever |
-| [new-cabinet-after-inferred-trip](new-cabinet-after-inferred-trip.md) | A new cabinet's late report of a trip cleared the fault |
-| [new-cabinet-drops-events](new-cabinet-drops-events.md) | The retained events of a new cabinet were discarded |
-| [new-cabinet-during-failed-test](new-cabinet-during-failed-test.md) | A new cabinet kept a failed line test from being divided |
-| [new-cabinet-hides-planned-move](new-cabinet-hides-planned-move.md) | A new cabinet hid the last move of a cancelled plan |
-| [new-cabinet-lowers-inherited-verdict](new-cabinet-lowers-inherited-verdict.md) | A verdict falls after a new cabinet behind a silent switch |
-| [new-cabinet-widens-failed-test](new-cabinet-widens-failed-test.md) | A new cabinet widened a failed line test |
-| [new-cabinets-lose-dead-time](new-cabinets-lose-dead-time.md) | Replacing a dead segment's cabinets gave it the full cold load |
-| [new-cluster-grants-inhibited](new-cluster-grants-inhibited.md) | After a new `init`, local isolation was off while the cluster was ready |
-| [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
-| [new-leader-and-cabinets-lose-dead-time](new-leader-and-cabinets-lose-dead-time.md) | New cabinets after a change of leader caused the highest cold load |
-| [no-relief-after-forecast-raised](no-relief-after-forecast-raised.md) | An overloaded backup got no relief and no alarm if the forecast was right |
-| [normal-exception-only-at-peak](normal-exception-only-at-peak.md) | A later peak made admission less strict |
-| [offline-backup-history-ends-early](offline-backup-history-ends-early.md) | An offline backup did not say that its history ended early |
-| [offline-backup-tail-hides-lost-tag](offline-backup-tail-hides-lost-tag.md) | After the restore of an offline backup, a switch with a lost tag opened |
-| [offline-certificate-revives-token](offline-certificate-revives-token.md) | `rotate-certificate --offline` from an older cluster directory revived a revoked token |
-| [offline-rotation-revokes-nothing](offline-rotation-revokes-nothing.md) | `rotate-certificate --offline` told the running majority nothing |
-| [old-cluster-grant-defeats-tag](old-cluster-grant-defeats-tag.md) | A grant of an earlier cluster opened a switch under a confirmed tag |
-| [old-disk-revives-token](old-disk-revives-token.md) | One old disk and one stopped replica revived a revoked token |
-| [old-outage-proves-manual-switch-open](old-outage-proves-manual-switch-open.md) | A closed switch with no controller was inferred open |
-| [older-key-file-no-commands](older-key-file-no-commands.md) | A controller that returned to a valid older key file could not be commanded |
-| [one-fault-probed-twice](one-fault-probed-twice.md) | One fault could be probed twice |
-| [one-meter-confirms-forecast](one-meter-confirms-forecast.md) | One meter, within 2%, confirmed the forecast for a whole feeder |
-| [only-diverged-replica-reaches-field](only-diverged-replica-reaches-field.md) | Queries were refused while only a diverged replica reached the field |
-| [only-field-link-returns-on-slow-radio](only-field-link-returns-on-slow-radio.md) | A leader kept polling through its dead link after a working one had returned |
-| [open-before-trip-proves-fuse-open](open-before-trip-proves-fuse-open.md) | An unmarked open just before a trip made an intact fuse count as open |
-| [open-by-hand-with-trips-in-loop](open-by-hand-with-trips-in-loop.md) | The auditor expected held load of a loop to be restored |
-| [open-cuts-fault-before-trip](open-cuts-fault-before-trip.md) | The auditor demanded the isolation of a fault that nothing had sensed |
-| [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
-| [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
-| [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
-| [operator-close-runs-after-majority-returns](operator-close-runs-after-majority-returns.md) | An operator's close ran 41 s late, when the majority returned |
-| [operator-open-backfed-before-its-report](operator-open-backfed-before-its-report.md) | An operator's open was backfed before its report |
-| [operator-open-never-times-out](operator-open-never-times-out.md) | An operator's open to a silent controller stayed `running` |
-| [operator-open-reported-with-dead-close](operator-open-reported-with-dead-close.md) | An operator's open held nothing if it was reported together with a later close |
-| [original-disk-beside-diverged-replica](original-disk-beside-diverged-replica.md) | Two diverged replicas block the election, and the status advised a harmful restore (partly open) |
-| [other-fuse-leaves-reclosed-lateral-unproved](other-fuse-leaves-reclosed-lateral-unproved.md) | Other fuse leaves reclosed lateral unproved (open) |
-| [outage-query-by-buses-deposes-leader](outage-query-by-buses-deposes-leader.md) | A list of outages by bus deposed the leader |
-| [outage-without-majority-confirms-later-forecast](outage-without-majority-confirms-later-forecast.md) | A segment that lost supply with no majority confirmed a later forecast step |
-| [outages-omit-suspect-of-possible-trip](outages-omit-suspect-of-possible-trip.md) | The outages omit the suspect of a possible trip after a mark |
-| [outdated-replica-revives-field-key](outdated-replica-revives-field-key.md) | A revoked field key worked through a replica with an outdated manifest |
-| [overload-check-omits-cold-load](overload-check-omits-cold-load.md) | The check for silent overloads reported one that the plant did not have |
-| [overload-on-possible-loop](overload-on-possible-loop.md) | A feeder that might be part of a loop raised no overload alarm |
-| [oversize-write-deposes-leader](oversize-write-deposes-leader.md) | A write over its limit deposed the leader |
-| [partial-repair-closes-onto-tested-fault](partial-repair-closes-onto-tested-fault.md) | A neighbour's repair report ended a whole failed test |
-| [partial-repair-energizes-rest-of-zone](partial-repair-energizes-rest-of-zone.md) | A report for one segment energized the rest of its zone |
-| [passed-line-test-proves-nothing](passed-line-test-proves-nothing.md) | K25: a segment that had passed a line test stayed a suspect |
-| [past-forecast-peak-strands-repaired-segment](past-forecast-peak-strands-repaired-segment.md) | A past forecast peak kept a repaired segment dead |
-| [pending-close-joins-two-trips](pending-close-joins-two-trips.md) | A pending close joined two trips, and cleared a shown fault |
-| [pending-return-undoes-later-switching](pending-return-undoes-later-switching.md) | An old return to normal undid an operator's later transfer |
-| [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
-| [plan-changes-within-one-version](plan-changes-within-one-version.md) | A plan showed as running and then as applied at one version |
-| [plan-timeline-ends-at-running](plan-timeline-ends-at-running.md) | A list of events ended with a plan still running |
-| [pooled-buffers-exhaust-memory](pooled-buffers-exhaust-memory.md) | 200 viewers still end a leader that has 2 GiB and 99,000 tags |
-| [pre-votes-of-replica-that-receives-nothing](pre-votes-of-replica-that-receives-nothing.md) | A replica that received nothing kept the other two from electing a leader |
-| [printed-command-takes-id-for-flag](printed-command-takes-id-for-flag.md) | A printed command failed for an id that starts with "-" |
-| [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
-| [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
-| [proposal-alternates-between-ties](proposal-alternates-between-ties.md) | A proposal alternated between two equal ties |
-| [provision-writes-undelivered-key](provision-writes-undelivered-key.md) | `provision` wrote a key generation that no replica had |
-| [pulled-fuse-counts-as-blown](pulled-fuse-counts-as-blown.md) | A fuse that a crew pulls counts as blown, and its open mark is ignored |
-| [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
-| [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
-| [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
-| [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
-| [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
-| [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
-| [refused-retire-destroys-authority-key](refused-retire-destroys-authority-key.md) | A refused `authority retire` overwrote the only trusted key |
-| [refused-write-reported-in-effect](refused-write-reported-in-effect.md) | A cancelled write was reported as committed and in effect |
-| [refuted-leads-on-the-field](refuted-leads-on-the-field.md) | Suspected bugs of the replicas and the field that break no promise |
-| [regained-controller-keeps-tag-confirmed](regained-controller-keeps-tag-confirmed.md) | A tag stayed confirmed when its switch gained a controller |
-| [relayed-controller-never-polled-again](relayed-controller-never-polled-again.md) | A relayed controller that fell silent was never polled again |
-| [release-hold-crosses-open-tie](release-hold-crosses-open-tie.md) | A release crossed an open tie |
-| [relief-margin-outlasts-spike](relief-margin-outlasts-spike.md) | The margin of a repeated relief kept a segment dead after the load had fallen |
-| [relief-oscillates-on-picked-up-load](relief-oscillates-on-picked-up-load.md) | Relief dropped a grown load, and restoration picked it up again without end |
-| [relief-repeats-stuck-switch](relief-repeats-stuck-switch.md) | Relief commanded a stuck switch without end |
-| [relief-worsens-light-load-overload](relief-worsens-light-load-overload.md) | An open after a pickup worsened a normal overload at light load |
-| [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
-| [removed-detoured-controller-defeats-tag](removed-detoured-controller-defeats-tag.md) | A removed controller opened its switch under a confirmed tag |
-| [removed-sensor-invents-suspect](removed-sensor-invents-suspect.md) | Removing a dead segment's only sensor made it unproved |
-| [removed-switch-counts-as-unknown](removed-switch-counts-as-unknown.md) | The client recorded a removed switch as unknown |
-| [removed-tie-closed-by-hand](removed-tie-closed-by-hand.md) | The check of positions ignored a close by hand of a removed tie |
-| [renamed-bus-forgets-removed-controller](renamed-bus-forgets-removed-controller.md) | The controller of a removed switch opened its replacement under a confirmed tag |
-| [renamed-lateral-loses-possible-trip](renamed-lateral-loses-possible-trip.md) | Renaming a fuse together with its lateral erases a possible trip |
-| [renamed-open-switch-hides-fault](renamed-open-switch-hides-fault.md) | Renaming an open manual switch hid the fault behind it |
-| [reordered-marks-alternate-verdict](reordered-marks-alternate-verdict.md) | A verdict alternates after two marks arrive in the wrong order |
-| [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
-| [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
-| [repair-report-clears-later-fault-of-new-cabinet](repair-report-clears-later-fault-of-new-cabinet.md) | An earlier repair report cleared a later fault, which was then energized again and again |
-| [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | The audit counted a repair report from its acknowledgement |
-| [repair-report-in-flight-during-test](repair-report-in-flight-during-test.md) | The audit missed a repair report that took effect between two line tests |
-| [repair-settled-by-dead-sensor](repair-settled-by-dead-sensor.md) | A repair report behind silent switches omitted a segment that had just tripped |
-| [repair-unlists-outage-behind-silent-switch](repair-unlists-outage-behind-silent-switch.md) | A repaired segment behind a silent switch leaves the outages while dead |
-| [repairs-stale-after-pause](repairs-stale-after-pause.md) | After a pause, the list of repairs was 25 s stale |
-| [repeated-model-apply-acknowledged-unsecured](repeated-model-apply-acknowledged-unsecured.md) | A repeated `admin model apply` succeeded before its change was safe |
-| [repeated-open-leaves-plan-failed](repeated-open-leaves-plan-failed.md) | Only the latest failed plan of a switch could become applied |
-| [repeated-outages-erase-located-fault](repeated-outages-erase-located-fault.md) | Many outages beside a located fault erased it |
-| [repeated-switch-ids-exhaust-memory](repeated-switch-ids-exhaust-memory.md) | A viewer's queries with repeated switch ids ended a replica |
-| [replaced-fuse-invents-fault](replaced-fuse-invents-fault.md) | Replacing a blown fuse as advised places a fault in a live lateral |
-| [replacement-succeeds-unsecured](replacement-succeeds-unsecured.md) | `replace-replica` succeeded while an old disk could undo its revocation |
-| [replacement-takes-used-address](replacement-takes-used-address.md) | `replace-replica --address` accepted another replica's address |
-| [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
-| [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
-| [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
-| [report-to-epoch-reports-to-now](report-to-epoch-reports-to-now.md) | `report --to 1970-01-01` reported up to now |
-| [restarted-leader-answers-unknown](restarted-leader-answers-unknown.md) | A restarted leader answers `unknown` for 15 s |
-| [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
-| [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
-| [restore-forgets-failed-line-test](restore-forgets-failed-line-test.md) | After a restore, a switch with no line test closed onto a fault that a line test had met |
-| [restore-gap-misdated](restore-gap-misdated.md) | After a restore, the lost period was reported as complete |
-| [restore-hides-unheard-controller](restore-hides-unheard-controller.md) | After a restore, a tag was confirmed while an unheard controller held a grant |
-| [restore-invents-tag-placements](restore-invents-tag-placements.md) | After a restore, every tag was listed as placed again |
-| [restore-lowers-epochs](restore-lowers-epochs.md) | A third restore lowered the epochs |
-| [restore-orphans-controller-grant](restore-orphans-controller-grant.md) | A controller that a restore had forgotten kept its grant |
-| [restore-reuses-controller-address](restore-reuses-controller-address.md) | After a restore, a new switch got another controller's address and key |
-| [restore-revives-revoked-token](restore-revives-revoked-token.md) | A restore from the safe copy revived a token that was revoked before the backup |
-| [restore-runs-beside-live-cluster](restore-runs-beside-live-cluster.md) | After a certificate renewal, the safe copy took running replicas for stopped ones |
-| [restore-shows-unapproved-plan-applied](restore-shows-unapproved-plan-applied.md) | After a restore, a plan that nobody had approved was shown as applied |
-| [restore-signs-with-retired-authority](restore-signs-with-retired-authority.md) | A restore signed the manifest with a retired authority |
-| [restore-stops-isolation](restore-stops-isolation.md) | After a restore, no fault was isolated and no switch could be opened |
-| [restore-twice-reuses-tag-ids](restore-twice-reuses-tag-ids.md) | Two restores of one backup gave out the same ids |
-| [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
-| [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
-| [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
-| [resupplied-possible-trip-stays-held](resupplied-possible-trip-stays-held.md) | Resupplied possible trip stays held (open) |
-| [retests-cycle-one-switch](retests-cycle-one-switch.md) | Retests close one switch four times |
-| [retired-key-chooses-echoed-stamp](retired-key-chooses-echoed-stamp.md) | A retired key chose the stamp that dates a status |
-| [retired-key-still-commands-switches](retired-key-still-commands-switches.md) | A retired field key still commanded every switch |
-| [return-after-replaced-fuse-strands-load](return-after-replaced-fuse-strands-load.md) | A return to normal soon after a fuse's replacement strands load |
-| [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
-| [return-approves-close-behind-dead-tie](return-approves-close-behind-dead-tie.md) | A return loaded an advisory backup through a tie that was dead when the plan was made |
-| [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
-| [return-loads-advisory-backup](return-loads-advisory-backup.md) | One feeder's return approved new load on an advisory backup |
-| [return-releases-hold-silently](return-releases-hold-silently.md) | A return to normal ended a switch's hold, and printed that holds apply |
-| [return-restores-advisory-neighbour](return-restores-advisory-neighbour.md) | One feeder's return restored an advisory neighbour |
-| [return-undoes-neighbour-switching](return-undoes-neighbour-switching.md) | Returning one feeder undid an operator's switching on another |
-| [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
-| [returning-sensor-clears-trip-suspect](returning-sensor-clears-trip-suspect.md) | A returning sensor clears the suspect of a possible trip |
-| [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
-| [revocation-silences-detoured-neighbour](revocation-silences-detoured-neighbour.md) | A controller with no uplink and no valid peer key stayed silent |
-| [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
-| [rotation-blocks-removed-controllers-revocation](rotation-blocks-removed-controllers-revocation.md) | With two key generations, a removed controller ignored its empty grant |
-| [rotation-keeps-removed-controller-grant](rotation-keeps-removed-controller-grant.md) | During a key rotation, a removed controller with no uplink kept its grant |
-| [rotation-silences-detoured-controller](rotation-silences-detoured-controller.md) | With two key generations, a controller with no uplink can fall silent |
-| [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
-| [second-election-on-slow-disks](second-election-on-slow-disks.md) | Plans showed as applied late on slow disks, or through a lossy leader |
-| [second-fuse-hides-first-fuse](second-fuse-hides-first-fuse.md) | A second blown fuse hid the first |
-| [second-silent-meter-discards-measured-load](second-silent-meter-discards-measured-load.md) | A second silent meter discarded the measured load |
-| [second-trip-after-blown-fuse](second-trip-after-blown-fuse.md) | An earlier passage kept a late report from clearing a segment |
-| [seed-400196089](seed-400196089.md) | Automation energized a crew's outage just after new cabinets |
-| [sensorless-outage-dated-late](sensorless-outage-dated-late.md) | An outage of a segment with no sensor was dated from the radio's return |
-| [series-fuses-strand-their-supply](series-fuses-strand-their-supply.md) | Two possible trips in series stranded the segment before them |
-| [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
-| [silence-across-marks-leaves-lateral-unproved](silence-across-marks-leaves-lateral-unproved.md) | Silence across both marks leaves a healthy lateral unproved |
-| [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
-| [silent-breaker-trip-omits-first-segment](silent-breaker-trip-omits-first-segment.md) | The faulted first segment behind a silent breaker is not listed |
-| [silent-controller-at-closed-mark-strands-load](silent-controller-at-closed-mark-strands-load.md) | A controller that is silent at a closed mark strands load |
-| [silent-held-switch-closed-by-hand](silent-held-switch-closed-by-hand.md) | An unreported close of a silent, held switch let automation energize the held segment |
-| [silent-meter-keeps-spike](silent-meter-keeps-spike.md) | A spike beside a silent meter kept a backup full |
-| [silent-meter-lowers-measured-load](silent-meter-lowers-measured-load.md) | A short radio outage left a segment's measured load too low |
-| [silent-recloser-after-restart](silent-recloser-after-restart.md) | A later outage voided the proof of a silent recloser's trip |
-| [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
-| [slow-disk-schedule-delays-result](slow-disk-schedule-delays-result.md) | A command's result came 5 s late after the disks had recovered |
-| [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
-| [slow-queries-retain-pooled-buffers](slow-queries-retain-pooled-buffers.md) | Slow uploads retained large pooled buffers |
-| [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan was shown late after a slow recovery and a handover |
-| [small-event-pages-exhaust-memory](small-event-pages-exhaust-memory.md) | Short pages of the history exhausted a replica's memory |
-| [split-segment-counted-twice](split-segment-counted-twice.md) | The report counted part of a split segment twice |
-| [stale-approval-energizes-more](stale-approval-energizes-more.md) | An approval at an old version energized a segment that nobody reviewed |
-| [stale-copy-revives-token](stale-copy-revives-token.md) | Repeating a refused command from an older copy of `cluster/` revived revoked tokens |
-| [stale-live-record-confirms-tie-mark](stale-live-record-confirms-tie-mark.md) | A stale live record confirms a tie mark |
-| [stale-record-ends-hold](stale-record-ends-hold.md) | A closed mark ended a hold on the stale record of a silent controller |
-| [stale-status-ends-possible-trip](stale-status-ends-possible-trip.md) | A status from before a trip ended a silent recloser's possible trip |
-| [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
-| [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
-| [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
-| [stuck-joint-never-retested](stuck-joint-never-retested.md) | A tie that had once been stuck was never used for a retest |
-| [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
-| [stuck-opens-cancel-proposal](stuck-opens-cancel-proposal.md) | Retries of two stuck opens cancelled an advisory proposal |
-| [stuck-retry-cancels-approved-plan](stuck-retry-cancels-approved-plan.md) | The retry of a stuck switch cancels a plan as soon as it is approved |
-| [stuck-retry-replaces-proposed-plan](stuck-retry-replaces-proposed-plan.md) | The retry of a stuck close replaces the proposed plan |
-| [stuck-tie-hides-overload](stuck-tie-hides-overload.md) | A stuck tie's retry hid an overload |
-| [stuck-tie-voids-measurement](stuck-tie-voids-measurement.md) | A stuck tie's retries kept a feeder from being measured |
-| [stuck-ties-starve-working-tie](stuck-ties-starve-working-tie.md) | Two stuck ties starved a working one |
-| [substation-gateways-break-local-isolation](substation-gateways-break-local-isolation.md) | With a gateway for each substation, controllers beside a tie could not isolate |
-| [supply-only-overrides-advisory](supply-only-overrides-advisory.md) | A feeder's supply-only mode lifted its substation's advisory mode |
-| [supply-returns-during-cabinet-replacement](supply-returns-during-cabinet-replacement.md) | A supply that returns during a cabinet's replacement has no cold load |
-| [suspect-behind-fuse-blocks-tie](suspect-behind-fuse-blocks-tie.md) | A suspect behind a fuse kept a tie from restoring its clear neighbours |
-| [suspect-hides-supply-behind-it](suspect-hides-supply-behind-it.md) | A live segment behind a suspect with no sensor stayed listed as dead |
-| [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stayed dead although the auditor found a safe way to it |
-| [suspend-shortens-dead-time](suspend-shortens-dead-time.md) | After a suspend of every replica, a pickup had no cold load |
-| [switch-state-listed-twice](switch-state-listed-twice.md) | `GetSwitchStates` listed a switch twice |
-| [sync-cannot-repair-bare-majority](sync-cannot-repair-bare-majority.md) | With a replica down, `admin sync` could not supersede a failed change |
-| [sync-supersedes-logged-revocation](sync-supersedes-logged-revocation.md) | `admin sync` superseded a confirmed revocation |
-| [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
-| [tag-page-freezes-console](tag-page-freezes-console.md) | Thousands of tags freeze the console's list of tags |
-| [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
-| [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
-| [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |
-| [tie-mark-clears-suspect-beside-fuse](tie-mark-clears-suspect-beside-fuse.md) | An early closed mark of a tie clears the segment beside a possibly tripped fuse |
-| [tie-mark-erases-possible-trip-suspect](tie-mark-erases-possible-trip-suspect.md) | An early closed mark of a tie erased the suspect of a replaced fuse |
-| [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
-| [tie-mark-hides-unreported-trip](tie-mark-hides-unreported-trip.md) | A closed mark on a tie hid an unreported trip |
-| [tie-supply-ends-operator-hold](tie-supply-ends-operator-hold.md) | A crew's tie ends the hold of an operator's open (no bug) |
-| [time-limit-seeds](time-limit-seeds.md) | Late restoration and isolation in `fuzz`, by cause |
-| [transfer-open-explains-crew-outage](transfer-open-explains-crew-outage.md) | A transfer's open explained a crew's outage |
-| [transfer-strands-load-behind-fuse](transfer-strands-load-behind-fuse.md) | A transfer dropped the load behind a replaced fuse, and did not restore it |
-| [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
-| [trip-just-after-new-cabinets-beside-hold](trip-just-after-new-cabinets-beside-hold.md) | Clock drift raises a verdict 32 s after new cabinets |
-| [trip-raises-capacitor-current](trip-raises-capacitor-current.md) | A trip and a falling forecast overload a capacitor's line |
-| [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
-| [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
-| [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop left a healthy segment unproved |
-| [unanswered-test-energizes-suspect](unanswered-test-energizes-suspect.md) | A switch with no line test closed onto the suspect of an unanswered test |
-| [uncommitted-write-stops-all-closing](uncommitted-write-stops-all-closing.md) | A write that never committed stopped all closing |
-| [undated-outage-gets-full-cold-load](undated-outage-gets-full-cold-load.md) | An outage of seconds counted with the highest cold load |
-| [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
-| [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
-| [unlogged-heartbeat-lowers-verdict](unlogged-heartbeat-lowers-verdict.md) | A heartbeat that was not logged lowered a verdict |
-| [unmarked-close-clears-fault](unmarked-close-clears-fault.md) | A fault during an unmarked close counted as clear |
-| [unmarked-close-hides-unsensed-fault](unmarked-close-hides-unsensed-fault.md) | A fault behind an unmarked close is placed on the supply side (partly open) |
-| [unmarked-open-proves-another-switch-open](unmarked-open-proves-another-switch-open.md) | An open that awaited its mark made another switch count as open |
-| [unmarked-open-proves-fuse-open](unmarked-open-proves-fuse-open.md) | An unmarked open was taken for a blown fuse |
-| [unmarked-open-upstream-of-trip](unmarked-open-upstream-of-trip.md) | A recloser's trip hid an unmarked open on its supply side |
-| [unobserved-tag-shown-as-not-live](unobserved-tag-shown-as-not-live.md) | A tag with silent controllers was listed as not live |
-| [unordered-open-holds-trip-outage](unordered-open-holds-trip-outage.md) | A person's open held the outage of an earlier trip |
-| [unproved-election-forgets-failed-test](unproved-election-forgets-failed-test.md) | An unproved election and a new cabinet forgot a failed line test |
-| [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
-| [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |
-| [unrelated-radio-return-clears-unproved-fault](unrelated-radio-return-clears-unproved-fault.md) | A tie mark erased a pending verdict behind a silent breaker |
-| [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
-| [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
-| [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stayed off |
-| [unsecured-plan-shown-applied](unsecured-plan-shown-applied.md) | The console and the history showed a plan as applied, and it was then lost |
-| [unseen-rollback-sweep](unseen-rollback-sweep.md) | What the fuzzer found once it drew unseen rollbacks |
-| [unsensed-pickup-frees-capacity](unsensed-pickup-frees-capacity.md) | The planner offered a backup's capacity twice, for a moment |
-| [untraced-seeds](untraced-seeds.md) | Fuzzed failures whose cause is not traced |
-| [unverified-switch-loses-position](unverified-switch-loses-position.md) | A model change recorded an open, held switch as closed |
-| [up-cannot-resume-after-new-switch](up-cannot-resume-after-new-switch.md) | `up` could not resume after a model change added a controller |
-| [up-overwrites-deployed-cluster](up-overwrites-deployed-cluster.md) | `up --dir .` overwrote a deployment's cluster directory |
-| [upgrade-invents-holds-and-faults](upgrade-invents-holds-and-faults.md) | The upgrade from `238b796` invented holds and faults |
-| [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
-| [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |
-| [upgrade-test-depends-on-boot-id](upgrade-test-depends-on-boot-id.md) | The upgrade tests passed only until the machine restarted |
-| [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
-| [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After an upgrade, `admin sync` failed whenever a replica was down |
-| [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |
-| [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
-| [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
-| [withdrawal-ends-backup-return](withdrawal-ends-backup-return.md) | Withdrawing one feeder's return ended a separate return of its backup |
-| [withdrawal-misses-backup-return](withdrawal-misses-backup-return.md) | A withdrawal said that no return was pending, and the backup's then moved live load |
-| [withdrawn-return-keeps-approval](withdrawn-return-keeps-approval.md) | A withdrawn return still closed a switch in advisory mode |
-| [witness-set-takes-absent-controllers](witness-set-takes-absent-controllers.md) | A model change made witnesses of controllers that were not installed |
-| [witness-with-failed-disk-is-kept](witness-with-failed-disk-is-kept.md) | A witness that answered but could not save was never replaced |
-| [witnesses-lose-disks-after-answering](witnesses-lose-disks-after-answering.md) | Three intact replicas never elected a leader |
+[bugs/](bugs/README.md) has an entry for each bug. [open-leads](open-leads.md) lists the suspected ones.

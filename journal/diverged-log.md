@@ -4,7 +4,7 @@
 
 One old disk can lose a write that was committed and not yet acknowledged. A replica that returned with that write kept
 its log for the administrator, and neither voted nor followed. With one more replica down, two of three had no leader
-([the first case](diverged-replica-completes-no-majority.md) lists the choices).
+([the first case](bugs/diverged-replica-completes-no-majority.md) lists the choices).
 
 ## Design
 

@@ -13,6 +13,6 @@ The only real voter needed two syncs of 500 ms. The candidate began a new term j
 | `one-way-replica-beside-restarted-slow-voter` | 4 | 1 | 0 |
 
 **What stays late.** `two-restarts-on-slow-disks` failed 1 of 100 seeds, by 18 ms, with one election. On its radio, with a median of 400 ms each way, the witnesses took 2.1 s for the recovery, and the vote and the first entry took 1.2 s.
-The plan's entry and the witnesses' saves took 1.7 s. [Safety needs those steps in that order](../second-election-on-slow-disks.md).
+The plan's entry and the witnesses' saves took 1.7 s. [Safety needs those steps in that order](second-election-on-slow-disks.md).
 
 **Tests.** Those cases of `TestRegressions`.

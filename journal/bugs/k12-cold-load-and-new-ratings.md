@@ -1,6 +1,6 @@
 # The cold-load bound after a close by hand, and new ratings
 
-Found by the developers (models): [the bound's own account](cold-load-bounds.md) names two ways in which it could be too low after a close by hand,
+Found by the developers (models): [the bound's own account](../cold-load-bounds.md) names two ways in which it could be too low after a close by hand,
 and the manual said that new ratings are not checked against the present load.
 
 **Cause.** Only a changed current had a feeder checked. The bound had no check of its own, since the auditor sees a low one only if a rating also binds.

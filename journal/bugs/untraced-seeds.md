@@ -5,7 +5,7 @@ stopped failing when the draws shifted, with no fix. So each is now a shrunk reg
 
 | seed | failure | cause | outcome |
 | --- | --- | --- | --- |
-| 600183254 | The estimate cleared a shown fault, in 11 of 100 seeds. | [A close by hand passed for a pickup](bugs/hand-close-passes-for-pickup.md). | Fixed; 0 of 200. |
+| 600183254 | The estimate cleared a shown fault, in 11 of 100 seeds. | [A close by hand passed for a pickup](hand-close-passes-for-pickup.md). | Fixed; 0 of 200. |
 | 600172796 | The same, in 25 of 30. | The auditor. A closed manual tie formed a loop, and the tree of the trip did not cross it. The zone so lacked a segment, whose false indicator hid the fault. | The auditor is corrected; 0 of 20. |
 | 600139276, 600142865, 600094875 | A restriction ended with no new observation, in at most 2 of 200. | The check. `--perturb` replayed a lost report of a stopped controller, 22 to 46 s late. That is a true observation, which no record of the trace announces. | The check now counts a replay, for that controller and for 1 s. |
 | 770047948 | Admission counted a closed manual switch as open, in 49 of 200. | Not traced, since the position of such a switch is no longer inferred. | 0 of 200. |
@@ -24,4 +24,4 @@ Three causes are new since that release, and each has a case: `tripped-manual-re
 `unfound-fault-suspects-blown-lateral` and `later-step-delays-cold-pickup`.
 
 With `--ordinary`, less the equipment that a deployment refuses and lost sources, 27 of 3,977 seeds failed. They showed
-[failed protection](bugs/failed-recloser-clears-fault-behind-it.md) and [a hidden blown fuse](bugs/trip-beyond-open-tie-hides-blown-fuse.md).
+[failed protection](failed-recloser-clears-fault-behind-it.md) and [a hidden blown fuse](trip-beyond-open-tie-hides-blown-fuse.md).

@@ -16,7 +16,7 @@ The model in `spec/secure.pml` has a counterexample without that last round, and
 
 The first version buried the leader's answer among the followers' refusals, and called the outcome unknown. The client now says that the write is in effect, and why it waits.
 
-**Cost.** See the figures in [the manual](../docs/replication.md#acknowledgements). The peer protocol has version 2.
+**Cost.** See the figures in [the manual](../../docs/replication.md#acknowledgements). The peer protocol has version 2.
 
 **Tests.** The seed, `TestAcknowledgedWritesSurviveOneBadDisk` on real processes, `TestAcknowledgedWriteSurvivesOldDiskAndOneEmptyWitness` and `TestTimeoutNamesAWriteThatIsCommittedButNotAcknowledged`.
 `fuzz` checks each acknowledged write against every later leader, and catches the planted defect `ack-before-secured`.

@@ -9,7 +9,7 @@ other replicas got move the route to one of them. That follower seals the leader
 The term, the stamp and the command's lifetime stay the leader's, so the follower is only a delay on the link, which no safety argument bounds.
 
 **Rejected.** A handover by collector cannot serve two substations that no one replica reaches. Passing on datagrams that the leader has sealed sends each reply into the broken link.
-The handover stays for a whole link, where [it measured better](partial-failures.md).
+The handover stays for a whole link, where [it measured better](../partial-failures.md).
 
 **Cost.** A round trip between replicas for each exchange on such a route, and one new kind of peer message, which an older follower ignores. Probes take at most 8% of a collector that has stopped answering.
 Two replicas that each work in only one direction still do not combine.

@@ -14,7 +14,7 @@ Testers and reviewers (models) suspected these, but showed none with a script. E
 | A fuse that blows again before `mark closed` raises no alarm | Fixed | [mark-closed-hides-second-fuse-trip](mark-closed-hides-second-fuse-trip.md) |
 | A fault behind a fuse ranks as restoring nobody | Fixed | [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) |
 | Healthy segments become `unproved` after a model change or a kill of `up` | Fixed | [model-change-faults-healthy-segments](model-change-faults-healthy-segments.md), [crash-restart-invents-faults](crash-restart-invents-faults.md) |
-| The same after the upgrade from `238b796` | Not retested without line tests | [first-release-data](first-release-data.md) |
+| The same after the upgrade from `238b796` | Not retested without line tests | [first-release-data](../first-release-data.md) |
 | A stop in mid-restoration loses a fault's location | Fixed once the trip is logged | [crash-restart-forgets-fault](crash-restart-forgets-fault.md) |
 | A kill of `up` loses holds | Fixed | [killed-up-drops-holds](killed-up-drops-holds.md) |
 | A zone's healthy half stays dead beside a bad indicator | Fixed where a line test reaches it | [indicator-mark-clears-located-fault](indicator-mark-clears-located-fault.md) |
@@ -38,12 +38,12 @@ Testers and reviewers (models) suspected these, but showed none with a script. E
 | A controller needs both gateways at boot, and a fixed address | Fixed | [controller-needs-both-gateways-at-boot](controller-needs-both-gateways-at-boot.md), [controller-ignores-new-address](controller-ignores-new-address.md) |
 | A gateway exits on an unresolved name | Fixed | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) |
 | A hung controller disk blocks opens | Fixed | [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) |
-| `fieldnet.Listen` needs gateways for removed substations | Open, by the code | [open-leads](open-leads.md) |
+| `fieldnet.Listen` needs gateways for removed substations | Open, by the code | [open-leads](../open-leads.md) |
 | `fenmark-radio` forwards in a loop | Fixed | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) |
 | Many long tags cause elections, and take 6 GiB | Fixed | [many-tags-depose-leader](many-tags-depose-leader.md) |
 | `report` exceeds the client's 2 s, and ignores cancellation | By the code, the timeout now doubles to 16 s, and the scan stops on cancellation. Not run at 2 million events. | [slow-link-never-gets-list](slow-link-never-gets-list.md) |
 | A model change at 10 Mbit/s causes seven elections | Reduced to at most two in two runs | [k21-pauses-at-scale](k21-pauses-at-scale.md) |
-| Untried: stalled stream readers; 15,000 feeders | Unread answers are bounded. 15,000 feeders were not tested again. | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md), [leader-capacity](leader-capacity.md) |
+| Untried: stalled stream readers; 15,000 feeders | Unread answers are bounded. 15,000 feeders were not tested again. | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md), [leader-capacity](../leader-capacity.md) |
 | An import's loss is off by over 5%; ratings above substations are dropped | Applied, or named in a note | [import-loss-differs-silently](import-loss-differs-silently.md), [import-drops-series-ratings](import-drops-series-ratings.md) |
 | The importer does not converge with voltage-controlled generators | Partly fixed | [import-voltage-control-diverges](import-voltage-control-diverges.md) |
 | `tap_dependent_impedance` is refused with wrong advice | Advice fixed | `TestTapDependentImpedanceIsRefusedWithARemedy` |

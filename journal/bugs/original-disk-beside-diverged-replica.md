@@ -5,6 +5,6 @@ B gets its original disk back. The three elect no leader, and A's status offered
 
 **Cause.** A and B have committed the lost write, so neither votes for C. C refuses their lower terms.
 
-**Fix.** A and B [set their logs aside](diverged-log.md). The status says what a restore would erase.
+**Fix.** A and B [set their logs aside](../diverged-log.md). The status says what a restore would erase.
 
 **Test.** `TestOriginalDiskReturnsBesideADivergedPeer`.

@@ -5,6 +5,6 @@ Found by `fuzz`, with seed 310036489. Two of five replicas restart with old disk
 **Cause.** The old disks lose an unacknowledged write. Replica 0 returns with it, and keeps its diverged log. So only two of the three running replicas can elect a leader.
 This is [the wait beside a diverged replica](diverged-replica-completes-no-majority.md), with five replicas.
 
-**Fix.** It [sets its log aside](diverged-log.md).
+**Fix.** It [sets its log aside](../diverged-log.md).
 
 **Test.** The regression case of this name.

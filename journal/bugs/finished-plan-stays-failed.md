@@ -14,4 +14,4 @@ In the second, the model change drops the failed step of the removed tie, so the
 
 **Fix of the second.** A finished plan keeps the steps of removed switches, with their ids, in `removed_steps`, and the API lists them in their original order.
 
-**Fix of the first.** See [its entry](bugs/trip-before-failure-is-seen.md).
+**Fix of the first.** See [its entry](trip-before-failure-is-seen.md).

@@ -13,6 +13,6 @@ A commit needs both running replicas to hold one log, which leaves these choices
 | It takes the other's log. | Its own write is lost. It cannot tell that this was never acknowledged: the same logs follow if two witnesses lost their disks too. |
 | It first sets its log aside, as it does a corrupt one. | Nothing is lost. This needs a crash-safe exchange of a running store, and a record that the copy awaits an administrator. |
 
-**Fix.** [The last choice](diverged-log.md).
+**Fix.** [The last choice](../diverged-log.md).
 
 **Test.** The regression case of the same name in `internal/check/fuzz`.

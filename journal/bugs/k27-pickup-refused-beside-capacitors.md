@@ -2,7 +2,7 @@
 
 Found by the fuzzer. The limit check gave 13,229 kVA for an 11,520 kVA feeder that no set of opens could overload.
 
-**Cause.** The [interval sweep](limit-check.md) combines the largest active flow with the largest reactive flow, although different opens cause them. Its bound of
+**Cause.** The [interval sweep](../limit-check.md) combines the largest active flow with the largest reactive flow, although different opens cause them. Its bound of
 reverse flow also neglects losses and voltage drops, and so overstates the capacitors' output.
 
 **Fix.** If a rating fails that bound where flow reverses, the tree is solved exactly for each set of opens, with each segment at either end of its range of load.
