@@ -22,6 +22,8 @@ func (c *Controller) isUninformedSkip(m *fieldlink.Downlink) bool {
 // replicas keep no status of a removed controller, and so acknowledge none.
 func (c *Controller) refuseSkip(now time.Duration, replica int, m *fieldlink.Downlink) {
 	c.counters.add(termSkipsRefused)
+	// That leader lacks a current status, so reports must be full, and a reply may need an envelope to reach it.
+	c.history.acknowledgedTime = 0
 	isRevocation := m.Grant != nil && m.Grant.SizeVT() == (&fieldpb.Grant{Version: m.Grant.Version}).SizeVT()
 	if isRevocation && c.acceptGrant(now, m) || m.Poll || m.Command.Epoch != 0 {
 		c.queueLeaderlessReply(replica, leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours})

@@ -169,3 +169,18 @@ func TestRemovedControllerWithNoUplinkLosesItsGrantDuringARotation(t *testing.T)
 		t.Error("the tag is confirmed, and the removed controller may still isolate")
 	}
 }
+
+func TestRemovedControllerWithNoUplinkConfirmsItsEmptyGrantAcrossASkip(t *testing.T) {
+	g, removed := startGroupWithPeerRadio(t)
+	removed.isCutOff = true
+	g.removeController("s1")
+	g.placeSwitchTag("s1")
+	g.isolated = 2 // The restart of a bare majority skips terms.
+	g.restartReplica(0)
+	g.restartReplica(1)
+	g.expectTagConfirmed(5*time.Second, false)
+	removed.isCutOff, removed.isUplinkDown = false, true
+	if g.expectTagConfirmed(20*time.Second, true); removed.reading.InhibitVersion == 0 {
+		t.Error("the tag is confirmed, and the removed controller may still isolate")
+	}
+}
