@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,5 +61,46 @@ func TestForkedPeersProveNoRecovery(t *testing.T) {
 		c.restartOnStore(order[2], c.replicas[order[2]].store)
 		c.runFor(10 * time.Second)
 		c.requireCounter(order[2], "recovery_unproved")
+	})
+}
+
+// The forked peer reaches only the empty replica, and stops. The three others have a leader throughout.
+func TestReportOfAStoppedForkedPeerBlocksNoRecovery(t *testing.T) {
+	runStory(t, 5, func(c *cluster, order []int) {
+		c.startLedger()
+		c.crashAll()
+		c.hasWitnesses = false
+		for _, index := range order[:3] {
+			c.startReplica(index)
+		}
+		forked := -1
+		c.waitUntil("an election", 5*time.Second, func() bool {
+			forked = slices.IndexFunc(order[:3], func(index int) bool { return c.getStatus(index).Leader == index })
+			return forked >= 0
+		})
+		forked, c.packets = order[forked], nil
+		c.blockLinks(forked, true, true)
+		c.runFor(100 * millisecond)
+		c.crashAll()
+		c.hasWitnesses = true
+		for _, index := range order {
+			if index != forked {
+				c.startReplica(index)
+			}
+		}
+		c.runFor(10 * time.Second)
+		empty := order[4]
+		c.crashReplica(empty)
+		c.runFor(time.Second)
+		c.blockLinks(empty, true, true)
+		c.isBlocked[empty][forked], c.isBlocked[forked][empty] = false, false
+		c.startReplica(forked)
+		c.restartOnStore(empty, memstore.New())
+		c.runFor(300 * millisecond)
+		c.crashReplica(forked)
+		c.healLinks()
+		c.waitUntil("a proved view at the empty replica", 5*time.Second, func() bool {
+			return c.getStatus(empty).ProvedAt >= 0
+		})
 	})
 }

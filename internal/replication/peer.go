@@ -28,8 +28,9 @@ type peer struct {
 	checksClockSince time.Duration
 	// report is the replica's answer to this boot's probes.
 	report *replicationpb.Report
-	// reportSkips are the skips of the log that report describes.
+	// reportSkips are the skips of the log that report describes, and reportedAt is when report arrived.
 	reportSkips skipList
+	reportedAt  time.Duration
 	isReportDue bool
 	// isSending means that ObserveTransfer has run since the last answer to a heartbeat of the replica.
 	isSending bool

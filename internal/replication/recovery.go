@@ -139,6 +139,7 @@ func (n *Node) advanceRecovery() {
 	if r.hasJoined {
 		n.handleUnreachableFloor()
 	} else {
+		n.expireForkedReports()
 		n.evaluateReports()
 	}
 	if r.hasJoined {
@@ -189,6 +190,19 @@ func (n *Node) hasForkedReports(ownSkips skipList) bool {
 		}
 	}
 	return slices.ContainsFunc(logs, func(s skipList) bool { return slices.ContainsFunc(logs, s.hasSkipExcludedBy) })
+}
+
+// expireForkedReports discards, while the reports are forked, each that is older than recoveryTimeout. A peer that has
+// stopped would otherwise rule out a proof for the rest of this boot. Every rule allows for a report that never came.
+func (n *Node) expireForkedReports() {
+	if !n.hasForkedReports(nil) {
+		return
+	}
+	for replica := range n.peers {
+		if p := &n.peers[replica]; n.now-p.reportedAt > recoveryTimeout {
+			p.report = nil
+		}
+	}
 }
 
 // hasEveryReport reports that every peer has reported, with no fork, and that a majority with this replica knows of no

@@ -51,7 +51,7 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	switch {
 	case envelope.Report != nil:
 		if isCurrent {
-			sender.report, sender.reportSkips = envelope.Report, decodeSkips(envelope.Skips)
+			sender.report, sender.reportSkips, sender.reportedAt = envelope.Report, decodeSkips(envelope.Skips), n.now
 		}
 	case envelope.Probe || !isCurrent:
 		// The report also tells the sender the current incarnations.
