@@ -35,9 +35,6 @@ type witnessReading struct {
 func (c *cluster) updateWitness(index int) {
 	node, l := c.replicas[index].node, c.ledger
 	status, reading := node.Status(), &l.readings[index]
-	if reading.term != status.Term {
-		*reading = witnessReading{term: status.Term, skipCount: l.skipCount}
-	}
 	if !c.hasWitnesses || status.Term < c.witness[0] {
 		return
 	}
@@ -109,6 +106,10 @@ func (c *cluster) checkSecuredHistory(index int) {
 	status := r.node.Status()
 	if status.ProvedAt >= 0 {
 		l.checkHolds(r.machine, r.bootedAt+status.ProvedAt, "a proved view")
+	}
+	// The election precedes Leading, which may follow a pause in which the witness has skipped terms.
+	if status.Leader == index && l.readings[index].term != status.Term {
+		l.readings[index] = witnessReading{term: status.Term, skipCount: l.skipCount}
 	}
 	if !status.Leading {
 		return
