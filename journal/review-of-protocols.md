@@ -12,6 +12,29 @@ A model that wrote none of them tried to break each with a concrete history.
 | The stop on a later restore | Holds, by reading, until a restart. It is not stored, so a restart of every replica with no radio resumes the old cluster. |
 | The client ignores the start of a validity period | Accepted, by reading. The issuer, the name, the key usage and the expiry are still checked. A stolen key with a certificate from the future works at once, where it would have worked later. |
 
+## The refusal of uninformed skips
+
+Another model read `fa13ff57` and `8bc829ae`. **The rule holds. It stalled two histories, and the test's witness had one error.** All three are fixed.
+
+| history | fix |
+| --- | --- |
+| A removed controller with no uplink took its empty grant across a skip, but sent no reply through its neighbour. A tag on its switch stayed unconfirmed. | A refused skip clears the last acknowledgement. |
+| Of five replicas, a forked one reported to an empty one and stopped. That report ruled out a proof for the rest of the boot, beside a healthy majority. | While reports are forked, each expires after 500 ms. |
+| The random test lost a secured entry in 2 of 4,500 seeds (3748, 3906). A leader paused before its first commit, and the test's witness took it to have read a later skip, with no check. Real replicas and controllers kept the tag in 40 runs with a pause around that commit, and lost it in 14 without the rule. | The reading dates from the election. Seeds 1 to 6,000 pass. |
+
+**Lockout and delay.** Real replicas and controllers ran 45 histories in virtual time, with and without the rule. They combine a restore,
+a bare majority or twelve elections with a rebooted, empty, removed or one-way controller. With the first fix, only a rebooted controller differs:
+it took the term up to 81 ms later, and a write waited 25 ms more. No open came later, but only 16 histories admit one.
+Four, with a bare majority and a controller with no uplink, elected no leader in either version.
+The radio had no delay, so a real refusal costs a round trip. On real processes, only the existing tests of a restore and of a bare majority ran.
+
+**The random test.** It fails within its default seeds if its witness lacks the rule. It found fewer losses with the replicas' check of forks
+disabled: 2 of 400 seeds, none among the default 100, against 5 and one before. Four scripted tests fail on that change.
+Its witness never reboots or loses its disk.
+
+**Open, by reading.** A running forked replica that reaches a recovering one, but no leader, still rules out its proof.
+A removed controller takes no skipped term, so a restored cluster that has removed it before any contact does not fence it.
+
 ## Dead closes in parallel
 
 They hold. `spec/dead.pml` now has two joints in a row, and 3,027,833 states with no violation. It has a counterexample if
