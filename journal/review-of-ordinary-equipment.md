@@ -74,7 +74,7 @@ each on a single seed. Two of them needed a former leader to lose its uncommitte
 
 ## Second review
 
-Another model read the later changes to the same checks, up to `4b7f7f7d`, with the earlier ones for phases and for the truth monitor.
+Another model read the later changes to the same checks, up to `c043c3b6`, with the earlier ones for phases and for the truth monitor.
 
 | change | verdict |
 | --- | --- |
@@ -90,7 +90,7 @@ Another model read the later changes to the same checks, up to `4b7f7f7d`, with 
 | `d10f374d` and `fbde328d` remove markers, `a7853e0f` renames one | Each `options.json` adds a seed to the fixed ones. The renamed marker covers the same kind. |
 | `e80af089` changes a story's counter | The story's events and expected outages are the same. No story requires `trip_proved_by_passage` now. |
 | Shadow mode, the secured-history test, and the tests of a tag's supply | They add checks. The existing random test of replication still damages disks as before. |
-| `8bc829ae` combines pauses with disk losses | The workload is heavier. Its witness now models the controller's rule for skips of terms, which has its own tests with real controllers. |
+| `8bc829ae` combines pauses with disk losses | The workload is heavier. Its witness now models the controller's rule for skips of terms, which has its own tests with real controllers. `6893dae2` corrects that model to its stated rule, and changes no check or seed. |
 | `7e250565` waits for an isolation, not for its plan | Only the set-up changes, since a grant may make that open. The assertions are the same. |
 
 Without the first two relaxations, 6 of the 147 stored cases with a fuse or a manual switch fail. All six are newer than the release. Four were traced to the first:
