@@ -16,7 +16,13 @@ func startWithUntestableSuspects(t *testing.T, bus string, changes ...func(*grid
 	addLineTest := func(record *grid.SwitchRecord) { record.LineTest = nil }
 	f := startFixture(t,
 		append(changes, removeLineTests, changeSwitch("ab", addLineTest), changeSwitch("c-cb", addLineTest))...)
-	restoreRadio := f.cutRadio("ac")
+	f.failTestThroughTie(bus, "ac")
+	return f
+}
+
+// failTestThroughTie hides a fault on bus, and silences otherTies until the line test of ab has failed.
+func (f *fixture) failTestThroughTie(bus string, otherTies ...string) {
+	restoreRadio := f.cutRadio(otherTies...)
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
 	f.waitUntil(func() bool { return f.getSegment("a4").Dead })
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: bus})
@@ -25,7 +31,6 @@ func startWithUntestableSuspects(t *testing.T, bus string, changes ...func(*grid
 	})
 	f.beginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ab"}})
 	restoreRadio()
-	return f
 }
 
 func isDeadClose(record trace.Record) bool { return record.Dead }
@@ -92,6 +97,31 @@ func TestSearchInterruptsTheSameCustomersAtMostTwice(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The tester c12 reaches only the tie ac. Its retest would exhaust the limit of c2, which c-cb must interrupt to reach
+// a2 through the tie a2c.
+func TestLastInterruptionUsesTheUpstreamTester(t *testing.T) {
+	addLineTest := func(record *grid.SwitchRecord) { record.LineTest = nil }
+	f := startFixture(t, func(network *grid.Network) {
+		network.Buses = append(network.Buses, grid.BusRecord{ID: "c2", KW: 100, Customers: 10})
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "c12", From: "c1", To: "c2"},
+			grid.SwitchRecord{ID: "a2c", From: "a2", To: "c1", NormallyOpen: true})
+		for index := range network.Buses {
+			if network.Buses[index].ID == "c1" {
+				network.Buses[index].Customers = 10
+			}
+		}
+	}, changeSwitch("ac", func(record *grid.SwitchRecord) { record.To = "c2" }), removeLineTests,
+		changeSwitch("ab", addLineTest), changeSwitch("c-cb", addLineTest), changeSwitch("c12", addLineTest))
+	f.failTestThroughTie("a3", "ac", "a2c")
+	f.getTerm().Draft.UpdateSegment(f.model.GetSegmentOfBus("c2"), func(record *statepb.Segment) {
+		record.RetestInterruptions = []*statepb.RetestInterruptions{{Incident: f.getSegment("a4").Incident, Count: 1,
+			ReleasedMs: 1}}
+	})
+	f.advanceTime(time.Minute)
+	f.expectDead("a1 a3")
+	expectEqual(t, "the number of interruptions of c2", f.countInterruptions("c-cb")+f.countInterruptions("c12"), 1)
 }
 
 func (f *fixture) countInterruptions(id string) int {

@@ -31,6 +31,8 @@ type retestCandidate struct {
 	customerCount int
 	// repairedMS is the log time of the latest repair report in the area or among interrupted.
 	repairedMS uint64
+	// isLastInterruption reports that a segment of interrupted may be interrupted at most once more for the suspects.
+	isLastInterruption bool
 }
 
 // retestSuspects starts retests, or adds to d the opens that they need, for the suspects that no step tests.
@@ -91,14 +93,19 @@ func (c retestCandidate) precedesRepair(search *statepb.RetestInterruptions) boo
 
 // isSearchExhausted reports that candidate may not interrupt its customers again for the incident of target.
 func (v *planView) isSearchExhausted(candidate retestCandidate, target grid.SegmentIndex) bool {
-	return slices.ContainsFunc(candidate.interrupted, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(v.Draft.Segment(segment).RetestInterruptions,
-			func(search *statepb.RetestInterruptions) bool {
-				return search.Incident == v.Draft.Segment(target).Incident &&
-					search.Count >= maxInterruptionsPerSearch &&
-					!candidate.precedesRepair(search)
-			})
-	})
+	return v.countInterruptions(candidate, target) >= maxInterruptionsPerSearch
+}
+
+// countInterruptions returns the highest interruption count among candidate.interrupted for the incident of target.
+func (v *planView) countInterruptions(candidate retestCandidate, target grid.SegmentIndex) (count uint32) {
+	for _, segment := range candidate.interrupted {
+		for _, search := range v.Draft.Segment(segment).RetestInterruptions {
+			if search.Incident == v.Draft.Segment(target).Incident && !candidate.precedesRepair(search) {
+				count = max(count, search.Count)
+			}
+		}
+	}
+	return count
 }
 
 // bordersStep reports that a step has been decided or logged for a switch of segment whose controller answers.
@@ -173,8 +180,8 @@ func (v *planView) listSearchedSegments() (searched []grid.SegmentIndex) {
 	return searched
 }
 
-// listRetestCandidates returns the testers that supply a joint to one of suspects, by ascending number of interrupted
-// customers.
+// listRetestCandidates returns the testers that supply a joint to one of suspects, in the order of
+// compareRetestCandidates.
 func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidates []retestCandidate) {
 	for _, target := range suspects {
 		for _, joint := range v.Model.Segments[target].Switches {
@@ -186,16 +193,30 @@ func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidate
 				if !slices.ContainsFunc(candidates, func(other retestCandidate) bool {
 					return other.tester == tester
 				}) {
-					candidates = append(candidates, v.newRetestCandidate(tester))
+					candidates = append(candidates, v.newRetestCandidate(tester, suspects))
 				}
 			}
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b retestCandidate) int { return cmp.Compare(a.customerCount, b.customerCount) })
+	slices.SortStableFunc(candidates, compareRetestCandidates)
 	return candidates
 }
 
-func (v *planView) newRetestCandidate(tester grid.SwitchIndex) retestCandidate {
+// compareRetestCandidates orders by ascending customerCount. Candidates with isLastInterruption follow, upstream
+// testers first: those reach the joints of the downstream ones too, and would be refused after them.
+func compareRetestCandidates(a, b retestCandidate) int {
+	switch {
+	case a.isLastInterruption && b.isLastInterruption:
+		return cmp.Compare(len(b.interrupted), len(a.interrupted))
+	case a.isLastInterruption:
+		return 1
+	case b.isLastInterruption:
+		return -1
+	}
+	return cmp.Compare(a.customerCount, b.customerCount)
+}
+
+func (v *planView) newRetestCandidate(tester grid.SwitchIndex, suspects []grid.SegmentIndex) retestCandidate {
 	candidate := retestCandidate{tester: tester, interrupted: v.FindInterrupted(tester)}
 	for _, segment := range candidate.interrupted {
 		candidate.customerCount += v.Model.Segments[segment].Customers
@@ -203,6 +224,9 @@ func (v *planView) newRetestCandidate(tester grid.SwitchIndex) retestCandidate {
 	for _, segment := range slices.Concat(v.area, candidate.interrupted) {
 		candidate.repairedMS = max(candidate.repairedMS, v.Draft.Segment(segment).RepairedMs)
 	}
+	candidate.isLastInterruption = slices.ContainsFunc(suspects, func(target grid.SegmentIndex) bool {
+		return v.countInterruptions(candidate, target) >= maxInterruptionsPerSearch-1
+	})
 	return candidate
 }
 
