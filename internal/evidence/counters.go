@@ -64,6 +64,10 @@ type Loss struct {
 	HasTripped bool
 	// WasClosed means that the switch was sensed closed at LostAt, or within one group window before it.
 	WasClosed bool
+	// HasMoved means that a move of the contacts, with any cause, was sensed within one group window of LostAt.
+	HasMoved bool
+	// HasSag means that a sag was sensed at LostAt, or within the sensing time before it.
+	HasSag bool
 }
 
 type passage struct {
@@ -80,8 +84,8 @@ type Tracker struct {
 	// recent holds the passages that a later Loss.Preceding may count, and earlierAt the time of the one before them.
 	recent    []passage
 	earlierAt time.Duration
-	// closedAt is the latest time at which the switch was sensed closed.
-	closedAt time.Duration
+	// closedAt and movedAt are the latest times at which the switch was sensed closed, and sensed to move.
+	closedAt, movedAt time.Duration
 }
 
 // NewTracker returns the Tracker of a switch that senses each change at most senseTime late.
@@ -103,16 +107,20 @@ func (t *Tracker) AddEvent(cabinet uint32, event switchio.Event) {
 		if t.last.Closed || event.Closed {
 			t.closedAt = event.Time
 		}
+		if t.last.Closed != event.Closed {
+			t.movedAt = event.Time
+			t.updateRecentLosses(event.Time, func(loss *Loss) { loss.HasMoved = true })
+		}
 		t.countPassages(event)
 		for side := range t.counters.Sides {
-			t.countVoltageChange(&t.counters.Sides[side], event.Live[side], event.Time)
+			t.countVoltageChange(&t.counters.Sides[side], event.Live[side], &event)
 		}
 	}
 	t.last = event
 }
 
 func (t *Tracker) restartCounters(cabinet uint32, event switchio.Event) {
-	*t = Tracker{window: t.window, earlierAt: Never, closedAt: Never}
+	*t = Tracker{window: t.window, earlierAt: Never, closedAt: Never, movedAt: event.Time}
 	t.counters = Counters{Cabinet: cabinet, FirstSequence: event.Sequence, LastPassageAt: event.Time}
 	for side := range t.counters.Sides {
 		t.counters.Sides[side] = Side{
@@ -138,16 +146,22 @@ func (t *Tracker) countPassages(event switchio.Event) {
 	}
 	t.counters.TripCount++
 	t.counters.LastPassageAt, t.recent = event.Time, append(t.recent, passage{sensedAt: event.Time})
+	t.updateRecentLosses(event.Time, func(loss *Loss) { loss.HasTripped = true })
+}
+
+// updateRecentLosses applies update to a copy of each side's last loss, if that is at most one group window old.
+func (t *Tracker) updateRecentLosses(now time.Duration, update func(*Loss)) {
 	for index := range t.counters.Sides {
 		side := &t.counters.Sides[index]
-		if last := len(side.Losses) - 1; last > 0 && event.Time-side.Losses[last].LostAt <= t.window {
+		if last := len(side.Losses) - 1; last > 0 && now-side.Losses[last].LostAt <= t.window {
 			side.Losses = slices.Clone(side.Losses)
-			side.Losses[last].HasTripped = true
+			update(&side.Losses[last])
 		}
 	}
 }
 
-func (t *Tracker) countVoltageChange(side *Side, isLive bool, now time.Duration) {
+func (t *Tracker) countVoltageChange(side *Side, isLive bool, event *switchio.Event) {
+	now := event.Time
 	if isLive == side.IsLive {
 		return
 	}
@@ -160,6 +174,8 @@ func (t *Tracker) countVoltageChange(side *Side, isLive bool, now time.Duration)
 		LostAt:           now,
 		EarlierPassageAt: Never,
 		WasClosed:        now-t.closedAt <= t.window,
+		HasMoved:         now-t.movedAt <= t.window,
+		HasSag:           event.HasSag,
 	}
 	if t.earlierAt > side.Losses[len(side.Losses)-1].LostAt+t.window {
 		loss.EarlierPassageAt = t.earlierAt
