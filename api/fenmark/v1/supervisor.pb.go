@@ -1605,7 +1605,8 @@ type ReportRepairRequest struct {
 	Incident uint64                      `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	Finding  ReportRepairRequest_Finding `protobuf:"varint,6,opt,name=finding,proto3,enum=fenmark.v1.ReportRepairRequest_Finding" json:"finding,omitempty"`
 	Extent   ReportRepairRequest_Extent  `protobuf:"varint,7,opt,name=extent,proto3,enum=fenmark.v1.ReportRepairRequest_Extent" json:"extent,omitempty"`
-	// When the crew finished, or 0. Only the history uses it.
+	// When the crew finished, or 0. The history uses it. If the trunk has had an outage since a fuse blew, a report with
+	// this time ends the search for that fuse only if its own fuse was marked open.
 	OccurredUnixMs int64 `protobuf:"varint,8,opt,name=occurred_unix_ms,json=occurredUnixMs,proto3" json:"occurred_unix_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -2775,6 +2775,8 @@ type LateralIncident struct {
 	LoadDropKw *float64 `protobuf:"fixed64,5,opt,name=load_drop_kw,json=loadDropKw,proto3,oneof" json:"loadDropKw,omitempty"`
 	// A candidate is known, or reported, to have been open since the passage.
 	Explained bool `protobuf:"varint,6,opt,name=explained,proto3" json:"explained,omitempty"`
+	// load_drop_kw if every candidate of an earlier incident was open already, or 0.
+	MinLoadDropKw float64 `protobuf:"fixed64,7,opt,name=min_load_drop_kw,json=minLoadDropKw,proto3" json:"minLoadDropKw,omitempty"`
 }
 
 func (x *LateralIncident) Reset() {
@@ -2823,6 +2825,13 @@ func (x *LateralIncident) GetExplained() bool {
 		return x.Explained
 	}
 	return false
+}
+
+func (x *LateralIncident) GetMinLoadDropKw() float64 {
+	if x != nil {
+		return x.MinLoadDropKw
+	}
+	return 0
 }
 
 type ForecastStep struct {
@@ -4236,6 +4245,7 @@ func (m *LateralIncident) CloneVT() *LateralIncident {
 	r.BeforeMs = m.BeforeMs
 	r.WallMs = m.WallMs
 	r.Explained = m.Explained
+	r.MinLoadDropKw = m.MinLoadDropKw
 	r.Candidates = protobuf_go_lite.CloneVTSlice(m.Candidates)
 	r.LoadDropKw = protobuf_go_lite.ClonePtr(m.LoadDropKw)
 	if len(m.unknownFields) > 0 {
@@ -7064,6 +7074,11 @@ func (m *LateralIncident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.MinLoadDropKw != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.MinLoadDropKw))))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Explained {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Explained)
 		i--
@@ -8508,6 +8523,7 @@ func (m *LateralIncident) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeFixed64Ptr(1, m.LoadDropKw)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Explained)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.MinLoadDropKw)
 	n += len(m.unknownFields)
 	return n
 }
@@ -12952,6 +12968,18 @@ func (m *LateralIncident) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Explained = bool(v)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinLoadDropKw", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.MinLoadDropKw = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
