@@ -94,6 +94,10 @@ type Grant struct {
 	// Unless 0, the network recloses. The controller then isolates only once it has learnt of the lockout, or
 	// has been dead for this long, which no reclosing sequence outlasts.
 	MaxSequenceMs uint32 `protobuf:"varint,11,opt,name=max_sequence_ms,json=maxSequenceMs,proto3" json:"maxSequenceMs,omitempty"`
+	// The switch has no fault indicator. While it is closed, it passes each side's evidence on to the other.
+	LacksIndicator bool `protobuf:"varint,12,opt,name=lacks_indicator,json=lacksIndicator,proto3" json:"lacksIndicator,omitempty"`
+	// The switch cannot abort an open. Its statuses then tell whether the grant may still start one.
+	HasStartInterlock bool `protobuf:"varint,13,opt,name=has_start_interlock,json=hasStartInterlock,proto3" json:"hasStartInterlock,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -149,6 +153,20 @@ func (x *Grant) GetMaxSequenceMs() uint32 {
 		return x.MaxSequenceMs
 	}
 	return 0
+}
+
+func (x *Grant) GetLacksIndicator() bool {
+	if x != nil {
+		return x.LacksIndicator
+	}
+	return false
+}
+
+func (x *Grant) GetHasStartInterlock() bool {
+	if x != nil {
+		return x.HasStartInterlock
+	}
+	return false
 }
 
 // ForeignVersion is a grant version that one boot of a controller has reported, and that the leader's log never issued.
@@ -222,6 +240,8 @@ func (m *Grant) CloneVT() *Grant {
 	r.Version = m.Version
 	r.ReportsIsolation = m.ReportsIsolation
 	r.MaxSequenceMs = m.MaxSequenceMs
+	r.LacksIndicator = m.LacksIndicator
+	r.HasStartInterlock = m.HasStartInterlock
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
@@ -378,6 +398,16 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.HasStartInterlock {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasStartInterlock)
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.LacksIndicator {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.LacksIndicator)
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.MaxSequenceMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxSequenceMs))
 		i--
@@ -523,6 +553,8 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReportsIsolation)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxSequenceMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.LacksIndicator)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasStartInterlock)
 	n += len(m.unknownFields)
 	return n
 }
@@ -775,6 +807,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksIndicator", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LacksIndicator = bool(v)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStartInterlock", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasStartInterlock = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
