@@ -96,6 +96,9 @@ const (
 	Event_KIND_OUTAGE_REFUTED Event_Kind = 10
 	// The leader's wall clock has changed by clock_step_ms. Add that to the times of all earlier events to compare them with later ones.
 	Event_KIND_CLOCK_STEP Event_Kind = 20
+	// The source in element was lost, or has returned.
+	Event_KIND_SOURCE_LOST     Event_Kind = 40
+	Event_KIND_SOURCE_RETURNED Event_Kind = 41
 )
 
 // Enum value maps for Event_Kind.
@@ -113,6 +116,8 @@ var (
 		9:  "KIND_OUTAGE_REVISED",
 		10: "KIND_OUTAGE_REFUTED",
 		20: "KIND_CLOCK_STEP",
+		40: "KIND_SOURCE_LOST",
+		41: "KIND_SOURCE_RETURNED",
 	}
 	Event_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -127,6 +132,8 @@ var (
 		"KIND_OUTAGE_REVISED":  9,
 		"KIND_OUTAGE_REFUTED":  10,
 		"KIND_CLOCK_STEP":      20,
+		"KIND_SOURCE_LOST":     40,
+		"KIND_SOURCE_RETURNED": 41,
 	}
 )
 
@@ -3447,7 +3454,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"substation\x18\x03 \x01(\tR\n" +
 	"substation\x12\x16\n" +
 	"\x06feeder\x18\x04 \x01(\tR\x06feeder\x12\x18\n" +
-	"\asegment\x18\x05 \x01(\tR\asegment\"\x81\a\n" +
+	"\asegment\x18\x05 \x01(\tR\asegment\"\xb1\a\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x17\n" +
@@ -3470,7 +3477,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x10restored_unix_ms\x18\x11 \x01(\x03R\x0erestoredUnixMs\x12\x1c\n" +
 	"\tsuccessor\x18\x12 \x01(\tR\tsuccessor\x12=\n" +
 	"\x18earlier_customers_served\x18\x13 \x01(\x03H\x00R\x16earlierCustomersServed\x88\x01\x01\x12\"\n" +
-	"\rclock_step_ms\x18\x1e \x01(\x12R\vclockStepMs\"\xf6\x01\n" +
+	"\rclock_step_ms\x18\x1e \x01(\x12R\vclockStepMs\"\xa6\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3485,7 +3492,9 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x13KIND_OUTAGE_REVISED\x10\t\x12\x17\n" +
 	"\x13KIND_OUTAGE_REFUTED\x10\n" +
 	"\x12\x13\n" +
-	"\x0fKIND_CLOCK_STEP\x10\x14B\x1b\n" +
+	"\x0fKIND_CLOCK_STEP\x10\x14\x12\x14\n" +
+	"\x10KIND_SOURCE_LOST\x10(\x12\x18\n" +
+	"\x14KIND_SOURCE_RETURNED\x10)B\x1b\n" +
 	"\x19_earlier_customers_served\"\xcf\x01\n" +
 	"\x11ListEventsRequest\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\x04R\bincident\x12\x16\n" +

@@ -224,7 +224,7 @@ func (x DecidePlanRequest_Decision) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecidePlanRequest_Decision.Descriptor instead.
 func (DecidePlanRequest_Decision) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{25, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type MarkSwitchRequest_Mark int32
@@ -287,7 +287,7 @@ func (x MarkSwitchRequest_Mark) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MarkSwitchRequest_Mark.Descriptor instead.
 func (MarkSwitchRequest_Mark) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{28, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // WriteOptions is common to all writes.
@@ -1212,6 +1212,7 @@ type ListOutagesResponse struct {
 	// Every segment that may be dead.
 	Segments         []*DeadSegment     `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
 	LateralIncidents []*LateralIncident `protobuf:"bytes,30,rep,name=lateral_incidents,json=lateralIncidents,proto3" json:"lateral_incidents,omitempty"`
+	LostSources      []*LostSource      `protobuf:"bytes,40,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1267,6 +1268,13 @@ func (x *ListOutagesResponse) GetLateralIncidents() []*LateralIncident {
 	return nil
 }
 
+func (x *ListOutagesResponse) GetLostSources() []*LostSource {
+	if x != nil {
+		return x.LostSources
+	}
+	return nil
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1317,8 +1325,10 @@ type GetSettingsResponse struct {
 	PeakScale float64 `protobuf:"fixed64,7,opt,name=peak_scale,json=peakScale,proto3" json:"peak_scale,omitempty"`
 	// The configured load multiplier after a long outage.
 	ColdLoadFactor float64 `protobuf:"fixed64,8,opt,name=cold_load_factor,json=coldLoadFactor,proto3" json:"cold_load_factor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the whole utility comes first.
+	Allowances    []*Allowance `protobuf:"bytes,40,rep,name=allowances,proto3" json:"allowances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSettingsResponse) Reset() {
@@ -1405,6 +1415,13 @@ func (x *GetSettingsResponse) GetColdLoadFactor() float64 {
 		return x.ColdLoadFactor
 	}
 	return 0
+}
+
+func (x *GetSettingsResponse) GetAllowances() []*Allowance {
+	if x != nil {
+		return x.Allowances
+	}
+	return nil
 }
 
 // options.idempotency_key is that of the caller's write to cancel.
@@ -1704,7 +1721,9 @@ type ReturnToNormalRequest struct {
 	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
 	Feeder  string                 `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// Ends the feeder's pending request instead. A transfer that has interrupted load is completed.
-	Withdraw      bool `protobuf:"varint,3,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Withdraw bool `protobuf:"varint,3,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// Instead of feeder: every feeder of this source.
+	Source        string `protobuf:"bytes,40,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,6 +1777,13 @@ func (x *ReturnToNormalRequest) GetWithdraw() bool {
 		return x.Withdraw
 	}
 	return false
+}
+
+func (x *ReturnToNormalRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 type SetForecastRequest struct {
@@ -1890,6 +1916,77 @@ func (x *SetModeRequest) GetSubstation() string {
 	return ""
 }
 
+// Set either kw or clear.
+type SetAllowanceRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	// Empty for the whole utility.
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// As in Allowance.
+	Kw            *float64 `protobuf:"fixed64,3,opt,name=kw,proto3,oneof" json:"kw,omitempty"`
+	Clear         bool     `protobuf:"varint,4,opt,name=clear,proto3" json:"clear,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAllowanceRequest) Reset() {
+	*x = SetAllowanceRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAllowanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAllowanceRequest) ProtoMessage() {}
+
+func (x *SetAllowanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAllowanceRequest.ProtoReflect.Descriptor instead.
+func (*SetAllowanceRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetAllowanceRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *SetAllowanceRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *SetAllowanceRequest) GetKw() float64 {
+	if x != nil && x.Kw != nil {
+		return *x.Kw
+	}
+	return 0
+}
+
+func (x *SetAllowanceRequest) GetClear() bool {
+	if x != nil {
+		return x.Clear
+	}
+	return false
+}
+
 type SetClosingStoppedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
@@ -1900,7 +1997,7 @@ type SetClosingStoppedRequest struct {
 
 func (x *SetClosingStoppedRequest) Reset() {
 	*x = SetClosingStoppedRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2009,7 @@ func (x *SetClosingStoppedRequest) String() string {
 func (*SetClosingStoppedRequest) ProtoMessage() {}
 
 func (x *SetClosingStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2022,7 @@ func (x *SetClosingStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClosingStoppedRequest.ProtoReflect.Descriptor instead.
 func (*SetClosingStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{23}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetClosingStoppedRequest) GetOptions() *WriteOptions {
@@ -1953,7 +2050,7 @@ type OperateSwitchRequest struct {
 
 func (x *OperateSwitchRequest) Reset() {
 	*x = OperateSwitchRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2062,7 @@ func (x *OperateSwitchRequest) String() string {
 func (*OperateSwitchRequest) ProtoMessage() {}
 
 func (x *OperateSwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2075,7 @@ func (x *OperateSwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateSwitchRequest.ProtoReflect.Descriptor instead.
 func (*OperateSwitchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{24}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OperateSwitchRequest) GetOptions() *WriteOptions {
@@ -2015,7 +2112,7 @@ type DecidePlanRequest struct {
 
 func (x *DecidePlanRequest) Reset() {
 	*x = DecidePlanRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2124,7 @@ func (x *DecidePlanRequest) String() string {
 func (*DecidePlanRequest) ProtoMessage() {}
 
 func (x *DecidePlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2137,7 @@ func (x *DecidePlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidePlanRequest.ProtoReflect.Descriptor instead.
 func (*DecidePlanRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{25}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DecidePlanRequest) GetOptions() *WriteOptions {
@@ -2081,7 +2178,7 @@ type ProbeSegmentRequest struct {
 
 func (x *ProbeSegmentRequest) Reset() {
 	*x = ProbeSegmentRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2190,7 @@ func (x *ProbeSegmentRequest) String() string {
 func (*ProbeSegmentRequest) ProtoMessage() {}
 
 func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2203,7 @@ func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ProbeSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{26}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProbeSegmentRequest) GetOptions() *WriteOptions {
@@ -2135,7 +2232,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2244,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2257,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReleaseHoldRequest) GetOptions() *WriteOptions {
@@ -2190,7 +2287,7 @@ type MarkSwitchRequest struct {
 
 func (x *MarkSwitchRequest) Reset() {
 	*x = MarkSwitchRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2299,7 @@ func (x *MarkSwitchRequest) String() string {
 func (*MarkSwitchRequest) ProtoMessage() {}
 
 func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2312,7 @@ func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSwitchRequest.ProtoReflect.Descriptor instead.
 func (*MarkSwitchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{28}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarkSwitchRequest) GetOptions() *WriteOptions {
@@ -2266,7 +2363,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2375,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2388,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2367,7 +2464,7 @@ type SwitchPosition struct {
 
 func (x *SwitchPosition) Reset() {
 	*x = SwitchPosition{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2476,7 @@ func (x *SwitchPosition) String() string {
 func (*SwitchPosition) ProtoMessage() {}
 
 func (x *SwitchPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2489,7 @@ func (x *SwitchPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchPosition.ProtoReflect.Descriptor instead.
 func (*SwitchPosition) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SwitchPosition) GetSwitch() string {
@@ -2417,7 +2514,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2526,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2539,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{31}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{32}
 }
 
 type ListOrdersResponse struct {
@@ -2456,7 +2553,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2565,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2578,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{32}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOrdersResponse) GetVersion() uint64 {
@@ -2514,7 +2611,7 @@ type OpenOrderRequest struct {
 
 func (x *OpenOrderRequest) Reset() {
 	*x = OpenOrderRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2623,7 @@ func (x *OpenOrderRequest) String() string {
 func (*OpenOrderRequest) ProtoMessage() {}
 
 func (x *OpenOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2636,7 @@ func (x *OpenOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrderRequest.ProtoReflect.Descriptor instead.
 func (*OpenOrderRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{33}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OpenOrderRequest) GetOptions() *WriteOptions {
@@ -2584,7 +2681,7 @@ type CompleteOrderRequest struct {
 
 func (x *CompleteOrderRequest) Reset() {
 	*x = CompleteOrderRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2693,7 @@ func (x *CompleteOrderRequest) String() string {
 func (*CompleteOrderRequest) ProtoMessage() {}
 
 func (x *CompleteOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2706,7 @@ func (x *CompleteOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteOrderRequest.ProtoReflect.Descriptor instead.
 func (*CompleteOrderRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{34}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CompleteOrderRequest) GetOptions() *WriteOptions {
@@ -2650,7 +2747,7 @@ type CancelOrderRequest struct {
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2759,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2772,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{35}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CancelOrderRequest) GetOptions() *WriteOptions {
@@ -2704,7 +2801,7 @@ type GetSettingsResponse_AreaMode struct {
 
 func (x *GetSettingsResponse_AreaMode) Reset() {
 	*x = GetSettingsResponse_AreaMode{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[37]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2813,7 @@ func (x *GetSettingsResponse_AreaMode) String() string {
 func (*GetSettingsResponse_AreaMode) ProtoMessage() {}
 
 func (x *GetSettingsResponse_AreaMode) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[37]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2861,7 @@ type SetForecastRequest_Step struct {
 
 func (x *SetForecastRequest_Step) Reset() {
 	*x = SetForecastRequest_Step{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2873,7 @@ func (x *SetForecastRequest_Step) String() string {
 func (*SetForecastRequest_Step) ProtoMessage() {}
 
 func (x *SetForecastRequest_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2917,7 @@ type Order_Step struct {
 
 func (x *Order_Step) Reset() {
 	*x = Order_Step{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2929,7 @@ func (x *Order_Step) String() string {
 func (*Order_Step) ProtoMessage() {}
 
 func (x *Order_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2942,7 @@ func (x *Order_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Step.ProtoReflect.Descriptor instead.
 func (*Order_Step) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Order_Step) GetSwitch() string {
@@ -2952,12 +3049,13 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x0eunacknowledged\x18\n" +
 	" \x01(\bR\x0eunacknowledged\"*\n" +
 	"\x12ListOutagesRequest\x12\x14\n" +
-	"\x05buses\x18\x01 \x03(\tR\x05buses\"\xae\x01\n" +
+	"\x05buses\x18\x01 \x03(\tR\x05buses\"\xe9\x01\n" +
 	"\x13ListOutagesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bsegments\x18\x02 \x03(\v2\x17.fenmark.v1.DeadSegmentR\bsegments\x12H\n" +
-	"\x11lateral_incidents\x18\x1e \x03(\v2\x1b.fenmark.v1.LateralIncidentR\x10lateralIncidents\"\x14\n" +
-	"\x12GetSettingsRequest\"\xe9\x03\n" +
+	"\x11lateral_incidents\x18\x1e \x03(\v2\x1b.fenmark.v1.LateralIncidentR\x10lateralIncidents\x129\n" +
+	"\flost_sources\x18( \x03(\v2\x16.fenmark.v1.LostSourceR\vlostSources\"\x14\n" +
+	"\x12GetSettingsRequest\"\xa0\x04\n" +
 	"\x13GetSettingsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\vsystem_mode\x18\x02 \x01(\x0e2\x10.fenmark.v1.ModeR\n" +
@@ -2970,7 +3068,10 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\bforecast\x18\x06 \x03(\v2#.fenmark.v1.SetForecastRequest.StepR\bforecast\x12\x1d\n" +
 	"\n" +
 	"peak_scale\x18\a \x01(\x01R\tpeakScale\x12(\n" +
-	"\x10cold_load_factor\x18\b \x01(\x01R\x0ecoldLoadFactor\x1ah\n" +
+	"\x10cold_load_factor\x18\b \x01(\x01R\x0ecoldLoadFactor\x125\n" +
+	"\n" +
+	"allowances\x18( \x03(\v2\x15.fenmark.v1.AllowanceR\n" +
+	"allowances\x1ah\n" +
 	"\bAreaMode\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
@@ -3010,11 +3111,12 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06Extent\x12\x16\n" +
 	"\x12EXTENT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fEXTENT_TO_FUSES\x10\x01\x12\x0f\n" +
-	"\vEXTENT_ZONE\x10\x02\"\x7f\n" +
+	"\vEXTENT_ZONE\x10\x02\"\x97\x01\n" +
 	"\x15ReturnToNormalRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
-	"\bwithdraw\x18\x03 \x01(\bR\bwithdraw\"\xec\x01\n" +
+	"\bwithdraw\x18\x03 \x01(\bR\bwithdraw\x12\x16\n" +
+	"\x06source\x18( \x01(\tR\x06source\"\xec\x01\n" +
 	"\x12SetForecastRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12=\n" +
 	"\aprofile\x18\x02 \x03(\v2#.fenmark.v1.SetForecastRequest.StepR\aprofile\x122\n" +
@@ -3028,7 +3130,13 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06feeder\x18\x03 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x04 \x01(\tR\n" +
-	"substation\"h\n" +
+	"substation\"\x93\x01\n" +
+	"\x13SetAllowanceRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x13\n" +
+	"\x02kw\x18\x03 \x01(\x01H\x00R\x02kw\x88\x01\x01\x12\x14\n" +
+	"\x05clear\x18\x04 \x01(\bR\x05clearB\x05\n" +
+	"\x03_kw\"h\n" +
 	"\x18SetClosingStoppedRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\"\x94\x01\n" +
@@ -3101,7 +3209,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x10occurred_unix_ms\x18\x04 \x01(\x03R\x0eoccurredUnixMs\"X\n" +
 	"\x12CancelOrderRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id2\xdd\r\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id2\xa9\x0e\n" +
 	"\x11SupervisorService\x12H\n" +
 	"\tGetStatus\x12\x1c.fenmark.v1.GetStatusRequest\x1a\x1d.fenmark.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetSwitchStates\x12\".fenmark.v1.GetSwitchStatesRequest\x1a#.fenmark.v1.GetSwitchStatesResponse\x12H\n" +
@@ -3116,7 +3224,8 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"ReleaseTag\x12\x1d.fenmark.v1.ReleaseTagRequest\x1a\x19.fenmark.v1.WriteResponse\x12J\n" +
 	"\fReportRepair\x12\x1f.fenmark.v1.ReportRepairRequest\x1a\x19.fenmark.v1.WriteResponse\x12N\n" +
 	"\x0eReturnToNormal\x12!.fenmark.v1.ReturnToNormalRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
-	"\vSetForecast\x12\x1e.fenmark.v1.SetForecastRequest\x1a\x19.fenmark.v1.WriteResponse\x12@\n" +
+	"\vSetForecast\x12\x1e.fenmark.v1.SetForecastRequest\x1a\x19.fenmark.v1.WriteResponse\x12J\n" +
+	"\fSetAllowance\x12\x1f.fenmark.v1.SetAllowanceRequest\x1a\x19.fenmark.v1.WriteResponse\x12@\n" +
 	"\aSetMode\x12\x1a.fenmark.v1.SetModeRequest\x1a\x19.fenmark.v1.WriteResponse\x12T\n" +
 	"\x11SetClosingStopped\x12$.fenmark.v1.SetClosingStoppedRequest\x1a\x19.fenmark.v1.WriteResponse\x12L\n" +
 	"\rOperateSwitch\x12 .fenmark.v1.OperateSwitchRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
@@ -3144,7 +3253,7 @@ func file_fenmark_v1_supervisor_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(PlaceTagRequest_Kind)(0),            // 0: fenmark.v1.PlaceTagRequest.Kind
 	(ReportRepairRequest_Finding)(0),     // 1: fenmark.v1.ReportRepairRequest.Finding
@@ -3174,130 +3283,138 @@ var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(*ReturnToNormalRequest)(nil),        // 25: fenmark.v1.ReturnToNormalRequest
 	(*SetForecastRequest)(nil),           // 26: fenmark.v1.SetForecastRequest
 	(*SetModeRequest)(nil),               // 27: fenmark.v1.SetModeRequest
-	(*SetClosingStoppedRequest)(nil),     // 28: fenmark.v1.SetClosingStoppedRequest
-	(*OperateSwitchRequest)(nil),         // 29: fenmark.v1.OperateSwitchRequest
-	(*DecidePlanRequest)(nil),            // 30: fenmark.v1.DecidePlanRequest
-	(*ProbeSegmentRequest)(nil),          // 31: fenmark.v1.ProbeSegmentRequest
-	(*ReleaseHoldRequest)(nil),           // 32: fenmark.v1.ReleaseHoldRequest
-	(*MarkSwitchRequest)(nil),            // 33: fenmark.v1.MarkSwitchRequest
-	(*Order)(nil),                        // 34: fenmark.v1.Order
-	(*SwitchPosition)(nil),               // 35: fenmark.v1.SwitchPosition
-	(*ListOrdersRequest)(nil),            // 36: fenmark.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),           // 37: fenmark.v1.ListOrdersResponse
-	(*OpenOrderRequest)(nil),             // 38: fenmark.v1.OpenOrderRequest
-	(*CompleteOrderRequest)(nil),         // 39: fenmark.v1.CompleteOrderRequest
-	(*CancelOrderRequest)(nil),           // 40: fenmark.v1.CancelOrderRequest
-	nil,                                  // 41: fenmark.v1.GetStatusResponse.CountersEntry
-	(*GetSettingsResponse_AreaMode)(nil), // 42: fenmark.v1.GetSettingsResponse.AreaMode
-	(*SetForecastRequest_Step)(nil),      // 43: fenmark.v1.SetForecastRequest.Step
-	(*Order_Step)(nil),                   // 44: fenmark.v1.Order.Step
-	(Mode)(0),                            // 45: fenmark.v1.Mode
-	(*ReplicaHealth)(nil),                // 46: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),                   // 47: fenmark.v1.HistoryGap
-	(*SwitchState)(nil),                  // 48: fenmark.v1.SwitchState
-	(*Plan)(nil),                         // 49: fenmark.v1.Plan
-	(*Tag)(nil),                          // 50: fenmark.v1.Tag
-	(*DeadSegment)(nil),                  // 51: fenmark.v1.DeadSegment
-	(*LateralIncident)(nil),              // 52: fenmark.v1.LateralIncident
-	(Position)(0),                        // 53: fenmark.v1.Position
+	(*SetAllowanceRequest)(nil),          // 28: fenmark.v1.SetAllowanceRequest
+	(*SetClosingStoppedRequest)(nil),     // 29: fenmark.v1.SetClosingStoppedRequest
+	(*OperateSwitchRequest)(nil),         // 30: fenmark.v1.OperateSwitchRequest
+	(*DecidePlanRequest)(nil),            // 31: fenmark.v1.DecidePlanRequest
+	(*ProbeSegmentRequest)(nil),          // 32: fenmark.v1.ProbeSegmentRequest
+	(*ReleaseHoldRequest)(nil),           // 33: fenmark.v1.ReleaseHoldRequest
+	(*MarkSwitchRequest)(nil),            // 34: fenmark.v1.MarkSwitchRequest
+	(*Order)(nil),                        // 35: fenmark.v1.Order
+	(*SwitchPosition)(nil),               // 36: fenmark.v1.SwitchPosition
+	(*ListOrdersRequest)(nil),            // 37: fenmark.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),           // 38: fenmark.v1.ListOrdersResponse
+	(*OpenOrderRequest)(nil),             // 39: fenmark.v1.OpenOrderRequest
+	(*CompleteOrderRequest)(nil),         // 40: fenmark.v1.CompleteOrderRequest
+	(*CancelOrderRequest)(nil),           // 41: fenmark.v1.CancelOrderRequest
+	nil,                                  // 42: fenmark.v1.GetStatusResponse.CountersEntry
+	(*GetSettingsResponse_AreaMode)(nil), // 43: fenmark.v1.GetSettingsResponse.AreaMode
+	(*SetForecastRequest_Step)(nil),      // 44: fenmark.v1.SetForecastRequest.Step
+	(*Order_Step)(nil),                   // 45: fenmark.v1.Order.Step
+	(Mode)(0),                            // 46: fenmark.v1.Mode
+	(*ReplicaHealth)(nil),                // 47: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                   // 48: fenmark.v1.HistoryGap
+	(*SwitchState)(nil),                  // 49: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 50: fenmark.v1.Plan
+	(*Tag)(nil),                          // 51: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 52: fenmark.v1.DeadSegment
+	(*LateralIncident)(nil),              // 53: fenmark.v1.LateralIncident
+	(*LostSource)(nil),                   // 54: fenmark.v1.LostSource
+	(*Allowance)(nil),                    // 55: fenmark.v1.Allowance
+	(Position)(0),                        // 56: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	7,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
-	41, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
-	45, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
-	46, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
-	47, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	48, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	49, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	42, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
+	46, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
+	47, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
+	48, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	49, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	50, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
 	14, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
-	50, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	51, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	52, // 10: fenmark.v1.ListOutagesResponse.lateral_incidents:type_name -> fenmark.v1.LateralIncident
-	45, // 11: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	42, // 12: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	43, // 13: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	5,  // 14: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 15: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 16: fenmark.v1.PlaceTagRequest.kind:type_name -> fenmark.v1.PlaceTagRequest.Kind
-	5,  // 17: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 18: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	1,  // 19: fenmark.v1.ReportRepairRequest.finding:type_name -> fenmark.v1.ReportRepairRequest.Finding
-	2,  // 20: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
-	5,  // 21: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 22: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	43, // 23: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	5,  // 24: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	45, // 25: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	5,  // 26: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 27: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	53, // 28: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	5,  // 29: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	3,  // 30: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	5,  // 31: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 32: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 33: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 34: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	44, // 35: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
-	53, // 36: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
-	34, // 37: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
-	5,  // 38: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	35, // 39: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
-	5,  // 40: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	35, // 41: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
-	5,  // 42: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	45, // 43: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	53, // 44: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
-	8,  // 45: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	10, // 46: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	12, // 47: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	15, // 48: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	17, // 49: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	19, // 50: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	36, // 51: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
-	22, // 52: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	23, // 53: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	24, // 54: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	25, // 55: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	26, // 56: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	27, // 57: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	28, // 58: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	29, // 59: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	30, // 60: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	31, // 61: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	32, // 62: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	33, // 63: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	38, // 64: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
-	39, // 65: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
-	40, // 66: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
-	21, // 67: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	9,  // 68: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	11, // 69: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	13, // 70: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	16, // 71: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	18, // 72: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	20, // 73: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	37, // 74: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
-	6,  // 75: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	6,  // 76: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	6,  // 77: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	6,  // 78: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	6,  // 79: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	6,  // 80: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	6,  // 81: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	6,  // 82: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	6,  // 83: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	6,  // 84: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	6,  // 85: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	6,  // 86: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	6,  // 87: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
-	6,  // 88: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
-	6,  // 89: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
-	6,  // 90: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	68, // [68:91] is the sub-list for method output_type
-	45, // [45:68] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	51, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	52, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	53, // 10: fenmark.v1.ListOutagesResponse.lateral_incidents:type_name -> fenmark.v1.LateralIncident
+	54, // 11: fenmark.v1.ListOutagesResponse.lost_sources:type_name -> fenmark.v1.LostSource
+	46, // 12: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	43, // 13: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	44, // 14: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	55, // 15: fenmark.v1.GetSettingsResponse.allowances:type_name -> fenmark.v1.Allowance
+	5,  // 16: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 17: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 18: fenmark.v1.PlaceTagRequest.kind:type_name -> fenmark.v1.PlaceTagRequest.Kind
+	5,  // 19: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 20: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	1,  // 21: fenmark.v1.ReportRepairRequest.finding:type_name -> fenmark.v1.ReportRepairRequest.Finding
+	2,  // 22: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
+	5,  // 23: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 24: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	44, // 25: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	5,  // 26: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	46, // 27: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	5,  // 28: fenmark.v1.SetAllowanceRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 29: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 30: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	56, // 31: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	5,  // 32: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	3,  // 33: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	5,  // 34: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 35: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 36: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 37: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	45, // 38: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
+	56, // 39: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
+	35, // 40: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
+	5,  // 41: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	36, // 42: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
+	5,  // 43: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	36, // 44: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
+	5,  // 45: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	46, // 46: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	56, // 47: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
+	8,  // 48: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	10, // 49: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	12, // 50: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	15, // 51: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	17, // 52: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	19, // 53: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	37, // 54: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
+	22, // 55: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	23, // 56: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	24, // 57: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	25, // 58: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	26, // 59: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	28, // 60: fenmark.v1.SupervisorService.SetAllowance:input_type -> fenmark.v1.SetAllowanceRequest
+	27, // 61: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	29, // 62: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	30, // 63: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	31, // 64: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	32, // 65: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	33, // 66: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	34, // 67: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	39, // 68: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
+	40, // 69: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
+	41, // 70: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
+	21, // 71: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	9,  // 72: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	11, // 73: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	13, // 74: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	16, // 75: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	18, // 76: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	20, // 77: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	38, // 78: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
+	6,  // 79: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	6,  // 80: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	6,  // 81: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	6,  // 82: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	6,  // 83: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	6,  // 84: fenmark.v1.SupervisorService.SetAllowance:output_type -> fenmark.v1.WriteResponse
+	6,  // 85: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	6,  // 86: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	6,  // 87: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	6,  // 88: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	6,  // 89: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	6,  // 90: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	6,  // 91: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	6,  // 92: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 93: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 94: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 95: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	72, // [72:96] is the sub-list for method output_type
+	48, // [48:72] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }
@@ -3306,13 +3423,14 @@ func file_fenmark_v1_supervisor_proto_init() {
 		return
 	}
 	file_fenmark_v1_types_proto_init()
+	file_fenmark_v1_supervisor_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_supervisor_proto_rawDesc), len(file_fenmark_v1_supervisor_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

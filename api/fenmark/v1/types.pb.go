@@ -387,6 +387,10 @@ const (
 	NextAction_KIND_MARK_CLOSED NextAction_Kind = 12
 	// id
 	NextAction_KIND_COMPLETE_ORDER NextAction_Kind = 20
+	// source, or none for the whole utility
+	NextAction_KIND_SET_ALLOWANCE NextAction_Kind = 40
+	// source
+	NextAction_KIND_RETURN_SOURCE NextAction_Kind = 41
 )
 
 // Enum value maps for NextAction_Kind.
@@ -406,6 +410,8 @@ var (
 		11: "KIND_MARK_OPEN",
 		12: "KIND_MARK_CLOSED",
 		20: "KIND_COMPLETE_ORDER",
+		40: "KIND_SET_ALLOWANCE",
+		41: "KIND_RETURN_SOURCE",
 	}
 	NextAction_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -422,6 +428,8 @@ var (
 		"KIND_MARK_OPEN":      11,
 		"KIND_MARK_CLOSED":    12,
 		"KIND_COMPLETE_ORDER": 20,
+		"KIND_SET_ALLOWANCE":  40,
+		"KIND_RETURN_SOURCE":  41,
 	}
 )
 
@@ -735,7 +743,8 @@ type NextAction struct {
 	Holder    string   `protobuf:"bytes,9,opt,name=holder,proto3" json:"holder,omitempty"`
 	MoreBuses []string `protobuf:"bytes,10,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
 	// With KIND_MARK_OPEN: a crew inspects the switch, and the mark is the position that it finds.
-	NeedsInspection bool `protobuf:"varint,11,opt,name=needs_inspection,json=needsInspection,proto3" json:"needs_inspection,omitempty"`
+	NeedsInspection bool   `protobuf:"varint,11,opt,name=needs_inspection,json=needsInspection,proto3" json:"needs_inspection,omitempty"`
+	Source          string `protobuf:"bytes,40,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -845,6 +854,13 @@ func (x *NextAction) GetNeedsInspection() bool {
 		return x.NeedsInspection
 	}
 	return false
+}
+
+func (x *NextAction) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 type SwitchState struct {
@@ -1511,6 +1527,155 @@ func (x *LateralIncident) GetNextAction() *NextAction {
 	return nil
 }
 
+// LostSource is a source that supplies nothing.
+type LostSource struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Source      string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Substation  string                 `protobuf:"bytes,2,opt,name=substation,proto3" json:"substation,omitempty"`
+	Incident    uint64                 `protobuf:"varint,3,opt,name=incident,proto3" json:"incident,omitempty"`
+	SinceUnixMs int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// Its breakers that may be closed. Its return energizes their feeders at once.
+	ClosedBreakers []string    `protobuf:"bytes,5,rep,name=closed_breakers,json=closedBreakers,proto3" json:"closed_breakers,omitempty"`
+	Text           string      `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
+	NextAction     *NextAction `protobuf:"bytes,7,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LostSource) Reset() {
+	*x = LostSource{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostSource) ProtoMessage() {}
+
+func (x *LostSource) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
+func (*LostSource) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LostSource) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *LostSource) GetSubstation() string {
+	if x != nil {
+		return x.Substation
+	}
+	return ""
+}
+
+func (x *LostSource) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *LostSource) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *LostSource) GetClosedBreakers() []string {
+	if x != nil {
+		return x.ClosedBreakers
+	}
+	return nil
+}
+
+func (x *LostSource) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *LostSource) GetNextAction() *NextAction {
+	if x != nil {
+		return x.NextAction
+	}
+	return nil
+}
+
+// Allowance limits the load that closes may connect.
+type Allowance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the whole utility.
+	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Customers' load at the highest forecast, with cold load and without losses.
+	Kw            float64 `protobuf:"fixed64,2,opt,name=kw,proto3" json:"kw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Allowance) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Allowance) GetKw() float64 {
+	if x != nil {
+		return x.Kw
+	}
+	return 0
+}
+
 type DeadSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the segment's first bus.
@@ -1540,7 +1705,7 @@ type DeadSegment struct {
 
 func (x *DeadSegment) Reset() {
 	*x = DeadSegment{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	mi := &file_fenmark_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1717,7 @@ func (x *DeadSegment) String() string {
 func (*DeadSegment) ProtoMessage() {}
 
 func (x *DeadSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	mi := &file_fenmark_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1730,7 @@ func (x *DeadSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadSegment.ProtoReflect.Descriptor instead.
 func (*DeadSegment) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeadSegment) GetId() string {
@@ -1684,7 +1849,7 @@ type ReplicaHealth struct {
 
 func (x *ReplicaHealth) Reset() {
 	*x = ReplicaHealth{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	mi := &file_fenmark_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1861,7 @@ func (x *ReplicaHealth) String() string {
 func (*ReplicaHealth) ProtoMessage() {}
 
 func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	mi := &file_fenmark_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1874,7 @@ func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
 func (*ReplicaHealth) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaHealth) GetReachable() bool {
@@ -1770,7 +1935,7 @@ type HistoryGap struct {
 
 func (x *HistoryGap) Reset() {
 	*x = HistoryGap{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[10]
+	mi := &file_fenmark_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1947,7 @@ func (x *HistoryGap) String() string {
 func (*HistoryGap) ProtoMessage() {}
 
 func (x *HistoryGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[10]
+	mi := &file_fenmark_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1960,7 @@ func (x *HistoryGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryGap.ProtoReflect.Descriptor instead.
 func (*HistoryGap) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryGap) GetFirstVersion() uint64 {
@@ -1846,7 +2011,7 @@ type LateralIncident_Candidate struct {
 
 func (x *LateralIncident_Candidate) Reset() {
 	*x = LateralIncident_Candidate{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[11]
+	mi := &file_fenmark_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2023,7 @@ func (x *LateralIncident_Candidate) String() string {
 func (*LateralIncident_Candidate) ProtoMessage() {}
 
 func (x *LateralIncident_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[11]
+	mi := &file_fenmark_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2082,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\fCODE_INVALID\x10\x04\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x05\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x06\x12\x0f\n" +
-	"\vCODE_UNSAFE\x10\a\"\x82\x05\n" +
+	"\vCODE_UNSAFE\x10\a\"\xca\x05\n" +
 	"\n" +
 	"NextAction\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fenmark.v1.NextAction.KindR\x04kind\x12\x12\n" +
@@ -1934,7 +2099,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"more_buses\x18\n" +
 	" \x03(\tR\tmoreBuses\x12)\n" +
-	"\x10needs_inspection\x18\v \x01(\bR\x0fneedsInspection\"\xc0\x02\n" +
+	"\x10needs_inspection\x18\v \x01(\bR\x0fneedsInspection\x12\x16\n" +
+	"\x06source\x18( \x01(\tR\x06source\"\xf0\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_PLACE_TAG\x10\x01\x12\x14\n" +
@@ -1950,7 +2116,9 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x12\x12\n" +
 	"\x0eKIND_MARK_OPEN\x10\v\x12\x14\n" +
 	"\x10KIND_MARK_CLOSED\x10\f\x12\x17\n" +
-	"\x13KIND_COMPLETE_ORDER\x10\x14\"\xb1\x05\n" +
+	"\x13KIND_COMPLETE_ORDER\x10\x14\x12\x16\n" +
+	"\x12KIND_SET_ALLOWANCE\x10(\x12\x16\n" +
+	"\x12KIND_RETURN_SOURCE\x10)\"\xb1\x05\n" +
 	"\vSwitchState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12D\n" +
@@ -2049,7 +2217,22 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x1c\n" +
 	"\tcustomers\x18\x02 \x01(\x05R\tcustomers\x12\x0e\n" +
 	"\x02kw\x18\x03 \x01(\x01R\x02kwB\x0f\n" +
-	"\r_load_drop_kw\"\xb2\x03\n" +
+	"\r_load_drop_kw\"\xfa\x01\n" +
+	"\n" +
+	"LostSource\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1e\n" +
+	"\n" +
+	"substation\x18\x02 \x01(\tR\n" +
+	"substation\x12\x1a\n" +
+	"\bincident\x18\x03 \x01(\x04R\bincident\x12\"\n" +
+	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12'\n" +
+	"\x0fclosed_breakers\x18\x05 \x03(\tR\x0eclosedBreakers\x12\x12\n" +
+	"\x04text\x18\x06 \x01(\tR\x04text\x127\n" +
+	"\vnext_action\x18\a \x01(\v2\x16.fenmark.v1.NextActionR\n" +
+	"nextAction\"3\n" +
+	"\tAllowance\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x0e\n" +
+	"\x02kw\x18\x02 \x01(\x01R\x02kw\"\xb2\x03\n" +
 	"\vDeadSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x0e\n" +
@@ -2123,7 +2306,7 @@ func file_fenmark_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fenmark_v1_types_proto_goTypes = []any{
 	(Position)(0),                     // 0: fenmark.v1.Position
 	(Mode)(0),                         // 1: fenmark.v1.Mode
@@ -2143,10 +2326,12 @@ var file_fenmark_v1_types_proto_goTypes = []any{
 	(*Step)(nil),                      // 15: fenmark.v1.Step
 	(*Tag)(nil),                       // 16: fenmark.v1.Tag
 	(*LateralIncident)(nil),           // 17: fenmark.v1.LateralIncident
-	(*DeadSegment)(nil),               // 18: fenmark.v1.DeadSegment
-	(*ReplicaHealth)(nil),             // 19: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),                // 20: fenmark.v1.HistoryGap
-	(*LateralIncident_Candidate)(nil), // 21: fenmark.v1.LateralIncident.Candidate
+	(*LostSource)(nil),                // 18: fenmark.v1.LostSource
+	(*Allowance)(nil),                 // 19: fenmark.v1.Allowance
+	(*DeadSegment)(nil),               // 20: fenmark.v1.DeadSegment
+	(*ReplicaHealth)(nil),             // 21: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                // 22: fenmark.v1.HistoryGap
+	(*LateralIncident_Candidate)(nil), // 23: fenmark.v1.LateralIncident.Candidate
 }
 var file_fenmark_v1_types_proto_depIdxs = []int32{
 	5,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
@@ -2163,15 +2348,16 @@ var file_fenmark_v1_types_proto_depIdxs = []int32{
 	14, // 11: fenmark.v1.Plan.restores:type_name -> fenmark.v1.FeederCustomers
 	0,  // 12: fenmark.v1.Step.position:type_name -> fenmark.v1.Position
 	9,  // 13: fenmark.v1.Step.state:type_name -> fenmark.v1.Step.State
-	21, // 14: fenmark.v1.LateralIncident.candidates:type_name -> fenmark.v1.LateralIncident.Candidate
+	23, // 14: fenmark.v1.LateralIncident.candidates:type_name -> fenmark.v1.LateralIncident.Candidate
 	11, // 15: fenmark.v1.LateralIncident.next_action:type_name -> fenmark.v1.NextAction
-	11, // 16: fenmark.v1.DeadSegment.next_action:type_name -> fenmark.v1.NextAction
-	4,  // 17: fenmark.v1.DeadSegment.supply:type_name -> fenmark.v1.Supply
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 16: fenmark.v1.LostSource.next_action:type_name -> fenmark.v1.NextAction
+	11, // 17: fenmark.v1.DeadSegment.next_action:type_name -> fenmark.v1.NextAction
+	4,  // 18: fenmark.v1.DeadSegment.supply:type_name -> fenmark.v1.Supply
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_types_proto_init() }
@@ -2187,7 +2373,7 @@ func file_fenmark_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_types_proto_rawDesc), len(file_fenmark_v1_types_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,9 @@ const (
 	// SupervisorServiceSetForecastProcedure is the fully-qualified name of the SupervisorService's
 	// SetForecast RPC.
 	SupervisorServiceSetForecastProcedure = "/fenmark.v1.SupervisorService/SetForecast"
+	// SupervisorServiceSetAllowanceProcedure is the fully-qualified name of the SupervisorService's
+	// SetAllowance RPC.
+	SupervisorServiceSetAllowanceProcedure = "/fenmark.v1.SupervisorService/SetAllowance"
 	// SupervisorServiceSetModeProcedure is the fully-qualified name of the SupervisorService's SetMode
 	// RPC.
 	SupervisorServiceSetModeProcedure = "/fenmark.v1.SupervisorService/SetMode"
@@ -126,6 +129,8 @@ type SupervisorServiceClient interface {
 	ReportRepair(context.Context, *v1.ReportRepairRequest) (*v1.WriteResponse, error)
 	ReturnToNormal(context.Context, *v1.ReturnToNormalRequest) (*v1.WriteResponse, error)
 	SetForecast(context.Context, *v1.SetForecastRequest) (*v1.WriteResponse, error)
+	// Sets or clears the load allowance of a source or of the whole utility. It limits closes, and sheds no load.
+	SetAllowance(context.Context, *v1.SetAllowanceRequest) (*v1.WriteResponse, error)
 	SetMode(context.Context, *v1.SetModeRequest) (*v1.WriteResponse, error)
 	// Stops or resumes all automatic closing.
 	SetClosingStopped(context.Context, *v1.SetClosingStoppedRequest) (*v1.WriteResponse, error)
@@ -234,6 +239,12 @@ func NewSupervisorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(supervisorServiceMethods.ByName("SetForecast")),
 			connect.WithClientOptions(opts...),
 		),
+		setAllowance: connect.NewClient[v1.SetAllowanceRequest, v1.WriteResponse](
+			httpClient,
+			baseURL+SupervisorServiceSetAllowanceProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("SetAllowance")),
+			connect.WithClientOptions(opts...),
+		),
 		setMode: connect.NewClient[v1.SetModeRequest, v1.WriteResponse](
 			httpClient,
 			baseURL+SupervisorServiceSetModeProcedure,
@@ -317,6 +328,7 @@ type supervisorServiceClient struct {
 	reportRepair      *connect.Client[v1.ReportRepairRequest, v1.WriteResponse]
 	returnToNormal    *connect.Client[v1.ReturnToNormalRequest, v1.WriteResponse]
 	setForecast       *connect.Client[v1.SetForecastRequest, v1.WriteResponse]
+	setAllowance      *connect.Client[v1.SetAllowanceRequest, v1.WriteResponse]
 	setMode           *connect.Client[v1.SetModeRequest, v1.WriteResponse]
 	setClosingStopped *connect.Client[v1.SetClosingStoppedRequest, v1.WriteResponse]
 	operateSwitch     *connect.Client[v1.OperateSwitchRequest, v1.WriteResponse]
@@ -432,6 +444,15 @@ func (c *supervisorServiceClient) ReturnToNormal(ctx context.Context, req *v1.Re
 // SetForecast calls fenmark.v1.SupervisorService.SetForecast.
 func (c *supervisorServiceClient) SetForecast(ctx context.Context, req *v1.SetForecastRequest) (*v1.WriteResponse, error) {
 	response, err := c.setForecast.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetAllowance calls fenmark.v1.SupervisorService.SetAllowance.
+func (c *supervisorServiceClient) SetAllowance(ctx context.Context, req *v1.SetAllowanceRequest) (*v1.WriteResponse, error) {
+	response, err := c.setAllowance.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -559,6 +580,8 @@ type SupervisorServiceHandler interface {
 	ReportRepair(context.Context, *v1.ReportRepairRequest) (*v1.WriteResponse, error)
 	ReturnToNormal(context.Context, *v1.ReturnToNormalRequest) (*v1.WriteResponse, error)
 	SetForecast(context.Context, *v1.SetForecastRequest) (*v1.WriteResponse, error)
+	// Sets or clears the load allowance of a source or of the whole utility. It limits closes, and sheds no load.
+	SetAllowance(context.Context, *v1.SetAllowanceRequest) (*v1.WriteResponse, error)
 	SetMode(context.Context, *v1.SetModeRequest) (*v1.WriteResponse, error)
 	// Stops or resumes all automatic closing.
 	SetClosingStopped(context.Context, *v1.SetClosingStoppedRequest) (*v1.WriteResponse, error)
@@ -663,6 +686,12 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 		connect.WithSchema(supervisorServiceMethods.ByName("SetForecast")),
 		connect.WithHandlerOptions(opts...),
 	)
+	supervisorServiceSetAllowanceHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceSetAllowanceProcedure,
+		svc.SetAllowance,
+		connect.WithSchema(supervisorServiceMethods.ByName("SetAllowance")),
+		connect.WithHandlerOptions(opts...),
+	)
 	supervisorServiceSetModeHandler := connect.NewUnaryHandlerSimple(
 		SupervisorServiceSetModeProcedure,
 		svc.SetMode,
@@ -755,6 +784,8 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 			supervisorServiceReturnToNormalHandler.ServeHTTP(w, r)
 		case SupervisorServiceSetForecastProcedure:
 			supervisorServiceSetForecastHandler.ServeHTTP(w, r)
+		case SupervisorServiceSetAllowanceProcedure:
+			supervisorServiceSetAllowanceHandler.ServeHTTP(w, r)
 		case SupervisorServiceSetModeProcedure:
 			supervisorServiceSetModeHandler.ServeHTTP(w, r)
 		case SupervisorServiceSetClosingStoppedProcedure:
@@ -832,6 +863,10 @@ func (UnimplementedSupervisorServiceHandler) ReturnToNormal(context.Context, *v1
 
 func (UnimplementedSupervisorServiceHandler) SetForecast(context.Context, *v1.SetForecastRequest) (*v1.WriteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.SetForecast is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) SetAllowance(context.Context, *v1.SetAllowanceRequest) (*v1.WriteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.SetAllowance is not implemented"))
 }
 
 func (UnimplementedSupervisorServiceHandler) SetMode(context.Context, *v1.SetModeRequest) (*v1.WriteResponse, error) {

@@ -1735,6 +1735,8 @@ type Segment struct {
 	Unpatrolled bool `protobuf:"varint,181,opt,name=unpatrolled,proto3" json:"unpatrolled,omitempty"`
 	// The latest searches whose retests have interrupted this segment, oldest first.
 	RetestInterruptions []*RetestInterruptions `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
+	// Only on a source's own segment, whose `dead` is never set: the present or the latest loss of that source.
+	SourceLoss *SourceLoss `protobuf:"bytes,400,opt,name=source_loss,json=sourceLoss,proto3" json:"sourceLoss,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -1951,6 +1953,96 @@ func (x *Segment) GetRetestInterruptions() []*RetestInterruptions {
 		return x.RetestInterruptions
 	}
 	return nil
+}
+
+func (x *Segment) GetSourceLoss() *SourceLoss {
+	if x != nil {
+		return x.SourceLoss
+	}
+	return nil
+}
+
+// SourceLoss is a period in which a source supplies nothing.
+type SourceLoss struct {
+	unknownFields []byte
+	// The segments that lost their supply with the source share it.
+	Incident uint64 `protobuf:"varint,1,opt,name=incident,proto3" json:"incident,omitempty"`
+	// A log time after its start, and the best estimate of the wall time of that start.
+	BeforeMs    uint64 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"beforeMs,omitempty"`
+	SinceWallMs int64  `protobuf:"varint,3,opt,name=since_wall_ms,json=sinceWallMs,proto3" json:"sinceWallMs,omitempty"`
+	// It has outlasted source_loss_delay_s, so automation acts on it.
+	Lasting bool `protobuf:"varint,4,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	// The wall time at which the source returned, or 0 while it is lost.
+	ReturnedWallMs int64 `protobuf:"varint,5,opt,name=returned_wall_ms,json=returnedWallMs,proto3" json:"returnedWallMs,omitempty"`
+}
+
+func (x *SourceLoss) Reset() {
+	*x = SourceLoss{}
+}
+
+func (*SourceLoss) ProtoMessage() {}
+
+func (x *SourceLoss) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *SourceLoss) GetBeforeMs() uint64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
+func (x *SourceLoss) GetSinceWallMs() int64 {
+	if x != nil {
+		return x.SinceWallMs
+	}
+	return 0
+}
+
+func (x *SourceLoss) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
+func (x *SourceLoss) GetReturnedWallMs() int64 {
+	if x != nil {
+		return x.ReturnedWallMs
+	}
+	return 0
+}
+
+// Allowance limits the load that closes may connect.
+type Allowance struct {
+	unknownFields []byte
+	// The id of a source, or "" for the whole utility.
+	Source string  `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Kw     float64 `protobuf:"fixed64,2,opt,name=kw,proto3" json:"kw,omitempty"`
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Allowance) GetKw() float64 {
+	if x != nil {
+		return x.Kw
+	}
+	return 0
 }
 
 // RetestInterruptions counts the interruptions of one segment for the suspects of one incident.
@@ -2914,6 +3006,8 @@ type Policy struct {
 	RemovedControllers []*RemovedController `protobuf:"bytes,171,rep,name=removed_controllers,json=removedControllers,proto3" json:"removedControllers,omitempty"`
 	// The log time of the last resume of closing, or 0. Only later losses of sources count as a lost transmission grid.
 	ResumedMs uint64 `protobuf:"varint,200,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumedMs,omitempty"`
+	// Ascending by source.
+	Allowances []*Allowance `protobuf:"bytes,400,rep,name=allowances,proto3" json:"allowances,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -3116,6 +3210,13 @@ func (x *Policy) GetResumedMs() uint64 {
 		return x.ResumedMs
 	}
 	return 0
+}
+
+func (x *Policy) GetAllowances() []*Allowance {
+	if x != nil {
+		return x.Allowances
+	}
+	return nil
 }
 
 // Settings holds those of a replica's settings on which safety depends. Its times are in microseconds.
@@ -3959,6 +4060,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Transfers = protobuf_go_lite.CloneVTValue(m.Transfers)
 	r.Retests = protobuf_go_lite.CloneVTValue(m.Retests)
 	r.RetestInterruptions = protobuf_go_lite.CloneVTSlice(m.RetestInterruptions)
+	r.SourceLoss = protobuf_go_lite.CloneVTValue(m.SourceLoss)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3966,6 +4068,43 @@ func (m *Segment) CloneVT() *Segment {
 }
 
 func (m *Segment) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *SourceLoss) CloneVT() *SourceLoss {
+	if m == nil {
+		return (*SourceLoss)(nil)
+	}
+	r := new(SourceLoss)
+	r.Incident = m.Incident
+	r.BeforeMs = m.BeforeMs
+	r.SinceWallMs = m.SinceWallMs
+	r.Lasting = m.Lasting
+	r.ReturnedWallMs = m.ReturnedWallMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *SourceLoss) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Allowance) CloneVT() *Allowance {
+	if m == nil {
+		return (*Allowance)(nil)
+	}
+	r := new(Allowance)
+	r.Source = m.Source
+	r.Kw = m.Kw
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Allowance) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -4308,6 +4447,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.ReplicaSettings = protobuf_go_lite.CloneVTSlice(m.ReplicaSettings)
 	r.SlowestController = protobuf_go_lite.CloneVTValue(m.SlowestController)
 	r.RemovedControllers = protobuf_go_lite.CloneVTSlice(m.RemovedControllers)
+	r.Allowances = protobuf_go_lite.CloneVTSlice(m.Allowances)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -5915,6 +6055,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SourceLoss != nil {
+		size, err := m.SourceLoss.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.RetestInterruptions) > 0 {
 		for iNdEx := len(m.RetestInterruptions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RetestInterruptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6145,6 +6297,105 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SourceLoss) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SourceLoss) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SourceLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ReturnedWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReturnedWallMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Lasting {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Lasting)
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SinceWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SinceWallMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.BeforeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.BeforeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Incident != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Incident))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Allowance) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Allowance) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Allowance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Kw != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.Kw))))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.Source) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Source)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -7189,6 +7440,20 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Allowances) > 0 {
+		for iNdEx := len(m.Allowances) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Allowances[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x19
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.ConfirmedScale != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.ConfirmedScale))))
@@ -8276,6 +8541,37 @@ func (m *Segment) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.SourceLoss != nil {
+		l = m.SourceLoss.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SourceLoss) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.BeforeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SinceWallMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Lasting)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReturnedWallMs)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Allowance) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Source)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Kw)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8598,6 +8894,10 @@ func (m *Policy) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ResumedMs)
 	n += protobuf_go_lite.SizeFixed64NonZero(2, m.ConfirmedScale)
+	for _, e := range m.Allowances {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11288,6 +11588,173 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceLoss", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.SourceLoss == nil {
+				m.SourceLoss = &SourceLoss{}
+			}
+			if err := m.SourceLoss.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SourceLoss) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SourceLoss: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SourceLoss: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incident", wireType)
+			}
+			m.Incident = 0
+			m.Incident, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeMs", wireType)
+			}
+			m.BeforeMs = 0
+			m.BeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceWallMs", wireType)
+			}
+			m.SinceWallMs = 0
+			m.SinceWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lasting", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Lasting = bool(v)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedWallMs", wireType)
+			}
+			m.ReturnedWallMs = 0
+			m.ReturnedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Allowance) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Allowance: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Allowance: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Source = v
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kw", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.Kw = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -13407,6 +13874,19 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(_v64)
 			m.ConfirmedScale = float64(math.Float64frombits(v))
+		case 400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Allowances", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Allowances = append(m.Allowances, &Allowance{})
+			if err := m.Allowances[len(m.Allowances)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
