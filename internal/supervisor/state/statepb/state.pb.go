@@ -694,6 +694,10 @@ type Switch struct {
 	InSequence bool `protobuf:"varint,200,opt,name=in_sequence,json=inSequence,proto3" json:"inSequence,omitempty"`
 	// Present from the first tag or plan that needs its reclosing blocked, until that block has ended.
 	RecloseBlock *RecloseBlock `protobuf:"bytes,201,opt,name=reclose_block,json=recloseBlock,proto3" json:"recloseBlock,omitempty"`
+	// A log time after the last one at which it may have been closed before its present position, or 0.
+	ClosedUntilMs uint64 `protobuf:"varint,210,opt,name=closed_until_ms,json=closedUntilMs,proto3" json:"closedUntilMs,omitempty"`
+	// While it is closed: a log time before that close, or 0.
+	ClosedFromMs uint64 `protobuf:"varint,211,opt,name=closed_from_ms,json=closedFromMs,proto3" json:"closedFromMs,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -931,6 +935,20 @@ func (x *Switch) GetRecloseBlock() *RecloseBlock {
 		return x.RecloseBlock
 	}
 	return nil
+}
+
+func (x *Switch) GetClosedUntilMs() uint64 {
+	if x != nil {
+		return x.ClosedUntilMs
+	}
+	return 0
+}
+
+func (x *Switch) GetClosedFromMs() uint64 {
+	if x != nil {
+		return x.ClosedFromMs
+	}
+	return 0
 }
 
 // RecloseBlock is the supervisor's block of one switch's reclosing.
@@ -3006,6 +3024,8 @@ type Policy struct {
 	RemovedControllers []*RemovedController `protobuf:"bytes,171,rep,name=removed_controllers,json=removedControllers,proto3" json:"removedControllers,omitempty"`
 	// The log time of the last resume of closing, or 0. Only later losses of sources count as a lost transmission grid.
 	ResumedMs uint64 `protobuf:"varint,200,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumedMs,omitempty"`
+	// A leader has converted the findings and the outages of the earlier formats into restrictions.
+	HasRestrictions bool `protobuf:"varint,11,opt,name=has_restrictions,json=hasRestrictions,proto3" json:"hasRestrictions,omitempty"`
 	// Ascending by source.
 	Allowances []*Allowance `protobuf:"bytes,400,rep,name=allowances,proto3" json:"allowances,omitempty"`
 }
@@ -3210,6 +3230,13 @@ func (x *Policy) GetResumedMs() uint64 {
 		return x.ResumedMs
 	}
 	return 0
+}
+
+func (x *Policy) GetHasRestrictions() bool {
+	if x != nil {
+		return x.HasRestrictions
+	}
+	return false
 }
 
 func (x *Policy) GetAllowances() []*Allowance {
@@ -3757,6 +3784,8 @@ func (m *Switch) CloneVT() *Switch {
 	r.MayHaveTripped = m.MayHaveTripped
 	r.TripBeforeMs = m.TripBeforeMs
 	r.InSequence = m.InSequence
+	r.ClosedUntilMs = m.ClosedUntilMs
+	r.ClosedFromMs = m.ClosedFromMs
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
 	r.TripZone = protobuf_go_lite.CloneSlice(m.TripZone)
@@ -4438,6 +4467,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.ManifestDigest = m.ManifestDigest
 	r.ManifestIndex = m.ManifestIndex
 	r.ResumedMs = m.ResumedMs
+	r.HasRestrictions = m.HasRestrictions
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
@@ -4988,6 +5018,20 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClosedFromMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedFromMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ClosedUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedUntilMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RecloseBlock != nil {
 		size, err := m.RecloseBlock.MarshalToSizedBufferVT(dAtA[:i])
@@ -7624,6 +7668,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.HasRestrictions {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasRestrictions)
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.GrantsCoverZones {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.GrantsCoverZones)
 		i--
@@ -8275,6 +8324,8 @@ func (m *Switch) SizeVT() (n int) {
 		l = m.RecloseBlock.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedUntilMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedFromMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8855,6 +8906,7 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedVersion)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.GrantsCoverZones)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasRestrictions)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnprovedFrom)
 	if m.Witnesses != nil {
 		l = m.Witnesses.SizeVT()
@@ -9918,6 +9970,24 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedUntilMs", wireType)
+			}
+			m.ClosedUntilMs = 0
+			m.ClosedUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedFromMs", wireType)
+			}
+			m.ClosedFromMs = 0
+			m.ClosedFromMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -13671,6 +13741,16 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.GrantsCoverZones = bool(v)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestrictions", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasRestrictions = bool(v)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnprovedFrom", wireType)
