@@ -304,6 +304,54 @@ func (x Finding_Verdict) String() string {
 	return strconv.Itoa(int(x))
 }
 
+type Restriction_Verdict int32
+
+const (
+	Restriction_VERDICT_CLEAR       Restriction_Verdict = 0
+	Restriction_VERDICT_UNPROVED    Restriction_Verdict = 1
+	Restriction_VERDICT_PROVISIONAL Restriction_Verdict = 2
+	Restriction_VERDICT_DOUBTFUL    Restriction_Verdict = 3
+	Restriction_VERDICT_PENDING     Restriction_Verdict = 4
+	Restriction_VERDICT_IN_ZONE     Restriction_Verdict = 5
+	Restriction_VERDICT_FAULTED     Restriction_Verdict = 6
+)
+
+// Enum value maps for Restriction_Verdict.
+var (
+	Restriction_Verdict_name = map[int32]string{
+		0: "VERDICT_CLEAR",
+		1: "VERDICT_UNPROVED",
+		2: "VERDICT_PROVISIONAL",
+		3: "VERDICT_DOUBTFUL",
+		4: "VERDICT_PENDING",
+		5: "VERDICT_IN_ZONE",
+		6: "VERDICT_FAULTED",
+	}
+	Restriction_Verdict_value = map[string]int32{
+		"VERDICT_CLEAR":       0,
+		"VERDICT_UNPROVED":    1,
+		"VERDICT_PROVISIONAL": 2,
+		"VERDICT_DOUBTFUL":    3,
+		"VERDICT_PENDING":     4,
+		"VERDICT_IN_ZONE":     5,
+		"VERDICT_FAULTED":     6,
+	}
+)
+
+func (x Restriction_Verdict) Enum() *Restriction_Verdict {
+	p := new(Restriction_Verdict)
+	*p = x
+	return p
+}
+
+func (x Restriction_Verdict) String() string {
+	name, valid := Restriction_Verdict_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 type LateralIncident_Candidate_State int32
 
 const (
@@ -1755,6 +1803,14 @@ type Segment struct {
 	RetestInterruptions []*RetestInterruptions `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
 	// Only on a source's own segment, whose `dead` is never set: the present or the latest loss of that source.
 	SourceLoss *SourceLoss `protobuf:"bytes,400,opt,name=source_loss,json=sourceLoss,proto3" json:"sourceLoss,omitempty"`
+	// Present while no proof rules out a shown fault.
+	Restriction *Restriction `protobuf:"bytes,26,opt,name=restriction,proto3" json:"restriction,omitempty"`
+	// A proof has settled the outages up to this number.
+	SettledOutage uint32 `protobuf:"varint,27,opt,name=settled_outage,json=settledOutage,proto3" json:"settledOutage,omitempty"`
+	// The log time of the last proof that ended a restriction, or that made one unnecessary.
+	ProvedMs uint64 `protobuf:"varint,28,opt,name=proved_ms,json=provedMs,proto3" json:"provedMs,omitempty"`
+	// The commanded supplies with no line test since the last lasting supply, passed line test or repair report.
+	UntestedSupplyCount uint32 `protobuf:"varint,29,opt,name=untested_supply_count,json=untestedSupplyCount,proto3" json:"untestedSupplyCount,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -1976,6 +2032,125 @@ func (x *Segment) GetRetestInterruptions() []*RetestInterruptions {
 func (x *Segment) GetSourceLoss() *SourceLoss {
 	if x != nil {
 		return x.SourceLoss
+	}
+	return nil
+}
+
+func (x *Segment) GetRestriction() *Restriction {
+	if x != nil {
+		return x.Restriction
+	}
+	return nil
+}
+
+func (x *Segment) GetSettledOutage() uint32 {
+	if x != nil {
+		return x.SettledOutage
+	}
+	return 0
+}
+
+func (x *Segment) GetProvedMs() uint64 {
+	if x != nil {
+		return x.ProvedMs
+	}
+	return 0
+}
+
+func (x *Segment) GetUntestedSupplyCount() uint32 {
+	if x != nil {
+		return x.UntestedSupplyCount
+	}
+	return 0
+}
+
+// Restriction states that a segment may hold a fault. Only a proof ends it: balanced counts, a lasting supply,
+// a passed line test or a repair report.
+type Restriction struct {
+	unknownFields []byte
+	// What the counts of the unsettled outages have shown.
+	Counted Restriction_Verdict `protobuf:"varint,1,opt,name=counted,proto3" json:"counted,omitempty"`
+	// The log times at which the first and the latest of those outages were logged.
+	OpenedMs uint64 `protobuf:"varint,2,opt,name=opened_ms,json=openedMs,proto3" json:"openedMs,omitempty"`
+	RaisedMs uint64 `protobuf:"varint,3,opt,name=raised_ms,json=raisedMs,proto3" json:"raisedMs,omitempty"`
+	// The number of the latest one that a controller of the segment has reported.
+	LastOutage uint32 `protobuf:"varint,4,opt,name=last_outage,json=lastOutage,proto3" json:"lastOutage,omitempty"`
+	// A log time after the start of the latest possible supply, or 0. Only a later status shows the present outage.
+	EnergizedByMs uint64 `protobuf:"varint,5,opt,name=energized_by_ms,json=energizedByMs,proto3" json:"energizedByMs,omitempty"`
+	// A verdict that rests on no counts, so that balanced counts do not end it, and the log time of its cause.
+	Imposed   Restriction_Verdict `protobuf:"varint,6,opt,name=imposed,proto3" json:"imposed,omitempty"`
+	ImposedMs uint64              `protobuf:"varint,7,opt,name=imposed_ms,json=imposedMs,proto3" json:"imposedMs,omitempty"`
+	// The log time of the release of the last close that has passed its line test and may have reached the segment, or 0.
+	TestedMs uint64 `protobuf:"varint,8,opt,name=tested_ms,json=testedMs,proto3" json:"testedMs,omitempty"`
+	// Unless empty, `counted` needs one of these switches, which cannot report, to be open since a trip before raised_ms.
+	Trippers []int32 `protobuf:"varint,9,rep,packed,name=trippers,proto3" json:"trippers,omitempty"`
+}
+
+func (x *Restriction) Reset() {
+	*x = Restriction{}
+}
+
+func (*Restriction) ProtoMessage() {}
+
+func (x *Restriction) GetCounted() Restriction_Verdict {
+	if x != nil {
+		return x.Counted
+	}
+	return Restriction_VERDICT_CLEAR
+}
+
+func (x *Restriction) GetOpenedMs() uint64 {
+	if x != nil {
+		return x.OpenedMs
+	}
+	return 0
+}
+
+func (x *Restriction) GetRaisedMs() uint64 {
+	if x != nil {
+		return x.RaisedMs
+	}
+	return 0
+}
+
+func (x *Restriction) GetLastOutage() uint32 {
+	if x != nil {
+		return x.LastOutage
+	}
+	return 0
+}
+
+func (x *Restriction) GetEnergizedByMs() uint64 {
+	if x != nil {
+		return x.EnergizedByMs
+	}
+	return 0
+}
+
+func (x *Restriction) GetImposed() Restriction_Verdict {
+	if x != nil {
+		return x.Imposed
+	}
+	return Restriction_VERDICT_CLEAR
+}
+
+func (x *Restriction) GetImposedMs() uint64 {
+	if x != nil {
+		return x.ImposedMs
+	}
+	return 0
+}
+
+func (x *Restriction) GetTestedMs() uint64 {
+	if x != nil {
+		return x.TestedMs
+	}
+	return 0
+}
+
+func (x *Restriction) GetTrippers() []int32 {
+	if x != nil {
+		return x.Trippers
 	}
 	return nil
 }
@@ -4082,6 +4257,9 @@ func (m *Segment) CloneVT() *Segment {
 	r.Probed = m.Probed
 	r.FaultFound = m.FaultFound
 	r.Unpatrolled = m.Unpatrolled
+	r.SettledOutage = m.SettledOutage
+	r.ProvedMs = m.ProvedMs
+	r.UntestedSupplyCount = m.UntestedSupplyCount
 	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
 	r.LossClocks = protobuf_go_lite.CloneVTSlice(m.LossClocks)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
@@ -4090,6 +4268,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Retests = protobuf_go_lite.CloneVTValue(m.Retests)
 	r.RetestInterruptions = protobuf_go_lite.CloneVTSlice(m.RetestInterruptions)
 	r.SourceLoss = protobuf_go_lite.CloneVTValue(m.SourceLoss)
+	r.Restriction = protobuf_go_lite.CloneVTValue(m.Restriction)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4097,6 +4276,30 @@ func (m *Segment) CloneVT() *Segment {
 }
 
 func (m *Segment) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Restriction) CloneVT() *Restriction {
+	if m == nil {
+		return (*Restriction)(nil)
+	}
+	r := new(Restriction)
+	r.Counted = m.Counted
+	r.OpenedMs = m.OpenedMs
+	r.RaisedMs = m.RaisedMs
+	r.LastOutage = m.LastOutage
+	r.EnergizedByMs = m.EnergizedByMs
+	r.Imposed = m.Imposed
+	r.ImposedMs = m.ImposedMs
+	r.TestedMs = m.TestedMs
+	r.Trippers = protobuf_go_lite.CloneSlice(m.Trippers)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Restriction) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -6264,6 +6467,39 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if m.UntestedSupplyCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UntestedSupplyCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ProvedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ProvedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.SettledOutage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SettledOutage))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Restriction != nil {
+		size, err := m.Restriction.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.HeldByOpen {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOpen)
 		i--
@@ -6339,6 +6575,83 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Index != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Restriction) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Restriction) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Restriction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Trippers) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Trippers)
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.TestedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ImposedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ImposedMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Imposed != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Imposed))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.EnergizedByMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EnergizedByMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LastOutage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastOutage))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.RaisedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RaisedMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.OpenedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenedMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Counted != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Counted))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -8557,6 +8870,13 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Carried)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OutageCount)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldByOpen)
+	if m.Restriction != nil {
+		l = m.Restriction.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SettledOutage)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ProvedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.UntestedSupplyCount)
 	n += protobuf_go_lite.SizeFixed64NonZero(2, m.MeasuredScale)
 	if m.Finding != nil {
 		l = m.Finding.SizeVT()
@@ -8596,6 +8916,25 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.SourceLoss.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Restriction) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Counted)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RaisedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastOutage)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EnergizedByMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Imposed)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ImposedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedMs)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Trippers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -11462,6 +11801,48 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HeldByOpen = bool(v)
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restriction", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Restriction == nil {
+				m.Restriction = &Restriction{}
+			}
+			if err := m.Restriction.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledOutage", wireType)
+			}
+			m.SettledOutage = 0
+			m.SettledOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvedMs", wireType)
+			}
+			m.ProvedMs = 0
+			m.ProvedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntestedSupplyCount", wireType)
+			}
+			m.UntestedSupplyCount = 0
+			m.UntestedSupplyCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredScale", wireType)
@@ -11673,6 +12054,154 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Restriction) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Restriction: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Restriction: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counted", wireType)
+			}
+			m.Counted = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Counted = Restriction_Verdict(_v)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedMs", wireType)
+			}
+			m.OpenedMs = 0
+			m.OpenedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisedMs", wireType)
+			}
+			m.RaisedMs = 0
+			m.RaisedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOutage", wireType)
+			}
+			m.LastOutage = 0
+			m.LastOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnergizedByMs", wireType)
+			}
+			m.EnergizedByMs = 0
+			m.EnergizedByMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Imposed", wireType)
+			}
+			m.Imposed = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Imposed = Restriction_Verdict(_v)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImposedMs", wireType)
+			}
+			m.ImposedMs = 0
+			m.ImposedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestedMs", wireType)
+			}
+			m.TestedMs = 0
+			m.TestedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 9:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Trippers = append(m.Trippers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Trippers) == 0 {
+					m.Trippers = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Trippers = append(m.Trippers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trippers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
