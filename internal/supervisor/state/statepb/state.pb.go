@@ -80,17 +80,20 @@ const (
 	Origin_ORIGIN_HOLD_SUSPENDED Origin = 4
 	// A release with format 1 or 2 judged it, and logged no origin. A release of its hold stands.
 	Origin_ORIGIN_NOT_LOGGED Origin = 5
+	// The loss of its source began it.
+	Origin_ORIGIN_SOURCE Origin = 40
 )
 
 // Enum value maps for Origin.
 var (
 	Origin_name = map[int32]string{
-		0: "ORIGIN_UNSPECIFIED",
-		1: "ORIGIN_COMMAND",
-		2: "ORIGIN_UNEXPLAINED",
-		3: "ORIGIN_RELEASED",
-		4: "ORIGIN_HOLD_SUSPENDED",
-		5: "ORIGIN_NOT_LOGGED",
+		0:  "ORIGIN_UNSPECIFIED",
+		1:  "ORIGIN_COMMAND",
+		2:  "ORIGIN_UNEXPLAINED",
+		3:  "ORIGIN_RELEASED",
+		4:  "ORIGIN_HOLD_SUSPENDED",
+		5:  "ORIGIN_NOT_LOGGED",
+		40: "ORIGIN_SOURCE",
 	}
 	Origin_value = map[string]int32{
 		"ORIGIN_UNSPECIFIED":    0,
@@ -99,6 +102,7 @@ var (
 		"ORIGIN_RELEASED":       3,
 		"ORIGIN_HOLD_SUSPENDED": 4,
 		"ORIGIN_NOT_LOGGED":     5,
+		"ORIGIN_SOURCE":         40,
 	}
 )
 
