@@ -7,10 +7,8 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
 // The dead segments are compared every supplyCheckInterval. The log may differ maxMismatchCount times
@@ -55,9 +53,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		c.checkHold(grid.SegmentIndex(segment))
 	}
 	if hasLogged {
-		for _, test := range m.tests {
-			c.checkFailedTest(test)
-		}
+		c.checkFailedTests()
 	}
 	if hasLogged || now >= m.supplyCheckedAt+supplyCheckInterval {
 		c.checkSuspects()
@@ -65,6 +61,9 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	if now >= m.supplyCheckedAt+supplyCheckInterval {
 		m.supplyCheckedAt = now
 		for segment := range m.segments {
+			if m.model.Segments[segment].Source != grid.None {
+				continue
+			}
 			c.checkSupply(grid.SegmentIndex(segment))
 			c.checkColdLoad(grid.SegmentIndex(segment))
 		}
@@ -88,7 +87,7 @@ func (c comparison) convertSegment(segment grid.SegmentIndex) grid.SegmentIndex 
 // checkPosition requires the estimate to allow the position of sw. A move by hand counts once it is reported, and an open that no command
 // caused once the latest outages of both sides are. An open switch is also exempt beside an unreported close by hand, since the estimate assumes no such close.
 func (c comparison) checkPosition(sw grid.SwitchIndex) {
-	actual, index, position := &c.switches[sw], c.convertSwitch(sw), estimate.Closed
+	actual, index := &c.switches[sw], c.convertSwitch(sw)
 	if actual.isClosed == c.leader.Draft.IsClosed(index) {
 		actual.joinedCloses = nil
 		return
@@ -99,7 +98,7 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 	}
 	if !actual.isClosed {
 		c.noteJoinedCloses(sw)
-		position, exemptions = estimate.Open, slices.AppendSeq(exemptions, maps.Values(actual.joinedCloses))
+		exemptions = slices.AppendSeq(exemptions, maps.Values(actual.joinedCloses))
 		for _, side := range c.model.Switches[sw].Segments {
 			if actual.cause != trace.CauseCommand && c.hasUnloggedOutage(side) {
 				exemptions = append(exemptions, c.exemptUntilSupplyReported(side, 0))
@@ -108,17 +107,9 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 	} else if !(release.WorstCase{LoadView: term.LoadView{Term: c.leader}, Opened: grid.None}).IsClosed(index) {
 		c.failUnlessExempt(exemptions, "switch %q is closed, but admission counts it as open", c.model.Switches[sw].ID)
 	}
-	if c.leader.NewEstimate().GetPosition(index)&position == 0 {
+	if !c.allowsPosition(index, actual.isClosed) {
 		c.failUnlessExempt(exemptions, "switch %q is %s by %s, which the estimate excludes", c.model.Switches[sw].ID, trace.PositionOf(actual.isClosed), actual.cause)
 	}
-}
-
-// hasLoggedHandClose reports that the log shows sw closed, or holds a close of it by hand.
-func (c comparison) hasLoggedHandClose(sw grid.SwitchIndex) bool {
-	index := c.convertSwitch(sw)
-	return c.leader.Draft.IsClosed(index) || slices.ContainsFunc(c.leader.Draft.Observation(index).Events, func(event switchio.Event) bool {
-		return event.Closed && event.Cause == switchio.CauseManual
-	})
 }
 
 // noteJoinedCloses adds to the joinedCloses of sw each switch that a person has closed, that is logged as open or
@@ -138,10 +129,10 @@ func (c comparison) noteJoinedCloses(sw grid.SwitchIndex) {
 }
 
 func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
-	index, count := c.convertSegment(segment), c.segments[segment].outageCount
-	return count > 0 && !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
-		events := c.leader.Draft.Observation(sw).Events
-		return len(events) > 0 && events[len(events)-1].LossCounts[c.leader.Model.Switches[sw].SideOf(index)] == count
+	index, actualCount := c.convertSegment(segment), c.segments[segment].outageCount
+	return actualCount > 0 && !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
+		count, isKnown := c.getLoggedOutageCount(sw, c.leader.Model.Switches[sw].SideOf(index))
+		return isKnown && count == actualCount
 	})
 }
 
@@ -189,31 +180,7 @@ func (c comparison) allowsAnyClose(segment grid.SegmentIndex, hasLogged bool) bo
 		return false
 	}
 	// Every supply of an ordinary lateral passes its anchor.
-	current := c.leader.NewEstimate()
-	return current.GetVerdict(segment) == estimate.Clear &&
-		current.GetVerdict(draft.Laterals.GetAnchor(segment)) == estimate.Clear
-}
-
-// checkFailedTest requires the segments that a logged test reached to lie between the certain and the possible ones.
-func (c comparison) checkFailedTest(test failedTest) {
-	target := c.convertSegment(test.reached[0])
-	for index, logged := range c.leader.Draft.FailedTestsOf(target) {
-		if logged.Epoch != test.epoch || grid.SwitchIndex(logged.Switch) != c.convertSwitch(test.sw) || slices.ContainsFunc(test.reached, c.bordersRemovedSwitch) {
-			continue
-		}
-		set := c.leader.NewEstimate().ListFailedSets(target)[index]
-		for i := range c.segments {
-			segment := grid.SegmentIndex(i)
-			isReached, member := slices.Contains(test.reached, segment), c.convertSegment(segment)
-			if isReached && !slices.Contains(set.Possible, member) || !isReached && slices.Contains(set.Reached, member) {
-				c.failUnlessExempt(slices.Concat(test.exemptions, test.cutOff[segment], c.exemptBorderingMoves(test.reached, c.now)), "it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
-			}
-		}
-	}
-}
-
-func (c comparison) bordersRemovedSwitch(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.convertSwitch(sw) == grid.None })
+	return c.isClear(segment) && c.isClear(draft.Laterals.GetAnchor(segment))
 }
 
 // checkSupply requires the log to agree with the plant on whether a segment is dead, once a switch has reported that or its report is due.
@@ -236,9 +203,10 @@ func (c comparison) checkSupply(segment grid.SegmentIndex) {
 func (c comparison) isSupplyReported(segment grid.SegmentIndex) bool {
 	actual, index := &c.segments[segment], c.convertSegment(segment)
 	return slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
-		events, side := c.leader.Draft.Observation(sw).Events, c.leader.Model.Switches[sw].SideOf(index)
+		side := c.leader.Model.Switches[sw].SideOf(index)
+		count, isKnown := c.getLoggedOutageCount(sw, side)
 		// A status from before the segment's latest change has the same voltage only by chance, and a lower count.
 		return !c.leader.Contacts.IsSilent(sw) && c.leader.IsLogged(sw) && c.leader.Links.Link(sw).Status.Live[side] != actual.isDead &&
-			len(events) > 0 && events[len(events)-1].LossCounts[side] >= actual.outageCount
+			isKnown && count >= actual.outageCount
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 )
 
@@ -52,7 +51,7 @@ type snapshot struct {
 type suspectState struct {
 	inputs          map[grid.SwitchIndex]switchInput
 	sequences       map[uint32]uint64 // by cabinet
-	records         map[grid.SwitchIndex]*estimate.Observation
+	records         map[grid.SwitchIndex]loggedEvidence
 	badMarks        map[grid.SwitchIndex]bool
 	repairedMS      map[grid.SegmentIndex]uint64
 	replayedAt      map[grid.SwitchIndex]time.Duration
@@ -67,7 +66,7 @@ type suspectState struct {
 
 func newSuspectState() suspectState {
 	return suspectState{
-		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, records: map[grid.SwitchIndex]*estimate.Observation{},
+		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, records: map[grid.SwitchIndex]loggedEvidence{},
 		badMarks: map[grid.SwitchIndex]bool{}, repairedMS: map[grid.SegmentIndex]uint64{}, snapshots: map[string]snapshot{},
 		replayedAt: map[grid.SwitchIndex]time.Duration{},
 	}
@@ -78,11 +77,6 @@ func exemptAnyPossible(observations []observation) exemption {
 	return func(evidence audit.Evidence, _ time.Duration) bool {
 		return slices.ContainsFunc(observations, func(o observation) bool { return o.isPossible(evidence, o.at) })
 	}
-}
-
-// hasLoggedHeartbeat reports that present extends earlier by a status with no event, and drops nothing.
-func hasLoggedHeartbeat(earlier, present *estimate.Observation) bool {
-	return earlier != nil && present.CompleteUntil > earlier.CompleteUntil && len(present.Anchors) > len(earlier.Anchors) && slices.Equal(earlier.Events, present.Events)
 }
 
 // noteObservation records that the log has gained an observation. After the loss of a disk, it may also lose any, or gain it again.
@@ -120,7 +114,7 @@ func (c comparison) readSwitchInputs() (silence string) {
 			continue
 		}
 		record := c.leader.Draft.Switch(index)
-		input := switchInput{max(record.Inferred.GetLogTimeMs(), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed, record.Unverified}
+		input := switchInput{max(c.getSightingMS(index), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed, record.Unverified}
 		if input != s.inputs[sw] {
 			c.noteObservation(audit.Evidence.MayLearnOfField)
 		}
@@ -128,11 +122,11 @@ func (c comparison) readSwitchInputs() (silence string) {
 			c.noteNewEvents(sw)
 		}
 		// A heartbeat may change a verdict only in this step. It starts no observationSettleTime, or a leader that logs many would never be checked.
-		if hasLoggedHeartbeat(s.records[sw], c.leader.Draft.Observation(index)) {
+		if hasLoggedHeartbeat(s.records[sw], c.getLoggedEvidence(index)) {
 			clear(s.snapshots)
 		}
 		hasMark = hasMark || record.IndicatorBad != s.badMarks[sw]
-		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw], s.records[sw] = input, record.Sequence, record.IndicatorBad, c.leader.Draft.Observation(index)
+		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw], s.records[sw] = input, record.Sequence, record.IndicatorBad, c.getLoggedEvidence(index)
 		if c.leader.Contacts.IsSilent(index) || !c.leader.IsLogged(index) {
 			key[sw] = 1
 		}
@@ -153,14 +147,7 @@ func (c comparison) readSegmentInputs() {
 				return evidence.MayBeReportedRepaired(segment, at)
 			})
 		}
-		if c.leader.Draft.Segment(c.convertSegment(segment)).LostTestBeforeMs != 0 {
-			unansweredCount++
-		}
-		for _, test := range c.leader.Draft.FailedTestsOf(c.convertSegment(segment)) {
-			if test.Assumed {
-				unansweredCount++
-			}
-		}
+		unansweredCount += c.countUnansweredTests(c.convertSegment(segment))
 	}
 	if unansweredCount != s.unansweredCount { // A status with no event can answer a test.
 		s.unansweredCount = unansweredCount
@@ -176,12 +163,12 @@ func (c comparison) checkSuspects() {
 	if firstUnsettled < len(s.observations) && c.now < s.comparedAt+observationSettleTime {
 		return
 	}
-	e, earlier, present := c.leader.NewEstimate(), s.snapshots[silence], make([][]restriction, len(c.segments))
+	earlier, present := s.snapshots[silence], make([][]restriction, len(c.segments))
 	for segment := range grid.SegmentIndex(len(c.segments)) {
 		if !c.segments[segment].isDead || !c.leader.Draft.IsDead(c.convertSegment(segment)) {
 			continue
 		}
-		if present[segment] = c.listRestrictions(e, segment); earlier.restrictions != nil {
+		if present[segment] = c.listRestrictions(segment); earlier.restrictions != nil {
 			c.compareRestrictions(segment, earlier, present[segment])
 		}
 	}
@@ -211,24 +198,4 @@ func findForbiddenChange(earlier, present []restriction, hasMark bool) int {
 		}
 	}
 	return -1
-}
-
-// listRestrictions returns the restriction of each bus of segment, which the leader's model may divide.
-func (c comparison) listRestrictions(e *estimate.Estimate, segment grid.SegmentIndex) (restrictions []restriction) {
-	for _, bus := range c.model.Segments[segment].Buses {
-		restrictions = append(restrictions, getRestriction(e, c.leader.Model.GetSegmentOfBus(c.model.Buses[bus].ID)))
-	}
-	return restrictions
-}
-
-func getRestriction(e *estimate.Estimate, segment grid.SegmentIndex) restriction {
-	switch verdict := e.GetVerdict(segment); {
-	case verdict == estimate.Pending || verdict == estimate.Provisional:
-		return restrictionUnknown
-	case !verdict.AllowsLineTest() || e.HasFailedAlone(segment):
-		return restrictionRepair
-	case e.NeedsLineTest(segment):
-		return restrictionLineTest
-	}
-	return restrictionNone
 }

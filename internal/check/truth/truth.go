@@ -18,9 +18,11 @@ type Monitor struct {
 	switches []switchState
 	segments []segmentState
 	faults   []fault
-	tests    []failedTest
-	suspects suspectState
-	now      time.Duration
+	// isSourceLost is indexed by source. The segment of a source itself is never compared, and counts as live.
+	isSourceLost []bool
+	tests        []failedTest
+	suspects     suspectState
+	now          time.Duration
 	// checkedVersion is the log index of the last step, and supplyCheckedAt the time of the last comparison of the dead segments.
 	checkedVersion  uint64
 	supplyCheckedAt time.Duration
@@ -96,6 +98,7 @@ type failedTest struct {
 // NewMonitor returns the Monitor of one simulation.
 func NewMonitor(model *grid.Model) *Monitor {
 	m := &Monitor{model: model, lastByMessage: map[string]difference{}, suspects: newSuspectState(), segments: make([]segmentState, len(model.Segments))}
+	m.isSourceLost = make([]bool, len(model.Sources))
 	for i := range model.Switches {
 		m.switches = append(m.switches, switchState{isClosed: !model.Switches[i].NormallyOpen})
 	}
@@ -111,6 +114,9 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		for i := range m.faults {
 			m.faults[i].isGone = m.faults[i].isGone || m.faults[i].bus == record.Bus
 		}
+	case trace.TypeSource:
+		m.isSourceLost[m.model.SourceByID[record.Source]] = !record.Live
+		m.updateSupply(record.T, record.Cause, nil)
 	case trace.TypeLineTestFailed:
 		for _, side := range m.model.Switches[sw].Segments {
 			if m.segments[side].isDead {
@@ -174,7 +180,7 @@ func (m *Monitor) updateSupply(at time.Duration, cause trace.Cause, tripCloses [
 	isLive := make([]bool, len(m.segments))
 	for i := range m.model.Sources {
 		for _, segment := range m.listJoined(m.model.Sources[i].Segment) {
-			isLive[segment] = true
+			isLive[segment] = isLive[segment] || !m.isSourceLost[i] || segment == m.model.Sources[i].Segment
 		}
 	}
 	for i := range m.segments {
