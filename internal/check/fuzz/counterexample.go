@@ -186,15 +186,16 @@ func (c *Case) isInoperableThroughout(records []trace.Record, index grid.SwitchI
 
 // findInoperableSwitches marks, by index, the switches that have no controller, or that a failure leaves inoperable after records.
 func (c *Case) findInoperableSwitches(records []trace.Record) []bool {
-	isInForce := make([]bool, len(c.Scenario.Events))
+	isInForce, isInoperable := make([]bool, len(c.Scenario.Events)), make([]bool, len(c.Model.Switches))
+	for index := range isInoperable {
+		isInoperable[index] = !c.Model.Switches[index].Remote
+	}
 	for i := range records {
 		if r := &records[i]; r.Type == trace.TypeFailureStart || r.Type == trace.TypeFailureEnd {
 			isInForce[r.Event] = r.Type == trace.TypeFailureStart
+		} else if r.Type == trace.TypeBattery {
+			isInoperable[c.Model.SwitchByID[r.Switch]] = r.Empty
 		}
-	}
-	isInoperable := make([]bool, len(c.Model.Switches))
-	for index := range isInoperable {
-		isInoperable[index] = !c.Model.Switches[index].Remote
 	}
 	for i := range c.Scenario.Events {
 		if e := &c.Scenario.Events[i]; isInForce[i] && makesInoperable(e) {

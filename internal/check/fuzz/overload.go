@@ -34,6 +34,8 @@ type finalState struct {
 	positions map[grid.SwitchIndex]bool
 	// loadChanges is indexed like the scenario's events, and holds those that have not ended.
 	loadChanges []*scenario.Event
+	// isSourceLost is keyed by id.
+	isSourceLost map[string]bool
 	// coldFactors is indexed by segment.
 	coldFactors []float64
 }
@@ -41,7 +43,8 @@ type finalState struct {
 func (m *overloadMonitor) buildFinalState(c *Case, records []trace.Record) finalState {
 	s := finalState{
 		powerflow.NormalState{Model: c.Model, Scale: c.Scenario.Load.ScaleAt(c.Scenario.Duration())},
-		map[grid.SwitchIndex]bool{}, make([]*scenario.Event, len(c.Scenario.Events)), make([]float64, len(c.Model.Segments)),
+		map[grid.SwitchIndex]bool{}, make([]*scenario.Event, len(c.Scenario.Events)), map[string]bool{},
+		make([]float64, len(c.Model.Segments)),
 	}
 	for segment := range s.coldFactors {
 		s.coldFactors[segment] = m.GetColdFactor(grid.SegmentIndex(segment), c.Scenario.Load.ColdLoad, c.Scenario.Duration())
@@ -52,6 +55,8 @@ func (m *overloadMonitor) buildFinalState(c *Case, records []trace.Record) final
 			s.positions[c.Model.SwitchByID[record.Switch]] = record.Position == trace.Closed
 		case record.Type == trace.TypeFailureStart && c.Scenario.Events[record.Event].Type == scenario.LoadChange:
 			s.loadChanges[record.Event] = &c.Scenario.Events[record.Event]
+		case record.Type == trace.TypeSource:
+			s.isSourceLost[record.Source] = !record.Live
 		case record.Type == trace.TypeFailureEnd:
 			s.loadChanges[record.Event] = nil
 		}
@@ -94,7 +99,7 @@ func (m *overloadMonitor) findSilentOverload(c *Case, records []trace.Record) *F
 	final, solver := m.buildFinalState(c, records), powerflow.NewSolver(c.Model)
 	for index, source := range c.Model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(index), final, powerflow.Options{})
-		if err != nil {
+		if err != nil || final.isSourceLost[source.ID] {
 			continue
 		}
 		if result.SourceKVA > maxSilentLoading*source.RatingKVA && !slices.ContainsFunc(source.Feeders, isLogged) {

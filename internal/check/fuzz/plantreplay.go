@@ -16,7 +16,7 @@ import (
 )
 
 // plantReplay repeats a trace's faults, moves and indicator failures on the plant
-// alone, with instant mechanisms and sensors. Trips and test results are the plant's own.
+// alone, with instant mechanisms and sensors. Trips, recloses, test results and batteries are the plant's own.
 type plantReplay struct {
 	model *grid.Model
 	plant *plant.Plant
@@ -28,6 +28,10 @@ type plantReplay struct {
 
 	// conditions holds each bus's fault, and each switch's two indicator failures.
 	conditions map[conditionKey]*condition
+	// sourceLosses holds the event of each lost source, by its id.
+	sourceLosses map[string]*scenario.Event
+	// isBatteryEmpty marks, by id, the switches that sense nothing.
+	isBatteryEmpty map[string]bool
 	*sensingLog
 }
 
@@ -48,6 +52,9 @@ type condition struct {
 	eventIndex int
 }
 
+// consequenceDelay keeps the effect of a trip or a shot behind the plant's own repetition of it, whose time is rounded.
+const consequenceDelay = stepInterval / 2
+
 const failedTestDescription = "failed line test"
 
 type sensedChange struct {
@@ -59,7 +66,12 @@ type sensedChange struct {
 func (c *Case) newPlantReplay(records []trace.Record) (*plantReplay, error) {
 	network := c.Model.Network()
 	for i := range network.Switches {
-		network.Switches[i].OpenMS, network.Switches[i].CloseMS = nil, nil
+		s := &network.Switches[i]
+		closeTime := c.Model.Switches[c.Model.SwitchByID[s.ID]].GetCloseTime(scenario.Milliseconds(c.Scenario.Switching.CloseMS))
+		s.OpenMS, s.CloseMS, s.RecloseS = nil, nil, slices.Clone(s.RecloseS)
+		for shot := range s.RecloseS { // An instant shot then ends when the real one did.
+			s.RecloseS[shot] += closeTime.Seconds()
+		}
 	}
 	model, err := network.Build()
 	if err != nil {
@@ -67,7 +79,7 @@ func (c *Case) newPlantReplay(records []trace.Record) (*plantReplay, error) {
 	}
 	p := &plantReplay{
 		model: model, scenario: *c.Scenario, conditions: map[conditionKey]*condition{},
-		sensingLog: newSensingLog(),
+		sourceLosses: map[string]*scenario.Event{}, isBatteryEmpty: map[string]bool{}, sensingLog: newSensingLog(),
 	}
 	p.scenario.Switching, p.scenario.Events = scenario.Switching{TripMS: c.Scenario.Switching.TripMS}, slices.Clone(c.Scenario.Events)
 	p.plant = plant.New(model, &p.scenario, c.Options.Seed)
@@ -76,8 +88,16 @@ func (c *Case) newPlantReplay(records []trace.Record) (*plantReplay, error) {
 	}
 	p.flushPlant()
 	p.plant.SetTimeZero(0)
+	var sequenceStepAt time.Duration
 	for _, record := range records {
-		p.scheduleAction(record.T, func() { p.repeatRecord(record) })
+		t := record.T
+		if record.Cause == trace.CauseProtection || record.Reclose {
+			sequenceStepAt = t
+		}
+		if t == sequenceStepAt && (record.Type == trace.TypeLockout || record.Type == trace.TypeFaultCleared) {
+			t += consequenceDelay
+		}
+		p.scheduleAction(t, func() { p.repeatRecord(record) })
 	}
 	return p, nil
 }
@@ -104,7 +124,16 @@ func (p *plantReplay) playUntil(end time.Duration) {
 func (p *plantReplay) flushPlant() {
 	output := p.plant.Flush(p.now)
 	p.records = append(p.records, output.Records...)
+	for _, record := range output.Records {
+		if record.Type == trace.TypeBattery {
+			p.isBatteryEmpty[record.Switch] = record.Empty
+		}
+	}
 	for _, next := range output.Readings {
+		next.Reading.Cabinet = 0 // All cabinets of the replay share one clock.
+		if p.isBatteryEmpty[p.model.Switches[next.Switch].ID] {
+			p.readings[next.Switch] = next.Reading
+		}
 		p.ObserveReading(p.now, next.Switch, next.Reading)
 	}
 }
@@ -134,6 +163,17 @@ func (p *plantReplay) repeatRecord(record trace.Record) {
 		p.countCondition(conditionKey{bus: record.Bus}, -1)
 	case trace.TypeSwitch, trace.TypeLineTestFailed:
 		p.repeatMove(record)
+	case trace.TypeLockout: // An instant shot has no travel for the voltages to end, and an open may have moved nothing.
+		if !p.readings[p.model.SwitchByID[record.Switch]].Event.Closed {
+			p.repeatMove(trace.Record{Switch: record.Switch, Position: trace.Open, Cause: trace.CauseManual})
+		}
+	case trace.TypeRecloseBlock:
+		p.plant.Request(p.now, p.model.SwitchByID[record.Switch], switchio.Request{
+			ID: uint64(len(p.records)) + 1, WritesBlock: true, RecloseBlocked: record.Blocked, Deadline: p.now,
+		})
+	case trace.TypeSource:
+		p.repeatSourceChange(record)
+	case trace.TypeBattery:
 	case trace.TypeFailureStart:
 		p.repeatFailure(record, +1)
 	case trace.TypeFailureEnd:
@@ -143,10 +183,19 @@ func (p *plantReplay) repeatRecord(record trace.Record) {
 	}
 }
 
+func (p *plantReplay) repeatSourceChange(record trace.Record) {
+	if record.Live {
+		p.plant.EndEvent(p.now, p.sourceLosses[record.Source])
+		return
+	}
+	p.sourceLosses[record.Source] = &scenario.Event{Type: scenario.SourceLoss, Sources: []string{record.Source}}
+	p.plant.BeginEvent(p.now, p.sourceLosses[record.Source])
+}
+
 func (p *plantReplay) repeatMove(record trace.Record) {
-	switch record.Cause {
-	case trace.CauseProtection:
-	case trace.CauseManual:
+	switch {
+	case record.Cause == trace.CauseProtection, record.Cause == trace.CauseReclose, record.Reclose:
+	case record.Cause == trace.CauseManual:
 		p.plant.BeginEvent(p.now, &scenario.Event{Type: scenario.ManualSwitch, Switches: []string{record.Switch}, Position: string(record.Position)})
 	default:
 		plan, _ := strconv.ParseUint(record.Plan, 10, 64) // 0 for a move with no plan
@@ -161,13 +210,23 @@ func (p *plantReplay) repeatMove(record trace.Record) {
 		if p.readings[index].Event.Live[grid.To] {
 			request.SupplySide = uint8(grid.To)
 		}
+		// With a start interlock, the real close has completed although it lost its supply on the way.
+		if record.Type == trace.TypeSwitch && p.model.Switches[index].Interlock == grid.InterlockStart &&
+			p.readings[index].Event.Live == [2]bool{} {
+			request.DeadClose = true
+		}
 		p.plant.Request(p.now, index, request)
 	}
 }
 
-// repeatFailure gives the plant only indicator failures. The trace already has the effect of every other.
+// repeatFailure gives the plant only failures of indicators and of protection. The trace has the effect of every other.
 func (p *plantReplay) repeatFailure(record trace.Record, change int) {
 	event := p.scenario.Events[record.Event]
+	if event.Type == scenario.ProtectionFail && change > 0 {
+		p.plant.BeginEvent(p.now, &event)
+	} else if event.Type == scenario.ProtectionFail {
+		p.plant.EndEvent(p.now, &event)
+	}
 	if event.Type != scenario.IndicatorFail {
 		p.records = append(p.records, record)
 		return
