@@ -31,6 +31,7 @@ type fuzzCommand struct {
 	Workers     int      `placeholder:"N" help:"Cases to run at once (default: one a core)."`
 	Without     []string `placeholder:"FEATURE" xor:"features" help:"Features never to draw (docs/simulation.md)."`
 	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
+	With        []string `placeholder:"FEATURE" help:"Features to draw in every case, also without --ordinary."`
 	Ordinary    bool     `xor:"draw" help:"Also draw reclosing, fuses, lost sources and imperfect devices. Most such cases fail, since the supervisor does not handle them yet."`
 	SingleFault bool     `xor:"draw" help:"Draw one fault and no other failure, on every kind of equipment and radio."`
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
@@ -79,16 +80,19 @@ func printCounts(console *Console, heading string, counts map[string]uint64) {
 
 func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
 	features := fuzz.ListFeatures()
-	for _, name := range slices.Concat(c.Without, c.Only) {
+	for _, name := range slices.Concat(c.Without, c.Only, c.With) {
 		if !slices.Contains(features, name) {
 			return nil, usageError("unknown feature %q, expected one of %s", name, strings.Join(features, ", "))
 		}
 	}
 	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, IsSingleFault: c.SingleFault, MaxFailures: c.MaxFailures}
 	search.IsOrdinary = c.Ordinary || slices.ContainsFunc(c.Only, fuzz.IsOrdinaryFeature)
+	search.Required = c.With
 	search.Shadow = fuzz.Shadow{IsEnabled: c.Shadow || c.FailOn != "", FailOn: c.FailOn}
 	if len(c.Only) > 0 {
-		search.Excluded = slices.DeleteFunc(features, func(name string) bool { return slices.Contains(c.Only, name) })
+		search.Excluded = slices.DeleteFunc(features, func(name string) bool {
+			return slices.Contains(c.Only, name) || slices.Contains(c.With, name)
+		})
 	}
 	if search.Workers <= 0 {
 		search.Workers = runtime.GOMAXPROCS(0)
@@ -119,6 +123,9 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 		replay += " --fail-on " + c.FailOn
 	} else if c.Shadow {
 		replay += " --shadow"
+	}
+	if len(c.With) > 0 {
+		replay += " --with " + strings.Join(c.With, ",")
 	}
 	if len(c.Without) > 0 {
 		replay += " --without " + strings.Join(c.Without, ",")

@@ -107,15 +107,16 @@ type drawer struct {
 
 // Draw returns the case of a seed, without the excluded features.
 func Draw(seed uint64, excluded []string) (*Case, error) {
-	return drawFeatures(seed, features, excluded, func(f feature) float64 { return f.probability })
+	return (&Search{Excluded: excluded}).DrawCase(seed)
 }
 
 // DrawSingleFault is Draw for one fault and no other failure, with the equipment and the radio varied more often.
 func DrawSingleFault(seed uint64, excluded []string) (*Case, error) {
-	return drawFeatures(seed, features, excluded, func(f feature) float64 { return f.singleFaultProbability })
+	return (&Search{Excluded: excluded, IsSingleFault: true}).DrawCase(seed)
 }
 
-func drawFeatures(seed uint64, features []feature, excluded []string, getProbability func(feature) float64) (*Case, error) {
+func drawFeatures(seed uint64, excluded []string, getProbability func(feature) float64) (*Case, error) {
+	features := listAllFeatures()
 	d := &drawer{scenario: scenario.Default(), options: virtual.Options{Seed: seed}}
 	isEnabled := func(f feature) bool {
 		d.selectStream(f.name)

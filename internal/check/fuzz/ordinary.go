@@ -28,7 +28,7 @@ var ordinaryFeatures = []feature{
 
 // DrawOrdinary is Draw with ordinaryFeatures too.
 func DrawOrdinary(seed uint64, excluded []string) (*Case, error) {
-	return drawFeatures(seed, listAllFeatures(), excluded, func(f feature) float64 { return f.probability })
+	return (&Search{Excluded: excluded, IsOrdinary: true}).DrawCase(seed)
 }
 
 func listAllFeatures() []feature { return slices.Concat(features, ordinaryFeatures) }

@@ -22,6 +22,8 @@ type Search struct {
 	IsSingleFault bool
 	// IsOrdinary selects DrawOrdinary instead of Draw.
 	IsOrdinary bool
+	// Required lists features that are drawn in every case.
+	Required []string
 	// Shadow is that of each case.
 	Shadow Shadow
 	// MaxFailures, unless 0, stops the search early once that many seeds have failed.
@@ -87,13 +89,17 @@ func (s *Search) Run(ctx context.Context) (*Report, error) {
 
 // DrawCase returns the case that the search plays for a seed.
 func (s *Search) DrawCase(seed uint64) (*Case, error) {
-	draw := Draw
-	if s.IsSingleFault {
-		draw = DrawSingleFault
-	} else if s.IsOrdinary {
-		draw = DrawOrdinary
-	}
-	drawn, err := draw(seed, s.Excluded)
+	drawn, err := drawFeatures(seed, s.Excluded, func(f feature) float64 {
+		switch {
+		case slices.Contains(s.Required, f.name):
+			return 1
+		case s.IsSingleFault:
+			return f.singleFaultProbability
+		case !s.IsOrdinary && IsOrdinaryFeature(f.name):
+			return 0
+		}
+		return f.probability
+	})
 	if err == nil {
 		drawn.Shadow = s.Shadow
 	}
