@@ -42,7 +42,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		f.handCloses = slices.DeleteFunc(f.handCloses, func(h handClose) bool { return !m.switches[h.sw].isCloseUnlogged })
 		if !f.isGone && !c.isBehindUnrecordedOpenFuse(f.bus) &&
 			c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
-			clearing := difference{at: now}
+			clearing := difference{at: now, exemptions: c.exemptReplacedFuses(f)}
 			for _, h := range f.handCloses {
 				clearing.exemptions = append(clearing.exemptions, h.exemption)
 			}
@@ -136,15 +136,34 @@ func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
 	})
 }
 
+// exemptReplacedFuses returns an exemption for each fuse above an ordinary lateral that f has blown, and that a person
+// has closed since its last supply. Until that close is reported, only it lets a command energize f.
+func (c comparison) exemptReplacedFuses(f *fault) (exemptions []exemption) {
+	lateral := &c.segments[c.model.GetSegmentOfBus(f.bus)]
+	c.hasFuseAbove(f.bus, func(sw grid.SwitchIndex) bool {
+		if s := &c.switches[sw]; s.isClosed && s.trippedAt > max(f.start, lateral.restoredAt) {
+			exemptions = append(exemptions, c.exemptUntilMoveReported(sw))
+		}
+		return false
+	})
+	return exemptions
+}
+
 // isBehindUnrecordedOpenFuse reports a bus on an ordinary lateral whose fuse has blown, and is recorded closed.
 // No command can energize it, and no close by hand is advised, until a person closes or marks that fuse.
 func (c comparison) isBehindUnrecordedOpenFuse(bus string) bool {
+	return c.hasFuseAbove(bus, func(sw grid.SwitchIndex) bool {
+		return !c.switches[sw].isClosed && c.switches[sw].cause == trace.CauseProtection
+	})
+}
+
+// hasFuseAbove reports a bus on an ordinary lateral, with a switch above it that is recorded closed and matches.
+func (c comparison) hasFuseAbove(bus string, matches func(grid.SwitchIndex) bool) bool {
 	model, draft := c.leader.Model, c.leader.Draft
 	segment := model.GetSegmentOfBus(bus)
 	return draft.Laterals.HasSwitchAbove(model, segment, func(index grid.SwitchIndex) bool {
 		sw, exists := c.model.SwitchByID[model.Switches[index].ID]
-		return exists && draft.IsClosed(index) && !c.switches[sw].isClosed &&
-			c.switches[sw].cause == trace.CauseProtection && !reachesController(model, segment, index)
+		return exists && draft.IsClosed(index) && !reachesController(model, segment, index) && matches(sw)
 	})
 }
 

@@ -2,6 +2,7 @@ package truth
 
 import (
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -52,6 +53,32 @@ func TestOnlyABlownUnmarkedFuseWithNoOtherSupplyExemptsItsLateral(t *testing.T) 
 		c.ObserveRecord(trace.Record{Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Open, Cause: test.cause})
 		if isExempt := c.isBehindUnrecordedOpenFuse("x"); isExempt != test.expected {
 			t.Errorf("%s: the lateral is exempt: %t, expected %t", name, isExempt, test.expected)
+		}
+	}
+}
+
+func TestCloseOfABlownFuseByHandIsExemptOnlyUntilItsLateralHasSupply(t *testing.T) {
+	move := func(id string, position trace.Position, cause trace.Cause) trace.Record {
+		return trace.Record{Type: trace.TypeSwitch, Switch: id, Position: position, Cause: cause}
+	}
+	blow, pull := move("fuse", trace.Open, trace.CauseProtection), move("fuse", trace.Open, trace.CauseManual)
+	trip, replace := move("cbA", trace.Open, trace.CauseProtection), move("fuse", trace.Closed, trace.CauseManual)
+	for name, test := range map[string]struct {
+		moves         []trace.Record
+		expectedCount int
+	}{
+		"replaced dead": {[]trace.Record{blow, trip, replace}, 1},
+		"replaced live": {[]trace.Record{blow, replace, trip}, 0},
+		"never blown":   {[]trace.Record{pull, trip, replace}, 0},
+	} {
+		model := buildLateralModel(t)
+		c := comparison{NewMonitor(model), &term.Term{Model: model, Draft: state.NewDraft(state.New(model, 0), 1)}}
+		for i, record := range append([]trace.Record{{Type: trace.TypeFault, Bus: "x"}}, test.moves...) {
+			record.T = time.Duration(i) * time.Second
+			c.ObserveRecord(record)
+		}
+		if count := len(c.exemptReplacedFuses(&c.faults[0])); count != test.expectedCount {
+			t.Errorf("%s: %d exemptions, expected %d", name, count, test.expectedCount)
 		}
 	}
 }

@@ -35,6 +35,7 @@ type switchState struct {
 	// cause is that of the latest move, and closeEpoch that of the latest commanded close.
 	cause      trace.Cause
 	closeEpoch uint64
+	trippedAt  time.Duration
 	// isMovedByHand means that no commanded move has followed a move by hand.
 	isMovedByHand bool
 	movedByHandAt time.Duration
@@ -128,6 +129,7 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		s := &m.switches[sw]
 		var tripCloses []exemption
 		if record.Cause == trace.CauseProtection {
+			s.trippedAt = record.T
 			m.recordHandCloses(sw)
 			tripCloses = m.exemptJoinedCloses(sw)
 		}
