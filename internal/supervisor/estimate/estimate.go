@@ -27,7 +27,7 @@ type Estimate struct {
 	// hasBadIndicator means that a switch with that mark has been read. unmarked is then the estimate that ignores the marks, once it is needed.
 	hasBadIndicator, ignoresMarks bool
 	unmarked                      *Estimate
-	timeline
+	clockState
 }
 
 // timeResolution is the most by which a cabinet time is truncated.

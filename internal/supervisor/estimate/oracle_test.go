@@ -12,6 +12,8 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/position"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -327,12 +329,13 @@ func (o *oracle) removeVoidTests(r *records) {
 // inferPositions requires each position that the estimator infers to hold in every history, and records it as the leader does.
 func (o *oracle) inferPositions(g *group, now time.Duration) {
 	for sw := range (g.findMayBeClosed() &^ o.inContact).iterateMembers {
-		inference := o.newEstimate(g.records).InferPosition(grid.SwitchIndex(sw))
-		if inference.Position == estimate.Unknown {
+		settings := timeline.Settings{SenseTime: senseTime, MaxTripTime: 500 * time.Millisecond}
+		inference := position.Infer(timeline.New(o.Model, settings, g.records, new(int)), grid.SwitchIndex(sw))
+		if inference.Position == position.Unknown {
 			continue
 		}
 		o.counts["inferred positions"]++
-		record, isClosed := &g.switches[sw], inference.Position == estimate.Closed
+		record, isClosed := &g.switches[sw], inference.Position == position.Closed
 		if index := slices.IndexFunc(g.histories, func(h history) bool { return h.closed.hasAny(newBitSet(sw)) != isClosed }); index >= 0 {
 			o.addMismatch("unsound: infers a wrong position", g, fmt.Sprintf("s%d %+v", sw, inference), &g.histories[index])
 		}

@@ -179,11 +179,6 @@ func (e *Estimate) judgeOrigin(l *loss, zone *lossZone) Origin {
 	return OriginUnreported
 }
 
-// isTrip reports that the records show a trip at l.
-func (e *Estimate) isTrip(l *loss) bool {
-	return e.judgeOrigin(l, e.getLossZone(l, map[*loss]*lossZone{})) == OriginTrip
-}
-
 // isTripExcluded reports that no protective switch can have cut the supply at l, so that any sag came from a fault elsewhere.
 func (e *Estimate) isTripExcluded(l *loss, zone *lossZone) bool {
 	return len(zone.boundary) > 0 &&

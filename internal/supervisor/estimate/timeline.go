@@ -8,9 +8,9 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
 )
 
-// timeline relates the log clock, the cabinet clocks and the changes of voltage. Most
+// clockState relates the log clock, the cabinet clocks and the changes of voltage. Most
 // questions need no order, so each part is built only when a comparison reaches it.
-type timeline struct {
+type clockState struct {
 	clocks    eventorder.Clocks
 	isStarted bool
 	present   eventorder.Stamp

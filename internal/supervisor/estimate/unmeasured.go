@@ -129,22 +129,3 @@ func (e *Estimate) mayHavePassageAt(s *segmentState, moment eventorder.Stamp) bo
 	})
 }
 
-// listUnsensedZone returns the unmeasured segments of the zone that the switch of t cut off at p, except those repaired since.
-// It returns nil if a measured one may have had supply, since its switches report the loss.
-func (e *Estimate) listUnsensedZone(t terminal, p livePassage) []grid.SegmentIndex {
-	zone := e.listProtected(t, p, func(terminal) bool { return true })
-	if slices.ContainsFunc(zone, func(segment grid.SegmentIndex) bool {
-		return e.IsMeasured(segment) && !e.wasDeadBefore(e.getSegment(segment), p.earliest)
-	}) {
-		return nil
-	}
-	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool {
-		repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
-		return e.IsMeasured(segment) || repairedAt != 0 && e.isBefore(p.latest, getLogStamp(repairedAt))
-	})
-}
-
-// wasDeadBefore reports that the records of s end in an outage that began before any trip that could be sensed together with moment.
-func (e *Estimate) wasDeadBefore(s *segmentState, moment eventorder.Stamp) bool {
-	return isDeadPhase(s.phase) && e.isBeforeBy(e.getPhaseStart(s, s.phase), moment, e.getOverlapTime())
-}

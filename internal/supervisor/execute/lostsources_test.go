@@ -66,12 +66,15 @@ func TestTagBehindALostSourceWaitsForAnOpenSwitch(t *testing.T) {
 	f.waitUntil(func() bool { return f.getTerm().Draft.Tags()[0].Confirmed })
 }
 
+// shareSource moves feeder b to source a.
+func shareSource(network *grid.Network) {
+	changeSwitch("b-cb", func(record *grid.SwitchRecord) { record.From = "a0" })(network)
+	network.Sources = slices.Delete(network.Sources, 1, 2)
+	network.Buses = slices.DeleteFunc(network.Buses, func(bus grid.BusRecord) bool { return bus.ID == "b0" })
+}
+
 func TestSilentBreakerOfAReportedLostSourceStaysClosed(t *testing.T) {
-	f := startFixture(t, changeSwitch("b-cb", func(record *grid.SwitchRecord) { record.From = "a0" }),
-		func(network *grid.Network) {
-			network.Sources = slices.Delete(network.Sources, 1, 2)
-			network.Buses = slices.DeleteFunc(network.Buses, func(bus grid.BusRecord) bool { return bus.ID == "b0" })
-		})
+	f := startFixture(t, shareSource)
 	f.cutRadio("a-cb")
 	f.advanceTime(settleTime)
 	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
@@ -85,12 +88,7 @@ func TestOnlyBreakerOfALostSourceStaysClosedWhileSilent(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
 	f.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "lost-source-opens-silent-breaker", func() error {
-		if !f.getSwitch("a-cb").Closed {
-			return errors.New("a-cb is logged as open, expected closed")
-		}
-		return nil
-	})
+	expectEqual(t, "whether a-cb is logged as closed", f.getSwitch("a-cb").Closed, true)
 }
 
 func TestTagWaitsForALossOfItsSourceThatIsNotYetReported(t *testing.T) {

@@ -88,6 +88,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 		if len(o.Draft.ListIncidentsOfSegment(side)) > 0 {
 			o.changed = append(o.changed, side)
 		}
+		o.watchPendingSwitches(side)
 	}
 	if record := o.Draft.Switch(sw); record.Pending != nil || record.Unverified {
 		o.inferences.Schedule(sw, o.Now)

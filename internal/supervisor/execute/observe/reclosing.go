@@ -3,9 +3,10 @@ package observe
 import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -30,18 +31,13 @@ func (o *Observer) recordSequence(sw grid.SwitchIndex, status *fieldlink.Status)
 	}
 }
 
-// inferPosition is the estimator's inference, with two exceptions. A switch that recloses counts as open only with no
-// shot left. And a dead feeder does not prove its breaker open if the source has been dead too.
-func inferPosition(t *term.Term, e *estimate.Estimate, sw grid.SwitchIndex) estimate.Inference {
-	inference, record := e.InferPosition(sw), t.Draft.Switch(sw)
+// inferPosition is position.Infer, except that a switch that recloses counts as open only with no shot left.
+func inferPosition(t *term.Term, l *timeline.Timeline, sw grid.SwitchIndex) position.Inference {
+	inference, record := position.Infer(l, sw), t.Draft.Switch(sw)
 	isNeverClosed := inference.HasStayedOpen && !record.Closed && !record.InSequence
-	if t.Model.Switches[sw].HasReclosing() && inference.Position == estimate.Open && !isNeverClosed &&
+	if t.Model.Switches[sw].HasReclosing() && inference.Position == position.Open && !isNeverClosed &&
 		t.BoundLastShot(sw) == term.NoDeadline {
-		inference.Position = estimate.Unknown
-	}
-	if feeder := t.Model.Switches[sw].Heads; feeder != grid.None && inference.Position == estimate.Open &&
-		t.HasSourceOutage(t.Model.Feeders[feeder].Source) {
-		inference.Position = estimate.Unknown
+		inference.Position = position.Unknown
 	}
 	return inference
 }

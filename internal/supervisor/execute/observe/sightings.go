@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -15,7 +15,8 @@ import (
 
 const (
 	// A switch in doubt is examined every inferenceInterval, and its neighbours are polled, until
-	// inferenceWindow after its command could last move it. Then it waits for their heartbeats.
+	// inferenceWindow after its command could last move it. Then their heartbeats have getProofTime, and after that
+	// only a change beside it has it examined.
 	inferenceInterval = 200 * time.Millisecond
 	inferenceWindow   = 3 * time.Second
 )
@@ -53,19 +54,34 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
 	}
 	isUrgent := o.Now < settledAt+inferenceWindow
 	if isSilent && o.Now >= settledAt {
-		if inference := inferPosition(o.Term, o.NewEstimate(), sw); inference.Position != estimate.Unknown {
+		if inference := inferPosition(o.Term, o.NewTimeline(), sw); inference.Position != position.Unknown {
 			o.recordSighting(sw, inference)
 		} else if isUrgent {
 			o.pollSensors(inference.Sensors)
 		}
 	}
 	switch {
-	case record.Pending == nil && !record.Unverified && o.Now >= o.inferUntil[sw]:
-		delete(o.inferUntil, sw)
-	case isUrgent:
+	case isUrgent && (record.Pending != nil || record.Unverified || o.Now < o.inferUntil[sw]):
 		o.inferences.Schedule(sw, max(settledAt, o.Now+inferenceInterval))
-	default:
+	case record.Unverified || o.Now < o.inferUntil[sw] || record.Pending != nil && o.Now < settledAt+o.getProofTime(sw):
 		o.inferences.Schedule(sw, o.Now+5*inferenceInterval)
+	default:
+		delete(o.inferUntil, sw)
+	}
+}
+
+// getProofTime returns for how long after a change the heartbeats around sw may still complete a proof of its position.
+func (o *Observer) getProofTime(sw grid.SwitchIndex) time.Duration {
+	return inferenceWindow + 2*o.Contacts.GetHeartbeatTimeout(sw) + o.Settings.GetSequenceTime(&o.Model.Switches[sw])
+}
+
+// watchPendingSwitches has the silent switches around segment examined again, if their commands have no result.
+func (o *Observer) watchPendingSwitches(segment grid.SegmentIndex) {
+	for _, sw := range o.Draft.Laterals.ListOuterSwitches(o.Model, segment) {
+		if o.Draft.Switch(sw).Pending != nil && o.Contacts.IsSilent(sw) {
+			o.inferUntil[sw] = o.Now + o.getProofTime(sw)
+			o.inferences.Schedule(sw, o.Now+inferenceInterval)
+		}
 	}
 }
 
@@ -77,12 +93,12 @@ func (o *Observer) pollSensors(sensors []grid.SwitchIndex) {
 
 // recordSighting logs the position that the neighbours of sw have proved, which ends its command.
 // An operator's open that expired before the outage does not explain it. It may have opened a loop, so it stays pending until sw reports.
-func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Inference) {
+func (o *Observer) recordSighting(sw grid.SwitchIndex, inference position.Inference) {
 	if expired := o.Draft.Switch(sw).Pending; inference.IsAfterCommand && expired.GetByOperator() && !o.Draft.IsReserved(sw) {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = nil })
 		defer o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = expired })
 	}
-	isClosed, previous := inference.Position == estimate.Closed, *o.Draft.Switch(sw)
+	isClosed, previous := inference.Position == position.Closed, *o.Draft.Switch(sw)
 	o.Logger.Debug("position inferred", "switch", o.Model.Switches[sw].ID, "closed", isClosed)
 	o.removeCandidate(sw, true)
 	cause := switchio.CauseNone
@@ -107,9 +123,6 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	}
 	command := previous.Pending
 	o.putSighting(sw, &statepb.Sighting{StayedOpen: inference.HasStayedOpen, ByCommand: !isClosed && command != nil && !command.Close && !command.OnlyIfDead})
-	for _, segment := range inference.UnsensedZone {
-		o.markInZone(segment)
-	}
 	if command.GetClose() {
 		o.Counters["in_doubt_close_resolved"]++
 	}

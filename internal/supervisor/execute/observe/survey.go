@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -36,7 +37,7 @@ type conditionChange struct {
 
 type sighting struct {
 	sw        grid.SwitchIndex
-	inference estimate.Inference
+	inference position.Inference
 }
 
 // ChangesInputs reports that recording the survey changes what the area must be planned from.
@@ -47,13 +48,14 @@ func (s *Survey) ChangesInputs() bool {
 // SurveyArea compares a dead area with its estimate. It changes nothing.
 func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
 	var examined []grid.SwitchIndex
+	l := t.NewTimeline()
 	examine := func(sw grid.SwitchIndex) {
 		if slices.Contains(examined, sw) || t.Draft.IsInDoubt(sw) && t.Now < t.GetSettledTime(sw) || t.IsUnderWay(sw) && !t.Draft.IsClosed(sw) {
 			return
 		}
 		examined = append(examined, sw)
-		inference := inferPosition(t, e, sw)
-		if survey.sensors = append(survey.sensors, inference.Sensors...); inference.Position != estimate.Unknown {
+		inference := inferPosition(t, l, sw)
+		if survey.sensors = append(survey.sensors, inference.Sensors...); inference.Position != position.Unknown {
 			survey.sightings = append(survey.sightings, sighting{sw, inference})
 		}
 	}

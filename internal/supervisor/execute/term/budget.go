@@ -9,7 +9,7 @@ const maxEstimateWork = 400_000
 // GetEstimateWork returns the sum of estimate.Memory.GetWork over all workers. None may be running.
 func (t *Term) GetEstimateWork() (work int) {
 	for _, tools := range t.WorkerTools {
-		work += tools.estimates.GetWork()
+		work += tools.estimates.GetWork() + tools.timelineWork
 	}
 	return work
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
 // GetSourceSide returns the side of the breaker sw that touches its source.
@@ -42,12 +41,3 @@ func (t *Term) IsJoinedToLostSource(segment grid.SegmentIndex) bool {
 	)
 }
 
-// HasSourceOutage reports that the record of one of the breakers of source holds an outage of it, present or past.
-func (t *Term) HasSourceOutage(source grid.SourceIndex) bool {
-	return slices.ContainsFunc(t.Model.Sources[source].Feeders, func(feeder grid.FeederIndex) bool {
-		breaker := t.Model.Feeders[feeder].Breaker
-		return slices.ContainsFunc(t.Draft.Observation(breaker).Events, func(event switchio.Event) bool {
-			return !event.Live[t.GetSourceSide(breaker)]
-		})
-	})
-}

@@ -83,6 +83,7 @@ type Tools struct {
 	Planner   *plan.Planner
 	Solver    *powerflow.Solver
 
+	timelineWork   int
 	estimates      estimate.Memory
 	convertedTests map[*statepb.FailedTest]estimate.Test
 	// areEstimatesVoid means that those two are from an earlier step.

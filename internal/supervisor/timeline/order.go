@@ -1,0 +1,147 @@
+package timeline
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/planted"
+)
+
+// No clock is synchronized. Two readings of one clock are ordered by their difference, and those of two cabinets
+// through an anchor of each. Every step allows for the drift. The log clock can stop, so it bounds an elapsed time only
+// from below.
+
+// resolution is the most by which a cabinet time is truncated.
+const resolution = time.Millisecond
+
+// stamp is a reading of the cabinet clock of a switch or, if that is nil, of the log clock.
+type stamp struct {
+	cabinet *Switch
+	time    time.Duration
+}
+
+// Moment is an instant that followed each stamp of after, and preceded each of before.
+// The zero value may be any instant.
+type Moment struct{ after, before []stamp }
+
+// NewLogMoment returns a moment between two log times.
+func NewLogMoment(from, until time.Duration) Moment {
+	stamps := []stamp{{time: from}, {time: until}}
+	return Moment{stamps[:1:1], stamps[1:]}
+}
+
+// NewLogInstant returns the moment of a log time.
+func NewLogInstant(logTime time.Duration) Moment { return NewLogMoment(logTime, logTime) }
+
+// DateChange returns the moment of a change that s sensed at a cabinet time.
+func (l *Timeline) DateChange(s *Switch, sensedAt time.Duration) Moment {
+	stamps := []stamp{{s, sensedAt - l.Window}, {s, sensedAt + resolution}}
+	return Moment{stamps[:1:1], stamps[1:]}
+}
+
+// DateEvent returns the moment of the change in an event of s.
+func (l *Timeline) DateEvent(s *Switch, index int) Moment {
+	return l.DateChange(s, s.Events[index].Time)
+}
+
+// DateRecordEnd returns the moment of the first change that the record of s may lack. It has no upper bound.
+func (l *Timeline) DateRecordEnd(s *Switch) Moment {
+	if len(s.Events) == 0 {
+		return Moment{}
+	}
+	return Moment{after: []stamp{{s, s.CompleteUntil - l.Window}}}
+}
+
+// Intersect returns the moment that has the bounds of both m and other.
+func (m Moment) Intersect(other Moment) Moment {
+	return Moment{
+		append(m.after[:len(m.after):len(m.after)], other.after...),
+		append(m.before[:len(m.before):len(m.before)], other.before...),
+	}
+}
+
+// NewMomentBetween returns a moment that follows first, and precedes last.
+func NewMomentBetween(first, last Moment) Moment { return Moment{first.after, last.before} }
+
+// IsBefore reports that a provably is not later than b.
+func (l *Timeline) IsBefore(a, b Moment) bool { return l.IsBeforeBy(a, b, 0) }
+
+// IsBeforeBy reports that b provably follows a by at least minDelay, which may be negative.
+func (l *Timeline) IsBeforeBy(a, b Moment, minDelay time.Duration) bool {
+	if planted.IsActive(planted.OrderGuessed) {
+		return !l.hasMinDelay(b, a, -minDelay)
+	}
+	return l.hasMinDelay(a, b, minDelay)
+}
+
+// AreApart reports that two moments provably differ by more than margin.
+func (l *Timeline) AreApart(a, b Moment, margin time.Duration) bool {
+	return l.IsBeforeBy(a, b, margin+resolution) || l.IsBeforeBy(b, a, margin+resolution)
+}
+
+// IsCompleteBeyond reports that the record of s holds every change up to moment.
+func (l *Timeline) IsCompleteBeyond(s *Switch, moment Moment) bool {
+	return l.IsBefore(moment, l.DateRecordEnd(s))
+}
+
+// IsRecordedAround reports that the last gap-free run of the events of s begins before moment, and ends after it.
+func (l *Timeline) IsRecordedAround(s *Switch, moment Moment) bool {
+	if !l.IsCompleteBeyond(s, moment) {
+		return false
+	}
+	first, _, _ := s.FindRun(len(s.Events) - 1)
+	return l.IsBefore(l.DateEvent(s, first), moment)
+}
+
+func (l *Timeline) hasMinDelay(a, b Moment, minDelay time.Duration) bool {
+	for _, from := range a.before {
+		for _, to := range b.after {
+			if l.areStampsApart(from, to, minDelay) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// boundElapsed returns the least real time between two readings of one clock. It is negative if `to` is the earlier.
+func boundElapsed(from, to time.Duration) time.Duration {
+	return to - from - fieldlink.GetMaxDrift(to-from)
+}
+
+func (l *Timeline) areStampsApart(from, to stamp, minDelay time.Duration) bool {
+	if from.cabinet == to.cabinet && from.cabinet != nil {
+		return boundElapsed(from.time, to.time) >= minDelay
+	}
+	var buffers [2][8]Anchor
+	departures := l.appendAnchors(buffers[1][:0], to, false)
+	for _, arrival := range l.appendAnchors(buffers[0][:0], from, true) {
+		*l.work += len(departures)
+		for _, departure := range departures {
+			delay := boundElapsed(from.time, arrival.CabinetTime) + boundElapsed(arrival.LogTime, departure.LogTime) +
+				boundElapsed(departure.CabinetTime, to.time)
+			if arrival.LogTime <= departure.LogTime && delay >= minDelay {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// appendAnchors appends those of the clock of s whose IsArrival is isArrival. A log time is its own anchor.
+func (l *Timeline) appendAnchors(anchors []Anchor, s stamp, isArrival bool) []Anchor {
+	if s.cabinet == nil {
+		return append(anchors, Anchor{s.time, s.time, isArrival})
+	}
+	if s.cabinet.HasAge && !isArrival {
+		anchors = append(anchors, Anchor{LogTime: l.Settings.Now - s.cabinet.Age, CabinetTime: s.cabinet.CompleteUntil})
+	}
+	for _, list := range [...][]Anchor{s.cabinet.Anchors, s.cabinet.StatusAnchors[:s.cabinet.StatusAnchorCount]} {
+		for _, anchor := range list {
+			if anchor.IsArrival == isArrival {
+				anchors = append(anchors, anchor)
+			}
+		}
+	}
+	return anchors
+}

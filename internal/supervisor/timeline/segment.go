@@ -1,0 +1,176 @@
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// The voltage history of a segment is a sequence of phases: outage n is phase 2n-1, and the supply that follows it is
+// phase 2n. The switches around a segment use the same numbers, so "the same outage" needs no clock. Those around the
+// bus of a source do not.
+
+// Unmeasured is the phase of a terminal or a segment with no record.
+const Unmeasured = -1
+
+// IsLivePhase is false for Unmeasured.
+func IsLivePhase(phase int) bool { return phase%2 == 0 }
+
+// IsDeadPhase is false for Unmeasured.
+func IsDeadPhase(phase int) bool { return phase%2 == 1 }
+
+// Terminal is one side of a switch.
+type Terminal struct {
+	*Switch
+	Side grid.Side
+}
+
+// GetNearSegment returns the segment that the terminal touches.
+func (t Terminal) GetNearSegment() grid.SegmentIndex { return t.Device.Segments[t.Side] }
+
+// GetFarSegment returns the segment on the other side of the switch.
+func (t Terminal) GetFarSegment() grid.SegmentIndex { return t.Device.Segments[t.Side.Opposite()] }
+
+// GetOpposite returns the other side of the switch.
+func (t Terminal) GetOpposite() Terminal { return Terminal{t.Switch, t.Side.Opposite()} }
+
+// GetPhase returns the phase that an event shows on the terminal's side.
+func (t Terminal) GetPhase(index int) int {
+	event := &t.Events[index]
+	if event.Live[t.Side] {
+		return 2 * int(event.LossCounts[t.Side])
+	}
+	return 2*int(event.LossCounts[t.Side]) - 1
+}
+
+// GetLastPhase returns the latest phase that the terminal has recorded, or Unmeasured.
+func (t Terminal) GetLastPhase() int {
+	if len(t.Events) == 0 {
+		return Unmeasured
+	}
+	return t.GetPhase(len(t.Events) - 1)
+}
+
+// FindPhaseStart returns the index of the event in which the terminal sensed the start of a phase, or -1.
+func (t Terminal) FindPhaseStart(phase int) int {
+	for index := 1; index < len(t.Events); index++ {
+		if t.GetPhase(index) == phase && t.GetPhase(index-1) != phase && !t.StartsRun(index) {
+			return index
+		}
+	}
+	return -1
+}
+
+// IsEntry reports fault current in an event that was directed into the terminal's segment.
+func (t Terminal) IsEntry(index int) bool {
+	inward := [...]switchio.Direction{grid.From: switchio.Reverse, grid.To: switchio.Forward}[t.Side]
+	return t.IsPassage(index) && t.Events[index].Passage == inward
+}
+
+// HasOutlastedEvent reports that t stayed closed and live after an event for longer than it takes to sense a change.
+func (l *Timeline) HasOutlastedEvent(t Terminal, index int) bool {
+	_, end, completeUntil := t.FindRun(index)
+	until := t.Events[index].Time + l.Window
+	return completeUntil > until && !slices.ContainsFunc(t.Events[index:end], func(later switchio.Event) bool {
+		return later.Time <= until && (!later.Closed || !later.Live[t.Side])
+	})
+}
+
+// DatePhaseAt returns the moment at which a phase began, by the record of t alone.
+func (l *Timeline) DatePhaseAt(t Terminal, phase int) Moment {
+	*l.work += len(t.Events)
+	index := 0
+	for index < len(t.Events) && t.GetPhase(index) < phase {
+		index++
+	}
+	switch {
+	case index == len(t.Events):
+		return l.DateRecordEnd(t.Switch)
+	case index == 0:
+		return NewMomentBetween(Moment{}, l.DateEvent(t.Switch, 0))
+	case t.StartsRun(index):
+		return NewMomentBetween(l.DateEvent(t.Switch, index-1), l.DateEvent(t.Switch, index))
+	}
+	return l.DateEvent(t.Switch, index)
+}
+
+// Segment is what the switches around one segment have recorded.
+type Segment struct {
+	Index grid.SegmentIndex
+	// Terminals omits the switches of ordinary laterals.
+	Terminals []Terminal
+	// FirstPhase and Phase are the earliest and the latest that a terminal has recorded, or Unmeasured.
+	FirstPhase, Phase int
+}
+
+// maxPhaseCount bounds the history of one segment, whatever loss count a switch reports.
+const maxPhaseCount = 256
+
+// GetSegment returns the record of a segment. The bus of a source has terminals, and is Unmeasured.
+func (l *Timeline) GetSegment(index grid.SegmentIndex) *Segment {
+	s := l.segments[index]
+	if s != nil {
+		return s
+	}
+	terminals := l.listTerminals(index, l.Settings.Laterals.ListOuterSwitches(l.Model, index))
+	s = &Segment{Index: index, Terminals: terminals, FirstPhase: Unmeasured, Phase: Unmeasured}
+	for _, t := range terminals {
+		if len(t.Events) == 0 || l.IsSource(index) {
+			continue
+		}
+		if s.FirstPhase == Unmeasured || t.GetPhase(0) < s.FirstPhase {
+			s.FirstPhase = t.GetPhase(0)
+		}
+		s.Phase = max(s.Phase, t.GetLastPhase())
+	}
+	s.FirstPhase, l.segments[index] = max(s.FirstPhase, s.Phase-maxPhaseCount), s
+	return s
+}
+
+// HasSensor reports that one of the segment's switches has not been found silent.
+func (s *Segment) HasSensor() bool {
+	return slices.ContainsFunc(s.Terminals, func(t Terminal) bool { return !t.IsSilent })
+}
+
+// DatePhase returns the moment at which a phase of s began. The phase after the latest begins, if ever, after the end
+// of every record.
+func (l *Timeline) DatePhase(s *Segment, phase int) (moment Moment) {
+	for _, t := range s.Terminals {
+		own := l.DatePhaseAt(t, phase)
+		moment.after, moment.before = append(moment.after, own.after...), append(moment.before, own.before...)
+	}
+	return moment
+}
+
+// IsKnownBeyond reports that every change of the voltage of s up to moment has been recorded.
+func (l *Timeline) IsKnownBeyond(s *Segment, moment Moment) bool {
+	return s.Phase != Unmeasured && l.IsBefore(moment, l.DatePhase(s, s.Phase+1))
+}
+
+// FindLastingSupply returns the latest phase in which a terminal of s was live for longer than a trip takes, or
+// Unmeasured.
+func (l *Timeline) FindLastingSupply(s *Segment) int {
+	phase := Unmeasured
+	for _, t := range s.Terminals {
+		phase = max(phase, t.findSupplyLongerThan(l.Settings.MaxTripTime+l.Window))
+	}
+	return phase
+}
+
+func (t Terminal) findSupplyLongerThan(duration time.Duration) int {
+	until := t.CompleteUntil
+	for index := len(t.Events) - 1; index >= 0; index-- {
+		phase := t.GetPhase(index)
+		if IsLivePhase(phase) && until-t.Events[index].Time > duration {
+			return phase
+		}
+		if index > 0 && t.GetPhase(index-1) != phase {
+			if until = t.Events[index].Time; t.StartsRun(index) {
+				until = t.Events[index-1].Time
+			}
+		}
+	}
+	return Unmeasured
+}

@@ -1,0 +1,129 @@
+// Package timeline reads the logged events of the switches: when each segment lost and regained its voltage, where
+// each switch stood, and which of two such changes provably came first.
+//
+// It draws no conclusion about faults. What the records do not prove is unknown, so a missing record only widens an
+// answer.
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Timeline is one state of the Records. It reads a record when a question first needs it, so it is void once a record
+// changes. It is not safe for concurrent use.
+type Timeline struct {
+	Model    *grid.Model
+	Settings Settings
+	// Window is the most by which one switch's readings of simultaneous changes differ.
+	Window   time.Duration
+	records  Records
+	switches map[grid.SwitchIndex]*Switch
+	segments map[grid.SegmentIndex]*Segment
+	work     *int
+}
+
+// New returns the Timeline of records. It adds to work the number of events and anchors that it reads.
+func New(model *grid.Model, settings Settings, records Records, work *int) *Timeline {
+	return &Timeline{
+		Model: model, Settings: settings, Window: switchio.GetGroupWindow(settings.SenseTime), records: records, work: work,
+		switches: map[grid.SwitchIndex]*Switch{}, segments: map[grid.SegmentIndex]*Segment{},
+	}
+}
+
+// GetSwitch returns the record of a switch.
+func (l *Timeline) GetSwitch(index grid.SwitchIndex) *Switch {
+	s := l.switches[index]
+	if s == nil {
+		s = &Switch{SwitchRecord: l.records.GetSwitchRecord(index), Index: index, Device: &l.Model.Switches[index]}
+		l.switches[index] = s
+		*l.work += 1 + len(s.Events)
+	}
+	return s
+}
+
+// GetTerminal returns the side of sw that touches segment.
+func (l *Timeline) GetTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex) Terminal {
+	return Terminal{l.GetSwitch(sw), l.Model.Switches[sw].SideOf(segment)}
+}
+
+// IsSource reports that segment is the bus of a source.
+func (l *Timeline) IsSource(segment grid.SegmentIndex) bool {
+	return l.Model.Segments[segment].Source != grid.None
+}
+
+// Walk returns start and the segments that the terminals for which conducts holds join to it, in breadth-first order.
+// It stops at the bus of a source, and reports whether it reached one. It enters no ordinary lateral.
+func (l *Timeline) Walk(start grid.SegmentIndex, conducts func(Terminal) bool) (reached []*Segment, hasSource bool) {
+	return l.walkTerminals(start, conducts, func(s *Segment) []Terminal { return s.Terminals })
+}
+
+// WalkWithLaterals is Walk for all the switches of each segment.
+func (l *Timeline) WalkWithLaterals(start grid.SegmentIndex, conducts func(Terminal) bool) []*Segment {
+	reached, _ := l.walkTerminals(start, conducts, func(s *Segment) []Terminal {
+		if switches := l.Model.Segments[s.Index].Switches; len(switches) > len(s.Terminals) {
+			return l.listTerminals(s.Index, switches)
+		}
+		return s.Terminals
+	})
+	return reached
+}
+
+// maxScannedSegments is the length of a walk from which a map is faster than a search of its result.
+const maxScannedSegments = 32
+
+func (l *Timeline) walkTerminals(
+	start grid.SegmentIndex, conducts func(Terminal) bool, listTerminals func(*Segment) []Terminal,
+) (reached []*Segment, hasSource bool) {
+	if l.IsSource(start) {
+		return nil, true
+	}
+	reached = append(reached, l.GetSegment(start))
+	var unscanned map[grid.SegmentIndex]bool
+	for next := 0; next < len(reached); next++ {
+		for _, t := range listTerminals(reached[next]) {
+			*l.work++
+			far, scanned := t.GetFarSegment(), reached[:min(len(reached), maxScannedSegments)]
+			switch {
+			case unscanned[far] || ContainsSegment(scanned, far) || !conducts(t):
+			case l.IsSource(far):
+				hasSource = true
+			default:
+				if reached = append(reached, l.GetSegment(far)); len(reached) > maxScannedSegments {
+					if unscanned == nil {
+						unscanned = map[grid.SegmentIndex]bool{}
+					}
+					unscanned[far] = true
+				}
+			}
+		}
+	}
+	return reached, hasSource
+}
+
+func (l *Timeline) listTerminals(segment grid.SegmentIndex, switches []grid.SwitchIndex) []Terminal {
+	terminals := make([]Terminal, 0, len(switches))
+	for _, sw := range switches {
+		if l.Model.Switches[sw].Across(segment) != segment {
+			terminals = append(terminals, l.GetTerminal(sw, segment))
+		}
+	}
+	return terminals
+}
+
+// ContainsSegment reports that one of segments has index.
+func ContainsSegment(segments []*Segment, index grid.SegmentIndex) bool {
+	return slices.ContainsFunc(segments, func(s *Segment) bool { return s.Index == index })
+}
+
+// ListIndexes returns the index of each of segments.
+func ListIndexes(segments []*Segment) []grid.SegmentIndex {
+	indexes := make([]grid.SegmentIndex, len(segments))
+	for i, s := range segments {
+		indexes[i] = s.Index
+	}
+	return indexes
+}
