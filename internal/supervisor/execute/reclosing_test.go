@@ -135,7 +135,7 @@ func TestNoCloseIsAdmittedAgainstAShotThatMayCome(t *testing.T) {
 
 func TestSilentRecloserCountsAsOpenOnceItsSequenceIsOver(t *testing.T) {
 	for _, silentAfter := range []time.Duration{0, time.Second} {
-		f := startFixture(t, addReclosing("a-cb"))
+		f := startFixture(t, addReclosing("a-cb"), shareSource)
 		f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
 		f.advanceTime(silentAfter)
 		f.cutRadio("a-cb")
@@ -281,5 +281,18 @@ func TestUntestedCloseAvoidsABackupWhoseReclosingCannotBeBlocked(t *testing.T) {
 		f.cutRadio(silent)
 		f.playFault("a3")
 		f.expectOffNormal(expected)
+	}
+}
+
+// A dead feeder proves no open breaker unless a switch measures the source, which may have been lost instead.
+func TestLoadBeyondASilentRecloserOfAnUnmeasuredSourceIsRestored(t *testing.T) {
+	for _, silentAfter := range []time.Duration{0, time.Second} {
+		f := startFixture(t, addReclosing("a-cb"))
+		f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+		f.advanceTime(silentAfter)
+		f.cutRadio("a-cb")
+		f.advanceTime(2 * settleTime)
+		expectEqual(t, "whether a-cb may be closed", f.getTerm().Draft.MayBeClosed(f.model.SwitchByID["a-cb"]), true)
+		expectEqual(t, "whether a4 is dead", f.getSegment("a4").Dead, false)
 	}
 }
