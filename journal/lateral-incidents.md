@@ -31,7 +31,9 @@ the regression case `fuse-behind-missed-indicator-that-opens`.
   Its fuse is open, so no close reaches that fault. The plant latches two passages, which give two incidents, so the test makes the indicators miss the second.
   The measured load cannot decide it: laterals of 900 and 100 kW gave a drop of 1,014 kW, and the first alone, 15% above its nominal load, gave 1,006 kW.
   By the time of a repair the trunk's load has drifted by more than that, so waiting for its return was not built.
-- A fault that begins and is repaired in an outage of the trunk, but is reported only after it, still ends the search.
+  A drop of over four times the found lateral's load now opens a second incident. The factor allows for a lateral on one phase and for cold load, and the drop is bounded
+  from below, with every earlier candidate taken as open. Below that factor, the limit stays.
+- A fault that begins and is repaired in an outage of the trunk, but is reported only after it, ends the search unless the report gives its time. With no time, it equals the ordinary report.
 - `open-mark-of-other-fuse-blocks-trunk`: a fuse that is marked open in an incident and closed with no report keeps its zone dead at the next outage.
 - `open-mark-before-late-report-leaves-suspect`: an open mark makes a suspect of a segment beyond a silent controller, and the controller's later report does not clear it.
 - `inspected-fuse-blocks-untested-pickup`: while the blown fuse is still sought, a candidate's closed mark makes its zone need a line test. An early mark is the same request.

@@ -102,7 +102,7 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 	if report, isRepair := request.(*fenmarkv1.ReportRepairRequest); isRepair && write.repair == nil {
 		segments, _ := w.findRepaired(report)
 		write.repair, write.leader = s.Leader.ReceiveRepair(segments, options.GetCheckedLogTimeMs()), s.Leader
-		write.repair.Finding = report.GetFinding()
+		write.repair.Finding, write.repair.IsLate = report.GetFinding(), report.GetOccurredUnixMs() != 0
 		return s.TryWrite(now, write)
 	}
 	for _, effect := range w.predictEffects(request) {

@@ -78,8 +78,11 @@ func (o *Observer) examinePassages(sw grid.SwitchIndex) {
 func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPassage) {
 	incident := &statepb.LateralIncident{
 		Id: o.Draft.AllocateID(), BeforeMs: o.boundPassageTime(sw, passage),
-		WallMs:     o.Draft.WallMS() - passage.Age.Milliseconds(),
-		LoadDropKw: o.measureLoadDrop(sw, passage),
+		WallMs: o.Draft.WallMS() - passage.Age.Milliseconds(),
+	}
+	if kw, isMeasured := o.measureLoadDrop(sw, passage, o.Draft.HasBlown); isMeasured {
+		incident.LoadDropKw = &kw
+		incident.MinLoadDropKw, _ = o.measureLoadDrop(sw, passage, o.Draft.MayHaveTripped)
 	}
 	for _, found := range passage.Candidates {
 		candidate := &state.Candidate{Switch: int32(found.Switch), Segments: state.ConvertIndexes[int32](found.Segments)}
@@ -87,9 +90,7 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 			func(grid.SwitchIndex) bool { return true }))
 		incident.Candidates = append(incident.Candidates, candidate)
 	}
-	slices.SortStableFunc(incident.Candidates, func(a, b *state.Candidate) int {
-		return cmp.Compare(getLoadMismatch(incident, a), getLoadMismatch(incident, b))
-	})
+	rankCandidates(incident)
 	o.absorbConvertedTrips(incident)
 	o.Counters["lateral_incidents_opened"]++
 	o.Logger.Debug("lateral incident opened", "id", incident.Id, "switch", o.Model.Switches[sw].ID, "candidates",
@@ -129,17 +130,19 @@ func (o *Observer) boundPassageTime(sw grid.SwitchIndex, passage estimate.Latera
 	return term.RoundUpMS(bound)
 }
 
-// measureLoadDrop converts the drop in the current of sw at passage to nominal load. It returns nil if none was
-// measured.
-func (o *Observer) measureLoadDrop(sw grid.SwitchIndex, passage estimate.LateralPassage) *float64 {
+// measureLoadDrop converts the drop in the current of sw at passage to nominal load, if the fuses of isBlown were open
+// before it.
+func (o *Observer) measureLoadDrop(
+	sw grid.SwitchIndex, passage estimate.LateralPassage, isBlown func(grid.SwitchIndex) bool,
+) (kw float64, isMeasured bool) {
 	drop := o.Links.Link(sw).CurrentDrop
 	if drop.Sequence != passage.Sequence || drop.BeforeA == 0 {
-		return nil
+		return 0, false
 	}
 	supplied := o.Walker.Walk(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return other != sw && o.Draft.IsClosed(other) && !o.Draft.HasBlown(other)
+		return other != sw && o.Draft.IsClosed(other) && !isBlown(other)
 	}, passage.Entry).Segments
-	return new(o.sumNominalKW(supplied) * max(0, 1-float64(drop.AfterA)/float64(drop.BeforeA)))
+	return o.sumNominalKW(supplied) * max(0, 1-float64(drop.AfterA)/float64(drop.BeforeA)), true
 }
 
 func (o *Observer) sumNominalKW(segments []grid.SegmentIndex) (kw float64) {
@@ -147,6 +150,13 @@ func (o *Observer) sumNominalKW(segments []grid.SegmentIndex) (kw float64) {
 		kw += o.Model.Segments[segment].KW
 	}
 	return kw
+}
+
+// rankCandidates sorts the candidates of incident, the likeliest first.
+func rankCandidates(incident *statepb.LateralIncident) {
+	slices.SortStableFunc(incident.Candidates, func(a, b *state.Candidate) int {
+		return cmp.Compare(getLoadMismatch(incident, a), getLoadMismatch(incident, b))
+	})
 }
 
 // getLoadMismatch returns by how much the load of candidate differs from the measured drop, or 0 with no measurement.

@@ -83,8 +83,16 @@ const (
 	foundNothing = fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
 )
 
-// RecordLateralRepair follows the repair report of segments. A found fault applies to the first of them.
-func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, finding RepairFinding) {
+// RepairOutcome is what a repair report says about the work.
+type RepairOutcome struct {
+	// Finding applies to the first segment of the report.
+	Finding RepairFinding
+	// IsLate means that the report gives an earlier time for the repair.
+	IsLate bool
+}
+
+// RecordLateralRepair follows the repair report of segments.
+func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, outcome RepairOutcome) {
 	var incidents []*statepb.LateralIncident
 	for _, segment := range segments {
 		o.changed = append(o.changed, segment)
@@ -94,7 +102,7 @@ func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, finding Rep
 			}
 		}
 	}
-	fuse, explained := o.findReportedFuse(incidents, segments[0], finding)
+	fuse, explained := o.findReportedFuse(incidents, segments[0], outcome)
 	for _, logged := range incidents {
 		incident := logged.CloneVT()
 		isPatrolled := func(candidate *state.Candidate) bool {
@@ -104,7 +112,7 @@ func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, finding Rep
 		switch isUnpatrolled := func(candidate *state.Candidate) bool { return !isPatrolled(candidate) }; {
 		case logged == explained:
 			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse))
-		case finding == foundNothing && len(incident.Candidates) > 1 &&
+		case outcome.Finding == foundNothing && len(incident.Candidates) > 1 &&
 			!slices.ContainsFunc(incident.Candidates, isUnpatrolled):
 			// The crew has passed every fuse, and marks each one that it finds open.
 			incident.Candidates = slices.DeleteFunc(incident.Candidates, o.isUninspectedFuse)
@@ -119,13 +127,13 @@ func (o *Observer) isUninspectedFuse(candidate *state.Candidate) bool {
 
 // findReportedFuse returns the fuse of segment and the one of incidents that a report shows it to have cleared, or nil.
 func (o *Observer) findReportedFuse(
-	incidents []*statepb.LateralIncident, segment grid.SegmentIndex, finding RepairFinding,
+	incidents []*statepb.LateralIncident, segment grid.SegmentIndex, outcome RepairOutcome,
 ) (grid.SwitchIndex, *statepb.LateralIncident) {
 	for _, incident := range incidents {
 		for _, candidate := range incident.Candidates {
 			if sw := grid.SwitchIndex(candidate.Switch); slices.Contains(candidate.Segments, int32(segment)) &&
 				!o.Model.Switches[sw].Remote &&
-				o.showsClearing(candidate, finding) {
+				o.showsClearing(incident, candidate, outcome) {
 				return sw, findLikeliestIncident(slices.DeleteFunc(slices.Clone(incidents),
 					func(other *statepb.LateralIncident) bool {
 						return state.FindCandidate(other, sw) == nil
@@ -136,17 +144,22 @@ func (o *Observer) findReportedFuse(
 	return grid.None, nil
 }
 
-// showsClearing reports whether finding, behind the fuse of candidate, shows that it has cleared an incident.
-// A fault that begins on a dead lateral causes no passage, so one in a dead zone shows nothing about a fuse in doubt.
-func (o *Observer) showsClearing(candidate *state.Candidate, finding RepairFinding) bool {
-	switch sides := o.Model.Switches[candidate.Switch].Segments; candidate.State {
+// showsClearing reports whether outcome, behind the fuse of candidate, shows that it has cleared incident. A fault that
+// begins on a dead lateral causes no passage, so one that is repaired in a dead zone shows nothing about a fuse in doubt.
+func (o *Observer) showsClearing(
+	incident *statepb.LateralIncident, candidate *state.Candidate, outcome RepairOutcome,
+) bool {
+	switch finding := outcome.Finding; candidate.State {
 	case state.CandidateOpened:
 		return finding == foundFault || finding == foundNothing
 	case state.CandidateBlown:
 		return finding == foundFault
 	default:
-		isZoneDead := o.Draft.IsDead(sides[grid.From]) && o.Draft.IsDead(sides[grid.To])
-		return finding == foundFault && !isZoneDead
+		wasLive := func(side grid.SegmentIndex) bool {
+			record := o.Draft.Segment(side)
+			return !record.Dead && (!outcome.IsLate || record.DeadSinceWallMs < incident.WallMs)
+		}
+		return finding == foundFault && slices.ContainsFunc(o.Model.Switches[candidate.Switch].Segments[:], wasLive)
 	}
 }
 
@@ -177,5 +190,33 @@ func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *sta
 			}
 		}
 	}
+	o.openRemainingIncident(incident, found, isReleased)
 	incident.Candidates, incident.Explained = slices.DeleteFunc(incident.Candidates, isReleased), true
+}
+
+// maxDropFactor bounds a lateral's share of the measured current over its share of the nominal load. A lateral on one
+// phase has three times its share, and cold load adds to that.
+const maxDropFactor = 4
+
+// openRemainingIncident continues the search among the released candidates of incident, if found cannot account for
+// its drop in load. An indicator latches one passage for fuses that blow together.
+func (o *Observer) openRemainingIncident(
+	incident *statepb.LateralIncident, found *state.Candidate, isReleased func(*state.Candidate) bool,
+) {
+	remaining := &statepb.LateralIncident{
+		BeforeMs: incident.BeforeMs, WallMs: incident.WallMs, LoadDropKw: new(incident.GetLoadDropKw() - found.Kw),
+		MinLoadDropKw: incident.MinLoadDropKw - maxDropFactor*found.Kw,
+	}
+	for _, other := range incident.Candidates {
+		if isReleased(other) && other.State == state.CandidateUninspected {
+			remaining.Candidates = append(remaining.Candidates, other.CloneVT())
+		}
+	}
+	if slices.ContainsFunc(remaining.Candidates, func(other *state.Candidate) bool {
+		return other.Kw > 0 && other.Kw < maxDropFactor*remaining.MinLoadDropKw
+	}) {
+		remaining.Id = o.Draft.AllocateID()
+		rankCandidates(remaining)
+		o.putIncident(remaining)
+	}
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -19,8 +19,7 @@ const repairPollTimeout = 3 * time.Second
 // settled: the line tests that it could race have ended, and the trips that it could race are known.
 // It keeps the time of its arrival, so a fault that begins during that wait is not cleared.
 type RepairReport struct {
-	// Finding applies to the first of segments.
-	Finding  fenmarkv1.ReportRepairRequest_Finding
+	observe.RepairOutcome
 	segments []grid.SegmentIndex
 	// arrivedAt is a local time, and arrivedMS the same moment, or that of an earlier dry run, in log time.
 	arrivedAt   time.Duration
@@ -118,7 +117,7 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 			h.WakeSwitch(sw)
 		}
 	}
-	h.observer.RecordLateralRepair(report.segments, report.Finding)
+	h.observer.RecordLateralRepair(report.segments, report.RepairOutcome)
 	e := h.NewEstimate()
 	uncleared = slices.DeleteFunc(slices.Clone(report.segments), func(segment grid.SegmentIndex) bool {
 		if h.Draft.IsDead(segment) {
