@@ -63,6 +63,12 @@ const (
 	ModeFalse = "false"
 )
 
+// The values of Event.Mode for ActionSetProbing.
+const (
+	ModeOn  = "on"
+	ModeOff = "off"
+)
+
 // The values of Event.Kind for Tag. An empty Kind means TagDoNotEnergize.
 const (
 	TagDoNotEnergize = "do_not_energize"
@@ -91,6 +97,8 @@ const (
 	ActionReportRepair   = "report_repair"
 	ActionReturnToNormal = "return_to_normal"
 	ActionSetForecast    = "set_forecast"
+	ActionSetAllowance   = "set_allowance"
+	ActionSetProbing     = "set_probing"
 	ActionMarkSwitch     = "mark_switch"
 )
 
@@ -123,6 +131,8 @@ type Event struct {
 	ClearsAfter int `json:"clears_after,omitzero" input:"positive"`
 	// Loss is nil unless the file gives it. GetLoss applies the default.
 	Loss *float64 `json:"loss,omitzero"`
+	// KW is the allowance that ActionSetAllowance sets, or nil to clear it.
+	KW *float64 `json:"kw,omitzero"`
 	// ClockStopped makes a ReplicaPause a suspend: the monotonic clock does not advance during it.
 	ClockStopped bool `json:"clock_stopped,omitzero"`
 

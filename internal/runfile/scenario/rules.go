@@ -66,6 +66,8 @@ var actionRules = map[string]eventRule{
 	ActionReportRepair:   {required: []string{"bus"}},
 	ActionReturnToNormal: {optional: []string{"bus", "feeder"}},
 	ActionSetForecast:    {optional: []string{"factor"}},
+	ActionSetAllowance:   {optional: []string{"sources", "kw"}},
+	ActionSetProbing:     {[]string{"mode"}, []string{"feeder"}, map[string][]string{"mode": {ModeOn, ModeOff}}},
 	ActionOpenOrder: {
 		[]string{"switches", "position"}, []string{"for_s"}, map[string][]string{"position": positions},
 	},

@@ -114,6 +114,8 @@ func (v validator) checkLoad(load *LoadSettings) {
 	slices.SortFunc(load.Profile, func(a, b ProfilePoint) int { return cmp.Compare(a.AtS, b.AtS) })
 }
 
+const maxAllowanceKW = 1e9
+
 var (
 	eventTypes = slices.Sorted(maps.Keys(eventRules))
 	actions    = slices.Sorted(maps.Keys(actionRules))
@@ -129,6 +131,9 @@ func (v validator) checkEvent(e *Event, replicaCount int) {
 	v.checkRange("loss", e.GetLoss(), 0, 1)
 	v.checkRange("sync_ms", e.SyncMS, 0, maxMilliseconds)
 	v.checkRange("clears_after", float64(e.ClearsAfter), 0, math.MaxInt32)
+	if e.KW != nil {
+		v.checkRange("kw", *e.KW, 0, maxAllowanceKW)
+	}
 	if e.Kind != "" {
 		v.checkKeyword("kind", &e.Kind, []string{TagDoNotEnergize, TagLiveLine})
 	}
@@ -148,7 +153,9 @@ func (v validator) checkEvent(e *Event, replicaCount int) {
 	case e.Type != Operator:
 		v.checkFields(e, eventRules[e.Type])
 	case v.checkKeyword("action", &e.Action, actions):
-		v.checkFields(e, actionRules[e.Action])
+		if v.checkFields(e, actionRules[e.Action]); e.Action == ActionSetAllowance && len(e.Sources) > 1 {
+			v.reportProblem("sources holds %d ids, expected one", len(e.Sources))
+		}
 	}
 }
 
@@ -159,7 +166,7 @@ func (v validator) checkFields(e *Event, rule eventRule) {
 		"direction": e.Direction != "", "disk": e.Disk != "", "mode": e.Mode != "", "position": e.Position != "",
 		"delay_s": e.DelayS != 0, "factor": e.Factor != 0, "drift_ppm": e.DriftPPM != 0, "jump_s": e.JumpS != 0,
 		"for_s": e.ForS != 0, "loss": e.Loss != nil, "sync_ms": e.SyncMS != 0, "clock_stopped": e.ClockStopped,
-		"sources": len(e.Sources) > 0, "kind": e.Kind != "", "clears_after": e.ClearsAfter != 0,
+		"sources": len(e.Sources) > 0, "kind": e.Kind != "", "clears_after": e.ClearsAfter != 0, "kw": e.KW != nil,
 	}
 	allowed := slices.Clone(rule.optional)
 	for _, requirement := range rule.required {

@@ -89,6 +89,12 @@ func (d *Driver) buildOperation(event *scenario.Event, switchID string, options 
 		return request
 	case scenario.ActionSetForecast:
 		return BuildForecast(d.Scenario, d.now, options, event.Factor)
+	case scenario.ActionSetAllowance:
+		request := &fenmarkv1.SetAllowanceRequest{Options: options, Kw: event.KW, Clear: event.KW == nil}
+		if len(event.Sources) > 0 {
+			request.Source = event.Sources[0]
+		}
+		return request
 	case scenario.ActionMarkSwitch:
 		mark := fenmarkv1.MarkSwitchRequest_Mark(fenmarkv1.MarkSwitchRequest_Mark_value["MARK_"+strings.ToUpper(event.Mode)])
 		return &fenmarkv1.MarkSwitchRequest{Options: options, Switch: switchID, Mark: mark}
