@@ -47,6 +47,7 @@ type operations struct {
 	// eventsByAction lists the operator events that happened.
 	eventsByAction map[string][]int
 	closingStopped intervalSet
+	allowances     []allowance
 	// gridStops lists when a loss of the transmission grid has certainly stopped automatic closing.
 	gridStops intervalSet
 	// wrongForecast lists, by forecastError, when the supervisor's forecast may differ from the profile.
@@ -94,6 +95,8 @@ func (t *timeline) addOperations(d *runData) {
 			}
 		case event.Action == scenario.ActionStopClosing:
 			o.closingStopped = unite(o.closingStopped, []interval{o.addSetting(d, index, scenario.ActionResumeClosing)})
+		case event.Action == scenario.ActionSetAllowance && event.KW != nil && !o.writes[index].hasNoEffect:
+			o.allowances = append(o.allowances, allowance{o.addSetting(d, index, scenario.ActionSetAllowance), event})
 		case event.Action == scenario.ActionSetForecast && event.Factor != 0 && event.Factor != 1:
 			direction := forecastTooLow
 			if event.Factor > 1 {
@@ -157,7 +160,8 @@ func (o *operations) addSetting(d *runData, index int, replacingAction string) i
 	}
 	for _, other := range o.eventsByAction[replacingAction] {
 		w, scope := &o.writes[other], &d.scenario.Events[other]
-		if other == index || scope.Feeder != event.Feeder || scope.Substation != event.Substation {
+		if other == index || scope.Feeder != event.Feeder || scope.Substation != event.Substation ||
+			!slices.Equal(scope.Sources, event.Sources) {
 			continue
 		}
 		// Writes that overlap in time may commit in either order.
@@ -240,7 +244,7 @@ func (r *replay) scheduleOperations() {
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:
 			r.scheduleReport(r.model.GetSegmentOfBus(event.Bus), w)
 		case event.Action == scenario.ActionSetMode, event.Action == scenario.ActionStopClosing, event.Action == scenario.ActionResumeClosing,
-			event.Action == scenario.ActionSetForecast:
+			event.Action == scenario.ActionSetForecast, event.Action == scenario.ActionSetAllowance:
 			r.setTimer(w.sentAt, r.notifyAll)
 			r.setTimer(w.getAcceptanceTime(), r.notifyAll)
 		}

@@ -209,6 +209,9 @@ func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejecti
 	if !s.isInformed && s.wasForecastWrong(forecastTooHigh, s.now, 0) {
 		return &rejection{through: s.pathSwitches[0], err: errors.New("an operator has set a wrong forecast")}
 	}
+	if err := s.checkPathAllowances(source, c); err != nil {
+		return &rejection{through: s.pathSwitches[0], err: err}
+	}
 	for _, c.loadLevel = range s.listLoadLevels() {
 		switch broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin); {
 		case err != nil:

@@ -9,6 +9,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // solverTolerance is the relative error allowed between two load flows of one state.
@@ -221,6 +222,9 @@ func (r *replay) checkRatingsAfterClose(e *episode) {
 		return
 	}
 	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findOverload(e, r.getPresentLevel(), v) })
+	if e.record.Cause == trace.CauseCommand {
+		r.checkAllowances(e)
+	}
 	findLaterOverload := func(v *variant) *hazard { return r.findLaterOverload(e, v) }
 	r.switches[e.root].isLoadExempt = r.isExempt(admittedAt, findLaterOverload) && findLaterOverload(&variant{}) != nil
 	if len(r.manualMoves) == 0 || len(r.listUnreportedMoves(admittedAt)) > 0 {

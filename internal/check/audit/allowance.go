@@ -1,0 +1,102 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// allowance is a set_allowance event with a load, and the period in which it may be in force.
+type allowance struct {
+	interval
+	event *scenario.Event
+}
+
+// listAllowanceSources returns the sources whose load an allowance limits, or nil if source is not among them.
+func (d *runData) listAllowanceSources(event *scenario.Event, source grid.SourceIndex) (sources []grid.SourceIndex) {
+	if len(event.Sources) > 0 {
+		if d.model.SourceByID[event.Sources[0]] == source {
+			return []grid.SourceIndex{source}
+		}
+		return nil
+	}
+	for index := range grid.SourceIndex(len(d.model.Sources)) {
+		sources = append(sources, index)
+	}
+	return sources
+}
+
+// sumConnectedKW returns the customers' load that closed switches join to sources in c, without losses.
+func (r *replay) sumConnectedKW(sources []grid.SourceIndex, c *loadCase) (kw float64) {
+	isCounted := map[grid.SegmentIndex]bool{} // A loop reaches a segment twice.
+	add := func(segments ...grid.SegmentIndex) {
+		for _, segment := range segments {
+			if !isCounted[segment] {
+				isCounted[segment], kw = true, kw+r.model.Segments[segment].KW*c.LoadScale(segment)
+			}
+		}
+	}
+	isClosed := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool { return c.IsClosed(index) }
+	for _, source := range sources {
+		add(r.model.Sources[source].Segment)
+		for _, index := range r.model.Sources[source].Feeders {
+			if feeder := &r.model.Feeders[index]; c.IsClosed(feeder.Breaker) {
+				add(r.collectSegments(feeder.Segments[0], isClosed)...)
+			}
+		}
+	}
+	return kw
+}
+
+// checkAllowances forbids the commanded close e to leave more load connected than an allowance that preceded it.
+func (r *replay) checkAllowances(e *episode) {
+	for _, x := range r.timeline.operations.restrictions {
+		if x.event.Action == scenario.ActionSetAllowance &&
+			x.appliesTo(e.record.Epoch, e.record.CommandT, r.getCommandLifetime(e.root)) {
+			r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findExcess(e, x.event, v) })
+		}
+	}
+}
+
+// findExcess returns how the close e exceeds the allowance of event in the state v, now or at the highest forecast.
+func (r *replay) findExcess(e *episode, event *scenario.Event, v *variant) *hazard {
+	source, _ := r.findSupplyIn(v, e.segments[0])
+	hasLoad := func(segment grid.SegmentIndex) bool { return r.model.Segments[segment].KW > 0 }
+	if source == grid.None || !slices.ContainsFunc(e.segments, hasLoad) {
+		return nil
+	}
+	sources := slices.DeleteFunc(r.listAllowanceSources(event, source),
+		func(index grid.SourceIndex) bool { return !r.segments[r.model.Sources[index].Segment].live })
+	for _, level := range []loadLevel{r.getPresentLevel(), {r.scenario.Load.PeakScaleFrom(r.now), true}} {
+		kw := r.sumConnectedKW(sources, &loadCase{replay: r, variant: *v, loadLevel: level})
+		if kw > *event.KW*(1+solverTolerance) {
+			return newHazard([]string{e.record.Switch},
+				"closing switch %q left %.1f kW connected, against an allowance of %.1f kW", e.record.Switch, kw, *event.KW)
+		}
+	}
+	return nil
+}
+
+// checkPathAllowances returns an error if c leaves an allowance that covers source without its margin.
+func (s *pathSearch) checkPathAllowances(source grid.SourceIndex, c loadCase) error {
+	for _, a := range s.timeline.operations.allowances {
+		if s.now < a.start || s.now >= a.end {
+			continue
+		}
+		sources := s.listAllowanceSources(a.event, source)
+		c.loadLevel = loadLevel{scale: s.scenario.Load.PeakScaleFrom(s.now)}
+		kw, change := s.sumConnectedKW(sources, &c), topicSourceLoadAdded
+		if kw > *a.event.KW*(1-restorationMargin.rating) {
+			change = topicSourceLoadRemoved
+		}
+		for _, index := range sources {
+			s.watchers.subscribe(s.subscription, watchKey{change, int32(index)})
+		}
+		if change == topicSourceLoadRemoved {
+			return fmt.Errorf("it would connect %.1f kW, against an allowance of %.1f kW", kw, *a.event.KW)
+		}
+	}
+	return nil
+}
