@@ -44,6 +44,7 @@ func (r *replay) checkAuthority(index grid.SwitchIndex, record *trace.Record) {
 	if state := &r.switches[index]; isTest || record.Cause == trace.CauseCommand {
 		r.checkEpoch(index, record)
 		r.checkRequestExpiry(index, record)
+		r.checkProbeAuthority(record)
 		state.hasEpoch, state.lastEpoch = true, max(state.lastEpoch, record.Epoch)
 	}
 	if record.Cause == trace.CauseManual {

@@ -158,29 +158,3 @@ func (r *replay) applyReportsInFlight(tested *tree) {
 		}
 	}
 }
-
-// countProbe allows a deliberate test if some fault that it reaches has not had one.
-func (r *replay) countProbe(e *episode) {
-	if !r.isProbe(e.record) {
-		return
-	}
-	var probed *fault
-	for _, segment := range e.segments {
-		for _, f := range r.segments[segment].faults {
-			if !f.probed {
-				f.probed = true
-				return
-			}
-			probed = f
-		}
-	}
-	if probed == nil {
-		return
-	}
-	r.reportHazard(CloseOntoFault, e.root, e.record, func(v *variant) *hazard {
-		if !slices.Contains(r.collectComponent(e.segments[0], v), probed.segment) {
-			return nil
-		}
-		return newHazard([]string{e.record.Switch, probed.bus}, "switch %q probed the fault on bus %q a second time", e.record.Switch, probed.bus)
-	})
-}

@@ -14,7 +14,7 @@ const operatorMatchTime = 10 * time.Second
 
 // matchOperatorMove reports whether an operator asked for the commanded move or the line test in record.
 func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record) bool {
-	if r.isProbe(record) {
+	if r.isRequestedProbe(record) {
 		return true
 	}
 	requests := r.operatorRequests[index]
@@ -87,7 +87,7 @@ func (r *replay) checkRequestExpiry(index grid.SwitchIndex, record *trace.Record
 		}
 	}
 	for _, event := range o.eventsByAction[scenario.ActionProbeSegment] {
-		if w := &o.writes[event]; record.Probe && w.mayPrecede(r.now) {
+		if w := &o.writes[event]; record.Probe && w.mayPrecede(r.now) && !r.isAutomaticProbe(record) {
 			loggedAt = max(loggedAt, w.answeredAt)
 		}
 	}
@@ -99,15 +99,6 @@ func (r *replay) checkRequestExpiry(index grid.SwitchIndex, record *trace.Record
 		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
 			"plan %s operated switch %q, although the operator's request had failed or expired at t=%.3f", record.Plan, record.Switch, expiredAt.Seconds())
 	}
-}
-
-// isProbe reports whether record is a deliberate test of a segment for which an operator has asked for one.
-func (r *replay) isProbe(record *trace.Record) bool {
-	return record.Probe && slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
-		probed := r.collectComponent(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus), &variant{})
-		sides := r.model.Switches[r.model.SwitchByID[record.Switch]].Segments
-		return r.isOperatorEventRecent(event) && (slices.Contains(probed, sides[grid.From]) || slices.Contains(probed, sides[grid.To]))
-	})
 }
 
 // isOperatorEventRecent reports whether the event's write may be, or has just been, accepted.

@@ -1,0 +1,33 @@
+package audit
+
+import "testing"
+
+func TestAutomaticProbe(t *testing.T) {
+	const accepted, probe = "5.1 operator 0 version=1" + isolation + "10.9 close cbA\n", "20 line_test_failed sA1 probe\n"
+	set := func(atS float64, mode, feeder string) string {
+		return makeOperation(atS, `"set_probing", "mode": "`+mode+`", "feeder": "`+feeder+`"`)
+	}
+	on := set(5, "on", "A")
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"on", "", story{events: on, script: accepted + probe}},
+		{"on everywhere", "", story{events: set(5, "on", ""), script: accepted + probe}},
+		{"twice", "a second time", story{events: on, script: accepted + probe + "30 line_test_failed sA1 probe"}},
+		{"under a tag", "confirmed tag", story{events: on, script: accepted + "15 tag_confirmed a2\n" + probe}},
+		{"on for another feeder", "neither requested", story{events: set(5, "on", "B"), script: accepted + probe}},
+		{"off again", "neither requested", story{
+			events: on + "," + set(12, "off", ""), script: accepted + "12.1 operator 1\n" + probe,
+		}},
+		{"released before it was off", "", story{
+			events: on + "," + set(19, "off", "A"), script: accepted + "19.1 operator 1 version=99\n" + probe,
+		}},
+		{"passed while off", "neither requested", story{script: isolation +
+			"10.9 close cbA\n15 fault_cleared a2\n20 close sA1 probe"}},
+	})
+	stop := "," + makeOperation(12, `"stop_closing"`)
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"closing stopped", "closing was stopped", story{events: on + stop, script: accepted + "12.1 operator 1\n" + probe}},
+		{"long after a requested one", "", story{
+			events: on + "," + makeOperation(1, `"probe_segment", "bus": "b1"`), script: "1.1 operator 1\n" + accepted + probe,
+		}},
+	})
+}
