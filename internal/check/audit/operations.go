@@ -220,6 +220,7 @@ func (r *replay) scheduleOperations() {
 		case event.Action == scenario.ActionOperateSwitch:
 			for _, target := range event.ResolveSwitches(r.model) {
 				r.operatorRequests[target] = append(r.operatorRequests[target], index)
+				r.setTimer(w.getAcceptanceTime(), func() { r.handleOpenRequest(target) })
 			}
 		case event.Action == scenario.ActionApprovePlan && !w.hasNoEffect:
 			r.setTimer(w.sentAt, func() { r.addApproval(event, w) })

@@ -214,6 +214,8 @@ func (r *replay) handleRecord(record *trace.Record) {
 		r.handleFaultCleared(record)
 	case trace.TypeSwitch:
 		r.handleMove(record)
+	case trace.TypeLockout:
+		r.handleLockout(record)
 	case trace.TypeSource:
 		r.handleSource(record)
 	case trace.TypeLineTestFailed:
