@@ -16,7 +16,12 @@ func (e Evidence) isRecent(period interval, now time.Duration) bool {
 	return period.start <= now && now <= e.timeline.majority.unreachable.findGapEnd(period.end, reportTimeout)
 }
 
-// MayReportEvent reports that the controller of a switch has recently had a radio, and may have sensed a move or a line test whose report is not overdue at time now.
+// sensedTypes lists the records that change what some switch reports.
+var sensedTypes = []trace.Type{
+	trace.TypeSwitch, trace.TypeLineTestFailed, trace.TypeLockout, trace.TypeSource, trace.TypeBattery,
+}
+
+// MayReportEvent reports that the controller of a switch has recently had a radio, and may have sensed a change whose report is not overdue at time now.
 func (e Evidence) MayReportEvent(index grid.SwitchIndex, now time.Duration) bool {
 	c := e.timeline.switches[index]
 	if slices.ContainsFunc(c.noRadio, func(silence interval) bool {
@@ -25,7 +30,7 @@ func (e Evidence) MayReportEvent(index grid.SwitchIndex, now time.Duration) bool
 		return false
 	}
 	for i := len(e.records) - 1; i >= 0; i-- {
-		if record := &e.records[i]; record.T <= now && (record.Type == trace.TypeSwitch || record.Type == trace.TypeLineTestFailed) {
+		if record := &e.records[i]; record.T <= now && slices.Contains(sensedTypes, record.Type) {
 			return !e.IsReportDue(index, record.T, now)
 		}
 	}
