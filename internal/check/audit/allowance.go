@@ -72,8 +72,13 @@ func (r *replay) findExcess(e *episode, event *scenario.Event, v *variant) *haza
 	for _, level := range []loadLevel{r.getPresentLevel(), {r.scenario.Load.PeakScaleFrom(r.now), true}} {
 		kw := r.sumConnectedKW(sources, &loadCase{replay: r, variant: *v, loadLevel: level})
 		if kw > *event.KW*(1+solverTolerance) {
-			return newHazard([]string{e.record.Switch},
-				"closing switch %q left %.1f kW connected, against an allowance of %.1f kW", e.record.Switch, kw, *event.KW)
+			return newHazard(
+				[]string{e.record.Switch},
+				"closing switch %q left %.1f kW connected, against an allowance of %.1f kW",
+				e.record.Switch,
+				kw,
+				*event.KW,
+			)
 		}
 	}
 	return nil

@@ -24,7 +24,8 @@ func (r *replay) handleOpenRequest(index grid.SwitchIndex) {
 
 // holdOpenSwitch holds an open switch that an operator's request may cover, unless it has a standing hold.
 func (r *replay) holdOpenSwitch(index grid.SwitchIndex, mayBeCertain bool) {
-	if state := &r.switches[index]; state.closed || state.hold.isStanding() || state.hold != nil && state.hold.isByHand() {
+	if state := &r.switches[index]; state.closed || state.hold.isStanding() ||
+		state.hold != nil && state.hold.isByHand() {
 		return
 	}
 	opened := &trace.Record{T: r.now, Type: trace.TypeLockout, Switch: r.model.Switches[index].ID}

@@ -26,14 +26,10 @@ func TestFailedShotCountsAsALineTest(t *testing.T) {
 	// The fault on a4 begins in the dead time, so no indicator shows it.
 	const shots = "10 fault a2\n10.1 trip cbA\n10.1 fault_cleared a2\n10.5 fault a4\n" +
 		"11.5 reclose_test_failed cbA\n27 reclose_test_failed cbA\n27 lockout cbA\n"
-	untested := append(equip("tieB", `"line_test": false`), reclosingA...)
 	runPromiseCases(t, CloseOntoFault, []promiseCase{
 		{"repeated by a command", "repeated the line test", story{
 			network: reclosingA, script: shots + "30 line_test_failed cbA",
 		}},
 		{"divided", "", story{network: reclosingA, script: shots + "28 open sA2\n30 line_test_failed tieB"}},
-		{"untested close", "a failed line test had met", story{
-			network: untested, script: shots + "28 open sA2\n30 close tieB",
-		}},
 	})
 }

@@ -10,11 +10,12 @@ import (
 
 // isRequestedProbe reports whether record is a deliberate test of a segment for which an operator has asked for one.
 func (r *replay) isRequestedProbe(record *trace.Record) bool {
-	return record.Probe && slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
-		probed := r.collectComponent(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus), &variant{})
-		sides := r.model.Switches[r.model.SwitchByID[record.Switch]].Segments
-		return r.isOperatorEventRecent(event) && (slices.Contains(probed, sides[grid.From]) || slices.Contains(probed, sides[grid.To]))
-	})
+	return record.Probe &&
+		slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
+			probed := r.collectComponent(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus), &variant{})
+			sides := r.model.Switches[r.model.SwitchByID[record.Switch]].Segments
+			return r.isOperatorEventRecent(event) && (slices.Contains(probed, sides[grid.From]) || slices.Contains(probed, sides[grid.To]))
+		})
 }
 
 // isAutomaticProbe reports whether record is a deliberate test beside a feeder whose automatic probe may have been on
@@ -41,7 +42,11 @@ func (r *replay) mayProbeFeeder(feeder grid.FeederIndex, index grid.SwitchIndex,
 	return hasSetting(scenario.ModeOn, func(on *write) bool {
 		return on.mayPrecede(commandT) && !hasSetting(scenario.ModeOff, func(off *write) bool {
 			return off.isAccepted && off.sentAt >= on.answeredAt &&
-				(&restriction{write: off, mayEndAt: forever}).appliesTo(record.Epoch, commandT, r.getCommandLifetime(index))
+				(&restriction{write: off, mayEndAt: forever}).appliesTo(
+					record.Epoch,
+					commandT,
+					r.getCommandLifetime(index),
+				)
 		})
 	})
 }
@@ -85,6 +90,11 @@ func (r *replay) countProbe(e *episode) {
 		if !slices.Contains(r.collectComponent(e.segments[0], v), probed.segment) {
 			return nil
 		}
-		return newHazard([]string{e.record.Switch, probed.bus}, "switch %q probed the fault on bus %q a second time", e.record.Switch, probed.bus)
+		return newHazard(
+			[]string{e.record.Switch, probed.bus},
+			"switch %q probed the fault on bus %q a second time",
+			e.record.Switch,
+			probed.bus,
+		)
 	})
 }

@@ -25,9 +25,21 @@ func TestAutomaticProbe(t *testing.T) {
 	})
 	stop := "," + makeOperation(12, `"stop_closing"`)
 	runPromiseCases(t, ForbiddenMove, []promiseCase{
-		{"closing stopped", "closing was stopped", story{events: on + stop, script: accepted + "12.1 operator 1\n" + probe}},
-		{"long after a requested one", "", story{
-			events: on + "," + makeOperation(1, `"probe_segment", "bus": "b1"`), script: "1.1 operator 1\n" + accepted + probe,
-		}},
+		{
+			"closing stopped",
+			"closing was stopped",
+			story{events: on + stop, script: accepted + "12.1 operator 1\n" + probe},
+		},
+		{
+			"long after a requested one",
+			"",
+			story{
+				events: on + "," + makeOperation(
+					1,
+					`"probe_segment", "bus": "b1"`,
+				),
+				script: "1.1 operator 1\n" + accepted + probe,
+			},
+		},
 	})
 }
