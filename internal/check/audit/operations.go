@@ -93,6 +93,8 @@ func (t *timeline) addOperations(d *runData) {
 			for _, target := range event.ResolveSwitches(d.model) {
 				t.editSwitch(target).addRestriction(period)
 			}
+		case event.Action == scenario.ActionOpenOrder:
+			o.addRestriction(index, event, t.getScheduledInterval(index, event).end)
 		case event.Action == scenario.ActionStopClosing:
 			o.closingStopped = unite(o.closingStopped, []interval{o.addSetting(d, index, scenario.ActionResumeClosing)})
 		case event.Action == scenario.ActionSetAllowance && event.KW != nil && !o.writes[index].hasNoEffect:

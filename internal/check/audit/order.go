@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -48,4 +50,22 @@ func (r *replay) listOrderSwitches(opening *trace.Record) (switches []grid.Switc
 		}
 	}
 	return switches
+}
+
+// isCoveredByOrder reports that the open_order event certainly covers one of segments. The supervisor's zones follow
+// the recorded positions, so only a switch that nothing has moved or marked extends them.
+func (r *replay) isCoveredByOrder(event *scenario.Event, segments []grid.SegmentIndex) bool {
+	isJoint := func(index grid.SwitchIndex) bool {
+		state := &r.switches[index]
+		return state.closed && state.movedAt == -forever && state.markedAt == 0 && !state.isMarkedOpen
+	}
+	for _, index := range event.ResolveSwitches(r.model) {
+		for _, side := range r.model.Switches[index].Segments {
+			isAffected := func(member grid.SegmentIndex) bool { return slices.Contains(segments, member) }
+			if slices.ContainsFunc(r.listZone(side, isJoint), isAffected) {
+				return true
+			}
+		}
+	}
+	return false
 }

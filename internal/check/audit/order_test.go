@@ -33,3 +33,20 @@ func TestCompletedOrderReportsItsFuse(t *testing.T) {
 	expectBlocked(t, run(""), "a4", `feeder "B"`)
 	expectBlocked(t, run("20 order x closed id=7"), "a4", "")
 }
+
+func TestAutomationStaysOutOfAnOpenOrder(t *testing.T) {
+	run := func(fields, script string) story {
+		return story{
+			network: addLateral("a3", fuse), script: script,
+			events: makeOperation(5, `"open_order", "switches": ["fx"], "position": "open"`+fields),
+		}
+	}
+	const accepted = "5.1 operator 0 version=1\n"
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"energized", "switching order", run("", accepted+restoration)},
+		{"interrupted", "switching order", run("", accepted+"9 open sA1")},
+		{"isolated, and its neighbour restored", "", run("", accepted+isolation+"11 open sA3\n12 close tieB")},
+		{"ended", "", run(`, "for_s": 3`, accepted+restoration)},
+		{"refused", "", run("", "5.1 operator 0 refused"+restoration)},
+	})
+}

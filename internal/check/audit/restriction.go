@@ -73,6 +73,8 @@ func (r *replay) explainRestriction(event *scenario.Event, move automaticMove) s
 		return "automatic closing was stopped"
 	case event.Action == scenario.ActionTagSwitch && slices.Contains(event.Switches, move.Switch):
 		return "it was under a do-not-operate tag"
+	case event.Action == scenario.ActionOpenOrder && r.isCoveredByOrder(event, move.affected):
+		return "a switching order covered a segment that it reached"
 	case event.Action == scenario.ActionSetMode && r.isForbiddenByMode(event, move):
 		return fmt.Sprintf("mode %s was in force", event.Mode)
 	}
