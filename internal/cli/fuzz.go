@@ -33,6 +33,7 @@ type fuzzCommand struct {
 	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
 	With        []string `placeholder:"FEATURE" help:"Features to draw in every case, also without --ordinary."`
 	Ordinary    bool     `xor:"draw" help:"Also draw reclosing, fuses, lost sources and imperfect devices. Most such cases fail, since the supervisor does not handle them yet."`
+	Practices   bool     `help:"Also draw switching orders, crews who skip them or mark early and late, and load allowances."`
 	SingleFault bool     `xor:"draw" help:"Draw one fault and no other failure, on every kind of equipment and radio."`
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
 	Shrink      int      `default:"1" help:"Number of seeds to shrink in each class of failure."`
@@ -87,6 +88,7 @@ func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
 	}
 	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, IsSingleFault: c.SingleFault, MaxFailures: c.MaxFailures}
 	search.IsOrdinary = c.Ordinary || slices.ContainsFunc(c.Only, fuzz.IsOrdinaryFeature)
+	search.HasPractices = c.Practices || slices.ContainsFunc(c.Only, fuzz.IsPracticeFeature)
 	search.Required = c.With
 	search.Shadow = fuzz.Shadow{IsEnabled: c.Shadow || c.FailOn != "", FailOn: c.FailOn}
 	if len(c.Only) > 0 {
@@ -118,6 +120,9 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 	}
 	if c.Ordinary {
 		replay += " --ordinary"
+	}
+	if c.Practices {
+		replay += " --practices"
 	}
 	if c.FailOn != "" {
 		replay += " --fail-on " + c.FailOn

@@ -31,7 +31,7 @@ func DrawOrdinary(seed uint64, excluded []string) (*Case, error) {
 	return (&Search{Excluded: excluded, IsOrdinary: true}).DrawCase(seed)
 }
 
-func listAllFeatures() []feature { return slices.Concat(features, ordinaryFeatures) }
+func listAllFeatures() []feature { return slices.Concat(features, ordinaryFeatures, practiceFeatures) }
 
 // IsOrdinaryFeature reports whether only DrawOrdinary draws the feature with that name.
 func IsOrdinaryFeature(name string) bool {

@@ -22,6 +22,8 @@ type Search struct {
 	IsSingleFault bool
 	// IsOrdinary selects DrawOrdinary instead of Draw.
 	IsOrdinary bool
+	// HasPractices adds practiceFeatures.
+	HasPractices bool
 	// Required lists features that are drawn in every case.
 	Required []string
 	// Shadow is that of each case.
@@ -95,7 +97,7 @@ func (s *Search) DrawCase(seed uint64) (*Case, error) {
 			return 1
 		case s.IsSingleFault:
 			return f.singleFaultProbability
-		case !s.IsOrdinary && IsOrdinaryFeature(f.name):
+		case !s.IsOrdinary && IsOrdinaryFeature(f.name), !s.HasPractices && IsPracticeFeature(f.name):
 			return 0
 		}
 		return f.probability
