@@ -95,3 +95,17 @@ func (e Evidence) MayLoseEntries(start, end time.Duration) bool {
 func (f failure) losesEntries() bool {
 	return f.event.Type == scenario.ReplicaKill && slices.Contains([]string{scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt}, f.event.Disk)
 }
+
+// IsPassageDue reports that the leader must know at time now of the fault current that entered a zone through
+// entry at time t, and left it through none of boundary. A cabinet that is replaced first may lose its evidence.
+func (e Evidence) IsPassageDue(entry grid.SwitchIndex, boundary []grid.SwitchIndex, t, now time.Duration) bool {
+	if e.lacksIndicator(entry, t) || e.timeline.switches[entry].indicatorMiss.contains(t) {
+		return false
+	}
+	return !slices.ContainsFunc(boundary, func(index grid.SwitchIndex) bool {
+		isErased := func(replacedAt time.Duration) bool {
+			return replacedAt >= t && replacedAt <= now && !e.IsReportDue(index, t, replacedAt)
+		}
+		return !e.IsReportDue(index, t, now) || slices.ContainsFunc(e.timeline.switches[index].replacements, isErased)
+	})
+}

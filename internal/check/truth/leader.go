@@ -60,6 +60,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	}
 	if now >= m.supplyCheckedAt+supplyCheckInterval {
 		m.supplyCheckedAt = now
+		c.checkBlownFuses()
 		for segment := range m.segments {
 			if m.model.Segments[segment].Source != grid.None {
 				continue

@@ -20,6 +20,7 @@ type Monitor struct {
 	faults   []fault
 	// isSourceLost is indexed by source. The segment of a source itself is never compared, and counts as live.
 	isSourceLost []bool
+	blownFuses   []blownFuse
 	tests        []failedTest
 	suspects     suspectState
 	now          time.Duration
@@ -146,6 +147,9 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 			s.closeEpoch, s.isCloseUnlogged = max(s.closeEpoch, record.Epoch), s.cause == trace.CauseManual
 		}
 		m.updateSupply(record.T, record.Cause, tripCloses)
+		if record.Cause == trace.CauseProtection && !m.model.Switches[sw].Remote {
+			m.recordBlownFuse(sw, record.T)
+		}
 	default:
 	}
 }
