@@ -22,6 +22,7 @@ type soakCommand struct {
 	Operators      int                `default:"6" help:"Number of concurrent API clients, each with its own token."`
 	LineTest       generate.LineTests `enum:"all,mixed,protective,none" default:"all" help:"The switches that can test a line: all, mixed, protective or none."`
 	DeviceFailures float64            `placeholder:"RATE" help:"Stuck switches, failed indicators and further controller kills for each fault."`
+	Ordinary       bool               `help:"Use reclosers, fuses, motor switches and batteries, with temporary faults, lost sources and switching orders."`
 	Seed           *uint64            `placeholder:"N" help:"Seed of the network, the storm and the failures (default: random)."`
 	CheckOnly      bool               `xor:"mode" help:"Start nothing, and check the recording in DIR again."`
 	Placement      string             `xor:"mode" placeholder:"FILE" help:"Start nothing, and write into DIR the bundle of a soak test on these hosts."`
@@ -54,7 +55,7 @@ func reportSoak(console *Console, directory string) error {
 func (c *soakCommand) recordOrPrepare(ctx context.Context, console *Console) error {
 	options := soak.Options{
 		Duration: c.Duration, FeederCount: c.Feeders, ReplicaCount: c.Replicas, OperatorCount: c.Operators,
-		LineTests: c.LineTest, DeviceFailureRate: c.DeviceFailures, Seed: rand.Uint64(),
+		LineTests: c.LineTest, DeviceFailureRate: c.DeviceFailures, Seed: rand.Uint64(), IsOrdinary: c.Ordinary,
 	}
 	if c.Seed != nil {
 		options.Seed = *c.Seed

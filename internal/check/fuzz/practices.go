@@ -32,7 +32,10 @@ func IsPracticeFeature(name string) bool {
 func (d *drawer) drawWorkSite() (atS float64, sw grid.SwitchIndex) {
 	f := seeded.DrawElement(d, d.faults...)
 	switches, _ := d.listFeederSwitches(seeded.DrawElement(d, f.segment, f.segment, d.drawBackupSegment(f.segment)))
-	manual := slices.DeleteFunc(slices.Clone(switches), func(sw grid.SwitchIndex) bool { return d.model.Switches[sw].Remote })
+	manual := slices.DeleteFunc(
+		slices.Clone(switches),
+		func(sw grid.SwitchIndex) bool { return d.model.Switches[sw].Remote },
+	)
 	if len(manual) > 0 && d.DrawBool(0.8) {
 		switches = manual
 	}

@@ -126,7 +126,11 @@ func buildMessage(r Request) proto.Message {
 	}
 	switch r.Method {
 	case PlaceTag:
-		return &fenmarkv1.PlaceTagRequest{Options: options, Bus: r.Bus, Switch: r.Switch}
+		request := &fenmarkv1.PlaceTagRequest{Options: options, Bus: r.Bus, Switch: r.Switch}
+		if r.IsLiveLine {
+			request.Kind = fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE
+		}
+		return request
 	case ReleaseTag:
 		return &fenmarkv1.ReleaseTagRequest{Options: options, Id: r.TagID, Override: r.Override}
 	case OperateSwitch:

@@ -60,6 +60,8 @@ type Request struct {
 	Override bool   `json:"override,omitzero"`
 	DryRun   bool   `json:"dry_run,omitzero"`
 	Feeder   string `json:"feeder,omitzero"`
+	// IsLiveLine is the kind of a tag on a bus.
+	IsLiveLine bool `json:"live_line,omitzero"`
 	// IsOpen is the position of a move or a mark.
 	IsOpen bool `json:"open,omitzero"`
 	// ReusesKey marks a request whose Key belongs to an accepted write with another content.

@@ -40,11 +40,12 @@ func getOperatorName(index int) string {
 type operator struct {
 	seeded.Random
 	*connection
-	model       *grid.Model
-	faults      []scenario.Event // ascending by time
-	stormEnd    time.Duration
-	maxTagCount int
-	keyCount    int
+	model        *grid.Model
+	faults       []scenario.Event // ascending by time
+	stormEnd     time.Duration
+	maxTagCount  int
+	keyCount     int
+	hasReclosing bool
 	// listed is the latest answer to ListTags, and releaseAt the time to release each own tag in it.
 	listed    []ListedTag
 	releaseAt map[string]time.Duration
@@ -64,6 +65,7 @@ func newOperator(index, operatorCount int, workload launch.Workload, c *connecti
 		Random: seeded.NewRandom(workload.Seed, uint64(index)+1), connection: c, model: workload.Model, stormEnd: getStormEnd(workload.Scenario),
 		maxTagCount: 1 + len(workload.Model.Feeders)/feedersPerTag/operatorCount, releaseAt: map[string]time.Duration{}, faults: listFaults(workload.Scenario),
 	}
+	o.hasReclosing = slices.ContainsFunc(o.model.Switches, func(device grid.Switch) bool { return device.HasReclosing() })
 	o.drawChanges(operatorCount)
 	for number, events := range drawProcedures(o.model, workload.Seed, o.stormEnd) {
 		if number%operatorCount == index {
@@ -153,6 +155,7 @@ func (o *operator) placeTag(ctx context.Context) {
 		request.Switch = o.model.Switches[seeded.DrawElement(o.Random, segment.Switches...)].ID
 	} else {
 		request.Bus = o.model.Buses[seeded.DrawElement(o.Random, segment.Buses...)].ID
+		request.IsLiveLine = o.hasReclosing && o.DrawBool(liveLineTagShare)
 	}
 	o.write(ctx, request)
 	o.listTags(ctx)
@@ -174,7 +177,8 @@ func (o *operator) drawSegment() grid.SegmentIndex {
 	}
 	fault := o.faults[min(max(nextIndex+seeded.DrawElement(o.Random, -1, -1, 0, 0, 1), 0), len(o.faults)-1)]
 	feeder := o.model.Segments[o.model.GetSegmentOfBus(fault.Bus)].Feeder
-	return seeded.DrawElement(o.Random, o.model.Feeders[feeder].Segments...)
+	return seeded.DrawElement(o.Random, slices.DeleteFunc(slices.Clone(o.model.Feeders[feeder].Segments),
+		func(segment grid.SegmentIndex) bool { return isBehindFuse(o.model, segment) })...)
 }
 
 // releaseForeignTag must be refused, unless the administrator overrides.

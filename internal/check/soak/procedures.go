@@ -26,6 +26,8 @@ const (
 	witnessStream = math.MaxUint64 - iota
 	procedureStream
 	manualSwitchStream
+	batteryStream
+	ordinaryEventStream
 )
 
 func removeControllers(network *grid.Network, seed uint64) {

@@ -25,10 +25,12 @@ const (
 
 // Options defines a soak test.
 type Options struct {
-	// Duration holds every fault and failure. The run lasts tailDuration longer.
+	// Duration holds every fault and failure. The run lasts longer, by getTail.
 	Duration                                 time.Duration
 	FeederCount, ReplicaCount, OperatorCount int
 	LineTests                                generate.LineTests
+	// IsOrdinary selects the ordinary family of networks, with its events, switching orders and live-line tags.
+	IsOrdinary bool
 	// DeviceFailureRate is the number of stuck switches, failed indicators and further controller kills for each fault.
 	DeviceFailureRate float64
 	// Seed determines the network, the storm and the failures. The operators also depend on timing.

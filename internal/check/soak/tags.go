@@ -131,6 +131,9 @@ func describeTags(tags []*tagHistory, end time.Duration) (events []scenario.Even
 			continue
 		}
 		event := scenario.Event{AtS: tag.placeSent.Seconds(), Type: scenario.Tag, Bus: tag.placement.Bus}
+		if tag.placement.IsLiveLine {
+			event.Kind = scenario.TagLiveLine
+		}
 		if tag.absentAt < end {
 			event.ForS = (tag.absentAt - tag.placeSent).Seconds()
 		}
@@ -141,9 +144,12 @@ func describeTags(tags []*tagHistory, end time.Duration) (events []scenario.Even
 		if event.Bus == "" || tag.confirmedAt >= min(tag.releaseSent, end) {
 			continue
 		}
-		records = append(records, trace.Record{T: tag.confirmedAt, Type: trace.TypeTagConfirmed, Bus: event.Bus})
+		record := trace.Record{T: tag.confirmedAt, Type: trace.TypeTagConfirmed, Bus: event.Bus}
+		record.LiveLine = tag.placement.IsLiveLine
+		records = append(records, record)
 		if tag.releaseSent < end {
-			records = append(records, trace.Record{T: tag.releaseSent, Type: trace.TypeTagReleased, Bus: event.Bus})
+			record.T, record.Type = tag.releaseSent, trace.TypeTagReleased
+			records = append(records, record)
 		}
 	}
 	return events, records

@@ -46,14 +46,11 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 		workload.TokenRoles[getOperatorName(index)] = "operator"
 	}
 	workload.TokenRoles[administratorName] = "administrator"
-	network, err := generate.Network(generate.NetworkOptions{
-		FeederCount: options.FeederCount, SwitchCount: switchesPerFeeder * options.FeederCount, Seed: options.Seed, LineTests: options.LineTests,
-	})
+	network, err := buildNetwork(options)
 	if err != nil {
 		return workload, err
 	}
 	if isLongRun(options.Duration) {
-		removeControllers(network, options.Seed)
 		workload.Scenario.SnapshotEntries = snapshotEntries
 	}
 	if workload.Model, err = network.Build(); err != nil {
@@ -69,18 +66,41 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 		}
 	}
 	b.addReplicaFailures()
+	if options.IsOrdinary {
+		workload.Scenario.RestoreLimitS = ordinaryRestoreLimitS
+		b.addOrdinaryEvents(options.Seed, workload.Scenario)
+	}
 	for _, events := range drawProcedures(workload.Model, options.Seed, options.Duration) {
 		b.addProcedure(events)
 	}
 	slices.SortStableFunc(b.events, func(x, y scenario.Event) int { return cmp.Compare(x.AtS, y.AtS) })
 	s := workload.Scenario
 	s.Name, s.Events = fmt.Sprintf("soak-seed-%d", options.Seed), b.events
-	s.DurationS, s.Replicas = (options.Duration + tailDuration).Seconds(), options.ReplicaCount
+	s.DurationS, s.Replicas = (options.Duration + getTail(s)).Seconds(), options.ReplicaCount
 	return workload, s.Validate(workload.Model)
 }
 
+func buildNetwork(options Options) (*grid.Network, error) {
+	if options.IsOrdinary {
+		return buildOrdinaryNetwork(options)
+	}
+	network, err := generate.Network(generate.NetworkOptions{
+		FeederCount: options.FeederCount, SwitchCount: switchesPerFeeder * options.FeederCount,
+		Seed: options.Seed, LineTests: options.LineTests,
+	})
+	if err == nil && isLongRun(options.Duration) {
+		removeControllers(network, options.Seed)
+	}
+	return network, err
+}
+
+// getTail returns the time from the end of the storm to that of s. Slow switches need their restore_limit_s too.
+func getTail(s *scenario.Scenario) time.Duration {
+	return tailDuration + scenario.Seconds(s.RestoreLimitS)
+}
+
 // getStormEnd returns the Options.Duration of a scenario from BuildWorkload.
-func getStormEnd(s *scenario.Scenario) time.Duration { return s.Duration() - tailDuration }
+func getStormEnd(s *scenario.Scenario) time.Duration { return s.Duration() - getTail(s) }
 
 func listFaults(s *scenario.Scenario) []scenario.Event {
 	return slices.DeleteFunc(slices.Clone(s.Events), func(event scenario.Event) bool { return event.Type != scenario.Fault })
