@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -19,9 +18,11 @@ const HistoryLength = 12
 // Never is a time before every other. It is far enough from the limit of its type that a margin can be subtracted.
 const Never = time.Duration(-1 << 61)
 
-// overlapWindowCount is the length of Loss.Preceding's window, in group windows. If one switch senses a passage within
-// one group window of a loss, every other switch senses that passage within three.
-const overlapWindowCount = 3
+// MaxPassageCount is how many passages a Loss holds.
+const MaxPassageCount = 6
+
+// overlapWindowCount is the age, in group windows before a loss, of the oldest passage that a judgement counts.
+const overlapWindowCount = 7
 
 // PassageCounts is indexed by switchio.Direction. Each count wraps at 2^32.
 type PassageCounts [switchio.Undirected + 1]uint32
@@ -54,12 +55,9 @@ type Side struct {
 type Loss struct {
 	// SuppliedAt and LostAt bound the supply that it ended.
 	SuppliedAt, LostAt time.Duration
-	// Concurrent counts the passages within one group window before LostAt. It includes that of the loss's own trip.
-	Concurrent PassageCounts
-	// Preceding counts the passages within overlapWindowCount group windows before LostAt.
-	Preceding PassageCounts
-	// EarlierPassageAt is the time of the supply's latest passage or trip that no other field counts, or Never.
-	EarlierPassageAt time.Duration
+	// Passages holds, in order, the latest MaxPassageCount of those since the previous loss, and of those within
+	// overlapWindowCount group windows before LostAt. It includes that of the loss's own trip.
+	Passages []Passage
 	// HasTripped means that the switch's own protection opened within one group window of LostAt.
 	HasTripped bool
 	// WasClosed means that the switch was sensed closed at LostAt, or within one group window before it.
@@ -70,10 +68,11 @@ type Loss struct {
 	HasSag bool
 }
 
-type passage struct {
-	sensedAt time.Duration
-	// direction is switchio.NoPassage for a trip.
-	direction switchio.Direction
+// Passage is a flag of the indicator, or a trip of the switch itself.
+type Passage struct {
+	SensedAt time.Duration
+	// Direction is switchio.NoPassage for a trip.
+	Direction switchio.Direction
 }
 
 // Tracker derives Counters from the events of one switch.
@@ -81,9 +80,8 @@ type Tracker struct {
 	window   time.Duration
 	counters Counters
 	last     switchio.Event
-	// recent holds the passages that a later Loss.Preceding may count, and earlierAt the time of the one before them.
-	recent    []passage
-	earlierAt time.Duration
+	// recent holds the latest MaxPassageCount passages.
+	recent []Passage
 	// closedAt and movedAt are the latest times at which the switch was sensed closed, and sensed to move.
 	closedAt, movedAt time.Duration
 }
@@ -120,7 +118,7 @@ func (t *Tracker) AddEvent(cabinet uint32, event switchio.Event) {
 }
 
 func (t *Tracker) restartCounters(cabinet uint32, event switchio.Event) {
-	*t = Tracker{window: t.window, earlierAt: Never, closedAt: Never, movedAt: event.Time}
+	*t = Tracker{window: t.window, closedAt: Never, movedAt: event.Time}
 	t.counters = Counters{Cabinet: cabinet, FirstSequence: event.Sequence, LastPassageAt: event.Time}
 	for side := range t.counters.Sides {
 		t.counters.Sides[side] = Side{
@@ -133,20 +131,22 @@ func (t *Tracker) restartCounters(cabinet uint32, event switchio.Event) {
 }
 
 func (t *Tracker) countPassages(event switchio.Event) {
-	for len(t.recent) > 0 && event.Time-t.recent[0].sensedAt > overlapWindowCount*t.window {
-		t.earlierAt, t.recent = t.recent[0].sensedAt, t.recent[1:]
-	}
 	// A flag with no sag comes from a defective indicator.
 	if event.Passage != switchio.NoPassage && event.HasSag {
 		t.counters.Passages[event.Passage]++
-		t.counters.LastPassageAt, t.recent = event.Time, append(t.recent, passage{event.Time, event.Passage})
+		t.addPassage(Passage{event.Time, event.Passage})
 	}
 	if !t.last.Closed || event.Closed || event.Cause != switchio.CauseProtection {
 		return
 	}
 	t.counters.TripCount++
-	t.counters.LastPassageAt, t.recent = event.Time, append(t.recent, passage{sensedAt: event.Time})
+	t.addPassage(Passage{SensedAt: event.Time})
 	t.updateRecentLosses(event.Time, func(loss *Loss) { loss.HasTripped = true })
+}
+
+func (t *Tracker) addPassage(p Passage) {
+	t.counters.LastPassageAt = p.SensedAt
+	t.recent = append(t.recent[max(len(t.recent)-MaxPassageCount+1, 0):], p)
 }
 
 // updateRecentLosses applies update to a copy of each side's last loss, if that is at most one group window old.
@@ -170,29 +170,17 @@ func (t *Tracker) countVoltageChange(side *Side, isLive bool, event *switchio.Ev
 		return
 	}
 	loss := Loss{
-		SuppliedAt:       side.SuppliedAt,
-		LostAt:           now,
-		EarlierPassageAt: Never,
-		WasClosed:        now-t.closedAt <= t.window,
-		HasMoved:         now-t.movedAt <= t.window,
-		HasSag:           event.HasSag,
+		SuppliedAt: side.SuppliedAt,
+		LostAt:     now,
+		WasClosed:  now-t.closedAt <= t.window,
+		HasMoved:   now-t.movedAt <= t.window,
+		HasSag:     event.HasSag,
 	}
-	if t.earlierAt > side.Losses[len(side.Losses)-1].LostAt+t.window {
-		loss.EarlierPassageAt = t.earlierAt
-	}
+	since := min(side.Losses[len(side.Losses)-1].LostAt, now-overlapWindowCount*t.window)
 	for _, p := range t.recent {
-		isConcurrent := now-p.sensedAt <= t.window
-		if p.direction == switchio.NoPassage {
-			if loss.HasTripped = loss.HasTripped || isConcurrent; !isConcurrent && p.sensedAt > side.SuppliedAt {
-				loss.EarlierPassageAt = p.sensedAt
-			}
-			continue
-		}
-		if isConcurrent || !planted.IsActive(planted.EqualWindows) {
-			loss.Preceding[p.direction]++
-		}
-		if isConcurrent {
-			loss.Concurrent[p.direction]++
+		if p.SensedAt >= since {
+			loss.Passages = append(loss.Passages, p)
+			loss.HasTripped = loss.HasTripped || p.Direction == switchio.NoPassage && now-p.SensedAt <= t.window
 		}
 	}
 	side.LossCount, side.Losses = side.LossCount+1, append(slices.Clip(side.Losses), loss)

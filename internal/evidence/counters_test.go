@@ -79,7 +79,7 @@ func TestOverflowOfLossesEndsNoRestriction(t *testing.T) {
 		c.addEvent(time.Second, true, switchio.NoPassage, false)
 		c.addEvent(tripTime, false, switchio.NoPassage, true)
 	}
-	if loss := first.Sides[1].Losses[1]; loss.Concurrent[switchio.Forward] != 1 {
+	if loss := first.Sides[1].Losses[1]; len(loss.Passages) != 1 {
 		t.Errorf("later events changed the first loss of earlier counters to %+v", loss)
 	}
 }

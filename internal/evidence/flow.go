@@ -1,55 +1,94 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// unbounded stands for a number of entries that has no upper bound. Sums of it do not overflow.
-const unbounded = 1 << 20
-
-// flow bounds the fault current through one or more terminals in one loss of voltage.
+// flow bounds the fault current through one or more terminals in one loss of voltage. An age is the time from the
+// sensing of a passage to that of the loss, at one switch.
 type flow struct {
 	// mayHaveEntry means that the current of the loss's own trip may have entered, and hasEntry that a flag says so.
 	mayHaveEntry, hasEntry bool
-	// maxEntryCount also covers each other trip that minExitCount may include.
-	maxEntryCount int
-	// minExitCount is that of one single switch, since the current of one trip can leave through several.
-	minExitCount int
-	// hasOwnExit means that an exit provably belongs to the loss's own trip.
-	hasOwnExit bool
-	// exitLead is the most by which a loss with an exit on another segment may precede the reference's getSince.
-	exitLead time.Duration
-	// These two are those of a single terminal's Loss.
-	wasClosed, hasTripped bool
+	// entryAges lists the entries. It is complete only below uncountedAge.
+	entryAges    []time.Duration
+	uncountedAge time.Duration
+	// exitAges has the ascending upper bounds of the exits of each switch.
+	exitAges [][]time.Duration
+	// hasExit means that an exit came with the loss, and hasOwnExit that it provably belongs to the loss's own trip.
+	hasExit, hasOwnExit bool
+	// supplierCount is the number of terminals that may have supplied. fuses has the Fuse of each that lies behind one.
+	supplierCount int
+	fuses         []int
 	// gap is why the bounds are not exact, or NoReason.
 	gap Reason
 }
 
-func (f *flow) add(other flow) {
+func newFlow() flow { return flow{uncountedAge: -Never} }
+
+func (f *flow) add(other *flow) {
 	f.mayHaveEntry, f.hasEntry = f.mayHaveEntry || other.mayHaveEntry, f.hasEntry || other.hasEntry
-	f.hasOwnExit, f.gap = f.hasOwnExit || other.hasOwnExit, max(f.gap, other.gap)
-	f.exitLead = max(f.exitLead, other.exitLead)
-	f.maxEntryCount, f.minExitCount = f.maxEntryCount+other.maxEntryCount, max(f.minExitCount, other.minExitCount)
+	f.entryAges, f.uncountedAge = append(f.entryAges, other.entryAges...), min(f.uncountedAge, other.uncountedAge)
+	f.exitAges, f.fuses = append(f.exitAges, other.exitAges...), append(f.fuses, other.fuses...)
+	f.hasExit, f.hasOwnExit = f.hasExit || other.hasExit, f.hasOwnExit || other.hasOwnExit
+	f.supplierCount, f.gap = f.supplierCount+other.supplierCount, max(f.gap, other.gap)
 }
 
 // isBalanced reports that the loss's own trip brought no current into the zone, or that this current left it.
-func (f *flow) isBalanced() bool {
-	return !f.mayHaveEntry || f.hasOwnExit || f.maxEntryCount <= f.minExitCount
+// Otherwise each exit belongs to an earlier trip, which had an entry of its own.
+func (f *flow) isBalanced(window time.Duration) bool {
+	if !f.mayHaveEntry || f.hasOwnExit && f.supplierCount <= 1 {
+		return true
+	}
+	// Two switches differ by at most two windows on the age of one trip.
+	margin := 2 * window
+	if planted.IsActive(planted.EqualWindows) {
+		margin = 0
+	}
+	needsEveryEntry := func(exitAges []time.Duration) bool {
+		for index, age := range exitAges {
+			if age+margin < f.uncountedAge && countUpTo(f.entryAges, max(age+margin, window)) <= index+1 {
+				return true
+			}
+		}
+		return false
+	}
+	// Only a trip on the supply side has several exits. With one supply, that trip is the loss's own.
+	return f.hasExit && (slices.ContainsFunc(f.exitAges, needsEveryEntry) ||
+		f.supplierCount == 1 && needsEveryEntry(slices.Sorted(slices.Values(slices.Concat(f.exitAges...)))))
 }
+
+func countUpTo(ages []time.Duration, limit time.Duration) (count int) {
+	for _, age := range ages {
+		if age <= limit {
+			count++
+		}
+	}
+	return count
+}
+
+// scope selects the flags that a flow uses.
+type scope uint8
+
+const (
+	// ownSection ends at the fuses, and at the switches that have an indicator.
+	ownSection scope = iota
+	// wholeZone assumes that no fuse blew at the loss.
+	wholeZone
+	// outerZones also admits the flags behind a silent switch. A fault is shown even if those are wrong.
+	outerZones
+)
 
 // reference is the loss that is being judged.
 type reference struct {
 	history
 	index int
 	bound interval
-	// usesOuterFlags admits the flags of switches behind a silent one or behind a fuse. A fault is shown even if those
-	// are wrong, so they never prove a zone Clear.
-	usesOuterFlags bool
-	// exitLead is that of the zone's flow, once measureZone knows it.
-	exitLead time.Duration
+	// awaitsReport means that a proof has lacked the report of a switch that is not silent.
+	awaitsReport bool
 }
 
 // getSince returns a time before each trip whose passage a switch may count with the loss.
@@ -57,156 +96,196 @@ func (r *reference) getSince() time.Duration {
 	return r.bound.first - overlapWindowCount*r.settings.getWindow()
 }
 
-// measureZone returns the flow through the zone's terminals. A person or a fuse may have cut off another segment in an
-// earlier trip, so an exit there must also answer for each entry since then.
-func (r *reference) measureZone(terminals []Terminal) flow {
-	r.exitLead = 0
-	sum := r.sumFlows(terminals)
-	if r.exitLead = sum.exitLead; r.exitLead > 0 {
-		return r.sumFlows(terminals)
-	}
-	return sum
-}
-
 // sumFlows returns the flow through terminals, which bound one zone.
-func (r *reference) sumFlows(terminals []Terminal) (sum flow) {
+func (r *reference) sumFlows(terminals []Terminal, s scope) flow {
+	sum := newFlow()
 	for index := range terminals {
-		sum.add(r.boundFlow(&terminals[index]))
+		f := r.boundFlow(&terminals[index], s)
+		sum.add(&f)
 	}
 	return sum
 }
 
-// boundFlow returns the flow through t. Where t does not give it, the switches beyond t bound it: current that entered
-// through t passed one of them first, and if t supplied nothing, current that left through one of them passed t.
-func (r *reference) boundFlow(t *Terminal) flow {
-	own := r.readFlow(t)
+// boundFlow returns the flow through t. Across a closed switch with no indicator, two zones count as one.
+func (r *reference) boundFlow(t *Terminal, s scope) flow {
+	own := r.readTerminal(t, s)
 	isPassable := own.gap == IndicatorMissing ||
-		(r.usesOuterFlags || planted.IsActive(planted.OuterFlagsProve)) && own.gap != ReportMissing
-	if own.gap == NoReason || t.ListBeyond == nil || !isPassable {
+		(s == outerZones || planted.IsActive(planted.OuterFlagsProve)) && own.gap != NoReason &&
+			own.gap != ReportMissing
+	if !isPassable || t.ListBeyond == nil || own.hasEntry {
+		return own.flow
+	}
+	beyond := r.sumFlows(t.ListBeyond(), s)
+	if own.supplierCount > 0 && beyond.supplierCount == 0 {
+		return own.flow // The positions show no supply that could have cut.
+	}
+	beyond.exitAges, beyond.hasExit = append(beyond.exitAges, own.exitAges...), beyond.hasExit || own.hasExit
+	if own.gap != IndicatorMissing && beyond.gap != ReportMissing {
+		beyond.gap = own.gap
+	}
+	return beyond
+}
+
+// reading is what one terminal has sensed at the loss.
+type reading struct {
+	flow
+	// loss is nil unless the terminal has reported the same loss.
+	loss *Loss
+	// isFinal means that the report was sampled after every change that came with loss.
+	isFinal bool
+	// isEntryInferred means that a trip with no flag stands for the entry.
+	isEntryInferred bool
+	// lead is the most by which loss may precede the reference. A person or a fuse may have cut another segment off.
+	lead time.Duration
+	// tripAges has the ascending upper bounds of the switch's own trips.
+	tripAges []time.Duration
+}
+
+// readTerminal returns what the positions and the report of t itself say.
+func (r *reference) readTerminal(t *Terminal, s scope) reading {
+	maySupply, mayBeClosed := t.SupplyUntil >= r.getSince(), t.ClosedUntil >= r.getSince()
+	own := reading{flow: newFlow()}
+	if own.gap = ReportMissing; t.Report != nil {
+		own.gap = r.readHistory(&own, t.getHistory(r.settings), s)
+	}
+	switch isFlagged := own.hasEntry || len(own.exitAges) > 0; {
+	case !mayBeClosed && isFlagged && !own.isFinal && !t.IsSilent:
+		own.gap = ReportMissing // It may have closed so shortly before that it has yet to sense the move.
+	case !mayBeClosed && (!isFlagged || own.isFinal && !own.loss.HasMoved && !own.loss.WasClosed):
+		return reading{flow: newFlow()}
+	case !mayBeClosed || own.gap == NoReason:
+		own.gap = NoReason
+	case !t.HasIndicator && !t.IsProtective && own.gap != InnerTrip:
+		own.gap = IndicatorMissing
+	case own.gap == ReportMissing && t.IsSilent:
+		own.gap = SwitchSilent
+	}
+	r.awaitsReport = r.awaitsReport || own.gap == ReportMissing
+	if !maySupply && !own.hasEntry ||
+		own.isFinal && !own.loss.WasClosed && !own.loss.HasMoved && len(own.entryAges) == 0 {
 		return own
 	}
-	beyond := r.sumFlows(t.ListBeyond())
-	switch {
-	case t.SupplyUntil < r.getSince():
-		if own.wasClosed || r.usesOuterFlags {
-			own.minExitCount, own.exitLead = beyond.minExitCount, beyond.exitLead
-		}
-	case !beyond.mayHaveEntry && !own.hasEntry:
-		return flow{maxEntryCount: beyond.maxEntryCount}
-	case beyond.mayHaveEntry:
-		own.maxEntryCount, own.hasEntry = beyond.maxEntryCount, own.hasEntry || beyond.hasEntry
+	if own.supplierCount = 1; t.Section != r.Section {
+		own.fuses = []int{t.Fuse}
 	}
-	// Across a switch with no indicator, two zones count as one. Across any other, a late report is still awaited.
-	if own.gap == IndicatorMissing && beyond.minExitCount == own.minExitCount || beyond.gap == ReportMissing {
-		own.gap = beyond.gap
+	if own.gap != NoReason && !planted.IsActive(planted.SilenceIsEvidence) {
+		if own.mayHaveEntry, own.uncountedAge = true, Never; own.hasEntry && own.gap != ReportMissing {
+			own.gap = NoReason // Only the number of entries is missing.
+		}
 	}
 	return own
 }
 
-// readFlow returns what the positions and the report of t itself say.
-func (r *reference) readFlow(t *Terminal) flow {
-	maySupply := t.SupplyUntil >= r.getSince()
-	f, gap := flow{}, ReportMissing
-	if t.Report != nil {
-		f, gap = r.readHistory(t.getHistory(r.settings), maySupply)
-	}
-	if gap == NoReason || t.ClosedUntil < r.getSince() {
-		return f
-	}
-	if !t.HasIndicator && !t.IsProtective {
-		gap = IndicatorMissing
-	} else if gap == ReportMissing && t.IsSilent {
-		gap = SwitchSilent
-	}
-	if !maySupply || planted.IsActive(planted.SilenceIsEvidence) {
-		return flow{wasClosed: f.wasClosed, gap: gap}
-	}
-	if f.hasEntry && gap != IndicatorMissing {
-		gap = NoReason // Only the number of entries is missing.
-	}
-	return flow{mayHaveEntry: true, hasEntry: f.hasEntry, maxEntryCount: unbounded, gap: gap}
-}
-
-// readHistory returns the flow that h has sensed, and the reason if that is not all.
-func (r *reference) readHistory(h history, maySupply bool) (flow, Reason) {
+// readHistory sets own to what h has sensed, and returns the reason if that is not all.
+func (r *reference) readHistory(own *reading, h history, s scope) Reason {
 	if h.Segment != r.Segment {
-		if gap, isDecided := r.readOtherSegment(h); isDecided {
-			return flow{}, gap
+		if h.findOutage(func(i interval) bool { return i.contains(interval{r.getSince(), r.bound.last}) }) >= 0 {
+			return NoReason
+		}
+		if h.Section != r.Section && s == ownSection && !planted.IsActive(planted.InnerTripIgnored) {
+			return InnerTrip
+		}
+		if h.findSupply(func(i interval) bool { return i.contains(r.bound) }) > 0 {
+			return NoReason
 		}
 	}
+	index, gap := r.matchLoss(h)
+	if gap != NoReason {
+		return gap
+	}
+	window, maySupply := r.settings.getWindow(), h.SupplyUntil >= r.getSince()
+	own.loss = &h.Losses[index]
+	own.isFinal = h.Report.SampledAt-own.loss.LostAt > window
+	if h.Segment != r.Segment {
+		own.lead = max(r.bound.last-h.boundLoss(index).first, 0)
+	}
+	own.readPassages(h, index, maySupply)
+	// Protection beyond the switch can trip so shortly before the loss that its exit seems to come with it.
+	isOnlyTrip := h.ProtectionUntil < r.getSince()-own.lead && h.Section == r.Section
+	own.hasOwnExit = own.hasExit && (isOnlyTrip || planted.IsActive(planted.LoneExitProves))
+	isFarSideLive := h.Report.Sides[1-h.Terminal.Side].IsLive
+	switch {
+	case maySupply && !own.hasEntry && h.IsProtective && !own.isFinal && (isFarSideLive || !h.HasIndicator):
+		return ReportMissing // It may have tripped with no flag, and not have sensed that yet.
+	case !h.HasIndicator:
+		return h.describeMissingIndicator(own, maySupply)
+	case h.IsLatched && maySupply && !h.hasFlagStayedReset(index) && !planted.IsActive(planted.LatchIgnored):
+		return FlagLatched
+	}
+	return NoReason
+}
+
+// matchLoss returns the index of the reference in h, or the reason why h has none.
+func (r *reference) matchLoss(h history) (index int, gap Reason) {
 	index, isAligned := r.findMatchingLoss(r.index, h)
 	switch {
 	case isAligned && index <= 0 || h.boundLoss(0).first > r.bound.last:
-		return flow{}, HistoryMissing
+		return 0, HistoryMissing
 	case !isAligned || index > h.getLastIndex():
-		return flow{}, ReportMissing
+		return 0, ReportMissing
 	case index == 1 && h.Losses[1].LostAt-h.Losses[0].LostAt <= overlapWindowCount*r.settings.getWindow():
-		return flow{}, HistoryMissing // The cabinet may have started between a passage and its loss.
+		return 0, HistoryMissing // The cabinet may have started between a passage and its loss.
 	case !h.boundLoss(index).overlaps(r.bound):
-		return flow{}, LossesDiffer
+		return 0, LossesDiffer
 	}
-	f := h.readLoss(index, maySupply)
-	if f.minExitCount > 0 && h.Segment != r.Segment {
-		f.exitLead = max(r.bound.first-h.boundLoss(index).first, r.settings.getWindow())
+	return index, NoReason
+}
+
+// readPassages sets the ages of loss index. The flags of an undirected indicator, and a trip with no flag, are exits
+// only if the switch cannot have supplied.
+func (own *reading) readPassages(h history, index int, maySupply bool) {
+	window, loss, previousAt := h.settings.getWindow(), own.loss, h.Losses[index-1].LostAt
+	entry, _ := getDirections(h.Terminal.Side)
+	var exitAges []time.Duration
+	for _, p := range slices.Backward(loss.Passages) {
+		age := loss.LostAt - p.SensedAt
+		isRecent := age <= (overlapWindowCount-2)*window
+		switch {
+		case p.Direction == switchio.NoPassage:
+			if isRecent && p.SensedAt > previousAt+window {
+				own.tripAges = append(own.tripAges, age+own.lead)
+			}
+		case p.Direction == entry ||
+			p.Direction == switchio.Undirected && maySupply && !planted.IsActive(planted.UndirectedIsExit):
+			own.entryAges, own.hasEntry = append(own.entryAges, age), own.hasEntry || age <= window
+		case isRecent && p.SensedAt > previousAt:
+			exitAges, own.hasExit = append(exitAges, age+own.lead), own.hasExit || age <= window
+		}
 	}
-	// Protection beyond the switch can trip so shortly before the loss that its exit seems to come with it.
-	isOnlyTrip := h.ProtectionUntil < r.getSince()-f.exitLead
-	f.hasOwnExit = f.minExitCount > 0 && (isOnlyTrip || planted.IsActive(planted.LoneExitProves))
-	if (r.usesOuterFlags || r.exitLead > 0) && maySupply && h.hasEarlierPassage(index, r.getSince()-r.exitLead) {
-		// The switches may have lost voltage in different trips.
-		f.mayHaveEntry, f.maxEntryCount = f.mayHaveEntry || r.usesOuterFlags, f.maxEntryCount+1
+	if loss.HasTripped && len(own.tripAges) == 0 {
+		own.tripAges = []time.Duration{window + own.lead}
 	}
 	switch {
-	case maySupply && !f.mayHaveEntry && h.mayStillSenseTrip(index):
-		return f, ReportMissing
-	case !h.HasIndicator && h.mayHaveDividedLosses() && !planted.IsActive(planted.InnerTripIgnored):
-		return f, InnerTrip
-	case !h.HasIndicator:
-		return f, IndicatorMissing
-	case h.IsLatched && maySupply && !h.hasFlagStayedReset(index) && !planted.IsActive(planted.LatchIgnored):
-		return f, FlagLatched
+	case maySupply && loss.HasTripped && !own.hasEntry && !own.hasExit:
+		own.entryAges, own.hasEntry, own.isEntryInferred = append(own.entryAges, 0), true, true
+	case !maySupply && len(exitAges) == 0 && len(own.entryAges) == 0:
+		exitAges = own.tripAges
 	}
-	return f, NoReason
+	if len(loss.Passages) == MaxPassageCount {
+		own.uncountedAge = loss.LostAt - loss.Passages[0].SensedAt
+	}
+	if own.mayHaveEntry = own.hasEntry; len(exitAges) > 0 {
+		own.exitAges = [][]time.Duration{exitAges}
+	}
 }
 
-// readOtherSegment decides that h has no flags for the loss, since it provably did not share it or lies behind a fuse.
-func (r *reference) readOtherSegment(h history) (gap Reason, isDecided bool) {
-	if h.findOutage(func(i interval) bool { return i.contains(interval{r.getSince(), r.bound.last}) }) >= 0 {
-		return NoReason, true
+// describeMissingIndicator returns IndicatorMissing if the zone continues beyond a switch that has no indicator.
+func (h history) describeMissingIndicator(own *reading, maySupply bool) Reason {
+	farSide := &h.Report.Sides[1-h.Terminal.Side]
+	hasFarLoss := slices.ContainsFunc(farSide.Losses, func(far Loss) bool {
+		return (far.LostAt - own.loss.LostAt).Abs() <= h.settings.getWindow()
+	})
+	switch {
+	case own.hasEntry:
+		return EntriesUncounted
+	case own.isFinal && (!hasFarLoss || h.ListBeyond == nil):
+		return NoReason // It has not tripped, and no protection on its far side has cut this supply.
+	case !maySupply && len(own.tripAges) > 0:
+		return NoReason
+	case h.mayHaveDividedLosses() && !planted.IsActive(planted.InnerTripIgnored):
+		return InnerTrip
 	}
-	if h.Section != r.Section && !r.usesOuterFlags && !planted.IsActive(planted.InnerTripIgnored) {
-		return InnerTrip, true
-	}
-	supply := h.findSupply(func(i interval) bool { return i.contains(r.bound) })
-	if supply > 0 && r.usesOuterFlags &&
-		(!h.HasIndicator || h.IsLatched || h.boundLastPassage(supply) >= r.getSince()) {
-		gap = InnerTrip
-	}
-	return gap, supply > 0
-}
-
-// readLoss returns the flags of loss index. Those of an undirected indicator are exits only if it cannot have supplied.
-func (h history) readLoss(index int, maySupply bool) flow {
-	loss := &h.Losses[index]
-	f := flow{wasClosed: loss.WasClosed, hasTripped: loss.HasTripped}
-	entry, exit := getDirections(h.Terminal.Side)
-	entryCount, exitCount := loss.Concurrent[entry], loss.Concurrent[exit]
-	f.maxEntryCount = int(loss.Preceding[entry])
-	if maySupply && !planted.IsActive(planted.UndirectedIsExit) {
-		entryCount += loss.Concurrent[switchio.Undirected]
-		f.maxEntryCount += int(loss.Preceding[switchio.Undirected])
-	} else {
-		exitCount += loss.Concurrent[switchio.Undirected]
-	}
-	if maySupply && loss.HasTripped && entryCount+exitCount == 0 {
-		entryCount, f.maxEntryCount = 1, f.maxEntryCount+1
-	}
-	f.mayHaveEntry, f.hasEntry = entryCount > 0, entryCount > 0
-	// A passage of the previous loss's trip can lie within the window.
-	if h.HasIndicator && loss.LostAt-h.Losses[index-1].LostAt > h.settings.getWindow() {
-		f.minExitCount = int(exitCount)
-	}
-	return f
+	return IndicatorMissing
 }
 
 // getDirections returns the directions of current into and out of the zone on side.
@@ -215,25 +294,6 @@ func getDirections(side int) (entry, exit switchio.Direction) {
 		return switchio.Reverse, switchio.Forward
 	}
 	return switchio.Forward, switchio.Reverse
-}
-
-// boundLastPassage returns a time after each passage up to the end of the supply with that index.
-func (h history) boundLastPassage(supply int) time.Duration {
-	sensedAt := h.Report.LastPassageAt
-	if supply < len(h.Losses) {
-		loss := &h.Losses[supply]
-		sensedAt = min(sensedAt, loss.LostAt)
-		if loss.Preceding == (PassageCounts{}) && !loss.HasTripped {
-			sensedAt = min(sensedAt, max(loss.EarlierPassageAt, loss.SuppliedAt))
-		}
-	}
-	return h.Report.boundChange(sensedAt, h.settings).last
-}
-
-// hasEarlierPassage reports that a passage before the window of loss index may have followed since.
-func (h history) hasEarlierPassage(index int, since time.Duration) bool {
-	sensedAt := h.Losses[index].EarlierPassageAt
-	return sensedAt != Never && h.Report.boundChange(sensedAt, h.settings).last >= since
 }
 
 // hasFlagStayedReset reports that a latched indicator has flagged nothing since before loss index. One flag can stand
@@ -248,10 +308,4 @@ func (h history) hasFlagStayedReset(index int) bool {
 func (h history) mayHaveDividedLosses() bool {
 	since, _, ok := h.getSupplyTimes(h.findLastingSupply())
 	return h.Report.TripCount > 0 && (!ok || h.Report.LastPassageAt >= since-h.settings.getWindow())
-}
-
-// mayStillSenseTrip reports that the switch may have tripped in loss index with no flag, and not have sensed it yet.
-func (h history) mayStillSenseTrip(index int) bool {
-	isFarSideLive := h.Report.Sides[1-h.Terminal.Side].IsLive
-	return h.IsProtective && isFarSideLive && h.Report.SampledAt-h.Losses[index].LostAt <= h.settings.getWindow()
 }

@@ -31,9 +31,11 @@ type Reason uint8
 // The reasons.
 const (
 	NoReason Reason = iota
+	// UnseenTrip: a fault can have been shown only if one of Judgement.Trippers is open.
+	UnseenTrip
 	// Contradiction: the flags of two switches cannot both be correct, or the positions allow no supply before a loss.
 	Contradiction
-	// OuterFlagsOnly: the counts balance only by the flags of switches behind a silent one or behind a fuse.
+	// OuterFlagsOnly: the counts balance only by the flags of switches behind a silent one, or by an exit behind a fuse.
 	OuterFlagsOnly
 	// EntriesUncounted: current left the zone, but the entry's indicator cannot count the trips.
 	EntriesUncounted
@@ -62,9 +64,9 @@ const (
 // String returns the reason's counter label.
 func (r Reason) String() string {
 	return [...]string{
-		"none", "contradiction", "outer_flags_only", "entries_uncounted", "flag_latched", "indicator_missing",
-		"inner_trip", "losses_differ", "history_missing", "switch_silent", "entry_beside_silence", "report_missing",
-		"outage_unreported", "entry_left_over",
+		"none", "unseen_trip", "contradiction", "outer_flags_only", "entries_uncounted", "flag_latched",
+		"indicator_missing", "inner_trip", "losses_differ", "history_missing", "switch_silent", "entry_beside_silence",
+		"report_missing", "outage_unreported", "entry_left_over",
 	}[r]
 }
 
@@ -90,34 +92,59 @@ type Zone struct {
 	EnergizedBy time.Duration
 }
 
-// Judge returns the highest reason among the unsettled losses of segment, which must be dead and belong to the zone.
+// Judgement is the result for one segment.
+type Judgement struct {
+	Reason Reason
+	// LossReason covers only the unsettled losses that were reported, and not whether the present outage was.
+	LossReason Reason
+	// Trippers lists, with UnseenTrip, fuses and silent switches. A supply that reaches the segment only through all of
+	// them energizes no shown fault, provided that nothing has closed one of them since the loss.
+	Trippers []int
+	// AwaitsReport means that a newer report of a switch that is not silent could lower Reason.
+	AwaitsReport bool
+}
+
+// Judge returns the reason of Assess.
+func (z *Zone) Judge(segment, section int) Reason { return z.Assess(segment, section).Reason }
+
+// Assess returns the highest reason among the unsettled losses of segment, which must be dead and belong to the zone.
 // If no terminal of segment reports, the others of its section stand in, which assumes that the switches between them
 // are closed as recorded. A section with no terminal cannot be judged: it takes the verdict of the segment before its
 // fuse, and the result of JudgeLaterals.
-func (z *Zone) Judge(segment, section int) Reason {
+func (z *Zone) Assess(segment, section int) (result Judgement) {
 	var histories []history
 	for index := range z.Terminals {
 		if t := &z.Terminals[index]; t.Report != nil && t.Section == section {
 			histories = append(histories, t.getHistory(z.Settings))
 		}
 	}
-	reason := NoReason
 	isSensed := z.isSensed(segment, histories)
 	if !isSensed && !z.showsCommonOutage(section, histories) {
-		reason = SwitchSilent
+		result.Reason = SwitchSilent
 		if slices.ContainsFunc(z.Terminals, func(t Terminal) bool {
 			return t.Section == section && !t.IsSilent && !z.isSensed(t.Segment, histories)
 		}) {
-			reason = OutageUnreported
+			result.Reason, result.AwaitsReport = OutageUnreported, true
 		}
 	}
 	for _, h := range histories {
 		for index := h.findFirstUnsettled(); index < len(h.Losses) && (h.Segment == segment || !isSensed); index++ {
 			loss := reference{history: h, index: index, bound: h.boundLoss(index)}
-			reason = max(reason, z.judgeLoss(&loss, histories))
+			if !slices.ContainsFunc(histories, loss.isCoveredBy) {
+				result.add(loss.judgeLoss(z.Terminals))
+			}
 		}
 	}
-	return reason
+	return result
+}
+
+func (j *Judgement) add(other Judgement) {
+	j.Reason, j.AwaitsReport = max(j.Reason, other.Reason), j.AwaitsReport || other.AwaitsReport
+	j.LossReason = max(j.LossReason, other.Reason)
+	j.Trippers = slices.Compact(slices.Sorted(slices.Values(append(j.Trippers, other.Trippers...))))
+	if j.Reason != UnseenTrip {
+		j.Trippers = nil
+	}
 }
 
 // FindEarliestLoss returns a time before the trip of each unsettled loss, or -Never if there is none. Terminals must be
@@ -153,42 +180,6 @@ func (z *Zone) isSensed(segment int, histories []history) bool {
 	return slices.ContainsFunc(histories, func(h history) bool { return h.Segment == segment && z.showsOutage(h) })
 }
 
-func (z *Zone) judgeLoss(loss *reference, histories []history) Reason {
-	if slices.ContainsFunc(histories, loss.isCoveredBy) {
-		return NoReason
-	}
-	if loss.index == 0 && !planted.IsActive(planted.NewCabinetProves) {
-		return HistoryMissing
-	}
-	if loss.index == 0 {
-		return NoReason
-	}
-	sum := loss.measureZone(z.Terminals)
-	hadSupply := slices.ContainsFunc(z.Terminals, func(t Terminal) bool { return t.SupplyUntil >= loss.getSince() })
-	if sum.maxEntryCount == 0 && (sum.minExitCount > 0 || !hadSupply) {
-		return Contradiction
-	}
-	if sum.isBalanced() {
-		return NoReason
-	}
-	loss.usesOuterFlags = true
-	switch sum = loss.measureZone(z.Terminals); {
-	case sum.isBalanced():
-		return OuterFlagsOnly
-	case sum.gap == SwitchSilent && sum.hasEntry:
-		return EntryBesideSilence
-	case sum.gap != NoReason:
-		return sum.gap
-	case !sum.hasEntry:
-		return InnerTrip
-	case sum.minExitCount > 0 && sum.maxEntryCount >= unbounded:
-		return EntriesUncounted
-	case loss.isContradictedBeyond(z.Terminals):
-		return Contradiction
-	}
-	return EntryLeftOver
-}
-
 // isCoveredBy reports that other, on the same segment, has settled the loss. The first element of a history is also
 // covered by one that has observed that loss, and so is judged in its stead.
 func (r *reference) isCoveredBy(other history) bool {
@@ -202,24 +193,4 @@ func (r *reference) isCoveredBy(other history) bool {
 	}
 	first := other.findFirstUnsettled()
 	return first > 0 && index < first || r.index == 0 && index > 0 && index < len(other.Losses)
-}
-
-// isContradictedBeyond reports that no switch before the terminals confirms any of their entries, or that one of them
-// has flagged nothing although a switch after it has flagged an exit.
-func (r *reference) isContradictedBeyond(terminals []Terminal) bool {
-	isEntryPossible := false
-	for index := range terminals {
-		t := &terminals[index]
-		own, beyond := r.readFlow(t), flow{gap: ReportMissing}
-		if t.ListBeyond != nil && t.ClosedUntil >= r.getSince() {
-			beyond = r.sumFlows(t.ListBeyond())
-		}
-		isDenied := !own.hasTripped && beyond.maxEntryCount == 0 && beyond.gap == NoReason
-		isEntryPossible = isEntryPossible || own.mayHaveEntry && !isDenied
-		if own.wasClosed && t.HasIndicator && t.SupplyUntil < r.getSince() && beyond.minExitCount > 0 &&
-			t.Report.boundChange(t.Report.LastPassageAt, r.settings).last < r.getSince()-beyond.exitLead {
-			return true
-		}
-	}
-	return !isEntryPossible
 }

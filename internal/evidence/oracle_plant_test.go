@@ -118,6 +118,7 @@ type truth struct {
 	closedUntil, supplyUntil, protectionUntil [controllerCount][2]time.Duration
 	// lateralTrips holds the time of each trip whose current entered the zone and did not leave it.
 	lateralTrips []time.Duration
+	hasTripped   [switchCount]bool
 	// exitSet has a bit for each switch through which current has left the zone.
 	exitSet int
 	// hasCloseTrips means that two trips, or a trip and a close, were within the windows in which sensors may confuse
@@ -319,6 +320,7 @@ func (p *plant) tripProtection(faulted int) {
 		p.lateralTrips = append(p.lateralTrips, p.now)
 	}
 	p.hasCloseTrips, p.lastTripAt = p.hasCloseTrips || p.now-p.lastTripAt <= 7*senseTime, p.now
+	p.hasTripped[tripped] = true
 	p.moveSwitch(tripped, false, switchio.CauseProtection, flagged)
 }
 

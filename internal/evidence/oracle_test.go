@@ -116,6 +116,7 @@ func (l *leader) listTerminals(segment, skipped int) (terminals []evidence.Termi
 			continue
 		}
 		t := evidence.Terminal{
+			Switch: sw, Fuse: joint, IsFarZoneUnfused: getZone(sides[1-side]) != trunk,
 			Side: side, Segment: sides[side], Section: l.getSection(sides[side]),
 			Report:          l.reports[sw],
 			LateralBaseline: l.lateralBaselines[sw], HasIndicator: l.indicators[sw] != absent,
@@ -152,8 +153,18 @@ func (l *leader) judgeZone() {
 		if l.state.isLive[segment] {
 			continue
 		}
-		reason := z.Judge(segment, l.getSection(segment))
+		result := z.Assess(segment, l.getSection(segment))
+		reason := result.Reason
 		l.checkSegment(segment, reason)
+		if reason == evidence.UnseenTrip && l.state.isShown[segment] {
+			hasTripped := func(sw int) bool { return l.state.hasTripped[sw] }
+			l.check(
+				"a shown fault has tripped a tripper",
+				segment,
+				slices.ContainsFunc(result.Trippers, hasTripped),
+				reason,
+			)
+		}
 		for index, sw := range zoneSwitches {
 			if t := &z.Terminals[index]; reason == evidence.NoReason && t.Segment == segment {
 				l.baselines[segment][sw] = t.SettleAll()
@@ -267,7 +278,7 @@ func (t *tally) runRound(round, stepCount int) {
 }
 
 func TestOracleConfirmsEachProof(t *testing.T) {
-	const minCheckCount, propertyCount = 100, 8
+	const minCheckCount, propertyCount = 100, 9
 	result := newTally()
 	for round := *firstRound; round < *firstRound+*roundCount; round++ {
 		for stepCount := 1; stepCount <= *maxStepCount; stepCount++ {

@@ -56,12 +56,16 @@ type Baseline struct{ Cabinet, LossCount uint32 }
 
 // Terminal is the side of a switch with a controller that lies in a zone. Its times are on the caller's clock.
 type Terminal struct {
+	// Switch identifies the switch in Judgement.Trippers.
+	Switch int
 	// Side is 0 for `from` and 1 for `to`.
 	Side int
 	// Segment identifies the segment that it touches. Terminals of one segment sense the same losses.
 	Segment int
 	// Section is equal for two terminals only if no fuse, or other protection with no controller, lies between them.
 	Section int
+	// Fuse identifies, if Section is not that of the judged segment, the fuse between them that is nearest to the segment.
+	Fuse int
 	// Report is nil if the switch has never reported.
 	Report   *Report
 	Baseline Baseline
@@ -71,12 +75,18 @@ type Terminal struct {
 	HasIndicator, IsProtective bool
 	// IsSilent means that the controller has exceeded its silence timeout, so its report is not merely late.
 	IsSilent bool
+	// IsDetached means that a switch between it and the judged segment may have been open, so that its lasting supplies
+	// settle nothing.
+	IsDetached bool
 	// IsLatched means that a flag hides further passages until it resets.
 	IsLatched bool
 	// These are the latest times at which the switch may have been closed, may have supplied the zone, and may have
 	// carried current to protection that trips without a loss in the zone, its own included. Each may be Never.
 	ClosedUntil, SupplyUntil, ProtectionUntil time.Duration
-	// ListBeyond, unless nil, returns the other terminals of the zone on the far side. Its recursion must end.
+	// IsFarZoneUnfused means that the zone on the far side holds no fuse that may have been closed.
+	IsFarZoneUnfused bool
+	// ListBeyond returns the other terminals of the zone on the far side. Its recursion must end. It is nil only if that
+	// side is a source.
 	ListBeyond func() []Terminal
 }
 
@@ -130,7 +140,7 @@ func (h history) findLastingSupply() int {
 	if planted.IsActive(planted.ShortSupplyProves) {
 		limit = h.settings.MaxTripTime
 	}
-	for index := len(h.Losses); index > 0; index-- {
+	for index := len(h.Losses); index > 0 && !h.IsDetached; index-- {
 		if from, until, ok := h.getSupplyTimes(index); ok && until-from > limit {
 			return index
 		}

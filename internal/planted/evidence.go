@@ -15,6 +15,12 @@ const (
 	LatchIgnored      Bug = "latch-ignored"
 	NewCabinetProves  Bug = "new-cabinet-proves"
 	UnevenBaseline    Bug = "uneven-baseline"
+	// In the proofs by a sag, and by switches beyond the zone.
+	MovedSwitchSensesSag   Bug = "moved-switch-senses-sag"
+	FuseBeyondIgnored      Bug = "fuse-beyond-ignored"
+	UnflaggedWitnessCounts Bug = "unflagged-witness-counts"
+	WitnessBeforeFuse      Bug = "witness-before-fuse"
+	SectionalizerProtects  Bug = "sectionalizer-protects"
 	// In the proof by a lasting supply.
 	ShortSupplyProves  Bug = "short-supply-proves"
 	RemoteSupplyProves Bug = "remote-supply-proves"

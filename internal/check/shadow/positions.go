@@ -166,15 +166,35 @@ func (v zoneView) wasClosed(sw grid.SwitchIndex) bool {
 	return v.mayBeClosed[sw] || v.roles[sw][grid.From].closedUntil >= v.since
 }
 
+func (m *Monitor) isFuse(sw grid.SwitchIndex) bool { return zone.IsFuse(&m.model.Switches[sw]) }
+
+// findNearestFuses returns, for each segment of z, the first fuse on the way to it from start, or grid.None.
+// fuse, unless grid.None, lies before start.
+func (m *Monitor) findNearestFuses(
+	z *zone.Zone, start grid.SegmentIndex, fuse grid.SwitchIndex,
+) map[grid.SegmentIndex]grid.SwitchIndex {
+	fuses := map[grid.SegmentIndex]grid.SwitchIndex{start: fuse}
+	for queue := []grid.SegmentIndex{start}; len(queue) > 0; queue = queue[1:] {
+		for _, sw := range m.model.Segments[queue[0]].Switches {
+			far := m.model.Switches[sw].Across(queue[0])
+			if _, isVisited := fuses[far]; isVisited || !slices.Contains(z.Joints, sw) {
+				continue
+			}
+			if fuses[far], queue = fuses[queue[0]], append(queue, far); fuses[far] == grid.None && m.isFuse(sw) {
+				fuses[far] = sw
+			}
+		}
+	}
+	return fuses
+}
+
 // listTerminals returns the terminals of the zone of segment, but for the switches on path. A terminal's Section is 0
 // unless a fuse lies between it and the judged segment.
 func (v zoneView) listTerminals(
-	segment grid.SegmentIndex, isBehindFuse bool, path []grid.SwitchIndex,
+	segment grid.SegmentIndex, fuse grid.SwitchIndex, path []grid.SwitchIndex,
 ) (terminals []evidence.Terminal, switches []grid.SwitchIndex) {
 	z := zone.Find(v.model, v.wasClosed, segment)
-	unfused := listJoined(v.model, segment, func(sw grid.SwitchIndex) bool {
-		return slices.Contains(z.Joints, sw) && !zone.IsFuse(&v.model.Switches[sw])
-	})
+	fuses := v.findNearestFuses(&z, segment, fuse)
 	for _, boundary := range z.Boundary {
 		sw, device := boundary.Switch, &v.model.Switches[boundary.Switch]
 		if slices.Contains(path, sw) {
@@ -182,18 +202,20 @@ func (v zoneView) listTerminals(
 		}
 		r := &v.roles[sw][boundary.Side]
 		t := evidence.Terminal{
+			Switch: int(sw), Fuse: int(fuses[z.GetSegment(boundary)]),
 			Side: int(boundary.Side), Segment: int(z.GetSegment(boundary)), Report: v.controllers[sw].report,
 			HasIndicator: device.Indicator != grid.IndicatorNone, IsProtective: device.IsProtective(),
 			IsSilent:    v.leader.Contacts.IsSilent(sw),
 			ClosedUntil: r.closedUntil, SupplyUntil: r.supplyUntil, ProtectionUntil: r.protectionUntil,
 		}
 		t.LateralBaseline = v.controllers[sw].lateralBaselines[t.Side]
-		if isBehindFuse || !slices.Contains(unfused, z.GetSegment(boundary)) {
+		if t.Fuse != grid.None {
 			t.Section = 1
 		}
 		if far := device.Segments[boundary.Side.Opposite()]; !v.isSource(far) {
+			t.IsFarZoneUnfused = !slices.ContainsFunc(zone.Find(v.model, v.wasClosed, far).Joints, v.isFuse)
 			t.ListBeyond = func() []evidence.Terminal {
-				beyond, _ := v.listTerminals(far, t.Section != 0, append(slices.Clip(path), sw))
+				beyond, _ := v.listTerminals(far, grid.SwitchIndex(t.Fuse), append(slices.Clip(path), sw))
 				return beyond
 			}
 		}

@@ -118,7 +118,7 @@ func haveSameIndexes(a, b *grid.Model) bool {
 func (v zoneView) buildZone(segment grid.SegmentIndex) (z evidence.Zone, switches []grid.SwitchIndex) {
 	s, settings := &v.segments[segment], &v.leader.Settings
 	z.Settings = evidence.Settings{SenseTime: settings.SenseTime, MaxTripTime: settings.GetMaxTripTime()}
-	z.Terminals, switches = v.listTerminals(segment, false, nil)
+	z.Terminals, switches = v.listTerminals(segment, grid.None, nil)
 	z.EnergizedBy = s.energizedBy
 	for index, sw := range switches {
 		t := &z.Terminals[index]
