@@ -67,12 +67,11 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 
 // isEvidenceNeeded reports that this switch is the last on the path of the fault current, or branches off that path.
 func (c *Controller) isEvidenceNeeded() bool {
-	if sides := &c.isolation.sides; sides[fromSide].own.isIn || sides[toSide].own.isIn {
-		return c.isFaulted(fromSide) || c.isFaulted(toSide)
+	from, to := c.sumEvidence(fromSide), c.sumEvidence(toSide)
+	if sides := &c.isolation.sides; sides[fromSide].own.hasEntry() || sides[toSide].own.hasEntry() {
+		return from.isFaulted() || to.isFaulted()
 	}
-	from, _ := c.sumEvidence(fromSide)
-	to, _ := c.sumEvidence(toSide)
-	return from.isIn || to.isIn
+	return from.hasEntry() || to.hasEntry()
 }
 
 // promoteLossReport sends a deferred report of a loss of voltage at once if a peer's report has made it evidence.
@@ -149,7 +148,7 @@ func (c *Controller) isStatusSent() bool {
 	sent := &c.history.sent
 	return sent.Sequence == c.sensor.Event.Sequence && sent.Local == c.sensor.Local &&
 		sent.Epoch == c.durable.epoch && sent.Result == c.actuator.result &&
-		sent.Equipment == fieldlink.SampleEquipment(&c.sensor.Reading)
+		sent.Equipment == fieldlink.SampleEquipment(&c.sensor.Reading, sent.Equipment.MayStartOpen)
 }
 
 // observeSentChanges notes a report to the leader that carries the changes. It replaces a deferred report of them.

@@ -53,6 +53,8 @@ type segmentView struct {
 	hasActed, hasAnnouncedLockout bool
 	// isZoneChanged means that a grant has named other peers since the present loss of voltage.
 	isZoneChanged bool
+	// isAuthorityEnded means that a switch with a start interlock will not open for the present loss of voltage.
+	isAuthorityEnded bool
 	// own is this switch's evidence about the present outage.
 	own   indication
 	peers []peer
@@ -120,14 +122,18 @@ func (c *Controller) resetIsolation(now time.Duration) {
 		hasSamePeers := slices.EqualFunc(previous.peers, view.peers, func(a, b peer) bool { return a.address == b.address })
 		c.isolation.sides[side].isZoneChanged = !c.sensor.Event.Live[side] &&
 			(previous.isZoneChanged || previous.segment != 0 && view.segment != 0 && !hasSamePeers)
+		c.isolation.sides[side].isAuthorityEnded = !c.sensor.Event.Live[side] && c.durable.grant.GetHasStartInterlock() &&
+			(previous.isAuthorityEnded || !previous.mayIsolate)
+	}
+	for side := range c.isolation.sides {
+		c.isolation.sides[side].own = c.computeIndication(side)
 		c.schedulePeerReports(now, side)
 	}
 }
 
 func (c *Controller) forgetOutage(side int) {
 	view := &c.isolation.sides[side]
-	view.isZoneChanged = false
-	view.liveReading, view.hasActed, view.own = c.sensor.Number, false, c.sensor.getIndication(side)
+	view.liveReading, view.hasActed, view.isZoneChanged, view.isAuthorityEnded = c.sensor.Number, false, false, false
 	for i := range view.peers {
 		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
 	}
@@ -137,10 +143,10 @@ func (c *Controller) forgetOutage(side int) {
 func (c *Controller) observeSegments(now time.Duration, previous *switchio.Event) {
 	event := &c.sensor.Event
 	for side, isLive := range event.Live {
-		view, own := &c.isolation.sides[side], c.sensor.getIndication(side)
+		view, own := &c.isolation.sides[side], c.computeIndication(side)
 		hasClosed := event.Closed && !previous.Closed
 		if hasClosed {
-			view.hasActed = false
+			view.hasActed, view.isAuthorityEnded = false, false
 		}
 		// An open switch has asked for no evidence, so a close starts the exchange of a dead side again.
 		if isLive == previous.Live[side] && own == view.own && (isLive || !hasClosed) {
@@ -154,14 +160,28 @@ func (c *Controller) observeSegments(now time.Duration, previous *switchio.Event
 }
 
 func (c *Controller) handlePeerReport(now time.Duration, from fieldlink.Address, report *fieldlink.PeerReport) {
+	c.endUnneededAuthority(now)
 	for side := range c.isolation.sides {
 		view := &c.isolation.sides[side]
 		for i := range view.peers {
 			if view.segment == report.Segment && view.peers[i].address == from {
 				c.observePeer(now, side, &view.peers[i], report)
+				c.relayEvidence(now, 1-side)
 				c.promoteLossReport(now)
 			}
 		}
+	}
+}
+
+// relayEvidence reports a change of the evidence that a switch with no indicator passes on to side.
+func (c *Controller) relayEvidence(now time.Duration, side int) {
+	if !c.isRelay(side) {
+		return
+	}
+	view, own := &c.isolation.sides[side], c.computeIndication(side)
+	if own != view.own && !own.isPartial {
+		view.own = own
+		c.schedulePeerReports(now, side)
 	}
 }
 
@@ -175,20 +195,22 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	isFresh := report.EchoBoot == c.boot && report.EchoReading >= c.isolation.sides[side].liveReading
 	p.isEchoing = p.isEchoing || isFresh
 	switch {
-	case !report.Dead:
+	case !report.Dead || report.IsPartial:
 	case !isFresh:
 		c.counters.add(peerReportsStale)
 	default:
 		deadFor := min(report.DeadFor, 2*authorityWindow)
 		p.evidence = &evidence{
-			indication{report.PassageIn, int(report.PassageBalance)}, now - deadFor + fieldlink.GetMaxDrift(deadFor),
-			report.IsLockedOut,
+			indication: indication{
+				isIn: report.PassageIn, balance: int(report.PassageBalance), undirectedCount: int(report.UndirectedCount),
+			},
+			lostBy: now - deadFor + fieldlink.GetMaxDrift(deadFor), isLockedOut: report.IsLockedOut,
 		}
 		if !report.ReplyRequested {
 			p.schedule.copiesLeft = 0
 		}
 	}
-	if report.ReplyRequested {
+	if report.ReplyRequested && !c.isolation.sides[side].own.isPartial {
 		c.schedulePeerReply(now, p)
 	}
 }
@@ -205,7 +227,8 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	lossIndex, moveIndex := s.findLoss(side), s.findMove()
-	if lossIndex < 0 || !view.mayIsolate || c.isInhibited() || view.hasActed || view.isZoneChanged || !s.Event.Closed {
+	if lossIndex < 0 || !view.mayIsolate || c.isInhibited() || view.hasActed || view.isZoneChanged ||
+		view.isAuthorityEnded || !s.Event.Closed {
 		return false
 	}
 	loss := &s.events[lossIndex]
@@ -229,26 +252,6 @@ func (c *Controller) hasEvidence(side int, p *peer) bool {
 	return p.evidence != nil && lossIndex >= 0 && p.evidence.lostBy >= s.events[lossIndex].Time-s.senseTime-maxSensingSkew
 }
 
-// sumEvidence combines this switch's passage with that of the peers heard so far.
-func (c *Controller) sumEvidence(side int) (sum indication, isComplete bool) {
-	view := &c.isolation.sides[side]
-	sum, isComplete = view.own, true
-	for i := range view.peers {
-		if p := &view.peers[i]; c.hasEvidence(side, p) {
-			sum = indication{sum.isIn || p.evidence.isIn, sum.balance + p.evidence.balance}
-		} else {
-			isComplete = false
-		}
-	}
-	return sum, isComplete
-}
-
-// isFaulted reports that fault current entered the side's segment more often than it left.
-func (c *Controller) isFaulted(side int) bool {
-	sum, isComplete := c.sumEvidence(side)
-	return sum.isIn && sum.balance > 0 && isComplete
-}
-
 // canOpenAlone reports that the grant has been checked, and that the switch is dead and free to move.
 func (c *Controller) canOpenAlone() bool {
 	return !c.isolation.isGrantUnchecked && c.sensor.isDead() && !c.sensor.Local && !c.sensor.Moving && !c.actuator.isBusy()
@@ -260,11 +263,12 @@ func (c *Controller) isolateIfFaulted(now time.Duration) {
 	if now >= c.getGrantCheckDeadline() {
 		c.isolation.isGrantUnchecked = false
 	}
+	c.endUnneededAuthority(now)
 	if c.relayLockout(now); !c.canOpenAlone() {
 		return
 	}
 	for side := range c.isolation.sides {
-		if c.hasAuthority(now, side) && c.isFaulted(side) && !c.awaitsLockout(now, side) {
+		if c.hasAuthority(now, side) && c.sumEvidence(side).isFaulted() && !c.awaitsLockout(now, side) {
 			c.isolation.sides[side].hasActed = true
 			c.counters.add(grantOpens)
 			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)

@@ -120,7 +120,7 @@ func TestTripThatIsSensedAfterItsLossIsReportedToPeers(t *testing.T) {
 }
 
 func TestIndications(t *testing.T) {
-	in, out := indication{true, 1}, indication{false, -1}
+	in, out := indication{isIn: true, balance: 1}, indication{balance: -1}
 	for name, test := range map[string]struct {
 		isClosed bool
 		play     func(*fixture)

@@ -8,7 +8,7 @@ import (
 )
 
 // In a network that recloses, a grant acts only after the lockout. The switch that tripped announces that to the peers
-// of its dead side, and each switch on the path of the fault current relays it to its next segment. That needs
+// of its dead side, and each closed switch relays it to its other segment. That needs
 // only fixed adjacency, so grants still survive reconfiguration. If a relay is silent, a timeout replaces the message.
 
 // lockoutRequestInterval spaces the requests to a peer that has yet to announce the lockout.
@@ -28,11 +28,14 @@ func (c *Controller) getSequenceEnd(side int) time.Duration {
 	return c.sensor.events[lossIndex].Time + c.getMaxSequenceTime()
 }
 
-// announcesLockout reports that fault current entered the side's segment here, and that no reclose will supply it here.
+// announcesLockout reports that the side's segment was supplied here, and that no reclose will supply it here.
 func (c *Controller) announcesLockout(side int) bool {
 	s := &c.sensor
-	return c.getMaxSequenceTime() != 0 && c.isolation.sides[side].own.isIn &&
-		(!s.Event.Closed && s.Reclose != switchio.RecloseInSequence || c.hasPeerAnnouncedLockout(1-side))
+	if c.getMaxSequenceTime() == 0 {
+		return false
+	}
+	isCutOff := c.isolation.sides[side].own.isIn && !s.Event.Closed && s.Reclose != switchio.RecloseInSequence
+	return isCutOff || c.hasPeerAnnouncedLockout(1-side) && s.groupLoss(side).WasClosed
 }
 
 func (c *Controller) hasPeerAnnouncedLockout(side int) bool {
@@ -52,11 +55,12 @@ func (c *Controller) awaitsLockout(now time.Duration, side int) bool {
 
 // needsLockout reports that this controller would isolate the side's segment, or relay, once p announces the lockout.
 func (c *Controller) needsLockout(now time.Duration, side int, p *peer) bool {
-	if !c.awaitsLockout(now, side) || !c.hasEvidence(side, p) || !p.evidence.isIn {
+	if !c.awaitsLockout(now, side) || !c.hasEvidence(side, p) {
 		return false
 	}
-	sum, _ := c.sumEvidence(side)
-	return sum.balance > 0 || c.isolation.sides[1-side].own.isIn
+	// With no entry among the peers, the indicator of the supplying one has missed.
+	maySupply := p.evidence.hasEntry() || !c.isolation.sides[side].own.isIn && !c.sumPeerEvidence(side).hasEntry()
+	return maySupply && (c.sumEvidence(side).countExcessEntries() > 0 || c.isolation.sides[1-side].own.hasEntry())
 }
 
 // relayLockout has a lockout sent to the peers that lack it, and sets the timer for the end of the wait.

@@ -35,7 +35,7 @@ func (c *Controller) schedulePeerReports(now time.Duration, side int) {
 		schedule := peerSchedule{dueAt: now, copiesLeft: c.pacing.PeerCopies}
 		if c.sensor.Event.Live[side] {
 			schedule = peerSchedule{dueAt: now + c.drawDelay(greetingDelay, 2*greetingDelay)}
-		} else if c.isolation.sides[side].own.balance < 0 {
+		} else if c.isolation.sides[side].own.countExcessEntries() < 0 {
 			// This report only tells the peers to stop asking, so it can wait
 			// behind those about the other side.
 			schedule = peerSchedule{dueAt: now + c.sensor.senseTime + time.Millisecond, copiesLeft: 1}
@@ -56,11 +56,13 @@ func (c *Controller) needsReply(now time.Duration, side int, p *peer) bool {
 	if c.sensor.Event.Live[side] {
 		return !p.isEchoing
 	}
-	if !c.hasAuthority(now, side) || c.hasEvidence(side, p) {
+	switch {
+	case c.hasEvidence(side, p):
 		return c.needsLockout(now, side, p)
+	case c.isRelay(side):
+		return now-c.sensor.events[c.sensor.findLoss(side)].Time <= authorityWindow
 	}
-	sum, _ := c.sumEvidence(side)
-	return !sum.isIn || sum.balance > 0
+	return c.hasAuthority(now, side) && c.sumEvidence(side).mayBeFaulted()
 }
 
 // sendPeerReports sends the due reports, longest due first, while the radio has room.
@@ -108,6 +110,7 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	}
 	if own := c.isolation.sides[side].own; report.Dead {
 		report.DeadFor, report.PassageIn, report.PassageBalance = now-c.sensor.events[lossIndex].Time, own.isIn, int8(own.balance)
+		report.UndirectedCount, report.IsPartial = uint8(own.undirectedCount), own.isPartial
 		report.IsLockedOut = c.announcesLockout(side)
 	}
 	datagram, hasLink := c.endpoint.SealPeerReport(p.address, report)

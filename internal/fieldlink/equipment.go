@@ -6,31 +6,37 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// Equipment is the state of a switch's reclosing and battery. Its fields are those of switchio.Reading.
+// StartEvidenceTimeout is how long after a loss of voltage a switch with a start interlock
+// waits for its peers' evidence. After that its grant does not open it.
+const StartEvidenceTimeout = 3 * time.Second
+
+// Equipment is the state of a switch's reclosing, battery and interlock.
 type Equipment struct {
+	// These fields are those of switchio.Reading.
 	Reclose                   switchio.RecloseState
 	RecloseBlocked, OnBattery bool
 	BatteryEmptyAt            time.Duration
+	// MayStartOpen means that the switch has a start interlock, and that its grant may yet open it in this outage.
+	MayStartOpen bool
 }
 
 // SampleEquipment returns the Equipment of reading.
-func SampleEquipment(reading *switchio.Reading) Equipment {
+func SampleEquipment(reading *switchio.Reading, mayStartOpen bool) Equipment {
 	emptyAt := FromMilliseconds(ToMilliseconds(reading.BatteryEmptyAt))
-	return Equipment{reading.Reclose, reading.RecloseBlocked, reading.OnBattery, emptyAt}
+	return Equipment{reading.Reclose, reading.RecloseBlocked, reading.OnBattery, emptyAt, mayStartOpen}
 }
 
-const recloseBits = 2
+const recloseBits, equipmentFlagBits = 2, 3
 
 // packFields returns 0 only for the zero value.
 func (e Equipment) packFields() uint64 {
-	return (ToMilliseconds(e.BatteryEmptyAt)<<2|packBits(e.RecloseBlocked, e.OnBattery))<<recloseBits | uint64(
-		e.Reclose,
-	)
+	flags := packBits(e.RecloseBlocked, e.OnBattery, e.MayStartOpen)
+	return (ToMilliseconds(e.BatteryEmptyAt)<<equipmentFlagBits|flags)<<recloseBits | uint64(e.Reclose)
 }
 
 func (d *decoder) readEquipment() (e Equipment) {
 	packed := d.readUvarint()
 	e.Reclose = switchio.RecloseState(d.checkLimit(packed%(1<<recloseBits), uint64(switchio.RecloseLockedOut)))
-	e.BatteryEmptyAt = FromMilliseconds(unpackBits(packed>>recloseBits, &e.RecloseBlocked, &e.OnBattery))
+	e.BatteryEmptyAt = FromMilliseconds(unpackBits(packed>>recloseBits, &e.RecloseBlocked, &e.OnBattery, &e.MayStartOpen))
 	return e
 }

@@ -122,7 +122,9 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	grant := &fieldpb.Grant{
 		Version: m.getCommittedGrantVersion(sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To),
 		SenseUs: new(GetGrantSenseUS(m.Committed.Policy())), ReportsIsolation: true,
-		MaxSequenceMs: uint32(m.Settings.MaxSequenceTime.Milliseconds()),
+		MaxSequenceMs:     uint32(m.Settings.MaxSequenceTime.Milliseconds()),
+		LacksIndicator:    m.Model.Switches[sw].Indicator == grid.IndicatorNone,
+		HasStartInterlock: m.Model.Switches[sw].Interlock == grid.InterlockStart,
 	}
 	if higher := m.contacts[sw].higherVersion; m.hasForeignVersion(sw) {
 		grant.Replaces = &fieldpb.ForeignVersion{Version: higher.version, Boot: higher.boot}

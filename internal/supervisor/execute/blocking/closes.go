@@ -1,56 +1,125 @@
 package blocking
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
-// A close with no line test may connect a hidden fault, and each reclose would energize that fault again. So reclosing
-// is blocked for as long as such a close can cause a trip. The block is held under the id of the close's plan.
+// A close with no line test may connect a hidden fault, and each reclose would energize that fault again. A
+// sectionalizer with a start interlock may be opening when a reclose drives fault current through it. So reclosing is
+// blocked for as long as such a move lasts, or can cause a trip. The block is held under the id of the move's plan.
 
-// listExposedReclosers returns the switches that would reclose, with no line test, onto a fault among energized, which
-// a close of sw supplies. The switch itself locks out at such a trip.
-func (b *Blocker) listExposedReclosers(sw grid.SwitchIndex, energized []grid.SegmentIndex) []grid.SwitchIndex {
-	device := &b.Model.Switches[sw]
-	exposed := slices.Clone(b.Walker.WalkClosed(b.Draft.MayBeClosed, energized[0]).Parents[1:])
-	if !device.IsProtective() {
-		path := b.Walker.FindSupplyPath(b.Draft.MayBeClosed, device.Across(energized[0]))
-		if index := slices.IndexFunc(path, func(other grid.SwitchIndex) bool {
-			return b.Model.Switches[other].Remote && b.Model.Switches[other].IsProtective()
-		}); index >= 0 {
-			exposed = append(exposed, path[index])
-		}
-	}
-	return slices.DeleteFunc(exposed, func(other grid.SwitchIndex) bool {
-		return !b.Model.Switches[other].HasReclosing() || b.Links.HasLineTest(other)
-	})
+// Exposure lists the switches that could reclose, with no line test, onto a fault during or after a move.
+type Exposure struct {
+	// Required must be blocked before the move.
+	Required []grid.SwitchIndex
+	// Backups trip only if nearer protection fails. One that cannot be blocked does not prevent the move.
+	Backups []grid.SwitchIndex
 }
 
-// RequireBlocksForUntestedClose has reclosing blocked for a close of sw by the plan with planID, if sw has no line test.
-// It reports whether those blocks are confirmed. obstacle is a switch that cannot be blocked now, or grid.None.
-func (b *Blocker) RequireBlocksForUntestedClose(
-	planID uint64, sw grid.SwitchIndex, energized []grid.SegmentIndex,
-) (areConfirmed bool, obstacle grid.SwitchIndex) {
+// FindCloseExposure returns the Exposure of a close of sw that energizes target, with the positions of isClosed.
+func (b *Blocker) FindCloseExposure(
+	isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, target grid.SegmentIndex,
+) Exposure {
 	if !b.HasReclosing() || b.Links.HasLineTest(sw) {
-		return true, grid.None
+		return Exposure{}
 	}
-	exposed := b.listExposedReclosers(sw, energized)
-	for _, other := range exposed {
-		if record := b.Draft.Switch(other); !record.RecloseBlock.GetConfirmed() &&
-			(record.Local || b.Contacts.IsSilent(other) || b.refusals.IsScheduled(other)) {
-			return false, other
-		}
+	exposure := b.FindSupplyExposure(b.Walker, isClosed, sw, b.Model.Switches[sw].Across(target))
+	exposure.Required = append(exposure.Required, b.selectUntested(b.listSwitchesBeyond(isClosed, sw, target))...)
+	return exposure
+}
+
+// FindSupplyExposure returns the part of FindCloseExposure that lies between supply, a side of sw, and its source.
+// walker belongs to the caller's goroutine.
+func (b *Blocker) FindSupplyExposure(
+	walker *topology.Walker, isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, supply grid.SegmentIndex,
+) Exposure {
+	if !b.HasReclosing() || b.Links.HasLineTest(sw) || b.Model.Segments[supply].Source != grid.None {
+		return Exposure{}
 	}
-	if len(exposed) > 0 {
-		b.extendBlocks(planID, b.GetSettleDelay(sw, b.Model.Switches[sw].GetCloseTime(b.Settings.CloseTime)))
+	path := walker.FindSupplyPath(func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }, supply)
+	requiredCount := 0
+	if !b.Model.Switches[sw].IsProtective() { // Otherwise it trips itself, and locks out.
+		requiredCount = 1 + slices.IndexFunc(path, func(other grid.SwitchIndex) bool {
+			return b.Model.Switches[other].Remote && b.Model.Switches[other].IsProtective()
+		})
+	}
+	return Exposure{b.selectUntested(slices.Clone(path[:requiredCount])), b.selectUntested(path[requiredCount:])}
+}
+
+// IsStartSectionalizer reports a switch that can neither interrupt fault current nor abort an open.
+func IsStartSectionalizer(device *grid.Switch) bool {
+	return device.Interlock == grid.InterlockStart && !device.IsProtective()
+}
+
+// FindOpenExposure returns the Exposure of an open of sw. If sw is live, a fault may begin before that
+// open does, and any switch in series with sw may then reclose onto it.
+func (b *Blocker) FindOpenExposure(sw grid.SwitchIndex) Exposure {
+	device := &b.Model.Switches[sw]
+	if !b.HasReclosing() || !IsStartSectionalizer(device) || b.IsDeadSwitch(sw) {
+		return Exposure{}
+	}
+	inSeries := b.Walker.FindSupplyPath(b.Draft.MayBeClosed, device.Segments[grid.From])
+	if interrupted := b.FindInterrupted(sw); len(interrupted) > 0 {
+		inSeries = append(inSeries, b.listSwitchesBeyond(b.Draft.MayBeClosed, sw, interrupted[0])...)
+	}
+	return Exposure{Required: b.selectUntested(inSeries)}
+}
+
+// listSwitchesBeyond returns the closed switches that join other segments to side, apart from sw.
+func (b *Blocker) listSwitchesBeyond(
+	isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, side grid.SegmentIndex,
+) []grid.SwitchIndex {
+	conducts := func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }
+	return slices.Clone(b.Walker.WalkClosed(conducts, side).Parents[1:])
+}
+
+// selectUntested deletes from switches all but those that reclose with no line test.
+func (b *Blocker) selectUntested(switches []grid.SwitchIndex) []grid.SwitchIndex {
+	return slices.DeleteFunc(switches, func(sw grid.SwitchIndex) bool { return !b.reclosesUntested(sw) })
+}
+
+func (b *Blocker) reclosesUntested(sw grid.SwitchIndex) bool {
+	return b.Model.Switches[sw].HasReclosing() && !b.Links.HasLineTest(sw)
+}
+
+// IsUnblockable reports that sw recloses with no line test, and that no command can be expected to block that now.
+func (b *Blocker) IsUnblockable(sw grid.SwitchIndex) bool {
+	record := b.Draft.Switch(sw)
+	return b.reclosesUntested(sw) && !record.RecloseBlock.GetConfirmed() &&
+		(record.Local || b.Contacts.IsSilent(sw) || b.refusals.IsScheduled(sw))
+}
+
+// CheckExposure returns an error that names a required switch which cannot be blocked now, or nil.
+func (b *Blocker) CheckExposure(exposure Exposure) error {
+	if index := slices.IndexFunc(exposure.Required, b.IsUnblockable); index >= 0 {
+		return fmt.Errorf("the reclosing of %s cannot be blocked, and could drive fault current through the switch",
+			b.Model.Switches[exposure.Required[index]].ID)
+	}
+	return nil
+}
+
+// RequireBlocksForMove has the switches of exposure blocked for a move by the plan with planID, which settles
+// after settleDelay. It reports whether those blocks are confirmed. err is that of CheckExposure.
+func (b *Blocker) RequireBlocksForMove(
+	planID uint64, exposure Exposure, settleDelay time.Duration,
+) (areConfirmed bool, err error) {
+	if err := b.CheckExposure(exposure); err != nil {
+		return false, err
+	}
+	switches := slices.DeleteFunc(slices.Concat(exposure.Required, exposure.Backups), b.IsUnblockable)
+	if len(switches) > 0 {
+		b.extendBlocks(planID, settleDelay)
 	}
 	areConfirmed = true
-	for _, other := range exposed {
-		areConfirmed = b.addHolder(other, planID) && areConfirmed
+	for _, sw := range switches {
+		areConfirmed = b.addHolder(sw, planID) && areConfirmed
 	}
-	return areConfirmed, grid.None
+	return areConfirmed, nil
 }
 
 // extendBlocks keeps the blocks of a plan until a close that settles after settleDelay can cause no further trip.

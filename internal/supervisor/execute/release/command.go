@@ -2,7 +2,6 @@ package release
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -26,7 +25,8 @@ var (
 )
 
 var transientErrors = []error{
-	errAwaitingStatus, errAwaitingClose, errAwaitingOpen, errPaced, admit.ErrNoSupply, admit.ErrDeadClose,
+	errAwaitingStatus, errAwaitingClose, errAwaitingOpen, errAwaitingLockout, errPaced,
+	admit.ErrNoSupply, admit.ErrDeadClose,
 }
 
 // releaseStep logs the command of a waiting step, or returns why it cannot yet. The command leaves when its entry
@@ -64,8 +64,8 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 			return err
 		}
 		r.pacer.recordClose(r.Model, sw, r.Now)
-	} else if r.isUnderTest(sw) {
-		return errAwaitingClose
+	} else if err := r.admitOpen(active.Id, sw); err != nil {
+		return err
 	}
 	logTime := r.StampLogTime()
 	command.ReleasedMs, command.SettledMs = term.RoundUpMS(logTime), term.RoundUpMS(logTime+r.GetSettleDelay(sw, travelTime))
@@ -122,8 +122,12 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 		r.Contacts.RequestStatus(sw, r.Links.RoundTrip(sw), false)
 		return errAwaitingStatus
 	}
+	awaitsGrants := !step.Dead && r.isAwaitingGrants(e, sw) // Its polls overlap the opens.
 	if r.isAwaitingOpen(active, sw) {
 		return errAwaitingOpen
+	}
+	if awaitsGrants {
+		return errAwaitingStatus
 	}
 	command.AwaitsSupply = !step.Dead && r.IsDeadSwitch(sw)
 	if command.AwaitsSupply && !slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
@@ -160,10 +164,11 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if step.Approved && !arePickupsApproved(active, state.ConvertIndexes[int32](energized)) {
 		return errNotApproved
 	}
-	areBlocked, unblockable := r.Blocker.RequireBlocksForUntestedClose(active.Id, sw, energized)
-	if unblockable != grid.None {
-		return fmt.Errorf("it has no line test, and the reclosing of %s cannot be blocked",
-			r.Model.Switches[unblockable].ID)
+	exposure := r.Blocker.FindCloseExposure(r.Draft.MayBeClosed, sw, energized[0])
+	settleDelay := r.GetSettleDelay(sw, device.GetCloseTime(r.Settings.CloseTime))
+	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, exposure, settleDelay)
+	if err != nil {
+		return err
 	}
 	if !r.Blocker.RequireBlocksForClose(sw, energized) || !areBlocked {
 		return errAwaitingStatus

@@ -64,7 +64,11 @@ func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Auth
 	if err == nil && (len(energized) != len(view.interrupted) || r.Draft.IsDead(r.Model.Switches[closed].Across(energized[0]))) {
 		return errors.New("the close would not energize exactly the interrupted segments")
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return cmp.Or(r.CheckOpen(opened),
+		r.Blocker.CheckExposure(r.Blocker.FindCloseExposure(view.IsClosed, closed, energized[0])))
 }
 
 // CanResupply reports whether closed may supply an interrupted segment again. One beside a silent recloser needs a line test.

@@ -27,7 +27,7 @@ func (h *Handler) checkManualMove(sw grid.SwitchIndex, closing bool, authority r
 		return errors.New("the switch is already in that position")
 	}
 	if !closing {
-		return nil
+		return h.releaser.CheckOpen(sw)
 	}
 	return h.releaser.CheckClose(sw, authority)
 }

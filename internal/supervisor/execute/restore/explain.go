@@ -57,6 +57,7 @@ var causeDetails = map[string]string{
 	causeInDoubt:          "a switch on its boundary may be closed, and its controller is silent",
 	causeManualInDoubt:    "a switch on its supply path may be closed, and has no controller",
 	causeReclosing:        "protection may still reclose, so automation waits for the lockout",
+	causeRefused:          "no switch with a line test can energize it, and a recloser in it cannot be blocked",
 	causeRestoring:        "a plan is restoring it",
 	causeApproval:         "its plan waits for approval",
 }
@@ -88,7 +89,7 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 				reason.Detail += fmt.Sprintf(" (switch %s)", r.Model.Switches[sw].ID)
 			}
 		}
-		if refusal := r.findRefusal(member); refusal != "" && (isUnrestored || reason.Cause == causeRestoring) && !v.segments[index].isExcluded {
+		if refusal := v.findRefusal(member); refusal != "" && (isUnrestored || reason.Cause == causeRestoring) && !v.segments[index].isExcluded {
 			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal
 		}
 		r.explanations[member] = explanation{reason, r.Now + term.TransferInterval}
@@ -102,12 +103,17 @@ func (r *Restorer) FindExplanation(segment grid.SegmentIndex, validAt time.Durat
 	return cached.reason, exists && validAt < cached.validTo
 }
 
-// findRefusal describes a close into the dead section of segment that admission has just refused, or returns "".
-func (r *Restorer) findRefusal(segment grid.SegmentIndex) string {
-	for _, member := range r.FindDeadComponent(segment) {
-		for _, sw := range r.Model.Segments[member].Switches {
-			if refusal := r.releaser.GetRefusal(sw); refusal != nil {
-				return fmt.Sprintf("the close of %s was not admitted: %v", r.Model.Switches[sw].ID, refusal)
+// findRefusal describes a close into the dead section of segment that admission
+// has just refused, or would for the lack of a reclose block. Otherwise it returns "".
+func (v *planView) findRefusal(segment grid.SegmentIndex) string {
+	for _, member := range v.FindDeadComponent(segment) {
+		for _, sw := range v.Model.Segments[member].Switches {
+			refusal := v.releaser.GetRefusal(sw)
+			if refusal == nil && !v.Draft.IsClosed(sw) && v.CanEnergize(segment) && v.isAvailable(sw) {
+				refusal = v.checkBlocks(sw)
+			}
+			if refusal != nil {
+				return fmt.Sprintf("the close of %s was not admitted: %v", v.Model.Switches[sw].ID, refusal)
 			}
 		}
 	}
@@ -162,6 +168,8 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 		return causeFailedTest, v.failedSets[set].Switch
 	case s.isExcluded:
 		return v.explainExclusion(segment, silent)
+	case s.bordersUntestedSwitch && v.findUnblockable(segment) != grid.None && !v.estimate.NeedsLineTest(segment):
+		return causeRefused, v.findUnblockable(segment)
 	case s.needsLineTest && s.bordersUntestedSwitch:
 		return causeUnproved, silent
 	case held != grid.None:

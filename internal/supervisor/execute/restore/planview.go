@@ -105,7 +105,8 @@ func (v *planView) readSegment(segment grid.SegmentIndex) segmentView {
 			v.failedSets = append(v.failedSets, set)
 		}
 	}
-	return segmentView{verdict: verdict, holdsFault: verdict >= estimate.InZone || v.estimate.HasFailedAlone(segment), needsLineTest: v.estimate.NeedsLineTest(segment)}
+	return segmentView{verdict: verdict, holdsFault: verdict >= estimate.InZone || v.estimate.HasFailedAlone(segment),
+		needsLineTest: v.estimate.NeedsLineTest(segment) || v.findUnblockable(segment) != grid.None}
 }
 
 func (v *planView) getLossTime(segment grid.SegmentIndex) time.Duration {
@@ -297,7 +298,7 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) && (!v.avoidsTies || v.releaser.IsNormalClose(sw)) &&
-		(!v.keepsCloses || v.Draft.IsReserved(sw)) && !v.HasTaggedSupply(v.IsClosed, sw) &&
+		(!v.keepsCloses || v.Draft.IsReserved(sw)) && !v.HasTaggedSupply(v.IsClosed, sw) && v.checkBlocks(sw) == nil &&
 		!slices.ContainsFunc(v.listSupplyModes(sw), func(mode state.Mode) bool {
 			return mode == state.Disabled || mode == state.Advisory && !v.allowsApproval
 		})

@@ -1,0 +1,88 @@
+package release
+
+import (
+	"errors"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// A switch with a start interlock completes every open that it has begun. So no close and no reclose may bring
+// it voltage or fault current meanwhile.
+
+// grantPollDelay spaces the polls of a switch whose grant may still open it.
+const grantPollDelay = 200 * time.Millisecond
+
+var errAwaitingLockout = errors.New("a reclose may still drive fault current through the switch")
+
+// isAwaitingGrants reports that a close of sw could energize a switch with a start interlock
+// while its grant opens it. It polls the controllers that can exclude that.
+func (r *Releaser) isAwaitingGrants(e *estimate.Estimate, sw grid.SwitchIndex) (isAwaiting bool) {
+	for _, other := range r.findDeadBoundary(sw) {
+		device := &r.Model.Switches[other]
+		if device.Remote && device.Interlock == grid.InterlockStart && r.Draft.IsClosed(other) &&
+			r.mayGrantOpen(e, other) {
+			isAwaiting = true
+			r.Contacts.RequestStatus(other, grantPollDelay, false)
+		}
+	}
+	return isAwaiting
+}
+
+// mayGrantOpen reports that the grant of sw, a closed switch with a start interlock, may still move it in this outage.
+func (r *Releaser) mayGrantOpen(e *estimate.Estimate, sw grid.SwitchIndex) bool {
+	device, status := &r.Model.Switches[sw], &r.Links.Link(sw).Status
+	if !r.IsDeadSwitch(sw) {
+		return false
+	}
+	from, to := device.Segments[grid.From], device.Segments[grid.To]
+	showsOutage := r.IsLogged(sw) && status.Live == [2]bool{} && (e.IsCurrent(sw, from) || e.IsCurrent(sw, to) ||
+		r.Links.Link(sw).SampledAfter >= r.Times[from].ChangedBefore)
+	if showsOutage && !status.Moving && !status.Equipment.MayStartOpen {
+		return false
+	}
+	if !r.Contacts.IsSilent(sw) {
+		return true
+	}
+	// A controller that no detour has reached since the loss has not heard its peers either.
+	startDelay := fieldlink.StartEvidenceTimeout
+	if status.Equipment.MayStartOpen {
+		startDelay = max(startDelay, r.Contacts.Settings.MaxSequenceTime)
+	}
+	settleDelay := r.GetSettleDelay(sw, device.GetOpenTime(r.Settings.CloseTime))
+	return r.Draft.GetOutageAge(r.Draft.Segment(from)) < telemetry.Lengthen(startDelay+settleDelay)
+}
+
+// CheckOpen returns why reclosing forbids an open of sw now, or nil.
+func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
+	device := &r.Model.Switches[sw]
+	if !blocking.IsStartSectionalizer(device) {
+		return nil
+	}
+	for _, side := range device.Segments {
+		if r.FindAwaitedLockout(side) != grid.None {
+			return errAwaitingLockout
+		}
+	}
+	return r.Blocker.CheckExposure(r.Blocker.FindOpenExposure(sw))
+}
+
+// admitOpen returns why the open of sw by the plan with planID cannot be released now, or nil.
+func (r *Releaser) admitOpen(planID uint64, sw grid.SwitchIndex) error {
+	if r.isUnderTest(sw) {
+		return errAwaitingClose
+	}
+	if err := r.CheckOpen(sw); err != nil {
+		return err
+	}
+	settleDelay := r.GetSettleDelay(sw, r.Model.Switches[sw].GetOpenTime(r.Settings.CloseTime))
+	areBlocked, err := r.Blocker.RequireBlocksForMove(planID, r.Blocker.FindOpenExposure(sw), settleDelay)
+	if err == nil && !areBlocked {
+		return errAwaitingStatus
+	}
+	return err
+}

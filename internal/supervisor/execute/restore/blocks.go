@@ -1,0 +1,36 @@
+package restore
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// A close with no line test is admitted only with reclosing blocked, so plans avoid the switches that cannot be.
+
+// findUnblockable returns a closed switch of segment whose reclosing cannot be blocked now, or grid.None.
+func (v *planView) findUnblockable(segment grid.SegmentIndex) grid.SwitchIndex {
+	if !v.HasReclosing() {
+		return grid.None
+	}
+	switches := v.Model.Segments[segment].Switches
+	index := slices.IndexFunc(switches, func(sw grid.SwitchIndex) bool {
+		return v.Draft.MayBeClosed(sw) && v.IsDeadSwitch(sw) && v.releaser.Blocker.IsUnblockable(sw)
+	})
+	if index < 0 {
+		return grid.None
+	}
+	return switches[index]
+}
+
+// checkBlocks returns an error if a close of sw needs a block on the supply path of its live side that it cannot get.
+func (v *planView) checkBlocks(sw grid.SwitchIndex) error {
+	blocker := v.releaser.Blocker
+	sides := v.Model.Switches[sw].Segments
+	for index, side := range sides {
+		if !v.Draft.IsDead(side) && v.Draft.IsDead(sides[1-index]) {
+			return blocker.CheckExposure(blocker.FindSupplyExposure(v.Walker, v.Draft.MayBeClosed, sw, side))
+		}
+	}
+	return nil
+}
