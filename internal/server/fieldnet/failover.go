@@ -34,6 +34,8 @@ var hashSeed = maphash.MakeSeed()
 // substationRoute describes the gateways of a substation, by index.
 type substationRoute struct {
 	addresses []*gateway.Name
+	// maxUsefulDelay is the delay beyond which a gateway cannot deliver a command within its lifetime.
+	maxUsefulDelay time.Duration
 	// lastDeliveryAt is when any of them last delivered an authentic datagram.
 	lastDeliveryAt atomic.Int64
 	// behindSince is when the other first delivered one after this gateway's last, or 0.
@@ -165,7 +167,7 @@ func (r *controllerRoute) chooseGateway(now time.Duration, isUrgent bool) int {
 		*last = other
 	}
 	if allowsFallback && int(*last) == fallback {
-		r.requests.fallbackUntil.Store(int64(now + maxUsefulDelay))
+		r.requests.fallbackUntil.Store(int64(now + r.substation.maxUsefulDelay))
 	}
 	return int(*last)
 }

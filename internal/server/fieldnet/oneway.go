@@ -15,8 +15,8 @@ const (
 	suspectDelay = 500 * time.Millisecond
 	// From maxScore, it takes four replies to clear the gateway. A single one may answer a copy that a neighbour forwarded.
 	maxScore = 8 * suspectScore
-	// maxUsefulDelay is the delay beyond which a gateway cannot deliver a command with the default lifetime.
-	maxUsefulDelay = fieldlink.DefaultCommandLifetime - 50*time.Millisecond
+	// deliveryMargin is the part of a command's lifetime that a gateway's delay must leave.
+	deliveryMargin = 50 * time.Millisecond
 )
 
 // downlinkMonitor judges the downlink of a substation's faster gateway.
@@ -75,7 +75,7 @@ type requestState struct {
 // findFallbackGateway returns the index of the gateway that is delayed, if both still deliver.
 func (r *substationRoute) findFallbackGateway() (index int, found bool) {
 	for index := range r.addresses {
-		if r.delayedSince[index].Load() != 0 && r.getLag(index) < maxUsefulDelay && r.getLag(1-index) <= failoverLag {
+		if r.delayedSince[index].Load() != 0 && r.getLag(index) < r.maxUsefulDelay && r.getLag(1-index) <= failoverLag {
 			return index, true
 		}
 	}

@@ -89,3 +89,29 @@ func TestRadioOutageDoesNotCountAgainstTheFasterGateway(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedGatewayIsAFallbackOnlyWithinTheCommandLifetime(t *testing.T) {
+	const lag = 3 * time.Second
+	faster := netip.MustParseAddrPort(clustertest.Reserve(t).Field)
+	slower := netip.MustParseAddrPort(clustertest.Reserve(t).Field)
+	replica := clustertest.Load(t, clustertest.Initialize(t, 1, faster.String()+","+slower.String()), 0)
+	for lifetimeS, expected := range map[float64]bool{0: false, 6: true} {
+		replica.Config.Settings.CommandLifetimeS = lifetimeS
+		socket, err := Listen(replica, new(expvar.Map))
+		check(t, err)
+		address := fieldlink.ControllerAddress(0)
+		deliver := func(source netip.AddrPort, sentAt, delay time.Duration) {
+			data := fieldlinktest.SealHeartbeat(t, replica.Manifest().FieldKeys, 0, 0, uint64(sentAt.Milliseconds()))
+			packet := &udpbatch.Packet{Data: data, Source: source}
+			socket.filterDatagram(sentAt+delay, new(lane), receivedDatagram{packet, data, address, nil})
+		}
+		deliver(faster, time.Second, 0)
+		deliver(slower, time.Second, 2*failoverLag)
+		deliver(faster, 2*time.Second, 0)
+		deliver(faster, 2*time.Second+lag, 0)
+		if _, found := socket.getRoute(address).substation.findFallbackGateway(); found != expected {
+			t.Errorf("with CommandLifetimeS %g, a fallback is found: %t, expected %t", lifetimeS, found, expected)
+		}
+		socket.udp.Close()
+	}
+}

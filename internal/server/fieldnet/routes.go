@@ -62,7 +62,8 @@ func (s *Socket) resolveGateways(model *grid.Model, logged map[string]string, re
 		if addresses, err := resolveList(list); err != nil {
 			problems = errors.Join(problems, fmt.Errorf("gateway of substation %q is %q: %w", substation.ID, list, err))
 		} else {
-			routes[index] = &substationRoute{addresses: addresses}
+			lifetime := s.replica.Config.Settings.GetCommandLifetime(substation.ID)
+			routes[index] = &substationRoute{addresses: addresses, maxUsefulDelay: lifetime - deliveryMargin}
 		}
 	}
 	return routes, problems
