@@ -67,6 +67,21 @@ func (s surveyor) addBlockAlarm(sw grid.SwitchIndex) {
 	}
 }
 
+// addUnownedBlockAlarms raises an alarm for each reclose block that the supervisor will not end: a person has set it at
+// the switch, or its log entry was lost, as in a restore from a backup.
+func (s surveyor) addUnownedBlockAlarms() {
+	for _, sw := range s.links.blocked {
+		if device := &s.model.Switches[sw]; s.current.Switch(sw).RecloseBlock == nil {
+			s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
+				Id: "blocked/" + device.ID, Priority: low, Kind: "reclosing_left_blocked", Switch: device.ID,
+				Text: fmt.Sprintf("Reclosing is blocked at %s with no tag, so its next trip locks out", device.ID),
+				NextAction: advice.Advise(
+					"If a crew works behind it, place a live-line tag. Otherwise have the block ended at the switch."),
+			})
+		}
+	}
+}
+
 // addLiveLineAlarms raises an alarm for each live-line tag whose segment holds a fault, which its crew may have caused.
 func (s surveyor) addLiveLineAlarms() {
 	for _, tag := range s.current.Tags() {
@@ -76,10 +91,7 @@ func (s surveyor) addLiveLineAlarms() {
 		if segment := s.model.Buses[tag.Bus].Segment; s.current.HoldsKnownFault(segment) {
 			id := s.model.SegmentID(segment)
 			s.addAlarm(s.model.Segments[segment].Feeder, &fenmarkv1.Alarm{
-				Id: fmt.Sprint(
-					"live-line/",
-					tag.Id,
-				),
+				Id:         fmt.Sprint("live-line/", tag.Id),
 				Priority:   high,
 				Danger:     true,
 				Kind:       "live_line_fault",

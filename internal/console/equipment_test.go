@@ -86,3 +86,35 @@ func TestFaultUnderALiveLineTagRaisesADanger(t *testing.T) {
 		t.Errorf("the alarm is %q, expected it to name tag 1", text)
 	}
 }
+
+func TestBlockThatNoRecordExplainsRaisesAnAlarm(t *testing.T) {
+	model := generateModel(t, 8)
+	owned := &statepb.Entry{}
+	for sw := range model.Switches {
+		owned.Switches = append(owned.Switches,
+			&statepb.Switch{Index: int32(sw), RecloseBlock: &statepb.RecloseBlock{Owned: true}})
+	}
+	for entry, expected := range map[*statepb.Entry]bool{{}: true, owned: false} {
+		text := findAlarmText(model, entry, replica.LinkSample{IsRecloseBlocked: true}, "reclosing_left_blocked")
+		if (text != "") != expected {
+			t.Errorf("with %d block records, the alarm is %q", len(entry.Switches), text)
+		}
+	}
+}
+
+func TestDeadTimeRaisesNoAlarm(t *testing.T) {
+	model := generateModel(t, 8)
+	feeder := &model.Feeders[0]
+	for _, isInSequence := range []bool{true, false} {
+		breaker := &statepb.Switch{Index: int32(feeder.Breaker), Tripped: true, InSequence: isInSequence}
+		entry := &statepb.Entry{Switches: []*statepb.Switch{breaker}}
+		for _, segment := range feeder.Segments {
+			entry.Segments = append(entry.Segments, &statepb.Segment{Index: int32(segment), Dead: true, Incident: 1})
+		}
+		text := findAlarmText(model, entry, replica.LinkSample{}, "unrestored") +
+			findAlarmText(model, entry, replica.LinkSample{}, "restoring")
+		if (text == "") != isInSequence {
+			t.Errorf("with InSequence %t, the alarm is %q", isInSequence, text)
+		}
+	}
+}

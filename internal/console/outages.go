@@ -27,6 +27,7 @@ type outageRow struct {
 }
 
 // surveyOutages counts each dead segment in exactly one alarm, and adds the alarms up to every other count.
+// It lists no alarm for segments that a reclose may yet supply, since most such faults are temporary.
 func (s surveyor) surveyOutages() {
 	repairs := map[string]*fenmarkv1.Repair{}
 	for _, repair := range s.ranking.GetRepairs() {
@@ -59,7 +60,9 @@ func (s surveyor) surveyOutages() {
 			hasAlarm[alarm.NextAction.Id] = true
 		}
 		feeder := s.model.Segments[first].Feeder
-		s.addAlarm(feeder, alarm)
+		if alarm.Cause != advice.CauseReclosing {
+			s.addAlarm(feeder, alarm)
+		}
 		s.overview.CustomersOut += alarm.Customers
 		s.overview.FaultCount += faultCount
 		s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) {
@@ -167,8 +170,6 @@ func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecen
 	switch cause := reason.Cause; {
 	case cause == advice.CauseApproval:
 		alarm.Priority, alarm.Kind = high, "approval"
-	case cause == advice.CauseReclosing:
-		alarm.Priority, alarm.Kind = low, "restoring"
 	case cause == advice.CauseTagged:
 		alarm.Priority, alarm.Kind = low, "tagged"
 	case s.current.Segment(row.segments[0]).Held:

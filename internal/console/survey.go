@@ -130,6 +130,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.addRadioAlarms()
 	s.addLineTestAlarms()
 	s.addBatteryAlarms()
+	s.addUnownedBlockAlarms()
 	s.addLiveLineAlarms()
 	s.addPlanAlarms()
 	s.addOffNormalAlarms()
