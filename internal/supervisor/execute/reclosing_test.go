@@ -153,6 +153,7 @@ func TestOperatorsOpenInADeadTimeLocksOutAndHolds(t *testing.T) {
 	f.advanceTime(settleTime)
 	expectEqual(t, "the number of moves of a-cb", f.countMovesOf("a-cb"), 1)
 	expectEqual(t, "whether a-cb is held", f.getSwitch("a-cb").Held, true)
+	f.expectDead("a1 a2 a3 a4")
 }
 
 func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {

@@ -37,7 +37,13 @@ func (h *Handler) checkManualMove(sw grid.SwitchIndex, closing bool, authority r
 func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 	var dropped []grid.SegmentIndex
 	if !closing {
-		dropped = slices.DeleteFunc(h.FindInterrupted(sw), h.Draft.IsDead)
+		dropped = h.FindInterrupted(sw)
+		for _, segment := range dropped {
+			if h.FindAwaitedLockout(segment) != grid.None { // Only this open keeps a reclose from supplying it.
+				h.observer.HoldSegment(segment)
+			}
+		}
+		dropped = slices.DeleteFunc(dropped, h.Draft.IsDead)
 	}
 	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_OPERATOR, []plan.Step{{Switch: sw, Close: closing, UnderLoad: !closing}}, dropped)
 }
