@@ -154,6 +154,7 @@ func (d *derivation) compareSwitch(previous, record *statepb.Switch) {
 		}
 	}
 	addChange(record.Closed != previous.Closed, describeMove(previous, record))
+	addChange(previous.InSequence && !record.InSequence && !record.Closed, "locked out")
 	addChange(record.Stuck && !previous.Stuck, "is stuck")
 	addChange(record.DiskFailed && !previous.DiskFailed, "cannot close, since its controller's disk has failed")
 	addChange(record.Local && !previous.Local, "is in local mode")
@@ -170,6 +171,8 @@ func describeMove(previous, record *statepb.Switch) string {
 		return "tripped"
 	case command != nil && command.Close == record.Closed:
 		return fmt.Sprintf("%s under plan %d", verb, command.Plan)
+	case record.Closed && previous.InSequence:
+		return "reclosed"
 	case record.Closed || record.Held || record.Inferred != nil:
 		return verb + " without a command"
 	default:

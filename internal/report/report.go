@@ -144,15 +144,15 @@ func CountCustomers(model *grid.Model) int {
 func Build(input Input) *Report {
 	r := &Report{Input: input}
 	r.KnownDuration = max(r.KnownDuration, r.Duration)
+	sorted := joinShots(slices.SortedStableFunc(slices.Values(input.Interruptions), compareSegmentAndStart))
 	// repairEnds holds, by incident, when the last faulted segment had supply again.
 	repairEnds := map[uint64]time.Duration{}
-	for _, interruption := range input.Interruptions {
+	for _, interruption := range sorted {
 		if earlier, exists := repairEnds[interruption.Incident]; interruption.HeldFault && interruption.Incident != 0 &&
 			(!exists || r.getWhole(interruption).End > earlier) {
 			repairEnds[interruption.Incident] = r.getWhole(interruption).End
 		}
 	}
-	sorted := slices.SortedStableFunc(slices.Values(input.Interruptions), compareSegmentAndStart)
 	// baselineEnds holds, by segment, until when its interruptions so far would have lasted without automation.
 	baselineEnds := map[string]time.Duration{}
 	// creditedRows holds, by segment, the index of the row whose incident set that end.
