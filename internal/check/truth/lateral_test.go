@@ -1,0 +1,53 @@
+package truth
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+func TestLateralOfABlownFuseMustBeListedOnceItsPassageIsDue(t *testing.T) {
+	blow := func(at time.Duration) []trace.Record {
+		return []trace.Record{
+			{T: at, Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Open, Cause: trace.CauseProtection},
+		}
+	}
+	const onBreaker = `{"at_s": 1, "switches": ["cbA"], "type": `
+	for name, test := range map[string]struct {
+		events      string
+		added       []trace.Record
+		isViolation bool
+	}{
+		"real fault":        {events: `{"at_s": 5, "type": "fault", "bus": "x"}`},
+		"ignored":           {added: blow(5 * time.Second), isViolation: true},
+		"recent":            {added: blow(55 * time.Second)},
+		"silent controller": {added: blow(5 * time.Second), events: onBreaker + `"radio_down"}`},
+		"missed passage":    {added: blow(5 * time.Second), events: onBreaker + `"indicator_fail", "mode": "miss"}`},
+	} {
+		model := buildLateralModel(t)
+		played, err := scenario.Parse("scenario",
+			[]byte(`{"format": "fenmark-scenario/1", "duration_s": 60, "events": [`+test.events+`]}`), model)
+		if err != nil {
+			t.Fatal(err)
+		}
+		monitor := &doctoredMonitor{NewMonitor(model), test.added}
+		result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Monitor: monitor})
+		if err != nil {
+			t.Fatal(err)
+		}
+		evidence := audit.NewEvidence(model, played, trace.Merge(result.Records, test.added))
+		isViolation := slices.ContainsFunc(monitor.differences, func(d difference) bool {
+			return strings.Contains(d.message, "not among the outages") && !d.isExempt(evidence)
+		})
+		if isViolation != test.isViolation || len(monitor.blownFuses) != 1 {
+			t.Errorf("%s: the lateral is reported: %t, with %d blown fuses; expected %t and 1",
+				name, isViolation, len(monitor.blownFuses), test.isViolation)
+		}
+	}
+}
