@@ -60,6 +60,8 @@ type Envelope struct {
 	ReplacesLog bool `protobuf:"varint,35,opt,name=replaces_log,json=replacesLog,proto3" json:"replacesLog,omitempty"`
 	// The last irreplaceable entry of each log that the sender has set aside, until the group has logged its loss.
 	LostEntries []*Position `protobuf:"bytes,36,rep,name=lost_entries,json=lostEntries,proto3" json:"lostEntries,omitempty"`
+	// The sender has stopped for good, since this witness shows that a later cluster has replaced its own.
+	ReplacedBy *Witness `protobuf:"bytes,37,opt,name=replaced_by,json=replacedBy,proto3" json:"replacedBy,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -220,6 +222,56 @@ func (x *Envelope) GetLostEntries() []*Position {
 		return x.LostEntries
 	}
 	return nil
+}
+
+func (x *Envelope) GetReplacedBy() *Witness {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return nil
+}
+
+// Witness is the committed position that a controller has reported, under its key of key_generation.
+type Witness struct {
+	unknownFields []byte
+	Address       uint32 `protobuf:"varint,1,opt,name=address,proto3" json:"address,omitempty"`
+	KeyGeneration uint32 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"keyGeneration,omitempty"`
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *Witness) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *Witness) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Witness) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // Position identifies a log entry.
@@ -461,6 +513,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Skips = protobuf_go_lite.CloneVTSlice(m.Skips)
 	r.Witnesses = protobuf_go_lite.CloneSlice(m.Witnesses)
 	r.LostEntries = protobuf_go_lite.CloneVTSlice(m.LostEntries)
+	r.ReplacedBy = protobuf_go_lite.CloneVTValue(m.ReplacedBy)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -468,6 +521,25 @@ func (m *Envelope) CloneVT() *Envelope {
 }
 
 func (m *Envelope) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Witness) CloneVT() *Witness {
+	if m == nil {
+		return (*Witness)(nil)
+	}
+	r := new(Witness)
+	r.Address = m.Address
+	r.KeyGeneration = m.KeyGeneration
+	r.Term = m.Term
+	r.Index = m.Index
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Witness) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -593,6 +665,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ReplacedBy != nil {
+		size, err := m.ReplacedBy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
 	}
 	if len(m.LostEntries) > 0 {
 		for iNdEx := len(m.LostEntries) - 1; iNdEx >= 0; iNdEx-- {
@@ -749,6 +833,58 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Incarnations)*8))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Witness) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Witness) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Index != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Term != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.KeyGeneration != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Address != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Address))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1051,6 +1187,24 @@ func (m *Envelope) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.ReplacedBy != nil {
+		l = m.ReplacedBy.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Witness) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.KeyGeneration)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1482,6 +1636,99 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedBy", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.ReplacedBy == nil {
+				m.ReplacedBy = &Witness{}
+			}
+			if err := m.ReplacedBy.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Witness) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Witness: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Witness: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			m.Address, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
+			}
+			m.KeyGeneration = 0
+			m.KeyGeneration, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			m.Index, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
