@@ -53,8 +53,6 @@ type durableState struct {
 
 type storage struct {
 	witnessDelay time.Duration
-	// skippedAt is when the witness last skipped terms in this boot, or 0.
-	skippedAt time.Duration
 	// saveAt is when unsaved state is written, or Never if there is none.
 	saveAt  time.Duration
 	store   Store

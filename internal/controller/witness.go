@@ -9,17 +9,17 @@ import (
 
 // A recovery that may have forgotten entries skips a random number of terms. Of two such terms, the higher may be the
 // earlier, and its leader may be paused or its messages delayed. If it overwrote the witnesses, nothing would show that
-// writes were acknowledged since. So a skip replaces a witness only if its leader has read the result of the last skip.
+// writes were acknowledged since. So a term replaces another only by a compare-and-swap: its leader must have read it.
 // A leader that reads a position which its log lacks needs a majority to commit the loss, before it sends its own.
 
-// isUninformedSkip reports that m skips terms, and acknowledges no status that follows the boot and the last skip.
+// isUninformedSkip reports that m has a later term than the witness, and that its leader has read another one.
 func (c *Controller) isUninformedSkip(m *fieldlink.Downlink) bool {
-	return c.durable.witnessTerm != 0 && fieldlink.IsTermSkip(c.durable.witnessTerm, m.WitnessTerm) &&
-		c.history.findAcknowledgedTime(m) <= c.storage.skippedAt
+	term := c.durable.witnessTerm
+	return term != 0 && m.WitnessTerm > term && m.SkippedTermCount != fieldlink.CountSkippedTerms(term, m.WitnessTerm)
 }
 
 // refuseSkip answers a poll or a command with the witness. It takes a grant that has only a version, since the
-// replicas keep no status of a removed controller, and so acknowledge none.
+// replicas keep no status of a removed controller, and so read no witness.
 func (c *Controller) refuseSkip(now time.Duration, replica int, m *fieldlink.Downlink) {
 	c.counters.add(termSkipsRefused)
 	// That leader lacks a current status, so reports must be full, and a reply may need an envelope to reach it.
@@ -34,9 +34,6 @@ func (c *Controller) refuseSkip(now time.Duration, replica int, m *fieldlink.Dow
 // durable before the reply, since a tag's confirmation may rest on that reply.
 func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {
 	d := &c.durable
-	if fieldlink.IsTermSkip(d.witnessTerm, m.WitnessTerm) {
-		c.storage.skippedAt = now
-	}
 	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex {
 		d.witnessTerm, d.witnessIndex = m.WitnessTerm, m.WitnessIndex
 		if c.storage.saveAt == Never {

@@ -27,12 +27,12 @@ type Command struct {
 // commandFlagCount is the number of flag bits of a command on the wire. LifetimeExtension follows them.
 const commandFlagCount = 9
 
-// maxTermStep is the largest rise of WitnessTerm that a controller attributes to ordinary elections. A larger one costs
-// at most a round trip. Two random skips come this close in fewer than 1 of 50,000 cases.
-const maxTermStep = 4
+// detourCountBits is the width of Schedule.DetourCount on the wire. Downlink.SkippedTermCount follows it in the same
+// varint, where a controller that does not know that field ignores it.
+const detourCountBits = 8
 
-// IsTermSkip reports that a recovery may have drawn nextTerm without knowing of term.
-func IsTermSkip(term, nextTerm uint64) bool { return nextTerm > term+maxTermStep }
+// CountSkippedTerms returns Downlink.SkippedTermCount for the leader of term, which has read a witness of readTerm.
+func CountSkippedTerms(readTerm, term uint64) uint64 { return term - min(readTerm+1, term) }
 
 // Acknowledgement tells a controller what its reports may omit. A wrong one costs
 // only time, since a digest guards each report and the switch retains its events.
@@ -77,6 +77,8 @@ type Downlink struct {
 	// WitnessTerm and WitnessIndex are the leader's last committed entry. With WitnessTerm 0 the
 	// message is a poll that any replica may send: it gets a full reply, and changes nothing.
 	WitnessTerm, WitnessIndex uint64
+	// SkippedTermCount is the number of terms between the witness that the leader has read and WitnessTerm.
+	SkippedTermCount uint64
 	// Backlog is the leader's estimate of how long a report now waits in the collector's queue.
 	Backlog time.Duration
 	// Poll asks for a report at once. With SaveWitness, the controller first saves its witness.
@@ -98,13 +100,17 @@ type Downlink struct {
 // Append appends the encoded message to data.
 func (m *Downlink) Append(data []byte) []byte {
 	s, c := &m.Schedule, &m.Command
-	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil, m.UsesDetours, m.IsProbe)))
+	hasSchedule := s.Heartbeat != 0 || m.SkippedTermCount != 0
+	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, hasSchedule, c.Epoch != 0,
+		m.Grant != nil, m.UsesDetours, m.IsProbe)))
 	data = appendUvarints(appendUint32s(data, m.Clock), ToMilliseconds(m.Stamp), m.WitnessTerm, m.WitnessIndex, uint64(m.Backlog/delayUnit))
 	if m.HasAcknowledgement {
 		data = appendUvarints(appendUint32s(data, m.Acknowledgement.TimeMS), m.Acknowledgement.Sequence)
 	}
-	if s.Heartbeat != 0 {
-		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/delayUnit), uint64(s.BurstTime/delayUnit), uint64(s.DetourCount), uint64(s.ReachableReplicas))
+	if hasSchedule {
+		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/delayUnit),
+			uint64(s.BurstTime/delayUnit), m.SkippedTermCount<<detourCountBits|uint64(s.DetourCount),
+			uint64(s.ReachableReplicas))
 	}
 	if c.Epoch != 0 {
 		data = appendUvarints(appendUint32s(data, c.Boot), c.Epoch, c.Plan, ToMilliseconds(c.Time),
@@ -138,8 +144,12 @@ func (m *Downlink) Decode(payload []byte) error {
 	if m.Backlog = readMultiple(delayUnit); m.HasAcknowledgement {
 		m.Acknowledgement = Acknowledgement{d.readFixed(4), d.readUvarint()}
 	}
-	if hasSchedule {
-		m.Schedule = Schedule{readMultiple(HeartbeatUnit), readMultiple(delayUnit), readMultiple(delayUnit), uint8(d.readUvarint()), uint32(d.readUvarint())}
+	if s := &m.Schedule; hasSchedule {
+		s.Heartbeat, s.RoundTrip = readMultiple(HeartbeatUnit), readMultiple(delayUnit)
+		s.BurstTime = readMultiple(delayUnit)
+		counts := d.readUvarint()
+		s.DetourCount, m.SkippedTermCount = uint8(counts), counts>>detourCountBits
+		s.ReachableReplicas = uint32(d.readUvarint())
 	}
 	if c := &m.Command; hasCommand {
 		c.Boot, c.Epoch, c.Plan, c.Time = d.readFixed(4), d.readUvarint(), d.readUvarint(), d.readDuration()

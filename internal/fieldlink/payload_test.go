@@ -81,7 +81,7 @@ func TestReplayAfterTheTimeHasWrappedIsRejected(t *testing.T) {
 }
 
 func TestDownlinkAndPeerReportRoundTrip(t *testing.T) {
-	for _, expected := range []Downlink{{Poll: true}, {
+	for _, expected := range []Downlink{{Poll: true}, {WitnessTerm: 1 << 52, SkippedTermCount: 1<<52 - 1}, {
 		Clock: 7, Stamp: time.Hour, WitnessTerm: 2, WitnessIndex: 900, SaveWitness: true, HasAcknowledgement: true, Acknowledgement: Acknowledgement{1 << 31, 5},
 		Schedule: Schedule{Heartbeat: 2500 * time.Millisecond, RoundTrip: 140 * time.Millisecond, BurstTime: 60 * time.Millisecond, ReachableReplicas: 5},
 		Command:  Command{Epoch: 899, Plan: 4, Time: time.Minute, Boot: 3, Close: true, AwaitSupply: true, SupplySide: 1, Cancel: true},

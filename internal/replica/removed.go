@@ -178,6 +178,7 @@ func (r *Replica) BuildGrantRevocation() *fieldlink.Downlink {
 	}
 	return &fieldlink.Downlink{
 		Clock: r.supervisor.Links.Clocks.Local, Stamp: r.now, WitnessTerm: r.status.Term, WitnessIndex: r.status.Applied,
-		Grant: &fieldpb.Grant{Version: r.supervisor.Committed.Policy().GrantVersion},
+		SkippedTermCount: fieldlink.CountSkippedTerms(0, r.status.Term), // No witness of its receiver has been read.
+		Grant:            &fieldpb.Grant{Version: r.supervisor.Committed.Policy().GrantVersion},
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 )
@@ -16,31 +15,27 @@ type ledger struct {
 	parents map[uint64]uint64
 	// secured is ascending.
 	secured []securedState
-	// skipCount counts the witness's skips of terms.
-	skipCount int
 	// readings holds what each replica's latest leadership knows of the witness.
 	readings [replication.MaxReplicas]witnessReading
 }
 
-// witnessReading is a leader's copy of the witness after skipCount skips.
+// witnessReading is a leader's copy of the witness, whose term was readTerm.
 type witnessReading struct {
-	term      uint64
-	skipCount int
+	term, readTerm uint64
 	// conflictIndex is the entry that records a loss which the reading has shown, or 0.
 	conflictIndex uint64
 }
 
 // updateWitness plays the controller and the leader's contact with it. A leader is taken to have read the witness at
-// its election, so it may overwrite it at any later time, unless the witness has skipped terms since.
+// its election, so it may overwrite it at any later time, unless the witness has changed terms since.
 func (c *cluster) updateWitness(index int) {
 	node, l := c.replicas[index].node, c.ledger
 	status, reading := node.Status(), &l.readings[index]
 	if !c.hasWitnesses || status.Term < c.witness[0] {
 		return
 	}
-	isSkip := fieldlink.IsTermSkip(c.witness[0], status.Term)
-	if isSkip && reading.skipCount != l.skipCount {
-		reading.skipCount = l.skipCount
+	if status.Term > c.witness[0] && reading.readTerm != c.witness[0] {
+		reading.readTerm = c.witness[0]
 		if node.IsWitnessRelevant(c.witness[0], c.witness[1]) {
 			reading.conflictIndex = node.NextIndex()
 			_, _ = node.Propose([]byte{1})
@@ -48,9 +43,6 @@ func (c *cluster) updateWitness(index int) {
 	}
 	if status.Applied < reading.conflictIndex {
 		return
-	}
-	if isSkip {
-		l.skipCount++
 	}
 	c.witness = [2]uint64{status.AppliedTerm, status.Applied}
 	node.ObserveWitnessedIndex(status.Applied)
@@ -109,7 +101,7 @@ func (c *cluster) checkSecuredHistory(index int) {
 	}
 	// The election precedes Leading, which may follow a pause in which the witness has skipped terms.
 	if status.Leader == index && l.readings[index].term != status.Term {
-		l.readings[index] = witnessReading{term: status.Term, skipCount: l.skipCount}
+		l.readings[index] = witnessReading{term: status.Term, readTerm: c.witness[0]}
 	}
 	if !status.Leading {
 		return

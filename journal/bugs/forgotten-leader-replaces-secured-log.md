@@ -66,8 +66,21 @@ Convergence means a new proof at every replica. That check was written anew, so 
 - A lease on the leader's messages to the field, by reasoning: a suspended clock or a delayed downlink defeats it.
 - A wait for every replica while a skip is not secured, by reasoning: an intact bare majority would no longer recover.
 
-**What remains.** Forked groups still may need an administrator, and the [manual](../../docs/replication.md#what-is-not-covered)
-lists the cases in which a witness can still be overwritten. The random test has one witness, so it covers no partial quorum.
+## The version of the compare-and-swap
+
+That rule used the time of a status as the version, and exempted a rise of up to four terms. Both gaps reproduced on a controller:
+a stale leader three terms ahead overwrote the witness, and so did one at any distance once a rebooted machine's clock had passed the old timestamp.
+
+**Fix.** The version is now the witness's term itself, and no rise is exempt. The message carries the count of terms between the
+one that its leader read and its own. That is 0 after an ordinary election, and then takes no byte. Otherwise it shares a varint
+whose high bits earlier controllers discard, so the replicas can be upgraded first. `spec/witness.pml` has a counterexample for each of the two gaps.
+
+Adding the boot id to the acknowledgement would have closed only the second gap, at 4 bytes a message.
+
+**What remains.** Forked groups still may need an administrator. Two histories can also reach the very same term, and Raft's
+log matching then fails between the replicas too. A replica on an old disk that hears the same messages differs from its earlier boot only in its random draws,
+so some chance of that is unavoidable. It is 2^-19 for each election, and a wider range would exhaust the 53 bits that JSON gives a version.
+The random test has one witness, so it covers no partial quorum.
 
 **Tests.** `TestLeaderOfAForgottenTermReplacesNoSecuredEntry`, `TestSecondDiskLossBesideAForgottenTermLosesNoSecuredEntry`,
 `TestForkedPeersProveNoRecovery`, `TestVoterWithAnUncommittedSkipAsksTheWitnesses` and the random test in `internal/replication`;

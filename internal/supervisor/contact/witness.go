@@ -75,6 +75,7 @@ func (m *Manager) addWitness(sw grid.SwitchIndex, message *fieldlink.Downlink) {
 		return
 	}
 	message.WitnessTerm, message.WitnessIndex = m.Term, m.Committed.Version
+	message.SkippedTermCount = fieldlink.CountSkippedTerms(m.Links.Link(sw).Status.WitnessTerm, m.Term)
 }
 
 // MayHaveLostTag reports that a do-not-operate tag on sw may be among the entries that s knows to be lost. Before any such tag
