@@ -108,7 +108,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
-		IsLossSecured: r.isLossSecured,
+		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/workers"
@@ -30,8 +31,14 @@ func (r *Replica) getWitness(sw grid.SwitchIndex) replication.Witness {
 	link := r.supervisor.Links.Link(sw)
 	return replication.Witness{
 		Address: uint32(r.Model().GetAddress(sw)), Term: link.Status.WitnessTerm, Index: link.Status.WitnessIndex,
-		SampledAfter: link.SampledAfter,
+		SampledAfter: link.SampledAfter, KeyGeneration: link.KeyGeneration,
 	}
+}
+
+// isWitnessRevoked implements replication.Config.IsWitnessRevoked. A retired generation does not count.
+func (r *Replica) isWitnessRevoked(witness replication.Witness) bool {
+	revokedThrough := r.config.Keys.RevokedThrough[fieldlink.ControllerAddress(int(witness.Address))]
+	return revokedThrough > 0 && witness.KeyGeneration <= revokedThrough
 }
 
 // isLossSecured implements replication.Config.IsLossSecured.
@@ -96,9 +103,9 @@ func (r *Replica) describeRecoveryObstacle() string {
 			"if that controller served another cluster, revoke it and restart the replicas",
 			r.nameWitness(obstacle.Witness), obstacle.Witness.Index, obstacle.Witness.Term)
 	case replication.IsReplaced:
-		return fmt.Sprintf("cluster replaced: controller %s obeys a cluster that was restored later, so stop every "+
-			"replica of this one; if there is no such cluster, check the clock and restore again, or revoke that "+
-			"controller and restart the replicas", r.nameWitness(obstacle.Witness))
+		return fmt.Sprintf("cluster replaced: controller %s obeys a later cluster, so this one has stopped for good, "+
+			"and keeps its data for `fenmark admin offline-backup`; if there is no such cluster, check the clock and "+
+			"restore again, or revoke that controller and restart the replicas", r.nameWitness(obstacle.Witness))
 	}
 	return ""
 }

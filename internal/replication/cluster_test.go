@@ -105,6 +105,8 @@ type cluster struct {
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
 	hasWitnesses, areControllersDown bool
 	witness                          [2]uint64
+	// revokedGeneration, unless it is 0, is the revoked generation of their keys.
+	revokedGeneration uint32
 	// History.
 	hashes       map[uint64]uint64
 	leaders      map[uint64]int
@@ -165,6 +167,9 @@ func (c *cluster) startReplica(index int) {
 		StartSave:     func(update replication.Update) { r.update, r.savedAt = &update, c.now+r.saveTime },
 		ListWitnesses: func() []uint32 { return []uint32{0} },
 		IsReplaceable: func() bool { return c.isReplaceable },
+		IsWitnessRevoked: func(witness replication.Witness) bool {
+			return c.revokedGeneration != 0 && witness.KeyGeneration == c.revokedGeneration
+		},
 	}, 0)
 	if err != nil {
 		failf("start replica %d: %v", index, err)

@@ -115,7 +115,7 @@ func (n *Node) buildUpdate() Update {
 			Term: n.log.term, Vote: n.log.vote, Commit: n.log.commit,
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
 			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips, Irreplaceable: &StoredPosition{n.log.irreplaceable.term, n.log.irreplaceable.index},
-			LostEntries: n.divergence.lostEntries,
+			LostEntries: n.divergence.lostEntries, ReplacedBy: n.recovery.replacedBy,
 		},
 		SetAside:         n.disk.setAside,
 		Snapshot:         n.disk.snapshot,

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/replication"
-	"fenmark.example/fenmark/internal/replication/memstore"
 )
 
 // loseEntries plays a rollback that no witness exposes. It leaves order[0] partitioned, with
@@ -164,40 +163,5 @@ func TestIntactReplicaRejoinsAfterACrashLoopOfTheOthers(t *testing.T) {
 		}
 		restartWithinBareMajority(1)
 		restartWithinBareMajority(70)
-	})
-}
-
-func TestClusterStopsOnceAControllerShowsALaterRestore(t *testing.T) {
-	runStory(t, 3, func(c *cluster, order []int) {
-		restored := memstore.New()
-		backup := c.replicas[order[0]].node.TakeSnapshot()
-		if err := replication.InitializeFromSnapshot(restored, 3, backup, time.Unix(1_800_000_000, 0)); err != nil {
-			failf("restore: %v", err)
-		}
-		contents, _ := restored.Load()
-		witness := replication.Witness{Term: contents.Snapshot.Term + 1, Index: contents.Snapshot.Index + 1}
-		for range 100 {
-			for _, r := range c.replicas {
-				r.node.CheckWitness(witness)
-			}
-			c.runFor(100 * millisecond)
-		}
-		obstacle, status := c.replicas[order[0]].node.FindObstacle(), c.getStatus(order[0])
-		if c.findLeader() >= 0 || obstacle.Kind != replication.IsReplaced || !status.Recovering ||
-			status.Term >= witness.Term {
-			failf("replica %d leads, and the first leader has %+v and %+v, expected it to stop below the restored term",
-				c.findLeader(), obstacle, status)
-		}
-	})
-}
-
-func TestReplicaThatMerelyLagsFarBehindAWitnessDoesNotStop(t *testing.T) {
-	runStory(t, 3, func(c *cluster, order []int) {
-		c.blockLinks(order[0], true, true)
-		c.replicas[order[0]].node.CheckWitness(replication.Witness{Term: 1 << 41, Index: 1 << 41})
-		c.runFor(5 * time.Second)
-		if obstacle := c.replicas[order[0]].node.FindObstacle(); obstacle.Kind == replication.IsReplaced {
-			failf("the obstacle is %+v, expected none with no proof of the view", obstacle)
-		}
 	})
 }

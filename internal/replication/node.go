@@ -79,6 +79,8 @@ type Config struct {
 	IsLossSecured func(term, index uint64) bool
 	// ListWitnesses returns the addresses of the controllers that secure entries, as of the Machine's state. nil means none.
 	ListWitnesses func() []uint32
+	// IsWitnessRevoked reports that an administrator has revoked the key that sent a witness. nil means never.
+	IsWitnessRevoked func(Witness) bool
 }
 
 // Message is addressed to the replica with index To. The receiver of a Message owns Data.
@@ -233,6 +235,9 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	n.election = election{lastLeader: config.Count - 1, leaderHeardAt: longAgo, termStartedAt: longAgo}
 	n.startRecovery(contents)
 	n.restartRaft()
+	if witness := contents.State.ReplacedBy; witness != nil {
+		n.stopForGood(*witness)
+	}
 	return n, nil
 }
 

@@ -32,8 +32,8 @@ func (n *Node) FindObstacle() Obstacle {
 	_, longest, _ := n.summarizeReports()
 	longest.advanceTo(n.log.getLast())
 	switch heardCount := n.countAnswers(members); {
-	case r.isReplaced:
-		return Obstacle{Kind: IsReplaced, Witness: r.highestWitness}
+	case r.replacedBy != nil:
+		return Obstacle{Kind: IsReplaced, Witness: *r.replacedBy}
 	case n.isContradicted():
 		return Obstacle{Kind: HasDiverged}
 	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:

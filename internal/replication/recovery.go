@@ -40,8 +40,8 @@ type recovery struct {
 	isFirstStart bool
 	isLost       bool // a loss of data is certain
 	hasJoined    bool
-	// isReplaced means that highestWitness is from a later restore. The replica then never joins again in this boot.
-	isReplaced bool
+	// replacedBy is State.ReplacedBy. While it is set, the replica never joins.
+	replacedBy *Witness
 	// provedFrom is when the replica's votes begin to count as proved.
 	provedFrom time.Duration
 	// isTrusted means that the log holds everything the replica ever acknowledged.
@@ -131,7 +131,12 @@ func (n *Node) leaveGroup() {
 func (n *Node) advanceRecovery() {
 	r := &n.recovery
 	r.deadline = never
-	if r.isTrusted || r.isReplaced {
+	if r.isTrusted {
+		return
+	}
+	if n.stopIfReportsAreReplaced(); r.replacedBy != nil {
+		n.sendProbes() // They carry the witness to the peers.
+		r.deadline = r.probeAt
 		return
 	}
 	r.deadline = n.now + probeInterval

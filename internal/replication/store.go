@@ -41,6 +41,8 @@ type State struct {
 	Irreplaceable *StoredPosition `json:"irreplaceable,omitempty"`
 	// LostEntries has the last irreplaceable entry of each log that was set aside, until the group has logged its loss.
 	LostEntries []StoredPosition `json:"lost_entries,omitempty"`
+	// ReplacedBy, if not nil, has shown that a later group commands the field.
+	ReplacedBy *Witness `json:"replaced_by,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.
 	// Its length is the size of the group, and 0 in an empty store.
 	WriteCounts []uint64 `json:"write_counts"`

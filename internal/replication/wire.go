@@ -38,6 +38,9 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	n.hasInput = true
 	n.mergeVectors(&envelope)
 	n.mergeClocks(from, &envelope)
+	if envelope.ReplacedBy != nil {
+		n.stopIfPeerIsReplaced(envelope.ReplacedBy)
+	}
 	sender := &n.peers[from]
 	if envelope.Voting && !sender.isVoting {
 		n.observeNewVoter()
@@ -235,6 +238,7 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 	envelope.Incarnations, envelope.WriteCounts, envelope.Clocks, envelope.ClocksSince = s.Incarnations, s.WriteCounts, s.Clocks, s.ClocksSince
 	envelope.DiscardedIndex, envelope.SyncTime, envelope.ClockGap = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now)), n.clockGap.number
 	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
+	envelope.ReplacedBy = n.encodeReplacement()
 	envelope.LostEntries = nil // A broadcast reuses its envelope.
 	for _, lost := range n.divergence.lostEntries {
 		envelope.LostEntries = append(envelope.LostEntries, &replicationpb.Position{Term: lost.Term, Index: lost.Index})

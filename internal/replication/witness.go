@@ -24,10 +24,13 @@ const (
 
 // Witness is the last committed position that the controller with Address has heard from any leader, or zeros if it has heard none.
 type Witness struct {
-	Address     uint32
-	Term, Index uint64
+	Address uint32 `json:"address"`
+	// KeyGeneration is that of the key which authenticated the status.
+	KeyGeneration uint32 `json:"key_generation"`
+	Term          uint64 `json:"term"`
+	Index         uint64 `json:"index"`
 	// SampledAfter is a local time before the controller sampled its status.
-	SampledAfter time.Duration
+	SampledAfter time.Duration `json:"-"`
 }
 
 // GetWriteQuorum returns how many of memberCount witnesses must save a position to secure it.

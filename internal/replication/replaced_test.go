@@ -1,0 +1,126 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/memstore"
+)
+
+func TestClusterStopsOnceAControllerShowsALaterRestore(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		restored := memstore.New()
+		backup := c.replicas[order[0]].node.TakeSnapshot()
+		if err := replication.InitializeFromSnapshot(restored, 3, backup, time.Unix(1_800_000_000, 0)); err != nil {
+			failf("restore: %v", err)
+		}
+		contents, _ := restored.Load()
+		witness := replication.Witness{Term: contents.Snapshot.Term + 1, Index: contents.Snapshot.Index + 1}
+		for range 100 {
+			for _, r := range c.replicas {
+				r.node.CheckWitness(witness)
+			}
+			c.runFor(100 * millisecond)
+		}
+		obstacle, status := c.replicas[order[0]].node.FindObstacle(), c.getStatus(order[0])
+		if c.findLeader() >= 0 || obstacle.Kind != replication.IsReplaced || !status.Recovering ||
+			status.Term >= witness.Term {
+			failf("replica %d leads, and the first leader has %+v and %+v, expected it to stop below the restored term",
+				c.findLeader(), obstacle, status)
+		}
+	})
+}
+
+func TestReplicaThatMerelyLagsFarBehindAWitnessDoesNotStop(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.blockLinks(order[0], true, true)
+		c.replicas[order[0]].node.CheckWitness(replication.Witness{Term: 1 << 41, Index: 1 << 41})
+		c.runFor(5 * time.Second)
+		if obstacle := c.replicas[order[0]].node.FindObstacle(); obstacle.Kind == replication.IsReplaced {
+			failf("the obstacle is %+v, expected none with no proof of the view", obstacle)
+		}
+	})
+}
+
+// laterWitness comes from a group that was restored after this one began.
+var laterWitness = replication.Witness{KeyGeneration: 1, Term: 1 << 50, Index: 1 << 50}
+
+// expectStoppedAfterRestart restarts every replica, and has no controller repeat what it showed.
+func (c *cluster) expectStoppedAfterRestart() {
+	c.crashAll()
+	c.areControllersDown = true
+	c.startAll()
+	if c.runUntil(10*time.Second, func() bool { return c.findLeader() >= 0 }) {
+		failf("replica %d leads after the restart, expected no leader", c.findLeader())
+	}
+	for index, r := range c.replicas {
+		if obstacle := r.node.FindObstacle(); obstacle.Kind != replication.IsReplaced {
+			failf("replica %d has the obstacle %+v, expected IsReplaced", index, obstacle)
+		}
+	}
+}
+
+// Only a follower hears the witness, and it then returns on a disk from before that.
+func TestReplacedClusterStaysStoppedAfterARestart(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		runStory(t, count, func(c *cluster, order []int) {
+			oldStore := c.replicas[order[1]].store.Clone()
+			c.replicas[order[1]].node.CheckWitness(laterWitness)
+			c.runFor(time.Second)
+			c.expectStoppedAfterRestart()
+			c.restartOnStore(order[1], oldStore)
+			if c.runUntil(10*time.Second, func() bool { return !c.getStatus(order[1]).Recovering }) {
+				failf("replica %d has rejoined on its old disk", order[1])
+			}
+		})
+	}
+}
+
+func TestMajorityThatLearnsOfItsReplacementWhileRecoveringStaysStopped(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.crashAll()
+		c.witness = [2]uint64{laterWitness.Term, laterWitness.Index}
+		c.startReplica(order[0])
+		c.startReplica(order[1])
+		c.runFor(3 * time.Second)
+		c.expectStoppedAfterRestart()
+	})
+}
+
+func TestRevocationOfTheWitnessLetsAStoppedClusterRestart(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.replicas[order[0]].node.CheckWitness(laterWitness)
+		c.runFor(time.Second)
+		c.revokedGeneration = laterWitness.KeyGeneration
+		for _, index := range order {
+			c.crashReplica(index)
+			c.startReplica(index)
+			c.runFor(time.Second)
+		}
+		c.commitEntries(3, 10*time.Second)
+		c.waitForConvergence(10 * time.Second)
+	})
+}
+
+func TestStoppedStoreFromBeforeARestoreDoesNotStopTheRestoredGroup(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		backup := c.replicas[order[0]].node.TakeSnapshot()
+		restoreStore := func() *memstore.Store {
+			store := memstore.New()
+			if err := replication.InitializeFromSnapshot(store, 3, backup, time.Unix(1_800_000_000, 0)); err != nil {
+				failf("restore: %v", err)
+			}
+			return store
+		}
+		contents, _ := restoreStore().Load()
+		c.replicas[order[0]].node.CheckWitness(
+			replication.Witness{Term: contents.Snapshot.Term + 1, Index: contents.Snapshot.Index + 1})
+		c.runFor(time.Second)
+		c.crashAll()
+		c.restartOnStore(order[1], restoreStore())
+		c.restartOnStore(order[2], restoreStore())
+		c.startAll()
+		c.commitEntries(3, 20*time.Second)
+	})
+}
