@@ -367,7 +367,9 @@ type ClusterView struct {
 	Recovering        bool    `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	DiskFull          bool    `protobuf:"varint,9,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// By index.
-	Replicas      []*ReplicaHealth `protobuf:"bytes,40,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []*ReplicaHealth `protobuf:"bytes,40,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// As in GetStatusResponse.
+	CriticalSites []string `protobuf:"bytes,42,rep,name=critical_sites,json=criticalSites,proto3" json:"critical_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *ClusterView) GetDiskFull() bool {
 func (x *ClusterView) GetReplicas() []*ReplicaHealth {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ClusterView) GetCriticalSites() []string {
+	if x != nil {
+		return x.CriticalSites
 	}
 	return nil
 }
@@ -3238,7 +3247,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\ffeeder_count\x18\x05 \x01(\x05R\vfeederCount\x12!\n" +
 	"\fswitch_count\x18\x06 \x01(\x05R\vswitchCount\x12%\n" +
 	"\x0ecustomer_count\x18\a \x01(\x03R\rcustomerCount\x12!\n" +
-	"\fmodel_digest\x18\b \x01(\x06R\vmodelDigest\"\xd5\x02\n" +
+	"\fmodel_digest\x18\b \x01(\x06R\vmodelDigest\"\xfc\x02\n" +
 	"\vClusterView\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\x05R\freplicaCount\x12\x16\n" +
@@ -3251,7 +3260,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12\x1b\n" +
 	"\tdisk_full\x18\t \x01(\bR\bdiskFull\x125\n" +
-	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\"\x14\n" +
+	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\x12%\n" +
+	"\x0ecritical_sites\x18* \x03(\tR\rcriticalSites\"\x14\n" +
 	"\x12GetOverviewRequest\"\x8f\x05\n" +
 	"\bOverview\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.fenmark.v1.ClusterViewR\acluster\x12\x18\n" +

@@ -573,6 +573,8 @@ type GetStatusResponse struct {
 	Replicas []*ReplicaHealth `protobuf:"bytes,40,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// At the leader: the longest recent time from a proposal to its commit.
 	CommitMs int32 `protobuf:"varint,41,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// Each site without which the reachable replicas would be no majority.
+	CriticalSites []string `protobuf:"bytes,42,rep,name=critical_sites,json=criticalSites,proto3" json:"critical_sites,omitempty"`
 	// The last log entry whose events this replica's history holds, and the earlier ones that it lacks.
 	HistoryVersion uint64        `protobuf:"varint,50,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
 	HistoryGaps    []*HistoryGap `protobuf:"bytes,51,rep,name=history_gaps,json=historyGaps,proto3" json:"history_gaps,omitempty"`
@@ -731,6 +733,13 @@ func (x *GetStatusResponse) GetCommitMs() int32 {
 		return x.CommitMs
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetCriticalSites() []string {
+	if x != nil {
+		return x.CriticalSites
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetHistoryVersion() uint64 {
@@ -2994,7 +3003,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06Effect\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +
-	"\x10GetStatusRequest\"\x8e\a\n" +
+	"\x10GetStatusRequest\"\xb5\a\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x05R\x06leader\x12\x12\n" +
@@ -3015,7 +3024,8 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x04mode\x18\x0e \x01(\x0e2\x10.fenmark.v1.ModeR\x04mode\x12'\n" +
 	"\x0fclosing_stopped\x18\x0f \x01(\bR\x0eclosingStopped\x125\n" +
 	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\x12\x1b\n" +
-	"\tcommit_ms\x18) \x01(\x05R\bcommitMs\x12'\n" +
+	"\tcommit_ms\x18) \x01(\x05R\bcommitMs\x12%\n" +
+	"\x0ecritical_sites\x18* \x03(\tR\rcriticalSites\x12'\n" +
 	"\x0fhistory_version\x182 \x01(\x04R\x0ehistoryVersion\x129\n" +
 	"\fhistory_gaps\x183 \x03(\v2\x16.fenmark.v1.HistoryGapR\vhistoryGaps\x12'\n" +
 	"\x0fhistory_problem\x184 \x01(\tR\x0ehistoryProblem\x126\n" +

@@ -1842,7 +1842,11 @@ type ReplicaHealth struct {
 	DiskSlow bool  `protobuf:"varint,4,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	DiskFull bool  `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The problems of its field link, its disk and its links to the other replicas, as text.
-	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The name of its site, or "".
+	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
+	// It votes and stores the log, but never leads, and answers no query.
+	VotesOnly     bool `protobuf:"varint,8,opt,name=votes_only,json=votesOnly,proto3" json:"votes_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,6 +1921,20 @@ func (x *ReplicaHealth) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *ReplicaHealth) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ReplicaHealth) GetVotesOnly() bool {
+	if x != nil {
+		return x.VotesOnly
+	}
+	return false
 }
 
 // HistoryGap is a range of log entries whose events this replica lacks.
@@ -2249,14 +2267,17 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x04held\x18\v \x01(\bR\x04held\x12\x18\n" +
 	"\aunknown\x18\f \x01(\bR\aunknown\x12\x1e\n" +
 	"\vmay_be_live\x18\r \x01(\bR\tmayBeLive\x12*\n" +
-	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\xc3\x01\n" +
+	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\xf6\x01\n" +
 	"\rReplicaHealth\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12%\n" +
 	"\x0efield_impaired\x18\x02 \x01(\bR\rfieldImpaired\x12\x17\n" +
 	"\async_ms\x18\x03 \x01(\x05R\x06syncMs\x12\x1b\n" +
 	"\tdisk_slow\x18\x04 \x01(\bR\bdiskSlow\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems\"\xb3\x01\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x12\n" +
+	"\x04site\x18\a \x01(\tR\x04site\x12\x1d\n" +
+	"\n" +
+	"votes_only\x18\b \x01(\bR\tvotesOnly\"\xb3\x01\n" +
 	"\n" +
 	"HistoryGap\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
