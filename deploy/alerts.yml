@@ -13,6 +13,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is down, cut off or recovering."
+      - alert: FenmarkCriticalSite
+        expr: fenmark_critical_sites > 0 and fenmark_leader == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The loss of one site would end the majority. `fenmark status` names it.
       - alert: FenmarkClosingStopped
         expr: max(fenmark_closing_stopped) == 1
         for: 15m
@@ -26,7 +32,7 @@ groups:
         annotations:
           summary: More than 2% of the controllers are silent.
       - alert: FenmarkFieldUnreachable
-        expr: min(fenmark_field_impaired) == 1
+        expr: min(fenmark_field_impaired and fenmark_votes_only == 0) == 1
         for: 10s
         labels: {severity: page}
         annotations:

@@ -30,8 +30,14 @@ type field struct {
 
 // startField starts a cluster and its controllers as the documentation does.
 func startField(t *testing.T, preparations ...func(*deployment)) *field {
+	return startFieldWithFlags(t, "", preparations...)
+}
+
+// startFieldWithFlags is startField with further flags for `init`.
+func startFieldWithFlags(t *testing.T, initFlags string, preparations ...func(*deployment)) *field {
 	gateways := clustertest.Reserve(t).Field + "," + clustertest.Reserve(t).Field
-	f := &field{deployment: startDeployment(t, gateways, preparations...), gatewayList: gateways, controllers: map[int]*exec.Cmd{}}
+	d := startDeploymentWithFlags(t, gateways, initFlags, preparations...)
+	f := &field{deployment: d, gatewayList: gateways, controllers: map[int]*exec.Cmd{}}
 	f.startGateways()
 	var err error
 	f.model, err = grid.Load(f.joinPath("network.json"))

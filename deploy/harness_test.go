@@ -64,9 +64,15 @@ func newDeployment(t *testing.T, clusterName string) *deployment {
 
 // startDeployment initializes and starts a cluster as the documentation does. It calls each of preparations before the start.
 func startDeployment(t *testing.T, gateway string, preparations ...func(*deployment)) *deployment {
+	return startDeploymentWithFlags(t, gateway, "", preparations...)
+}
+
+// startDeploymentWithFlags is startDeployment with further flags for `init`.
+func startDeploymentWithFlags(t *testing.T, gateway, initFlags string, preparations ...func(*deployment)) *deployment {
 	d := newDeployment(t, "cluster")
 	d.environment = append(d.environment, "GATEWAY="+gateway)
-	d.run(`fenmark generate network --feeders 2 --switches 8 -o network.json; fenmark init --network network.json --gateway "$GATEWAY"`)
+	d.run("fenmark generate network --feeders 2 --switches 8 -o network.json")
+	d.run(`fenmark init --network network.json --gateway "$GATEWAY" ` + initFlags)
 	d.reservePorts(gateway)
 	for _, prepare := range preparations {
 		prepare(d)

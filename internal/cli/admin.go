@@ -24,6 +24,7 @@ type adminCommand struct {
 	RenewCertificates renewCertificatesCommand `cmd:"" help:"Rotate each certificate that is past half of its life, or not valid yet. Run it daily."`
 	Authority         authorityCommand         `cmd:"" help:"Rotate the certificate authority."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
+	SetSites          setSitesCommand          `cmd:"" help:"Name the site of each replica."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
 	FieldAddresses    fieldAddressesCommand    `cmd:"" help:"Print the replicas' field addresses, for fenmark-gateway --replicas."`
 	Sync              syncCommand              `cmd:"" help:"Bring the cluster directory and the replicas to the same manifest."`

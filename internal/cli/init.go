@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"strconv"
 	"strings"
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor/unsupported"
 )
 
@@ -19,7 +22,9 @@ func init() {
 type initCommand struct {
 	Dir        string            `required:"" env:"FENMARK_CLUSTER" placeholder:"DIR" help:"The cluster directory to create."`
 	Network    string            `required:"" placeholder:"FILE" help:"The network file."`
-	Replica    []string          `placeholder:"HOST:PORT" help:"Each replica's API address. Its peer and field ports are the next two. Default: three replicas on free loopback ports."`
+	Replica    []string          `placeholder:"HOST:PORT" help:"Each replica's API address. Its peer and field ports are the next two. Default: three replicas, or one for each --site, on free loopback ports."`
+	Site       []string          `placeholder:"NAME" help:"Each replica's site, in order."`
+	Voter      *int              `placeholder:"INDEX" help:"The replica that only votes: it never leads, and holds no field key."`
 	Gateway    string            `placeholder:"HOST:PORT" help:"The UDP address of the gateway, or of two with a comma between them."`
 	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The gateway, or the two gateways, of one substation, instead of --gateway."`
 	CloseMS    float64           `name:"close-ms" default:"400" help:"The longest time that a switch takes to close."`
@@ -41,6 +46,7 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 	spec := cluster.Spec{Model: model, Gateway: c.Gateway, Gateways: c.Substation, Settings: cluster.DefaultSettings()}
 	spec.Settings.CloseMS, spec.Settings.SenseMS = c.CloseMS, c.SenseMS
 	spec.Settings.CommandLifetimeS = c.LifetimeS
+	spec.Sites, spec.Voter = c.Site, c.Voter
 	for _, address := range c.Replica {
 		endpoints, err := parseEndpoints("--replica", address)
 		if err != nil {
@@ -48,7 +54,7 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 		}
 		spec.Replicas = append(spec.Replicas, cluster.ReplicaSpec{Listen: endpoints})
 	}
-	for len(c.Replica) == 0 && len(spec.Replicas) < 3 {
+	for len(c.Replica) == 0 && len(spec.Replicas) < cmp.Or(len(c.Site), 3) {
 		reservation, err := cluster.ReserveEndpoints("127.0.0.1")
 		if err != nil {
 			return err
@@ -63,6 +69,7 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 	for index := range spec.Replicas {
 		printReplicaDirectory(console, directory, index)
 	}
+	printCriticalSites(console, replica.FindCriticalSites(directory.Manifest.ListSites(), math.MaxUint32))
 	_, err = fmt.Fprintf(console.Out, "administrator profile: %s\n", directory.ProfilePath(cluster.AdminName))
 	return err
 }

@@ -132,22 +132,64 @@ func (c *statusCommand) printStatuses(console *Console, api *client.Client, resu
 	if c.JSON {
 		return printStatusesAsJSON(console, api, results)
 	}
-	return printTable(console, func(table io.Writer) {
-		printRow(table, "REPLICA", "URL", "STATE", "TERM", "VERSION", "REACHES", "HEARD", "GRANTED", "MODE", "CLOSING", "PROBLEMS")
-		for index, result := range results {
-			status, closing := result.response, "enabled"
-			if result.err != nil {
-				printRow(table, index, api.Replica(index).URL(), "no answer", "", "", "", "", "", "", "", result.err)
-				continue
+	view := chooseStatusView(results)
+	// Scripts may count columns, so only a cluster with sites has that one.
+	addSite := func(row []any, site string) []any {
+		if view.GetReplicas() != nil && view.Replicas[0].Site != "" {
+			return slices.Insert(row, 2, any(site))
+		}
+		return row
+	}
+	err := printTable(console, func(table io.Writer) {
+		printRow(table, addSite([]any{
+			"REPLICA", "URL", "STATE", "TERM", "VERSION", "REACHES", "HEARD", "GRANTED", "MODE", "CLOSING", "PROBLEMS",
+		}, "SITE")...)
+		for index := range results {
+			site := ""
+			if index < len(view.GetReplicas()) {
+				site = view.Replicas[index].Site
 			}
-			if status.ClosingStopped {
-				closing = "STOPPED"
-			}
-			printRow(table, index, api.Replica(index).URL(), describeReplica(status), status.Term, status.Version, status.ReachableReplicas,
-				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted,
-				formatEnum(status.Mode), closing, describeProblems(status, results))
+			row := append([]any{index, api.Replica(index).URL()}, listStatusCells(results[index], results)...)
+			printRow(table, addSite(row, site)...)
 		}
 	})
+	if view.GetServing() {
+		printCriticalSites(console, view.CriticalSites)
+	}
+	return err
+}
+
+// chooseStatusView returns the status of the leader, or else of any replica that has answered, or nil.
+func chooseStatusView(results []statusResult) (view *fenmarkv1.GetStatusResponse) {
+	for _, result := range results {
+		if status := result.response; status != nil && (view == nil || status.Serving && status.Leader == status.Replica) {
+			view = status
+		}
+	}
+	return view
+}
+
+// listStatusCells returns the cells of a replica's row from STATE on.
+func listStatusCells(result statusResult, results []statusResult) []any {
+	if result.err != nil {
+		return []any{"no answer", "", "", "", "", "", "", "", result.err}
+	}
+	status, closing := result.response, "enabled"
+	if status.ClosingStopped {
+		closing = "STOPPED"
+	}
+	heard, granted := fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), any(status.ControllersGranted)
+	if isVoteOnly(status) {
+		heard, granted = "-", "-"
+	}
+	return []any{
+		describeReplica(status), status.Term, status.Version, status.ReachableReplicas, heard, granted,
+		formatEnum(status.Mode), closing, describeProblems(status, results),
+	}
+}
+
+func isVoteOnly(status *fenmarkv1.GetStatusResponse) bool {
+	return int(status.Replica) < len(status.Replicas) && status.Replicas[status.Replica].VotesOnly
 }
 
 func printStatusesAsJSON(console *Console, api *client.Client, results []statusResult) (err error) {
@@ -173,6 +215,8 @@ func describeReplica(status *fenmarkv1.GetStatusResponse) string {
 		return "recovering"
 	case !status.Serving:
 		return "stale"
+	case isVoteOnly(status):
+		return "voter"
 	case status.Leader == status.Replica:
 		return "leader"
 	}

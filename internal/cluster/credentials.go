@@ -19,6 +19,8 @@ import (
 // namePattern keeps a token's name usable as a file name.
 var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN ._@'-]{0,63}$`)
 
+const nameSyntax = "1 to 64 letters, digits, spaces and ._@'- that start with a letter or digit"
+
 // ProfilePath returns the path of the profile that AddToken wrote last for name.
 func (d *Directory) ProfilePath(name string) string {
 	return filepath.Join(d.Path, "profiles", name+".json")
@@ -29,7 +31,7 @@ func (d *Directory) ProfilePath(name string) string {
 // since the present one must deliver the manifest: see LoadStagedAdminToken.
 func (d *Directory) AddToken(name, role string) error {
 	if !namePattern.MatchString(name) {
-		return input.Errorf("token", "name is %q, expected 1 to 64 letters, digits, spaces and ._@'- that start with a letter or digit", name)
+		return input.Errorf("token", "name is %q, expected %s", name, nameSyntax)
 	}
 	if _, ok := Roles[role]; !ok {
 		return input.Errorf("token", "role is %q, expected viewer, operator or administrator", role)

@@ -39,6 +39,10 @@ type Spec struct {
 	Settings Settings
 	// Keys defaults to a new random keyring.
 	Keys *fieldlink.Keyring
+	// Sites is empty, or names the site of each replica.
+	Sites []string
+	// Voter, if not nil, is the index of the replica that only votes.
+	Voter *int
 }
 
 // ReplicaSpec describes one replica of a new cluster.
@@ -79,17 +83,20 @@ func Initialize(path string, spec Spec) (*Directory, error) {
 	if spec.Keys == nil {
 		d.Manifest.FieldKeys = fieldlink.NewKeyring(createFieldSecret())
 	}
+	if err := spec.addMembers(path, d.Manifest); err != nil {
+		return nil, err
+	}
 	if d.authority, err = parseIdentity(authority); err != nil {
 		return nil, err
 	}
 	err = errors.Join(
 		WriteSecret(filepath.Join(path, authorityFile), authority),
 		WriteSecret(filepath.Join(path, certificateFile), d.encodeAuthorities()),
+		d.Manifest.storePepper(path),
 		WriteSecret(d.NetworkPath(), spec.Model.Network().Marshal()))
 	if err != nil {
 		return nil, err
 	}
-	d.Manifest.Replicas = make([]Member, len(spec.Replicas))
 	if err := d.Relocate(spec); err != nil {
 		return nil, err
 	}
@@ -136,6 +143,18 @@ func (d *Directory) initializeStores(initialize func(replication.Store) error) e
 		}
 	}
 	return nil
+}
+
+// addMembers gives m the replicas of s, with no address or certificate.
+func (s *Spec) addMembers(path string, m *Manifest) (err error) {
+	m.Replicas = make([]Member, len(s.Replicas))
+	if len(s.Sites) > 0 {
+		err = m.SetSites(path, s.Sites)
+	}
+	if s.Voter != nil {
+		err = errors.Join(err, m.setVoter(path, *s.Voter))
+	}
+	return err
 }
 
 func (s *Spec) buildConfig(index int, peers []string) *Config {
@@ -193,6 +212,9 @@ func (d *Directory) loadManifest() error {
 	}
 	manifest, err := loadManifest(filepath.Join(d.Path, manifestFile), authorities)
 	if err != nil {
+		return err
+	}
+	if err := manifest.loadPepper(d.Path); err != nil {
 		return err
 	}
 	d.Manifest, d.savedDigest = manifest, manifest.computeDigest()
@@ -267,6 +289,11 @@ func (d *Directory) createReplicas(configs []*Config) error {
 			identityFile:    identities[i],
 		} {
 			if err := WriteSecret(filepath.Join(d.ReplicaDirectory(config.Index), name), data); err != nil {
+				return err
+			}
+		}
+		if !d.Manifest.Replicas[config.Index].VotesOnly {
+			if err := d.Manifest.storePepper(d.ReplicaDirectory(config.Index)); err != nil {
 				return err
 			}
 		}

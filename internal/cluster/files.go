@@ -18,6 +18,7 @@ const (
 	networkFile       = "network.json"
 	configFile        = "config.json"
 	identityFile      = "identity.pem"
+	pepperFile        = "field.key"
 	// stagedAdminFile holds the administrator's next token until a majority accepts it.
 	stagedAdminFile  = "admin-next.token"
 	stagingDirectory = "staging"

@@ -51,6 +51,8 @@ type Manifest struct {
 	// LineageStart, which is the last of firstManifestFormat, or 0.
 	Ancestors    []string `json:"ancestors,omitempty"`
 	LineageStart uint64   `json:"lineage_start,omitempty"`
+	// PepperSHA256 identifies the file that completes FieldKeys in a cluster with a replica that only votes.
+	PepperSHA256 string `json:"pepper_sha256,omitempty"`
 	// Signature covers the compact JSON encoding of the other fields.
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -60,6 +62,10 @@ type Member struct {
 	Endpoints Endpoints `json:"endpoints"`
 	// Certificates lists the accepted serial numbers: two during a rotation.
 	Certificates []string `json:"certificates"`
+	// Site is set for every member, or for none.
+	Site string `json:"site,omitempty"`
+	// VotesOnly means that the replica never leads, and can derive no field key.
+	VotesOnly bool `json:"votes_only,omitempty"`
 }
 
 // Token is the public part of an API token. Tokens that share a name are one

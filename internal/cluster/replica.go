@@ -55,6 +55,9 @@ func LoadReplica(path string) (*Replica, error) {
 	if r.Config, err = loadConfig(filepath.Join(path, configFile), r.Model, len(manifest.Replicas)); err != nil {
 		return nil, err
 	}
+	if err := r.loadPepper(); err != nil {
+		return nil, err
+	}
 	identityPath := filepath.Join(path, identityFile)
 	identity, err := loadIdentity(identityPath)
 	if err != nil {
@@ -132,6 +135,7 @@ func (r *Replica) installManifest(data []byte, includes func(next, installed *Ma
 		return false, err
 	}
 	installed := r.Manifest()
+	manifest.FieldKeys.Pepper = installed.FieldKeys.Pepper
 	changed = !manifest.IsEqual(installed)
 	if !includes(manifest, installed) {
 		return false, fmt.Errorf("%w: received version %d, installed version %d", ErrOldManifest, manifest.Version, installed.Version)

@@ -19,6 +19,7 @@ func (s surveyor) addReplicaAlarms() {
 			NextAction: advice.Advise("Have an administrator check the replicas' field network and the gateways."),
 		})
 	}
+	s.addSiteAlarm()
 	for index, health := range replicas {
 		if len(health.Problems) > 0 {
 			s.addAlarm(grid.None, &fenmarkv1.Alarm{
@@ -28,4 +29,21 @@ func (s surveyor) addReplicaAlarms() {
 			})
 		}
 	}
+}
+
+// addSiteAlarm has a low priority while every replica is reachable, since the placement alone is then the cause.
+func (s surveyor) addSiteAlarm() {
+	cluster := s.overview.Cluster
+	if len(cluster.CriticalSites) == 0 {
+		return
+	}
+	alarm := &fenmarkv1.Alarm{
+		Id: "sites", Priority: medium, Kind: "site_critical", Text: replica.DescribeCriticalSites(cluster.CriticalSites),
+		NextAction: advice.Advise("Have an administrator restore the replicas that the health view names."),
+	}
+	if len(cluster.ReachableReplicas) == int(cluster.ReplicaCount) {
+		alarm.Priority = fenmarkv1.Alarm_PRIORITY_LOW
+		alarm.NextAction = advice.Advise("Have an administrator spread the replicas over three sites.")
+	}
+	s.addAlarm(grid.None, alarm)
 }

@@ -7,7 +7,8 @@ type Priority = "PRIORITY_UNSPECIFIED" | "PRIORITY_HIGH" | "PRIORITY_MEDIUM" | "
 interface Session { caller: string; role: string; network: string; substations: string[]; feederCount: number; switchCount: number; customerCount: string; modelDigest: string }
 interface ClusterView {
   replica: number; replicaCount: number; leader: number; term: string; serving: boolean; viewAgeMs: number;
-  reachableReplicas: number[]; recovering: boolean; diskFull: boolean; replicas: { syncMs: number; problems: string[] }[];
+  reachableReplicas: number[]; recovering: boolean; diskFull: boolean;
+  replicas: { syncMs: number; problems: string[]; site: string; votesOnly: boolean }[];
 }
 interface Overview {
   cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;

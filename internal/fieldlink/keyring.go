@@ -27,6 +27,8 @@ type Keyring struct {
 	AddressSalts []AddressSalt `json:"address_salts,omitempty"`
 	// ReplacedSalts are those that a restore has removed from AddressSalts.
 	ReplacedSalts []AddressSalt `json:"replaced_salts,omitempty"`
+	// Pepper, unless it is empty, goes into every key. It is stored apart, so the JSON form alone then yields no key.
+	Pepper []byte `json:"-"`
 }
 
 // AddressSalt gives new keys to the controller addresses from FirstAddress on. After a restore, those
@@ -122,13 +124,18 @@ func (k *Keyring) deriveControllerSecret(controller Address, generation uint32) 
 
 // getSaltedSecret returns the secret from which the keys of controller derive.
 func (k *Keyring) getSaltedSecret(controller Address, generation uint32) []byte {
+	secret := k.Secrets[generation]
+	if len(k.Pepper) > 0 {
+		peppered := deriveKey(k.Pepper, "pepper "+string(secret), 0, 0)
+		secret = peppered[:]
+	}
 	for _, salt := range slices.Backward(k.AddressSalts) {
 		if uint32(controller.Index()) >= salt.FirstAddress {
-			salted := deriveKey(k.Secrets[generation], "salt "+string(salt.Salt), 0, 0)
+			salted := deriveKey(secret, "salt "+string(salt.Salt), 0, 0)
 			return salted[:]
 		}
 	}
-	return k.Secrets[generation]
+	return secret
 }
 
 // deriveKey is HMAC-SHA256 used as a pseudorandom function, as in HKDF-Expand.

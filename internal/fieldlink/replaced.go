@@ -21,7 +21,7 @@ func (k *Keyring) SealForReplacedKey(self Address, data []byte, m *Downlink) []b
 	}
 	candidates := slices.Collect(slices.Chunk(slices.Concat(k.AddressSalts, k.ReplacedSalts), 1))
 	for _, salts := range append(candidates, nil) {
-		endpoint := NewReplicaEndpoint(self, &Keyring{Secrets: k.Secrets, AddressSalts: salts})
+		endpoint := NewReplicaEndpoint(self, &Keyring{Secrets: k.Secrets, AddressSalts: salts, Pepper: k.Pepper})
 		if key := endpoint.deriveLinkKey(h.from, h.generation); key.verifyTag(data) {
 			return key.seal(kindPlain, self, h.from, m.Append(nil)).Data
 		}

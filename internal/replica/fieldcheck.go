@@ -173,7 +173,7 @@ func (c *fieldCheck) avoidOwnLink(best int, overdueAt time.Duration) {
 
 // isComparable reports that the link of peer counts in the verdicts on others.
 func (c *fieldCheck) isComparable(peer int) bool {
-	return c.relay.getReachableMask()&(1<<peer) != 0 && !c.health.peers[peer].GetDiskFull()
+	return c.getFieldMask()&(1<<peer) != 0 && !c.health.peers[peer].GetDiskFull()
 }
 
 // judgeLink updates the verdict on the link of replica. It returns its highest score, and the reachable peer that gives it.

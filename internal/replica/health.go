@@ -58,7 +58,8 @@ func (h *healthExchange) sendHealth() {
 	h.sendAt = h.now + healthInterval
 	own := &relaypb.Health{
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
-		NeedsWitnesses:   h.status.NeedsWitnesses && h.fieldCheck.isUnansweredFor(2*healthInterval),
+		NeedsWitnesses: h.status.NeedsWitnesses &&
+			(h.isVoteOnly(h.config.Index) || h.fieldCheck.isUnansweredFor(2*healthInterval)),
 		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(), h.describeSecuringObstacle()),
 		FieldSilent:      h.fieldCheck.isUnansweredFor(fieldSilenceTime),
 		Reachable:        h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
@@ -92,12 +93,12 @@ func (h *healthExchange) setImpairedLinks(mask uint32) {
 	h.impairedLinks = mask
 }
 
-// getListenerMask has a bit for each reachable replica that also hears this one.
+// getListenerMask has a bit for each replica of getFieldMask that also hears this one.
 func (h *healthExchange) getListenerMask() (mask uint32) {
 	for index, peer := range h.peers {
 		mask |= (peer.GetReachable() >> h.config.Index & 1) << index
 	}
-	return mask & h.relay.getReachableMask()
+	return mask & h.getFieldMask()
 }
 
 // isPeerAwaitingWitnesses reports that a recovering replica gets no answer to its own polls.
@@ -110,13 +111,16 @@ func (h *healthExchange) isPeerAwaitingWitnesses() bool {
 	return false
 }
 
-// listReplicas returns the condition of each replica, by index. Nothing is stated of one that is unreachable.
+// listReplicas returns the condition of each replica, by index. No problem is stated of one that is unreachable.
 func (h *healthExchange) listReplicas() []*fenmarkv1.ReplicaHealth {
 	replicas, reachable := make([]*fenmarkv1.ReplicaHealth, len(h.peers)), h.relay.getReachableMask()
 	for index, peer := range h.peers {
 		if replicas[index] = new(fenmarkv1.ReplicaHealth); reachable&(1<<index) != 0 {
 			replicas[index] = describeHealth(peer, h.impairedLinks&(1<<index) != 0)
 			replicas[index].Problems = append(replicas[index].Problems, h.supervisor.ListSettingProblems(index)...)
+		}
+		if replicas[index].VotesOnly = h.isVoteOnly(index); index < len(h.manifest.Sites) {
+			replicas[index].Site = h.manifest.Sites[index]
 		}
 	}
 	return replicas
@@ -150,5 +154,7 @@ func describeHealth(peer *relaypb.Health, isImpaired bool) *fenmarkv1.ReplicaHea
 
 // IsFieldUnreachable reports that the field link of every reachable replica is impaired. Silence then says nothing about any collector.
 func IsFieldUnreachable(replicas []*fenmarkv1.ReplicaHealth) bool {
-	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(r *fenmarkv1.ReplicaHealth) bool { return r.Reachable && !r.FieldImpaired })
+	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(r *fenmarkv1.ReplicaHealth) bool {
+		return r.Reachable && !r.FieldImpaired && !r.VotesOnly
+	})
 }

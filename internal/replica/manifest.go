@@ -25,6 +25,8 @@ type InstalledManifest struct {
 	IsOnMajority bool
 	// PeersAhead has a bit for each peer whose manifest is in force, and has changes that this one lacks.
 	PeersAhead uint32
+	// Sites has the site of each replica, or empty strings.
+	Sites []string
 }
 
 // SetManifest takes each change of the installed manifest, or of the peers' agreement with it.

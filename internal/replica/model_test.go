@@ -27,6 +27,7 @@ type modelGroup struct {
 	now             time.Duration
 	initial         *grid.Model
 	snapshotEntries int
+	voteOnlyMask    uint32
 	// settings replaces the default ones of a replica, and senseTimes the zero delay of a controller, from its next start.
 	settings   [groupSize]supervisor.Settings
 	senseTimes map[int]time.Duration
@@ -41,6 +42,8 @@ type modelGroup struct {
 	delayedLink *delayedLink
 	lastID      uint64
 	responses   map[uint64]replica.Response
+	// observeOutput, if not nil, gets the result of each Flush.
+	observeOutput func(from int, output *replica.Output)
 }
 
 func (g *modelGroup) check(err error) {
@@ -69,6 +72,7 @@ func (g *modelGroup) startReplica(index int, model *grid.Model) (err error) {
 	g.replicas[index], err = replica.New(replica.Config{
 		Index: index, Count: groupSize, Model: model, Keys: fieldlink.NewKeyring([]byte("secret")), Store: g.stores[index],
 		Seed: g.lastID, Settings: cmp.Or(g.settings[index], supervisor.DefaultSettings()), SnapshotEntries: g.snapshotEntries,
+		VoteOnlyMask: g.voteOnlyMask,
 		AdvanceClock: func(lag time.Duration) { g.clockLags[index] -= lag },
 	}, g.now)
 	return err
@@ -83,7 +87,9 @@ func (g *modelGroup) advanceTime(duration time.Duration) {
 				continue
 			}
 			output, err := r.Flush(g.readClock(from), time.UnixMilli(g.now.Milliseconds()))
-			g.check(err)
+			if g.check(err); g.observeOutput != nil {
+				g.observeOutput(from, output)
+			}
 			for _, message := range output.Messages {
 				if from != g.isolated && message.To != g.isolated && message.To != g.suspended {
 					g.replicas[message.To].HandlePeer(g.readClock(message.To), from, message.Data)

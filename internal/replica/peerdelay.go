@@ -55,7 +55,8 @@ func (h *healthExchange) findCloserReplica() (index int, found bool) {
 		return 0, false
 	}
 	for index, replica := range h.listReplicas() {
-		if otherMS := h.peers[index].GetQuorumRoundTripMs(); replica.Reachable && !replica.FieldImpaired && !replica.DiskFull && otherMS > 0 && otherMS <= ownMS*2/3 {
+		if otherMS := h.peers[index].GetQuorumRoundTripMs(); replica.Reachable && !replica.FieldImpaired &&
+			!replica.DiskFull && !replica.VotesOnly && otherMS > 0 && otherMS <= ownMS*2/3 {
 			return index, true
 		}
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -76,7 +75,7 @@ func (r *relay) resendPending() {
 		return
 	}
 	r.resentTerm = r.status.AppliedTerm
-	if r.status.Leading {
+	if r.status.Leading || r.isVoteOnly(r.config.Index) {
 		return
 	}
 	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
@@ -119,10 +118,10 @@ func (r *relay) flush() {
 	}
 }
 
-// sendBatch sends batch, unless it is empty, to every other replica, and empties it.
+// sendBatch sends batch, unless it is empty, to the other replicas, and empties it.
 func (r *relay) sendBatch(batch *fieldlink.ReportBatch, kind byte) {
 	if len(*batch) > 0 {
-		r.sendData(math.MaxUint32, slices.Concat(*batch, []byte{kind}))
+		r.sendData(r.getRelayMask(), slices.Concat(*batch, []byte{kind}))
 		*batch = (*batch)[:0]
 	}
 }

@@ -27,6 +27,8 @@ const never = time.Duration(math.MaxInt64)
 // Config configures a Replica.
 type Config struct {
 	Index, Count int
+	// VoteOnlyMask is replication.Config.VoteOnlyMask.
+	VoteOnlyMask uint32
 	Model        *grid.Model
 	Keys         *fieldlink.Keyring
 	Store        replication.Store
@@ -108,7 +110,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
-		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
+		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked, VoteOnlyMask: config.VoteOnlyMask,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -235,7 +237,7 @@ func (r *Replica) flushNode() error {
 	}
 	if r.status.Leading && r.supervisor.Leader == nil {
 		r.suspendedLeader = nil
-		r.supervisor.Lead(r.now, r.status.Term, r.status.UnprovedElection)
+		r.supervisor.Lead(r.now, r.status.Term, r.isElectionUnproved())
 	}
 	return nil
 }
@@ -262,7 +264,7 @@ func (r *Replica) NextDeadline() time.Duration {
 }
 
 func (r *Replica) needsWitnesses() bool {
-	return r.status.NeedsWitnesses || r.health.isPeerAwaitingWitnesses()
+	return !r.isVoteOnly(r.config.Index) && (r.status.NeedsWitnesses || r.health.isPeerAwaitingWitnesses())
 }
 
 // Status returns the replication status as of the last Flush.

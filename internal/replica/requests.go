@@ -207,6 +207,7 @@ func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {
 	}
 	cluster := r.DescribeCluster(r.now)
 	status.ReachableReplicas, status.Replicas = cluster.ReachableReplicas, cluster.Replicas
+	status.CriticalSites = cluster.CriticalSites
 	status.CommitMs = int32(r.status.CommitLatency.Milliseconds())
 	r.supervisor.FillStatus(r.now, status)
 	return status

@@ -49,6 +49,7 @@ func (r *Replica) DescribeCluster(now time.Duration) *fenmarkv1.ClusterView {
 	view := &fenmarkv1.ClusterView{
 		Replica: int32(r.config.Index), ReplicaCount: int32(r.config.Count), Leader: int32(r.status.Leader), Term: r.status.Term,
 		Serving: r.isServing(), ViewAgeMs: -1, Recovering: r.status.Recovering, DiskFull: r.status.DiskFull, Replicas: r.health.listReplicas(),
+		CriticalSites: FindCriticalSites(r.manifest.Sites, r.relay.getReachableMask()),
 	}
 	if r.status.ProvedAt >= 0 {
 		view.ViewAgeMs = int32(min((now - r.status.ProvedAt).Milliseconds(), math.MaxInt32))

@@ -102,6 +102,7 @@ type cluster struct {
 	maxDelay        time.Duration
 	isReplaceable   bool // applies to every entry
 	snapshotEntries int
+	voteOnlyMask    uint32 // applies from each replica's next start
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
 	hasWitnesses, areControllersDown bool
 	witness                          [2]uint64
@@ -167,6 +168,7 @@ func (c *cluster) startReplica(index int) {
 		StartSave:     func(update replication.Update) { r.update, r.savedAt = &update, c.now+r.saveTime },
 		ListWitnesses: func() []uint32 { return []uint32{0} },
 		IsReplaceable: func() bool { return c.isReplaceable },
+		VoteOnlyMask:  c.voteOnlyMask,
 		IsWitnessRevoked: func(witness replication.Witness) bool {
 			return c.revokedGeneration != 0 && witness.KeyGeneration == c.revokedGeneration
 		},
@@ -250,6 +252,9 @@ func (c *cluster) checkStatus(index int) {
 	status := r.node.Status()
 	if status.Applied != r.machine.index {
 		failf("replica %d reports applied index %d, expected %d", index, status.Applied, r.machine.index)
+	}
+	if status.Leading && c.voteOnlyMask&(1<<index) != 0 {
+		failf("at %v: replica %d leads, expected it only to vote", c.now, index)
 	}
 	if c.ledger != nil {
 		c.checkSecuredHistory(index)

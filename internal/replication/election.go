@@ -102,11 +102,13 @@ func (n *Node) observeNewTerm() {
 
 func (n *Node) resetElectionTimer() {
 	e := &n.election
-	rank := (n.config.Index - e.lastLeader - 1 + n.config.Count) % n.config.Count
-	timeout := electionTimeout + time.Duration(rank)*electionStagger
+	timeout := electionTimeout + time.Duration(n.getCampaignRank())*electionStagger
 	if n.status.Leader < 0 {
 		// Without a common starting time, only randomness separates the candidates.
 		timeout = electionTimeout/2 + time.Duration(n.random.Int64N(int64(electionTimeout)))
+		if n.isVoteOnly(n.config.Index) {
+			timeout += electionTimeout
+		}
 	}
 	e.deadline, e.isExtended = n.now+timeout*n.getTimeoutScale(), false
 }

@@ -55,6 +55,8 @@ type Machine interface {
 // Config configures a Node.
 type Config struct {
 	Index, Count int // this replica, from 0, and the size of the group
+	// VoteOnlyMask has a bit for each replica that votes and stores the log, but never leads. They are a minority.
+	VoteOnlyMask uint32
 	Store        Store
 	Machine      Machine
 	Seed         uint64       // must differ on every boot
@@ -331,6 +333,7 @@ func (n *Node) advance() error {
 		return err
 	}
 	n.forgetLoggedLosses()
+	n.chooseSuccessorOfVoter()
 	n.finishTransfer()
 	n.runElectionTimer()
 	n.sendNotices()
@@ -372,7 +375,7 @@ func (n *Node) updateStatus() {
 	wasLeading := s.Leading
 	s.Term, s.Applied, s.AppliedTerm = n.log.term, n.log.applied.index, n.log.applied.term
 	s.TermStartIndex = n.log.termStartIndex
-	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term
+	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term && !n.isVoteOnly(n.config.Index)
 	s.Recovering = !n.recovery.hasJoined || n.recovery.isLost
 	s.Diverged = n.isDiverged()
 	if n.election.role == raft.StateLeader {

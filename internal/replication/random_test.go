@@ -26,7 +26,12 @@ type faultInjector struct {
 
 func runRandomFaults(seed uint64) *cluster {
 	count := []int{3, 5, 3, 5, 3, 5, 1, 2, 4}[seed%9]
-	f := faultInjector{newCluster(seed, count), make([]*memstore.Store, count), make([]bool, count)}
+	return injectRandomFaults(newCluster(seed, count), seed)
+}
+
+func injectRandomFaults(c *cluster, seed uint64) *cluster {
+	count := len(c.replicas)
+	f := faultInjector{c, make([]*memstore.Store, count), make([]bool, count)}
 	f.hasWitnesses = seed%2 == 0
 	f.commitEntries(1, 2*time.Second)
 	f.lossRate = []float64{0, 0.01, 0.2}[f.random.IntN(3)]

@@ -12,7 +12,8 @@ import (
 // returns false, and does nothing, unless the leader has sent successor every committed entry.
 func (n *Node) TransferLeadership(successor int) bool {
 	progress := n.raft.Status().Progress[toRaftID(successor)]
-	if !n.status.Leading || successor == n.config.Index || progress.State != tracker.StateReplicate || progress.Next <= n.log.commit {
+	if !n.status.Leading || successor == n.config.Index || n.isVoteOnly(successor) ||
+		progress.State != tracker.StateReplicate || progress.Next <= n.log.commit {
 		return false
 	}
 	n.election.successor, n.hasInput = toRaftID(successor), true

@@ -126,6 +126,12 @@ func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role)
 			Reason: fmt.Sprintf("caller %q has %s, and the request needs %s", caller.Name, caller.Role, role),
 		})
 	}
+	if s.directory.VotesOnly() && !slices.Contains(recoveryPaths, request.URL.Path) {
+		return caller, convertRefusal(&fenmarkv1.Refusal{
+			Code: fenmarkv1.Refusal_CODE_NOT_LEADER, Leader: -1,
+			Reason: fmt.Sprintf("replica %d only votes: call another replica", s.directory.Config.Index),
+		})
+	}
 	return caller, nil
 }
 

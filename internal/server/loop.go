@@ -42,7 +42,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	s.urgentRelays.maxByteCount = baseRelayQueueBytes + relayQueueBytesPerSwitch*len(s.core.Model().Switches)
 	s.routineRelays.maxByteCount = s.urgentRelays.maxByteCount
 	routineInterval := routineGatherCount * udpbatch.ChooseGatherTime(len(s.core.Model().Switches))
-	s.core.SetManifest(replica.InstalledManifest{Digests: manifest.ListDigests()})
+	s.core.SetManifest(describeManifest(manifest, cluster.Agreement{}))
 	var routineDue time.Duration // 0 while no heartbeat is held
 	for {
 		routine := s.field.Routine
@@ -168,7 +168,7 @@ func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
 	installed, agreement := s.directory.GetAgreement()
 	if installed != applied || agreement != s.agreement {
 		s.agreement = agreement
-		s.core.SetManifest(replica.InstalledManifest{Digests: installed.ListDigests(), IsOnMajority: agreement.IsOnMajority, PeersAhead: agreement.PeersAhead})
+		s.core.SetManifest(describeManifest(installed, agreement))
 	}
 	if installed != applied {
 		s.logger.Info("manifest installed", "version", installed.Version)
@@ -177,6 +177,13 @@ func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
 		}
 	}
 	return installed
+}
+
+func describeManifest(manifest *cluster.Manifest, agreement cluster.Agreement) replica.InstalledManifest {
+	return replica.InstalledManifest{
+		Digests: manifest.ListDigests(), IsOnMajority: agreement.IsOnMajority, PeersAhead: agreement.PeersAhead,
+		Sites: manifest.ListSites(),
+	}
 }
 
 // awaitCommit replicates the leader's proposals, and sends their commands if they commit within timeout.

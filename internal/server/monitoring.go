@@ -60,6 +60,8 @@ func (s *Server) buildHealthCheck(needsServing bool) http.HandlerFunc {
 func judgeReadiness(status *fenmarkv1.GetStatusResponse) (code int, text string) {
 	own := status.Replicas[status.Replica]
 	switch problems := strings.Join(own.Problems, "; "); {
+	case own.VotesOnly:
+		return http.StatusServiceUnavailable, strings.TrimSuffix("the replica only votes; "+problems, "; ")
 	case !status.Serving:
 		return http.StatusServiceUnavailable, strings.TrimSuffix("the replica cannot prove that its view is fresh; "+problems, "; ")
 	case own.FieldImpaired && !replica.IsFieldUnreachable(status.Replicas):
@@ -140,6 +142,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"version", "The index of the last applied log entry.", float64(status.Version)},
 		{"replicas", "Replicas in the cluster.", float64(status.ReplicaCount)},
 		{"replicas_reachable", "Replicas heard in the last second, this one included.", float64(len(status.ReachableReplicas))},
+		{"critical_sites", "Sites whose loss would end the majority.", float64(len(status.CriticalSites))},
+		{"votes_only", "1 if this replica only votes.", convertBool(own.VotesOnly)},
 		{"controllers", "Controllers in the network.", float64(status.ControllerCount)},
 		{"controllers_heard", "Controllers that are in contact.", float64(status.ControllersHeard)},
 		{"controllers_granted", "Controllers that hold their current grant.", float64(status.ControllersGranted)},

@@ -84,6 +84,7 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 	s.core, err = replica.New(replica.Config{
 		Index:        directory.Config.Index,
 		Count:        len(directory.Manifest().Replicas),
+		VoteOnlyMask: directory.Manifest().GetVoteOnlyMask(),
 		Model:        directory.Model,
 		Keys:         directory.Manifest().FieldKeys,
 		Store:        s.store,

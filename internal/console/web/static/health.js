@@ -7,8 +7,10 @@ import { renderChip, renderFeederLink, renderFigures, renderGaps, renderPagedLis
 function renderReplicas(cluster) {
   return renderTable(["Replica", "Role", "Log write", "State"], Array.from({ length: cluster.replicaCount }, (_, index) => {
     const isReachable = cluster.reachableReplicas.includes(index), isSelf = index === cluster.replica;
+    const { site, votesOnly } = cluster.replicas[index];
+    const role = votesOnly ? "voter" : index === cluster.leader ? `leader of term ${cluster.term}` : "follower";
     return [
-      [index, isSelf && " (serves this page)"], !isReachable ? "?" : index === cluster.leader ? `leader of term ${cluster.term}` : "follower",
+      [index, site && ` at ${site}`, isSelf && " (serves this page)"], isReachable ? role : "?",
       isReachable && `${cluster.replicas[index].syncMs} ms`,
       [isReachable ? "reachable " : renderChip("high", "unreachable"), isSelf && [
         !cluster.serving && renderChip("high", "view not proved"), cluster.recovering && renderChip("medium", "recovering"),
