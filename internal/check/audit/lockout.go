@@ -33,6 +33,9 @@ func (r *replay) holdOpenSwitch(index grid.SwitchIndex, mayBeCertain bool) {
 		opened.Cause, h.isUncertain = trace.CauseCommand, h.isUncertain || !mayBeCertain
 		h.reportedAt = r.timeline.findContactEnd(index, r.now)
 		r.holdSwitch(index, h, nil)
+		// Only the open may have kept the next shot from supplying these.
+		_, behind := r.findLossThrough(index)
+		r.holdSegments(behind, hold{reportedAt: h.reportedAt, isUncertain: true})
 		r.notePossibleReleases()
 	}
 }

@@ -16,10 +16,10 @@ func TestOperatorOpenInDeadTimeHoldsTheSwitch(t *testing.T) {
 		{"refused", "", run(open, "20.1 operator 0 refused\n22.5 close cbA")},
 		{"failed", "", run(open, "20.1 operator 0 id=9\n20.2 plan 9 failed\n22.5 close cbA")},
 	})
-	expectBlocked(t, run(open, "20.1 operator 0 id=9").audit(t), "a1", "no path")
+	expectBlocked(t, run(open, "20.1 operator 0 id=9").audit(t), "a1", "held by an operator")
 	expectBlocked(t, run(open, "20.1 operator 0 refused").audit(t), "a1", "")
 	late := makeOperation(20.5, `"operate_switch", "switches": ["cbA"], "position": "open"`)
-	expectBlocked(t, run(late, "20.6 operator 0 id=9").audit(t), "a1", "no path")
+	expectBlocked(t, run(late, "20.6 operator 0 id=9").audit(t), "a1", "held by an operator")
 }
 
 func TestFailedShotCountsAsALineTest(t *testing.T) {
