@@ -54,6 +54,8 @@ type Settings struct {
 	// SubstationCommandLifetimeS replaces it for the substations with those ids.
 	CommandLifetimeS           float64            `json:"command_lifetime_s,omitzero" input:"positive"`
 	SubstationCommandLifetimeS map[string]float64 `json:"substation_command_lifetime_s,omitempty"`
+	// SourceLossDelayS is how long a source must be dead before automation acts on it, or nil for 5 s.
+	SourceLossDelayS *float64 `json:"source_loss_delay_s,omitzero"`
 	// These two are ignored. Stored configurations may hold them.
 	SectionSize     int `json:"section_size,omitzero"`
 	StormFaultCount int `json:"storm_fault_count,omitzero"`
@@ -192,6 +194,7 @@ func (s *Settings) check(problems *input.Error) {
 		{"cold_load.factor", s.ColdLoad.Factor, 1, 1000},
 		{"cold_load.ramp_s", s.ColdLoad.RampS, 0, 1e9},
 		{"cold_load.hold_s", s.ColdLoad.HoldS, 0, 1e9},
+		{"source_loss_delay_s", *cmp.Or(s.SourceLossDelayS, new(0.0)), 0, 1e9},
 	} {
 		if !(field.value >= field.minimum && field.value <= field.maximum) {
 			problems.Addf("settings.%s is %g, expected %g to %g", field.name, field.value, field.minimum, field.maximum)

@@ -163,6 +163,9 @@ func convertSettings(from cluster.Settings) supervisor.Settings {
 	settings.PeakScale = from.PeakScale
 	settings.CollectorKbitS = from.CollectorKbitS
 	settings.CommandLifetimes = supervisor.NewCommandLifetimes(from.CommandLifetimeS, from.SubstationCommandLifetimeS)
+	if from.SourceLossDelayS != nil {
+		settings.SourceLossDelay = convertSeconds(*from.SourceLossDelayS)
+	}
 	settings.ColdLoad.Factor = from.ColdLoad.Factor
 	settings.ColdLoad.Ramp = convertSeconds(from.ColdLoad.RampS)
 	settings.ColdLoad.Hold = convertSeconds(from.ColdLoad.HoldS)

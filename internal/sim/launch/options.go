@@ -104,7 +104,7 @@ func (w *Workload) writeInputs(directory string) error {
 func (w *Workload) buildSettings() cluster.Settings {
 	s, settings := w.Scenario, cluster.DefaultSettings()
 	settings.CloseMS, settings.TripMS, settings.PeakScale = s.Switching.CloseMS, cmp.Or(s.Switching.MinTripMS, s.Switching.TripMS), s.Load.PeakScaleFrom(0)
-	settings.SenseMS = s.Switching.SenseMS
+	settings.SenseMS, settings.SourceLossDelayS = s.Switching.SenseMS, s.Switching.SourceLossDelayS
 	settings.CommandLifetimeS, settings.SubstationCommandLifetimeS = s.ListCommandLifetimes()
 	settings.CollectorKbitS, settings.ColdLoad = s.Radio.CollectorKbitS, cluster.ColdLoad(s.Load.ColdLoad)
 	return settings

@@ -55,6 +55,7 @@ func (s *simulation) createSettings() supervisor.Settings {
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS
 	settings.CommandLifetimes = supervisor.NewCommandLifetimes(s.scenario.ListCommandLifetimes())
+	settings.SourceLossDelay = s.scenario.Switching.GetSourceLossDelay()
 	settings.ColdLoad.Factor = coldLoad.Factor
 	settings.ColdLoad.Ramp = scenario.Seconds(coldLoad.RampS)
 	settings.ColdLoad.Hold = scenario.Seconds(coldLoad.HoldS)

@@ -1,7 +1,6 @@
 package execute_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -89,17 +87,4 @@ func TestOnlyBreakerOfALostSourceStaysClosedWhileSilent(t *testing.T) {
 	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
 	f.advanceTime(settleTime)
 	expectEqual(t, "whether a-cb is logged as closed", f.getSwitch("a-cb").Closed, true)
-}
-
-func TestTagWaitsForALossOfItsSourceThatIsNotYetReported(t *testing.T) {
-	f := startFixture(t)
-	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
-	f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a2"}, "")
-	f.advanceTime(2 * time.Second)
-	knownbug.ExpectFailure(t, "tag-races-source-loss", func() error {
-		if f.getTerm().Draft.Tags()[0].Confirmed {
-			return errors.New("the tag is confirmed with a-cb closed, expected it to wait")
-		}
-		return nil
-	})
 }

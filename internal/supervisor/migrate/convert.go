@@ -47,6 +47,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 	c.mayGainController, c.Obstacles = map[grid.SwitchIndex]bool{}, slices.Clone(change.ambiguities)
 	c.collectFindings(carryFindings)
 	c.convertSwitches()
+	c.checkAllowances()
 	if c.findObstacles(); len(c.Obstacles) > 0 {
 		return Outcome{Obstacles: c.Obstacles}
 	}
@@ -56,6 +57,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 	c.convertModes()
 	c.recordRemovedControllers()
 	c.convertReturns()
+	c.convertSources()
 	c.convertOrders()
 	for _, plan := range snapshot.Plans {
 		c.convertPlan(plan)

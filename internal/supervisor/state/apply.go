@@ -95,6 +95,7 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 func (s *State) putSwitch(record *statepb.Switch) { s.switches[record.Index] = *record }
 
 func (s *State) putSegment(record *statepb.Segment) {
+	s.countLostSources(record)
 	if s.segments[record.Index] = s.resolveOrigin(*record); record.Dead {
 		s.deadSegments[grid.SegmentIndex(record.Index)] = struct{}{}
 	} else {

@@ -70,6 +70,7 @@ type State struct {
 
 	// Indexes derived from the records above.
 	maxFeederGrantVersion uint64
+	lostSourceCount       int
 	deadSegments          map[grid.SegmentIndex]struct{}
 	planBySwitch          []uint64
 	plansBySegment        map[grid.SegmentIndex][]uint64

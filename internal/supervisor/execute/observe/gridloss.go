@@ -8,7 +8,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
 // The transmission grid is lost if more than gridLossCount sources, and more than one in gridLossDivisor, are lost
@@ -27,22 +26,21 @@ func (o *Observer) recordSourceLoss(sw grid.SwitchIndex) {
 	if feeder == grid.None || link.Status.Cabinet != o.Draft.Switch(sw).Cabinet {
 		return
 	}
-	index := len(events) - 1
-	for index > 0 && !switchio.IsLoss(events, index, int(o.GetSourceSide(sw))) {
-		index--
-	}
-	if index <= 0 {
+	index := findLastLoss(events, o.GetSourceSide(sw))
+	if index == 0 {
 		return
 	}
-	source, lostAt := o.Model.Feeders[feeder].Source, o.Draft.LogTime(
-		o.Now,
-	)-(link.GetClockBound(o.Now)-events[index].Time)
+	source := o.Model.Feeders[feeder].Source
+	lostAt := o.Draft.LogTime(o.Now) - (link.GetClockBound(o.Now) - events[index].Time)
 	resumedMS := o.Draft.Policy().ResumedMs
 	if earlier, isKnown := o.sourceLosses[source]; isKnown && lostAt < earlier+time.Second ||
 		resumedMS != 0 && lostAt <= term.FromMS(resumedMS) {
 		return
 	}
 	o.sourceLosses[source] = lostAt
+	if last := &events[len(events)-1]; last.Live[o.GetSourceSide(sw)] { // It ended before it could be logged.
+		o.addSourceColdLoad(source, last.Time-events[index].Time)
+	}
 	if !o.Draft.Policy().ClosingStopped && o.isGridLost() {
 		o.Logger.Warn("automatic closing stopped", "reason", gridLossReason)
 		o.Draft.UpdatePolicy(

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type originChange struct {
 	segment grid.SegmentIndex
 	origin  statepb.Origin
 	isHeld  bool
+	// incident, unless it is 0, replaces that of the segment.
+	incident uint64
 }
 
 // listOriginChanges compares the log with the estimate for dead segments. Those in renewed have had supply since they were logged as dead. It changes nothing.
@@ -42,8 +45,14 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 		if !isNewOutage {
 			change.origin = record.Origin
 		}
+		if origin != estimate.OriginPerson && origin != estimate.OriginTrip && origin != estimate.OriginCommand &&
+			change.origin != statepb.Origin_ORIGIN_SOURCE {
+			change.incident = findCausingLoss(t, e, segment).GetIncident()
+		}
 		// The events that explained an outage may have been dropped since.
 		switch {
+		case change.incident != 0:
+			change.origin = statepb.Origin_ORIGIN_SOURCE
 		case origin >= estimate.OriginPossiblePerson && !isNewOutage && record.Origin != statepb.Origin_ORIGIN_UNEXPLAINED && isOriginFinal(t, e, segment):
 		case !isNewOutage && slices.Contains(misattributed, segment):
 		case origin == estimate.OriginPerson:
@@ -52,10 +61,11 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 			change.origin = statepb.Origin_ORIGIN_UNSPECIFIED
 		case origin == estimate.OriginCommand:
 			change.origin = statepb.Origin_ORIGIN_COMMAND
-		case origin == estimate.OriginPossiblePerson && change.origin != statepb.Origin_ORIGIN_COMMAND, origin == estimate.OriginUnreported && isNewOutage:
+		case origin == estimate.OriginPossiblePerson && change.origin != statepb.Origin_ORIGIN_COMMAND &&
+			change.origin != statepb.Origin_ORIGIN_SOURCE, origin == estimate.OriginUnreported && isNewOutage:
 			change.origin = statepb.Origin_ORIGIN_UNEXPLAINED
 		}
-		if change.origin != record.Origin || change.isHeld || record.Held || isNewOutage && change.origin == statepb.Origin_ORIGIN_UNEXPLAINED {
+		if change.origin != record.Origin || change.incident != 0 || change.isHeld || record.Held || isNewOutage && change.origin == statepb.Origin_ORIGIN_UNEXPLAINED {
 			changes = append(changes, change)
 		}
 	}
@@ -136,6 +146,7 @@ func (o *Observer) putOrigin(change originChange) {
 		return
 	}
 	o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) {
+		record.Incident = cmp.Or(change.incident, record.Incident)
 		if record.Origin, record.Held, record.HeldMs = change.origin, change.isHeld, 0; isOriginSettled(record) || record.Origin == statepb.Origin_ORIGIN_UNEXPLAINED {
 			record.HeldMs = term.RoundUpMS(o.StampLogTime())
 		}

@@ -50,7 +50,7 @@ func (o *Observer) recordLaterals(anchor grid.SegmentIndex) {
 // began it.
 func (o *Observer) shareOutageCause(anchor grid.SegmentIndex) {
 	shared, origin := o.Draft.Segment(anchor), statepb.Origin_ORIGIN_UNSPECIFIED
-	if shared.Origin == statepb.Origin_ORIGIN_COMMAND {
+	if shared.Origin == statepb.Origin_ORIGIN_COMMAND || shared.Origin == statepb.Origin_ORIGIN_SOURCE {
 		origin = shared.Origin
 	}
 	for _, segment := range o.Draft.Laterals.ListSegments(anchor) {

@@ -62,6 +62,8 @@ type Observer struct {
 	wall          wallTracker
 	// sourceLosses holds the log time of the latest loss of each source.
 	sourceLosses map[grid.SourceIndex]time.Duration
+	// dueSources holds the sources whose loss may have begun, outlasted its delay or ended.
+	dueSources term.Timers[grid.SourceIndex]
 }
 
 // New returns the Observer of a term.
@@ -84,6 +86,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 			o.recordState(sw, link)
 		}
 	}
+	o.noteSourceStatus(sw)
 	for _, side := range o.Model.Switches[sw].Segments {
 		if len(o.Draft.ListIncidentsOfSegment(side)) > 0 {
 			o.changed = append(o.changed, side)
@@ -100,6 +103,7 @@ func (o *Observer) Step() []Outcome {
 	o.logClockSteps()
 	o.examineInherited(inheritedCountPerStep)
 	o.revokeLostTests()
+	o.dueSources.RunDue(o.Now, nil, o.reviewSource)
 	o.unconfirmed.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
@@ -119,7 +123,8 @@ func (o *Observer) NextDeadline() time.Duration {
 	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 {
 		return o.Now
 	}
-	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline(), o.anchorChecks.GetDeadline())
+	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline(), o.anchorChecks.GetDeadline(),
+		o.dueSources.GetDeadline())
 }
 
 // noteChange follows new observations of sw.

@@ -35,6 +35,9 @@ func (o *Observer) Resume() {
 		o.RecordStatus(sw)
 		o.inherited = append(o.inherited, sw)
 	}
+	for _, source := range o.Draft.ListLostSources() {
+		o.dueSources.Schedule(source, o.Now)
+	}
 	o.examineInherited(firstInheritedCount)
 }
 

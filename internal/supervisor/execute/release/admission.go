@@ -65,8 +65,11 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 	return cmp.Or(v.estimate.CheckEnergize(sw, segments), checkSegmentModes(v.Draft, segments, v.authority))
 }
 
-// CheckSupply exempts only an operator's own close, whose effects warn of the tag.
+// CheckSupply refuses a lost source and a tag. Only an operator's own close, whose effects warn of it, may pass a tag.
 func (v admissionView) CheckSupply(segments []grid.SegmentIndex) error {
+	if bus := segments[len(segments)-1]; v.Draft.IsLostSourceSegment(bus) {
+		return fmt.Errorf("its source %s is lost", v.Model.Sources[v.Model.Segments[bus].Source].ID)
+	}
 	if index := slices.IndexFunc(segments, v.Draft.IsSegmentTagged); index >= 0 && v.authority != ByOperator {
 		return fmt.Errorf("its supply passes through segment %s, which carries a tag", v.Model.SegmentID(segments[index]))
 	}

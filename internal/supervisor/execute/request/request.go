@@ -4,6 +4,7 @@ package request
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
@@ -19,11 +20,13 @@ type Handler struct {
 	observer  *observe.Observer
 	releaser  *release.Releaser
 	tagTimers term.Timers[uint64]
+	// tagsSeenAt holds when this leader first examined each unconfirmed tag.
+	tagsSeenAt map[uint64]time.Duration
 }
 
 // New returns the Handler of a term.
 func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *Handler {
-	h := &Handler{Term: t, observer: observer, releaser: releaser}
+	h := &Handler{Term: t, observer: observer, releaser: releaser, tagsSeenAt: map[uint64]time.Duration{}}
 	for _, tag := range t.Draft.Tags() {
 		h.tagTimers.Schedule(tag.Id, t.Now)
 	}

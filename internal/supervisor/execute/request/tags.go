@@ -36,6 +36,7 @@ func (h *Handler) PlaceTag(
 // ReleaseTag removes a tag.
 func (h *Handler) ReleaseTag(tag *statepb.Tag) {
 	h.Draft.Remove(tag.Id)
+	delete(h.tagsSeenAt, tag.Id)
 	h.releaser.Blocker.ReleaseBlocks(tag.Id)
 	h.noteTagChange(tag)
 }
@@ -83,11 +84,15 @@ func (h *Handler) confirmTag(id uint64) {
 	if tag == nil || tag.Confirmed || h.checkAttestation(tag) {
 		return
 	}
+	if _, isSeen := h.tagsSeenAt[id]; !isSeen {
+		h.tagsSeenAt[id] = h.Now
+	}
 	isBlocked := h.releaser.Blocker.RequireBlocks(tag, grid.None)
 	if !isBlocked || h.Progress.SecuredIndex < tag.Version || !h.isTagEffective(tag) {
 		h.tagTimers.Schedule(id, h.Now+term.StepInterval)
 		return
 	}
+	delete(h.tagsSeenAt, id)
 	confirmed := tag.CloneVT()
 	confirmed.Confirmed = true
 	h.Draft.PutTag(confirmed)
@@ -115,11 +120,32 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 		return h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed([]grid.SwitchIndex{sw}, tag.Version)
 	}
 	segment := h.Model.Buses[tag.Bus].Segment
-	if !tag.LiveLine && h.IsJoinedToLostSource(segment) {
+	if !tag.LiveLine && h.mayHaveLostSource(tag, segment) {
 		return false
 	}
 	return !h.mayBeEnergizedUnseen(tag, segment) && !h.MayCloseThrough(segment) &&
 		(h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
+}
+
+// mayHaveLostSource reports that no open switch separates segment from some source which is lost, or for which no
+// reading since the placing of tag shows voltage. A loss is reported late, so silence about one proves nothing.
+func (h *Handler) mayHaveLostSource(tag *statepb.Tag, segment grid.SegmentIndex) bool {
+	return h.Draft.IsLostSourceSegment(segment) ||
+		slices.ContainsFunc(h.Walker.WalkClosed(h.Draft.MayBeClosed, segment).Breakers, func(sw grid.SwitchIndex) bool {
+			source := h.GetBreakerSource(sw)
+			return h.Draft.IsSourceLost(source) ||
+				!h.ProveSourceVoltage(source, h.tagsSeenAt[tag.Id]) && h.hasController(source)
+		})
+}
+
+// hasController reports that some controller which has ever reported could sense the voltage of source.
+func (h *Handler) hasController(source grid.SourceIndex) bool {
+	supplied := h.Walker.ListSuppliedSegments(h.Draft.IsClosed, h.Model.Sources[source].Segment)
+	return slices.ContainsFunc(supplied, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(h.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return h.Draft.Switch(sw).Boot != 0
+		})
+	})
 }
 
 // mayBeEnergizedUnseen reports whether an in-doubt close could energize segment, or the zone that its tag blocks.

@@ -29,6 +29,7 @@ func (v *planView) isolateFaults() {
 	v.retryStuckOpens(zone)
 	v.openBackups(append(zone, v.encloseSegments(doubtful)...))
 	v.encloseOverdueZones()
+	v.isolateLostSources()
 }
 
 // bordersUnreportedOutage reports an unproved segment that a silent switch joins to one whose loss of supply no controller has reported.

@@ -202,7 +202,8 @@ func (v *planView) isUnexplained(sw grid.SwitchIndex) bool {
 	if planted.IsActive(planted.InDoubtAsOpen) && !v.Draft.IsClosed(sw) {
 		return false
 	}
-	return v.Draft.MayBeClosed(sw) && v.Draft.IsDead(segments[grid.From]) != v.Draft.IsDead(segments[grid.To]) && !v.awaitsVoltage(sw)
+	return v.Draft.MayBeClosed(sw) &&
+		v.Draft.LacksVoltage(segments[grid.From]) != v.Draft.LacksVoltage(segments[grid.To]) && !v.awaitsVoltage(sw)
 }
 
 // awaitsVoltage reports a commanded close so recent that sw may have yet to sense the voltage that it supplies. Its load still counts.
@@ -299,6 +300,7 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) && (!v.avoidsTies || v.releaser.IsNormalClose(sw)) &&
 		(!v.keepsCloses || v.Draft.IsReserved(sw)) && !v.HasTaggedSupply(v.IsClosed, sw) && v.checkBlocks(sw) == nil &&
+		!v.HasLostSupply(v.IsClosed, sw) &&
 		!slices.ContainsFunc(v.listSupplyModes(sw), func(mode state.Mode) bool {
 			return mode == state.Disabled || mode == state.Advisory && !v.allowsApproval
 		})

@@ -12,7 +12,7 @@ import (
 // IsDeadSwitch reports that both sides of sw are dead.
 func (t *Term) IsDeadSwitch(sw grid.SwitchIndex) bool {
 	segments := t.Model.Switches[sw].Segments
-	return t.Draft.IsDead(segments[grid.From]) && t.Draft.IsDead(segments[grid.To])
+	return t.Draft.LacksVoltage(segments[grid.From]) && t.Draft.LacksVoltage(segments[grid.To])
 }
 
 // FindSource returns the source that closed switches join to segment, or grid.None.

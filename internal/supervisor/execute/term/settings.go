@@ -13,6 +13,8 @@ type Settings struct {
 	// tripTimeSpread is by how much the longest TripTime of any replica exceeds the shortest.
 	tripTimeSpread time.Duration
 	ColdLoad       ColdLoad
+	// SourceLossDelay is how long a source must be dead before automation acts on it.
+	SourceLossDelay time.Duration
 	// PeakScale is the load forecast until an operator sets one.
 	PeakScale float64
 	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.

@@ -2,42 +2,67 @@ package term
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // GetSourceSide returns the side of the breaker sw that touches its source.
 func (t *Term) GetSourceSide(sw grid.SwitchIndex) grid.Side {
-	device := &t.Model.Switches[sw]
-	return device.SideOf(t.Model.Sources[t.Model.Feeders[device.Heads].Source].Segment)
+	return t.Model.Switches[sw].SideOf(t.Model.Sources[t.GetBreakerSource(sw)].Segment)
 }
 
-// IsSourceLost reports that the last logged event of one of the breakers of source shows it dead.
-func (t *Term) IsSourceLost(source grid.SourceIndex) bool {
-	return slices.ContainsFunc(t.Model.Sources[source].Feeders, func(feeder grid.FeederIndex) bool {
-		breaker := t.Model.Feeders[feeder].Breaker
-		events := t.Draft.Observation(breaker).Events
-		return len(events) > 0 && !events[len(events)-1].Live[t.GetSourceSide(breaker)] &&
-			(!t.Contacts.IsSilent(breaker) || !t.isSourceReportedLive(source))
-	})
+// GetBreakerSource returns the source whose feeder sw heads, or grid.None.
+func (t *Term) GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex {
+	if feeder := t.Model.Switches[sw].Heads; feeder != grid.None {
+		return t.Model.Feeders[feeder].Source
+	}
+	return grid.None
 }
 
-// isSourceReportedLive reports that a breaker of source is in contact, and senses its voltage.
-func (t *Term) isSourceReportedLive(source grid.SourceIndex) bool {
-	return slices.ContainsFunc(t.Model.Sources[source].Feeders, func(feeder grid.FeederIndex) bool {
-		breaker := t.Model.Feeders[feeder].Breaker
-		return !t.Contacts.IsSilent(breaker) && t.IsLogged(breaker) &&
-			t.Links.Link(breaker).Status.Live[t.GetSourceSide(breaker)]
-	})
+// HasLostSupply reports that closed switches join a side of sw to a lost source, with the positions of isClosed.
+func (t *Term) HasLostSupply(isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex) bool {
+	return t.Draft.HasLostSource() && t.Walker.FindOnSupplyPaths(isClosed, sw, t.Draft.IsLostSourceSegment) != grid.None
 }
 
-// IsJoinedToLostSource reports that no open switch separates segment from a lost source.
-func (t *Term) IsJoinedToLostSource(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(
-		t.Walker.WalkClosed(t.Draft.MayBeClosed, segment).Breakers,
-		func(sw grid.SwitchIndex) bool {
-			return t.IsSourceLost(t.Model.Feeders[t.Model.Switches[sw].Heads].Source)
-		},
-	)
+// FindSourceReading returns the controller whose status has most lately shown voltage from source, and a local
+// time at or after which source had it. It returns grid.None and state.Never if no status does.
+// While every breaker is silent, the controllers that the source alone supplies stand in for them.
+func (t *Term) FindSourceReading(source grid.SourceIndex) (sensor grid.SwitchIndex, liveAt time.Duration) {
+	sensor, liveAt = grid.None, state.Never
+	readSensors := func(segment grid.SegmentIndex) {
+		for _, sw := range t.Model.Segments[segment].Switches {
+			link := t.Links.Link(sw)
+			if at := link.SampledAfter - t.Settings.SenseTime; t.IsLogged(sw) && at > liveAt &&
+				link.Status.Live[t.Model.Switches[sw].SideOf(segment)] {
+				sensor, liveAt = sw, at
+			}
+		}
+	}
+	bus := t.Model.Sources[source].Segment
+	readSensors(bus)
+	breakers := t.Model.Segments[bus].Switches
+	if slices.ContainsFunc(breakers, func(sw grid.SwitchIndex) bool { return !t.Contacts.IsSilent(sw) }) {
+		return sensor, liveAt
+	}
+	for _, breaker := range breakers {
+		head := t.Model.Switches[breaker].Across(bus)
+		if t.Draft.IsClosed(breaker) && len(t.Walker.WalkClosed(t.Draft.MayBeClosed, head).Breakers) == 1 {
+			for _, segment := range t.Walker.WalkClosed(t.Draft.IsClosed, head).Segments {
+				readSensors(segment)
+			}
+		}
+	}
+	return sensor, liveAt
 }
 
+// ProveSourceVoltage reports that a status shows voltage from source after the local time since.
+// Otherwise it polls the controller that last showed any.
+func (t *Term) ProveSourceVoltage(source grid.SourceIndex, since time.Duration) bool {
+	sensor, liveAt := t.FindSourceReading(source)
+	if liveAt <= since && sensor != grid.None && !t.Contacts.IsSilent(sensor) {
+		t.Contacts.RequestStatus(sensor, max(0, since+t.Settings.SenseTime-t.Now), false)
+	}
+	return liveAt > since
+}

@@ -1,0 +1,131 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// A source is lost from a breaker's report of no voltage, until a later reading shows voltage.
+
+// backfeedInterval is how often a lost source is reviewed while another one energizes its bus.
+const backfeedInterval = time.Second
+
+// noteSourceStatus follows a status of sw, or its silence.
+func (o *Observer) noteSourceStatus(sw grid.SwitchIndex) {
+	if source := o.GetBreakerSource(sw); source != grid.None {
+		o.dueSources.Schedule(source, o.Now)
+	}
+	for _, side := range o.Model.Switches[sw].Segments {
+		if feeder := o.Model.Segments[side].Feeder; o.Draft.HasLostSource() && feeder != grid.None &&
+			o.Draft.IsSourceLost(o.Model.Feeders[feeder].Source) {
+			o.dueSources.Schedule(o.Model.Feeders[feeder].Source, o.Now)
+		}
+	}
+}
+
+// reviewSource logs the start of a loss of source, the end of its delay, and its end.
+func (o *Observer) reviewSource(source grid.SourceIndex) {
+	breaker, deadBefore := o.findDeadReading(source)
+	if !o.Draft.IsSourceLost(source) {
+		if breaker == grid.None || o.Contacts.IsSilent(breaker) && o.ProveSourceVoltage(source, deadBefore) {
+			return
+		}
+		o.startSourceLoss(source, breaker)
+	}
+	loss := o.Draft.GetSourceLoss(source)
+	lostBefore := o.ToLocalTime(loss.BeforeMs)
+	if (breaker == grid.None || o.Contacts.IsSilent(breaker)) &&
+		o.ProveSourceVoltage(source, max(deadBefore, lostBefore)) {
+		if !o.isBackfed(source) {
+			o.endSourceLoss(source)
+			return
+		}
+		o.dueSources.Schedule(source, o.Now+backfeedInterval)
+	}
+	if actAt := lostBefore + o.Settings.SourceLossDelay; !loss.Lasting && o.Now < actAt {
+		o.dueSources.Schedule(source, actAt)
+	} else if !loss.Lasting {
+		o.updateSourceLoss(source, func(loss *statepb.SourceLoss) { loss.Lasting = true })
+	}
+}
+
+// findDeadReading returns a breaker whose newest status shows source dead, and when that arrived. It prefers one
+// that is in contact, and then the latest. It returns grid.None and state.Never if there is none.
+func (o *Observer) findDeadReading(source grid.SourceIndex) (breaker grid.SwitchIndex, receivedAt time.Duration) {
+	breaker, receivedAt = grid.None, state.Never
+	for _, sw := range o.Model.Segments[o.Model.Sources[source].Segment].Switches {
+		switch link := o.Links.Link(sw); {
+		case !o.IsLogged(sw) || link.Status.Live[o.GetSourceSide(sw)]:
+		case !o.Contacts.IsSilent(sw):
+			return sw, link.ReceivedAt
+		case link.ReceivedAt > receivedAt:
+			breaker, receivedAt = sw, link.ReceivedAt
+		}
+	}
+	return breaker, receivedAt
+}
+
+// isBackfed reports that closed switches join the bus of source to another source, whose voltage proves no return.
+func (o *Observer) isBackfed(source grid.SourceIndex) bool {
+	bus := o.Model.Sources[source].Segment
+	return slices.ContainsFunc(o.Model.Segments[bus].Switches, func(breaker grid.SwitchIndex) bool {
+		return o.Draft.IsClosed(breaker) && slices.ContainsFunc(
+			o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[breaker].Across(bus)).Breakers,
+			func(other grid.SwitchIndex) bool { return !o.Draft.IsSourceLost(o.GetBreakerSource(other)) })
+	})
+}
+
+// findLastLoss returns the index of the event in which a side last lost voltage, or 0 if events hold none.
+func findLastLoss(events []switchio.Event, side grid.Side) int {
+	index := len(events) - 1
+	for index > 0 && !switchio.IsLoss(events, index, int(side)) {
+		index--
+	}
+	return max(0, index)
+}
+
+// startSourceLoss dates the loss by the record of breaker.
+func (o *Observer) startSourceLoss(source grid.SourceIndex, breaker grid.SwitchIndex) {
+	events := o.Draft.Observation(breaker).Events
+	start := findPresentLoss(events, o.GetSourceSide(breaker))
+	age := max(0, o.Links.Link(breaker).GetClockBound(o.Now)-events[start].Time)
+	o.Logger.Warn("source lost", "source", o.Model.Sources[source].ID)
+	started := statepb.SourceLoss{
+		Incident: o.Draft.AllocateID(), SinceWallMs: o.Draft.WallMS() - age.Milliseconds(),
+		BeforeMs: term.RoundUpMS(max(0, o.StampLogTime()-age)),
+	}
+	o.updateSourceLoss(source, func(loss *statepb.SourceLoss) { *loss = started })
+}
+
+func (o *Observer) endSourceLoss(source grid.SourceIndex) {
+	loss := o.Draft.GetSourceLoss(source)
+	o.Logger.Info("source returned", "source", o.Model.Sources[source].ID)
+	o.addSourceColdLoad(source, max(o.Now-o.ToLocalTime(loss.BeforeMs),
+		time.Duration(o.Draft.WallMS()-loss.SinceWallMs)*time.Millisecond))
+	o.updateSourceLoss(source, func(loss *statepb.SourceLoss) { loss.ReturnedWallMs = o.Draft.WallMS() })
+	o.FreedSources = append(o.FreedSources, source)
+}
+
+// addSourceColdLoad follows a loss of source that was reported to last for deadTime.
+func (o *Observer) addSourceColdLoad(source grid.SourceIndex, deadTime time.Duration) {
+	if bus := o.Model.Sources[source].Segment; o.Model.Segments[bus].KW != 0 || o.Model.Segments[bus].KVAR != 0 {
+		o.addColdLoad(bus, o.Settings.ColdLoad.GetFactor(deadTime+o.GetCloseDelay()), 0, false)
+	}
+}
+
+// updateSourceLoss changes the record of source, and wakes whatever depends on its supply.
+func (o *Observer) updateSourceLoss(source grid.SourceIndex, update func(*statepb.SourceLoss)) {
+	bus, loss := o.Model.Sources[source].Segment, &statepb.SourceLoss{}
+	if logged := o.Draft.GetSourceLoss(source); logged != nil {
+		*loss = *logged
+	}
+	update(loss)
+	o.Draft.UpdateSegment(bus, func(record *statepb.Segment) { record.SourceLoss = loss })
+	o.WakeSupplied(bus)
+}
