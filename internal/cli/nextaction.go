@@ -49,6 +49,9 @@ func buildCommand(next *fenmarkv1.NextAction) string {
 	} else if next.Substation != "" {
 		area = formatFlag("--substation", next.Substation)
 	}
+	if next.Source != "" {
+		area = formatFlag("--source", next.Source)
+	}
 	for _, id := range next.MoreBuses {
 		moreBuses += formatFlag("--also", id)
 	}
@@ -62,6 +65,8 @@ func buildCommand(next *fenmarkv1.NextAction) string {
 		fenmarkv1.NextAction_KIND_COMPLETE_ORDER: fmt.Sprint("orders complete ", next.Id),
 		fenmarkv1.NextAction_KIND_RESUME_CLOSING: "closing resume",
 		fenmarkv1.NextAction_KIND_SET_AUTOMATIC:  "mode automatic" + area,
+		fenmarkv1.NextAction_KIND_SET_ALLOWANCE:  "allowance" + area + " KW",
+		fenmarkv1.NextAction_KIND_RETURN_SOURCE:  "outages return-to-normal" + area,
 		fenmarkv1.NextAction_KIND_OPEN_SWITCH:    "switches open " + sw,
 		fenmarkv1.NextAction_KIND_MARK_FIXED:     "switches mark " + sw + " fixed",
 		fenmarkv1.NextAction_KIND_MARK_OPEN:      "switches mark " + sw + " open",

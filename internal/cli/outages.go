@@ -107,10 +107,16 @@ func (c *releaseHoldCommand) Run(ctx context.Context, console *Console) error {
 
 type returnToNormalCommand struct {
 	writeFlags
-	Feeder   string `arg:"" help:"The feeder's id."`
+	Feeder   string `arg:"" optional:"" help:"The feeder's id."`
+	Source   string `placeholder:"ID" help:"Return every feeder of this source instead."`
 	Withdraw bool   `help:"End the feeder's pending return instead."`
 }
 
 func (c *returnToNormalCommand) Run(ctx context.Context, console *Console) error {
-	return c.runWrite(ctx, console, &fenmarkv1.ReturnToNormalRequest{Options: c.buildOptions(), Feeder: c.Feeder, Withdraw: c.Withdraw})
+	if (c.Feeder == "") == (c.Source == "") {
+		return usageError("give either a feeder or --source")
+	}
+	return c.runWrite(ctx, console, &fenmarkv1.ReturnToNormalRequest{
+		Options: c.buildOptions(), Feeder: c.Feeder, Source: c.Source, Withdraw: c.Withdraw,
+	})
 }

@@ -21,6 +21,8 @@ const maxRequestBytes = 2000
 type writeArguments struct {
 	workArguments
 	Bus, Switch, Feeder, Substation string
+	Source                          string
+	KW                              *float64
 	ID                              uint64 `json:"id,string"`
 	Position, Mode, Decision, Mark  string
 	MoreBuses                       []string `json:"more_buses"`
@@ -71,6 +73,8 @@ func nameEquipment(arguments writeArguments, at location) string {
 		return "switch " + arguments.Switch
 	case arguments.Feeder != "":
 		return "feeder " + arguments.Feeder
+	case arguments.Source != "":
+		return "source " + arguments.Source
 	case arguments.Substation != "":
 		return "substation " + arguments.Substation
 	}
@@ -117,6 +121,12 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 			steps = append(steps, fmt.Sprintf("%g from %v", step.Scale, time.Duration(max(0, step.AtS))*time.Second))
 		}
 		return "set the forecast to " + cmp.Or(wording.JoinNames(steps), "a profile too long to list")
+	case "SetAllowance":
+		name := advice.NameSupplier(arguments.Source)
+		if arguments.KW == nil {
+			return "cleared the load allowance of " + name
+		}
+		return fmt.Sprintf("set the load allowance of %s to %s kW", name, advice.FormatKW(*arguments.KW))
 	case "SetMode":
 		return fmt.Sprintf("set %s to %s", equipment, enumname.FormatKeyword(arguments.Mode))
 	case "SetClosingStopped":

@@ -28,6 +28,8 @@ func (s *Server) mountSupervisorService() {
 	mountMethod[fenmarkv1.ReportRepairRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReportRepairProcedure)
 	mountMethod[fenmarkv1.ReturnToNormalRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReturnToNormalProcedure)
 	mountMethod[fenmarkv1.SetForecastRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceSetForecastProcedure)
+	mountMethod[fenmarkv1.SetAllowanceRequest, fenmarkv1.WriteResponse](s,
+		fenmarkv1connect.SupervisorServiceSetAllowanceProcedure)
 	mountMethod[fenmarkv1.SetModeRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceSetModeProcedure)
 	mountMethod[fenmarkv1.SetClosingStoppedRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceSetClosingStoppedProcedure)
 	mountMethod[fenmarkv1.OperateSwitchRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceOperateSwitchProcedure)

@@ -55,12 +55,9 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.ProbeSegmentRequest:
 		return w.advisor.PredictProbe(model.GetSegmentOfBus(r.GetBus()))
 	case *fenmarkv1.ReturnToNormalRequest:
-		feeder := model.FeederByID[r.GetFeeder()]
-		if r.GetWithdraw() {
-			ended, retained := w.leader.ListWithdrawalScope(feeder)
-			return w.advisor.PredictReturnWithdrawal(feeder, ended, retained)
-		}
-		return w.advisor.PredictReturn(feeder, w.leader.ListReturnScope(feeder))
+		return w.predictReturn(r)
+	case *fenmarkv1.SetAllowanceRequest:
+		return w.predictAllowance(r)
 	case *fenmarkv1.SetModeRequest:
 		return w.advisor.PredictMode(r)
 	case *fenmarkv1.SetClosingStoppedRequest:

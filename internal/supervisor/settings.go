@@ -19,7 +19,7 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 	response := &fenmarkv1.GetSettingsResponse{
 		Version: committed.Version, SystemMode: fenmarkv1.Mode(committed.SystemMode()), ClosingStopped: policy.ClosingStopped, ColdLoadFactor: s.settings.ColdLoad.Factor,
 	}
-	if policy.ClosingStopped {
+	if response.Allowances = listAllowances(committed); policy.ClosingStopped {
 		response.StopReason = policy.StopReason
 	}
 	for i, mode := range policy.SubstationModes {

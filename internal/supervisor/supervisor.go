@@ -35,7 +35,7 @@ func NewCommandLifetimes(defaultS float64, bySubstationS map[string]float64) *te
 func DefaultSettings() Settings {
 	return Settings{
 		CloseTime: 400 * time.Millisecond, SenseTime: 40 * time.Millisecond, TripTime: 20 * time.Millisecond, PeakScale: 1, CollectorKbitS: 256,
-		ColdLoad: ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
+		ColdLoad:        ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
 		SourceLossDelay: 5 * time.Second,
 	}
 }

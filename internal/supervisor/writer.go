@@ -25,7 +25,6 @@ type writer struct {
 }
 
 func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
-	model := w.draft.Model
 	switch r := request.(type) {
 	case *fenmarkv1.PlaceTagRequest:
 		return w.placeTag(r)
@@ -34,11 +33,9 @@ func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
 	case *fenmarkv1.ReportRepairRequest:
 		return w.reportRepair(r)
 	case *fenmarkv1.ReturnToNormalRequest:
-		feeder, refusal := findElement(model.FeederByID, "feeder", r.GetFeeder())
-		if r.GetWithdraw() {
-			return withoutID(func() { w.leader.WithdrawReturn(feeder) }), refusal
-		}
-		return withoutID(func() { w.leader.RequestReturn(feeder) }), refusal
+		return w.returnToNormal(r)
+	case *fenmarkv1.SetAllowanceRequest:
+		return w.setAllowance(r)
 	case *fenmarkv1.SetForecastRequest:
 		return w.setForecast(r)
 	case *fenmarkv1.SetModeRequest:

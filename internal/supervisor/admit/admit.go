@@ -20,6 +20,7 @@ import (
 type View interface {
 	limits.State
 	Orders
+	Allowances
 	IsDead(grid.SegmentIndex) bool
 	// CheckEnergize returns why closing the switch must not energize these
 	// segments together, or nil.
@@ -108,6 +109,9 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 	feeder := c.model.Switches[live.Breakers[0]].Heads
 	if violation := c.limits.Check(withClosed{view, sw}, feeder, peakScale); violation != nil {
 		return nil, errors.New(violation.String())
+	}
+	if err := c.checkAllowances(withClosed{view, sw}, c.model.Feeders[feeder].Source, dead.Segments); err != nil {
+		return nil, err
 	}
 	return c.checkOrders(view, sw, dead.Segments, peakScale)
 }

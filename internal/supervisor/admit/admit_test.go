@@ -3,6 +3,7 @@ package admit
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -89,6 +90,10 @@ func (v *testView) CheckEnergize(_ grid.SwitchIndex, segments []grid.SegmentInde
 }
 
 func (v *testView) CheckSupply([]grid.SegmentIndex) error { return nil }
+
+func (v *testView) GetAllowanceKW(grid.SourceIndex) float64 { return math.Inf(1) }
+
+func (v *testView) GetUtilityKW([]grid.SegmentIndex) float64 { return 0 }
 
 func (v *testView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	return v.CheckEnergize(sw, segments)

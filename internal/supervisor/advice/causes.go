@@ -72,6 +72,7 @@ var leaderAdvice = map[string]string{
 	CauseReclosing:         "Wait for the reclose or the lockout.",
 	CauseLocating:          "Wait a few seconds, then check the radio.",
 	plan.CauseLimit:        limitAdvice,
+	plan.CauseAllowance:    allowanceAdvice,
 	CauseOrder:             "Have the order completed or cancelled, or repair the fault.",
 	plan.CauseInseparable:  "Repair the fault, or have the switches between it and the fault opened.",
 	plan.CauseNoPath:       "Repair the fault, or restore the dead segments around it.",

@@ -53,4 +53,3 @@ func (e *Estimate) isUnmovedSince(s *switchState, moment eventorder.Stamp) bool 
 	}
 	return !e.mayPrecedeDroppedSighting(s, moment)
 }
-

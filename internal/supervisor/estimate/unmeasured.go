@@ -128,4 +128,3 @@ func (e *Estimate) mayHavePassageAt(s *segmentState, moment eventorder.Stamp) bo
 		})
 	})
 }
-

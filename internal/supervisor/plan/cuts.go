@@ -38,7 +38,9 @@ type subtree struct {
 func (p *Planner) branchOnCuts(loaded grid.FeederIndex, v verdict) {
 	start := len(p.cuts)
 	feeders := []grid.FeederIndex{loaded}
-	if v.isSourceWide {
+	if v.isUtilityWide {
+		feeders = p.listPickupFeeders(loaded)
+	} else if v.isSourceWide {
 		feeders = p.model.Sources[p.model.Feeders[loaded].Source].Feeders
 	}
 	for _, feeder := range feeders {
@@ -53,7 +55,7 @@ func (p *Planner) branchOnCuts(loaded grid.FeederIndex, v verdict) {
 		}
 		return cmp.Or(cmp.Compare(a.depth, b.depth), cmp.Compare(a.index, b.index))
 	})
-	cuts = cuts[:p.findInfeasiblePrefix(loaded, v.isSourceWide, cuts)]
+	cuts = cuts[:p.findInfeasiblePrefix(loaded, v, cuts)]
 	for _, c := range cuts {
 		p.switches[c.index].isFixed = true
 	}
@@ -125,9 +127,9 @@ func (p *Planner) canInterrupt(index grid.SegmentIndex) bool {
 }
 
 // findInfeasiblePrefix returns the smallest count such that the state is beyond
-// a limit with only the first count cuts closed. The source's rating counts only
-// with isSourceWide, since otherwise cuts lacks the source's other feeders.
-func (p *Planner) findInfeasiblePrefix(loaded grid.FeederIndex, isSourceWide bool, cuts []cut) int {
+// a limit with only the first count cuts closed. A limit that is wider than
+// violation does not count, since cuts lacks its other feeders.
+func (p *Planner) findInfeasiblePrefix(loaded grid.FeederIndex, violation verdict, cuts []cut) int {
 	closedCount := len(cuts)
 	setClosedCount := func(count int) {
 		// In these orders each segment is attached or detached once.
@@ -143,7 +145,8 @@ func (p *Planner) findInfeasiblePrefix(loaded grid.FeederIndex, isSourceWide boo
 	for low < high {
 		middle := (low + high) / 2
 		setClosedCount(middle)
-		if v := p.evaluateFeeder(loaded); v.isFeasible || (v.isSourceWide && !isSourceWide) {
+		if v := p.evaluateFeeder(loaded); v.isFeasible || v.isSourceWide && !violation.isSourceWide ||
+			v.isUtilityWide && !violation.isUtilityWide {
 			low = middle + 1
 		} else {
 			high = middle

@@ -18,8 +18,10 @@ type verdict struct {
 	isFeasible bool
 	// isSourceWide reports that load on the source's other feeders contributes to the violation.
 	isSourceWide bool
-	segment      grid.SegmentIndex // where the violation is
-	margin       float64
+	// isUtilityWide reports that every pickup does. It implies isSourceWide.
+	isUtilityWide bool
+	segment       grid.SegmentIndex // where the violation is
+	margin        float64
 }
 
 func (e *evaluator) resetEvaluator() {
@@ -49,8 +51,8 @@ func (p *Planner) assessFeeder(feeder grid.FeederIndex) *limits.Assessment {
 	return &p.assessments[f.assessment]
 }
 
-// evaluateFeeder is limits.Checker.Check for the state under consideration.
-func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
+// evaluateLimits is limits.Checker.Check for the state under consideration.
+func (p *Planner) evaluateLimits(feeder grid.FeederIndex) verdict {
 	sourceIndex := p.model.Feeders[feeder].Source
 	source := &p.model.Sources[sourceIndex]
 	if p.getHeadroom(feeder) < 0 {

@@ -127,7 +127,8 @@ func (p *Planner) applyGroups(groups []*group) []int {
 				continue
 			}
 			contributes := func(feeder grid.FeederIndex) bool {
-				return feeder == loaded || (v.isSourceWide && p.model.Feeders[feeder].Source == p.model.Feeders[loaded].Source)
+				return feeder == loaded || v.isUtilityWide ||
+					(v.isSourceWide && p.model.Feeders[feeder].Source == p.model.Feeders[loaded].Source)
 			}
 			var indexes []int
 			for j := range i {

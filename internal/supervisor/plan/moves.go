@@ -38,6 +38,7 @@ func (n *network) attachTree(index grid.SegmentIndex, parent grid.SwitchIndex, f
 	s.feeder, s.parent = feeder, parent
 	n.toggleHash(s, index)
 	n.feeders[feeder].load += s.size
+	n.addWatts(s, 1)
 	for _, e := range s.edges {
 		if e.index != parent && n.switches[e.index].isClosed {
 			n.attachTree(e.across, e.index, feeder)
@@ -50,6 +51,7 @@ func (n *network) detachTree(index grid.SegmentIndex) {
 	s := &n.segments[index]
 	n.toggleHash(s, index)
 	n.feeders[s.feeder].load -= s.size
+	n.addWatts(s, -1)
 	for _, e := range s.edges {
 		if e.index != s.parent && n.switches[e.index].isClosed {
 			n.detachTree(e.across)

@@ -43,6 +43,7 @@ type segmentState struct {
 	// size is the load's component along one power factor, in VA. Sizes add, and
 	// their sum is a lower bound of a feeder's apparent power.
 	size  int64
+	watts int64 // the load at scale
 	edges []edge
 
 	// The remaining fields belong to the forest. isPickedUp marks its members, and node indexes its nodes.
@@ -93,6 +94,7 @@ type feederState struct {
 	assessedHash uint64
 	assessment   int32
 	load         int64 // the total size of its segments
+	watts        int64 // their total load
 	capacity     int64 // in VA; 0 until first used
 	sizeLimit    int64 // see forest.moveSubtree; 0 is none
 }
@@ -120,6 +122,8 @@ type network struct {
 	// baseLength is the number of moves at the start of trail that belong to regions which are not active.
 	baseLength int
 	work       int
+	// restoredWatts is the load of the energized segments that are dead in the initial state.
+	restoredWatts int64
 }
 
 // reset starts a new generation for v.
@@ -132,7 +136,7 @@ func (n *network) reset(v View) {
 		n.generation, n.visitMark = 1, 0
 		n.sizePerKW, n.sizePerKVAR = chooseSizeFactors(n.model)
 	}
-	n.view = v
+	n.view, n.restoredWatts = v, 0
 	n.edgeArena, n.outage, n.trail, n.interrupted = n.edgeArena[:0], n.outage[:0], n.trail[:0], n.interrupted[:0]
 }
 
@@ -170,6 +174,7 @@ func (n *network) loadSegment(index grid.SegmentIndex) *segmentState {
 	segment := &n.model.Segments[index]
 	s.scale = n.view.LoadScale(index)
 	s.size = int64(s.scale * (n.sizePerKW*segment.KW + n.sizePerKVAR*segment.KVAR))
+	s.watts = convertToWatts(s.scale * segment.KW)
 	return s
 }
 

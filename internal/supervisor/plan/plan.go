@@ -52,6 +52,8 @@ type Options struct {
 	CanResupply func(grid.SwitchIndex, grid.SegmentIndex) bool
 	// Conditions, if not nil, lets the plan spend operations on a shorter expected time, and restricts its closes.
 	Conditions *Conditions
+	// Allowances is nil if there is none.
+	Allowances *Allowances
 	// Explain fills Result.Unrestored.
 	Explain bool
 }
@@ -84,7 +86,7 @@ type Result struct {
 	UnrestoredKW float64
 	// Unrestored has one entry for each outage segment that stays dead, if Options.Explain is set.
 	Unrestored []Reason
-	// Limited reports that a rating or the voltage limit leaves a segment dead.
+	// Limited reports that a rating, the voltage limit or an allowance leaves a segment dead.
 	Limited bool
 	// Truncated reports that the search stopped at the work limit, so a better plan may exist.
 	Truncated bool

@@ -20,6 +20,8 @@ const (
 	CauseNoPath = "no_path"
 	// CauseLimit means that every path would break a rating or the voltage limit.
 	CauseLimit = "limit"
+	// CauseAllowance means that some path keeps those limits, and would break a load allowance.
+	CauseAllowance = "allowance"
 )
 
 const untestableDetail = "the segment or its supply path may hold a fault, and no new line test can reach it"
@@ -89,9 +91,9 @@ func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.Segm
 			case !isOperable:
 				why = "it cannot be closed"
 			default:
-				why = p.explainPickup(e.index)
-				if reason.Cause != CauseLimit {
-					reason.Cause, reason.Detail = CauseLimit, why
+				var cause string
+				if cause, why = p.explainPickup(e.index); reason.Cause != cause && reason.Cause != CauseAllowance {
+					reason.Cause, reason.Detail = cause, why
 				}
 			}
 			reason.RejectedTies = append(reason.RejectedTies, fmt.Sprintf("%s: %s", sw.ID, why))
@@ -103,16 +105,19 @@ func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.Segm
 }
 
 // explainPickup returns the limit that the smallest pickup through a switch would break.
-func (p *Planner) explainPickup(index grid.SwitchIndex) string {
+func (p *Planner) explainPickup(index grid.SwitchIndex) (cause, detail string) {
 	child, feeder := p.findDeadSide(index)
 	if feeder == grid.None {
-		return "it is not a feeder breaker"
+		return CauseLimit, "it is not a feeder breaker"
 	}
 	defer p.undoMoves(len(p.trail))
 	p.openAround(child, index)
 	p.applyMove(index)
 	if violation := p.checker.Check(&p.network, feeder, p.options.PeakScale); violation != nil {
-		return violation.String()
+		return CauseLimit, violation.String()
 	}
-	return "no order of the steps keeps every transfer within limits"
+	if excess, isFound := p.findAllowanceExcess(feeder); isFound {
+		return CauseAllowance, p.describeExcess(excess)
+	}
+	return CauseLimit, "no order of the steps keeps every transfer within limits"
 }

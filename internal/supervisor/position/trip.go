@@ -65,4 +65,3 @@ func isOnlyProtection(l *timeline.Timeline, entry, supply timeline.Terminal, at 
 		return timeline.IsLivePhase(s.Phase) && l.IsKnownBeyond(s, at)
 	})
 }
-

@@ -180,7 +180,7 @@ func (v *planView) planAdmittedPickups(options plan.Options) plan.Result {
 	if !slices.ContainsFunc(v.area, v.CanEnergize) {
 		return plan.Result{}
 	}
-	options.PeakScale, options.Conditions = v.PeakScale, v.buildConditions()
+	options.PeakScale, options.Conditions, options.Allowances = v.PeakScale, v.buildConditions(), v.buildAllowances()
 	earlierRefused := slices.Clone(v.refused)
 	result := v.planAroundRefusals(options)
 	if len(result.Steps) == 0 && len(v.refused) > len(earlierRefused) {

@@ -74,6 +74,7 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 	if reason, isCached := r.FindExplanation(segment, r.Now); isCached {
 		return reason
 	}
+	r.refreshReservations()
 	v := r.newPlanView(r.findArea([]grid.SegmentIndex{segment}))
 	v.allowsApproval, v.avoidsStuck = true, true
 	v.isolateFaults()

@@ -28,6 +28,7 @@ type planView struct {
 	// faultsPerSecond is the rate at which one segment is expected to fail.
 	faultsPerSecond float64
 	recentFaults    faultHistory
+	reservations    utilityReservations
 	// backupAt is when the next backup open is due, or 0.
 	backupAt, returnDeadline time.Duration
 	// ownPlans are the area's restoration plans, whose waiting steps are decided anew.
@@ -90,7 +91,7 @@ func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
 			}
 		}
 	}
-	v.GetLossTime = v.getLossTime
+	v.GetLossTime, v.reservations = v.getLossTime, r.reservations
 	slices.Sort(v.ownPlans)
 	v.returnDeadline = v.findReturnDeadline()
 	v.markUntestedSections()

@@ -45,6 +45,7 @@ type Restorer struct {
 	explanations map[grid.SegmentIndex]explanation
 	faultRate    faultRate
 	recentFaults faultHistory
+	reservations utilityReservations
 	workInStep   int
 }
 

@@ -61,6 +61,9 @@ type preparation struct {
 // decideAreas returns the decisions of a round, in the order of its areas.
 func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 	decisions := make([]*decision, len(current.areas))
+	if len(decisions) > 0 {
+		r.refreshReservations()
+	}
 	r.RunOnWorkers(len(decisions), func(own *term.Term, task int) {
 		reader := r.copyWithTerm(own)
 		d := reader.decide(current.areas[task])
@@ -97,8 +100,9 @@ func (d *decision) reservesCapacity() bool {
 // applyDecisions applies the decisions of one round in order, and has the outdated ones made again.
 func (r *Restorer) applyDecisions(decisions []*decision) {
 	usedSources := map[grid.SourceIndex]bool{}
+	r.sortByPriority(decisions)
 	for _, d := range decisions {
-		if r.isOutdated(d, usedSources) {
+		if r.isOutdated(d, usedSources) || !r.reserveUtilityLoad(d) {
 			r.Counters["decision_outdated"]++
 			r.wakeArea(d.area)
 			continue

@@ -116,6 +116,8 @@ type Term struct {
 	Wall       time.Time
 	// Times holds local time bounds for each segment.
 	Times []SegmentTimes
+	// UtilityLoad is as of the last RefreshUtilityLoad.
+	UtilityLoad UtilityLoad
 
 	forecast forecastCache
 	// loadSamples holds the last measurement of each feeder in this term.

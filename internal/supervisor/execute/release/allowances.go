@@ -1,0 +1,37 @@
+package release
+
+import "fenmark.example/fenmark/internal/grid"
+
+// GetAllowanceKW implements admit.Allowances.
+func (v admissionView) GetAllowanceKW(source grid.SourceIndex) float64 {
+	return v.Draft.GetAllowanceKW(source)
+}
+
+// GetUtilityKW implements admit.Allowances. A segment that is about to be interrupted adds only its cold load.
+func (v admissionView) GetUtilityKW(energized []grid.SegmentIndex) float64 {
+	v.RefreshUtilityLoad(0)
+	kw := v.UtilityLoad.KW
+	for _, segment := range energized {
+		if kw += max(0, v.Model.Segments[segment].KW) * v.LoadScale(segment); !v.Draft.IsDead(segment) {
+			kw -= v.GetKW(segment)
+		}
+	}
+	return kw
+}
+
+// addUtilityLoad follows the admission of a close that energizes segments.
+func (r *Releaser) addUtilityLoad(segments []grid.SegmentIndex) {
+	view := r.NewLoadView(r.Now)
+	for _, segment := range segments {
+		r.UtilityLoad.KW += view.GetKW(segment)
+	}
+}
+
+// SumConnectedKW returns the load that counts against the allowance of source or, with grid.None, of the whole utility.
+func (r *Releaser) SumConnectedKW(source grid.SourceIndex) float64 {
+	if source != grid.None {
+		return r.Admission.SumSourceKW(WorstCase{r.NewLoadView(r.Now), grid.None}, source)
+	}
+	r.RefreshUtilityLoad(0)
+	return r.UtilityLoad.KW
+}

@@ -1,0 +1,110 @@
+package restore
+
+import (
+	"cmp"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+)
+
+// Every dead area competes for the allowance of the whole utility. The closes that plans have yet
+// to release reserve their load, and each round serves the areas with the highest priority first.
+
+// utilityReservations holds the load of the waiting closes of each plan, and its total.
+type utilityReservations struct {
+	kwByPlan map[uint64]float64
+	totalKW  float64
+}
+
+// refreshReservations precedes planning. Admission computes the utility's load anew, so planning accepts an older one.
+func (r *Restorer) refreshReservations() {
+	if r.reservations = (utilityReservations{}); !r.Draft.HasUtilityAllowance() {
+		return
+	}
+	r.RefreshUtilityLoad(reviewInterval)
+	r.reservations.kwByPlan = map[uint64]float64{}
+	view := r.NewLoadView(r.Now)
+	for _, active := range r.Draft.ActivePlans() {
+		if !hasWaitingClose(active) {
+			continue
+		}
+		var steps []plan.Step
+		for _, step := range active.Steps {
+			if !step.Close || release.IsWaiting(step) {
+				steps = append(steps, plan.Step{Switch: grid.SwitchIndex(step.Switch), Close: step.Close})
+			}
+		}
+		r.reservations.kwByPlan[active.Id] = sumPickupKW(view, steps)
+		r.reservations.totalKW += r.reservations.kwByPlan[active.Id]
+	}
+}
+
+// sumPickupKW returns the load that the closes among steps add to term.UtilityLoad.
+func sumPickupKW(v term.LoadView, steps []plan.Step) float64 {
+	isClosed := func(sw grid.SwitchIndex) bool {
+		return v.Draft.MayBeClosed(sw) && !slices.Contains(steps, plan.Step{Switch: sw})
+	}
+	var starts []grid.SegmentIndex
+	for _, step := range steps {
+		for _, side := range v.Model.Switches[step.Switch].Segments {
+			if step.Close && v.Draft.IsDead(side) && v.Walker.FindSupplyPath(isClosed, side) == nil {
+				starts = append(starts, side)
+			}
+		}
+	}
+	return v.SumDeadKW(isClosed, starts)
+}
+
+// sumOwnReservedKW returns what the area's own plans reserve, whose waiting steps are decided anew.
+func (v *planView) sumOwnReservedKW() (kw float64) {
+	for _, id := range v.ownPlans {
+		kw += v.reservations.kwByPlan[id]
+	}
+	return kw
+}
+
+// buildAllowances returns the allowances for pickups that follow the steps decided so far, or nil.
+func (v *planView) buildAllowances() *plan.Allowances {
+	if len(v.Draft.Policy().Allowances) == 0 {
+		return nil
+	}
+	allowances := &plan.Allowances{GetKW: v.Draft.GetAllowanceKW}
+	if v.Draft.HasUtilityAllowance() {
+		allowances.UtilityKW = v.UtilityLoad.KW + v.reservations.totalKW - v.sumOwnReservedKW() +
+			sumPickupKW(v.LoadView, v.steps)
+	}
+	return allowances
+}
+
+// sortByPriority puts first the decisions whose areas hold the load of the highest priority.
+func (r *Restorer) sortByPriority(decisions []*decision) {
+	if !r.Draft.HasUtilityAllowance() {
+		return
+	}
+	priorities := make(map[*decision]float64, len(decisions))
+	for _, d := range decisions {
+		for _, index := range d.area {
+			if segment := &r.Model.Segments[index]; segment.KW > 0 && d.Walker.FindSupplyPath(d.IsClosed, index) != nil {
+				priorities[d] = max(priorities[d], segment.Weight/segment.KW)
+			}
+		}
+	}
+	slices.SortStableFunc(decisions, func(a, b *decision) int { return cmp.Compare(priorities[b], priorities[a]) })
+}
+
+// reserveUtilityLoad reports whether the closes of d still fit after those of the round's earlier decisions.
+func (r *Restorer) reserveUtilityLoad(d *decision) bool {
+	if !r.Draft.HasUtilityAllowance() {
+		return true
+	}
+	addedKW := sumPickupKW(d.LoadView, d.steps[:d.approvalFrom]) - d.sumOwnReservedKW()
+	if addedKW > 0 && r.reservations.totalKW > d.reservations.totalKW &&
+		r.UtilityLoad.KW+r.reservations.totalKW+addedKW > r.Draft.GetAllowanceKW(grid.None) {
+		return false
+	}
+	r.reservations.totalKW += max(0, addedKW)
+	return true
+}

@@ -1,0 +1,53 @@
+package term
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// UtilityLoad bounds the load that may be connected in the whole utility, as an allowance counts it.
+type UtilityLoad struct {
+	KW float64
+	// summedAt and version identify the step that computed KW. Each close that is released since has added to it.
+	summedAt time.Duration
+	version  uint64
+}
+
+// RefreshUtilityLoad computes UtilityLoad, unless this step has, or an earlier one less than maxAge ago.
+// That visits every segment, so it is done only under an allowance for the whole utility.
+func (t *Term) RefreshUtilityLoad(maxAge time.Duration) {
+	if last := &t.UtilityLoad; last.version != 0 &&
+		(t.Now-last.summedAt < maxAge || last.summedAt == t.Now && last.version == t.Draft.Version) {
+		return
+	}
+	view, load := t.NewLoadView(t.Now), UtilityLoad{summedAt: t.Now, version: t.Draft.Version}
+	var joined []grid.SegmentIndex
+	for segment := range grid.SegmentIndex(len(t.Model.Segments)) {
+		if !t.Draft.IsDead(segment) {
+			load.KW += view.GetKW(segment)
+		} else if slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return t.Draft.MayBeClosed(sw) && !t.Draft.IsDead(t.Model.Switches[sw].Across(segment))
+		}) {
+			joined = append(joined, segment)
+		}
+	}
+	load.KW += view.SumDeadKW(t.Draft.MayBeClosed, joined)
+	t.UtilityLoad = load
+}
+
+// GetKW returns the load of segment at its LoadScale.
+func (v LoadView) GetKW(segment grid.SegmentIndex) float64 {
+	return max(0, v.Model.Segments[segment].KW) * v.LoadScale(segment)
+}
+
+// SumDeadKW returns the load of starts, which must be dead, and of the dead segments that closed switches join to them.
+func (v LoadView) SumDeadKW(isClosed func(grid.SwitchIndex) bool, starts []grid.SegmentIndex) (kw float64) {
+	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return v.Draft.IsDead(far) && isClosed(sw)
+	}, starts...).Segments {
+		kw += v.GetKW(segment)
+	}
+	return kw
+}
