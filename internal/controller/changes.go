@@ -50,8 +50,9 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	case hasMoved || hasLost:
 		c.changes.settledAt = s.Event.Time + switchio.GetGroupWindow(s.senseTime) + time.Millisecond
 	}
+	hasFailedShot := s.Event.TestFailed && s.Event.Epoch == 0 && s.Event.Sequence != previous.Event.Sequence
 	switch {
-	case hasMoved, s.Reclose != previous.Reclose && !s.Event.Closed:
+	case hasMoved, hasFailedShot, s.Reclose != previous.Reclose && !s.Event.Closed:
 		c.scheduleReport(now, urgencyMove)
 	case hasLost && (!s.Event.Closed || s.isDead() && c.isEvidenceNeeded()):
 		c.scheduleReport(now, urgencyEvidence)

@@ -34,7 +34,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		m.Draft.MayHaveTripped(sw) || record.InSequence || record.RecloseBlock != nil {
 		m.addUpdate(sw)
 	}
-	c.wasRequested = c.isRequested
+	c.wasRequested, c.hasChanged = c.isRequested, hasChanged
 	m.observeStatusGap(sw)
 	m.observeUplink(sw, flags)
 	if link.Flags.Has(fieldlink.FlagWitnessSaved) && link.Status.WitnessTerm == m.Term {
@@ -61,6 +61,11 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 // IsUpdateAwaited reports that the update of sw in the last Begin is a requested status, or a change of its silence.
 func (m *Manager) IsUpdateAwaited(sw grid.SwitchIndex) bool {
 	return m.contacts[sw].wasRequested || m.contacts[sw].silentSince == m.now
+}
+
+// IsUpdateChanged reports that the update of sw in the last Begin is a changed status, or a change of its silence.
+func (m *Manager) IsUpdateChanged(sw grid.SwitchIndex) bool {
+	return m.contacts[sw].hasChanged || m.contacts[sw].silentSince == m.now
 }
 
 // hasReceived reports whether the controller has received a message sent at or after sentAt. Stamps are truncated to milliseconds.

@@ -77,6 +77,8 @@ type contact struct {
 	isRequested, isPolling bool
 	// wasRequested is isRequested as of the newest status.
 	wasRequested bool
+	// hasChanged means that the newest status differs from the previous one.
+	hasChanged bool
 	// isUrgent puts those polls ahead of the others.
 	isUrgent    bool
 	isSilent    bool

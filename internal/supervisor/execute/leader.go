@@ -121,8 +121,12 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.releaser.CompleteFailedPlan(sw)
 		l.reviewer.NoteCurrent(sw)
 		// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.
-		if !l.IsUnderWay(sw) || l.Contacts.IsUpdateAwaited(sw) {
+		switch {
+		case l.IsUnderWay(sw) && !l.Contacts.IsUpdateAwaited(sw):
+		case l.Contacts.IsUpdateChanged(sw):
 			l.WakeSwitch(sw)
+		default:
+			l.RecheckSwitch(sw)
 		}
 	}
 	for _, sw := range l.Contacts.ListChangedCurrents() {

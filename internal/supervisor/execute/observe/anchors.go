@@ -30,7 +30,8 @@ func (o *Observer) ScheduleAnchorChecks(sw grid.SwitchIndex) {
 		switches := o.Draft.Laterals.ListOuterSwitches(o.Model, segment)
 		if o.Draft.IsDead(segment) &&
 			(len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(switches, mayLackLoss)) {
-			o.anchorChecks.Schedule(segment, max(o.Now, o.Times[segment].ChangedBefore+anchorCheckDelay))
+			dueAt := o.Now + o.GetBackoff([]grid.SegmentIndex{segment})
+			o.anchorChecks.Schedule(segment, max(dueAt, o.Times[segment].ChangedBefore+anchorCheckDelay))
 		}
 	}
 }
@@ -42,7 +43,7 @@ func (o *Observer) recordDecisiveAnchors(segment grid.SegmentIndex) {
 		link := o.Links.Link(sw)
 		arrival := slices.DeleteFunc(o.AppendStatusAnchors(nil, sw, link.ReceivedAt), func(anchor estimate.Anchor) bool { return !anchor.IsArrival })
 		o.putObservation(sw, estimate.Observation{CompleteUntil: link.Status.Time, Anchors: arrival}, false)
-		o.WakeSwitch(sw)
+		o.RecheckSwitch(sw)
 	}
 }
 

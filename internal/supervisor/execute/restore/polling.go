@@ -18,6 +18,8 @@ const spareRoundTrips = 4
 // It returns when a timeout changes what the area can be planned with, or term.NoDeadline.
 func (d *decision) choosePolls() time.Duration {
 	wakeAt := term.NoDeadline
+	d.answersDueAt = term.NoDeadline
+	awaitAnswer := func(sw grid.SwitchIndex) { d.answersDueAt = min(d.answersDueAt, d.Now+d.Links.RoundTrip(sw)) }
 	wakeIfLater := func(at time.Duration) {
 		if at > d.Now {
 			wakeAt = min(wakeAt, at)
@@ -29,11 +31,13 @@ func (d *decision) choosePolls() time.Duration {
 		// A switch that is logged in a sequence reports its end unasked. Any other's answer may wake no area.
 		if sw := d.FindAwaitedLockout(segment); sw != grid.None && !d.Draft.Switch(sw).InSequence {
 			d.addPoll(sw, 0, !d.Contacts.IsSilent(sw))
-			wakeIfLater(d.Now + d.Links.RoundTrip(sw))
+			awaitAnswer(sw)
 		}
 	}
 	polled := map[poll]bool{} // All the segments of a zone miss the same reports.
 	for index, segment := range d.area {
+		wakeIfLater(findPace(d.Term, selectTransfers, segment).notBefore)
+		wakeIfLater(findPace(d.Term, selectRetests, segment).notBefore)
 		isUnsettled := d.isUnsettled(segment)
 		for _, sw := range d.estimate.ListMissingReports(segment) {
 			if polled[poll{sw: sw, isUrgent: isUnsettled}] {
@@ -42,7 +46,7 @@ func (d *decision) choosePolls() time.Duration {
 			polled[poll{sw: sw, isUrgent: isUnsettled}] = true
 			d.pollEvidence(sw, segment, isUnsettled)
 			if isUnsettled && len(d.listDeadSides(sw)) == 0 { // Its answer wakes no area.
-				wakeIfLater(d.Now + d.Links.RoundTrip(sw))
+				awaitAnswer(sw)
 			}
 		}
 		for _, sw := range d.listUncheckedWitnesses(segment) {
@@ -56,6 +60,7 @@ func (d *decision) choosePolls() time.Duration {
 			case d.Contacts.IsSilent(sw):
 				d.addPoll(sw, 0, false)
 				wakeIfLater(d.Contacts.GetUnreachableTime(sw))
+			case d.Draft.MayReclose(sw): // It stays in doubt until its next shot, whatever it answers.
 			case !d.estimate.IsCurrent(sw, segment) || (d.isUnexplained(sw) || d.awaitsVoltage(sw)) && d.Draft.Switch(sw).Pending == nil:
 				d.pollEvidence(sw, segment, d.isUnexplained(sw) || !d.IsDeadSwitch(sw))
 			}
@@ -64,7 +69,7 @@ func (d *decision) choosePolls() time.Duration {
 	for _, set := range d.failedSets {
 		for _, sw := range set.Awaited {
 			d.addPoll(sw, 0, false)
-			wakeIfLater(d.Now + d.Links.RoundTrip(sw)) // An answer with no event wakes no area.
+			awaitAnswer(sw) // An answer with no event wakes no area.
 		}
 	}
 	return wakeAt

@@ -37,7 +37,8 @@ type Restorer struct {
 	backlog                          term.Timers[grid.SegmentIndex]
 	backloggedSince, backloggedUntil time.Duration
 	// reviews plans areas again in which nothing has happened. Under a backlog, the due areas come first.
-	reviews    []review
+	// It holds one queue for each level.
+	reviews    [maxReviewLevel + 1][]review
 	marks      []segmentMark // by segment
 	roundCount uint64
 	// competitors lists, for each source, dead segments that have a use for its capacity.
@@ -54,6 +55,10 @@ type segmentMark struct {
 	round uint64
 	// isLimited means that a limit left load of its area dead then.
 	isLimited bool
+	// polledAt is when polls were last sent for an area that began with the segment.
+	polledAt time.Duration
+	// transferSearchAt is the earliest time of the next search for a transfer.
+	transferSearchAt time.Duration
 }
 
 // New returns the Restorer of a term.
@@ -170,9 +175,8 @@ func (r *Restorer) applyDecision(d *decision) {
 	r.recordFaultEffects(d)
 	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
-	for _, poll := range d.polls {
-		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)
-	}
+	reviewLevel := d.getReviewLevel()
+	wakeAt := min(d.wakeAt, r.sendPolls(d, reviewLevel))
 	if d.transfer != nil {
 		r.startTransfer(d)
 	}
@@ -182,9 +186,9 @@ func (r *Restorer) applyDecision(d *decision) {
 	if !slices.ContainsFunc(d.area, d.mayChangeByItself) {
 		return
 	}
-	if r.scheduleReview(d.area); d.wakeAt < r.Now+reviewInterval {
+	if r.scheduleReview(d.area, reviewLevel); wakeAt < r.Now+reviewInterval<<reviewLevel {
 		for _, segment := range d.area { // Any of them may be restored before then.
-			r.DueAreas.Schedule(segment, d.wakeAt)
+			r.DueAreas.Schedule(segment, wakeAt)
 		}
 	}
 }

@@ -1,14 +1,24 @@
 package restore
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
-// reviewInterval is how often dead healthy load is planned again with no event, since cold load decays and the forecast moves.
-const reviewInterval = 2 * time.Second
+// A review plans dead load again with no event, since cold load decays and the forecast moves. Outages can stay open
+// for days, so the reviews and the polls of an unchanged area back off. journal/hurricane.md has the measurements.
+
+const (
+	// reviewInterval is the interval at level 0. Each further level doubles it.
+	reviewInterval = 2 * time.Second
+	// maxSuppliedReviewLevel applies beside a live segment, where changes outside the area can permit a close.
+	// Any other area needs a change at one of its own switches, which wakes it.
+	maxSuppliedReviewLevel = 3
+	maxReviewLevel         = 7
+)
 
 // review is an area as it was last planned. Each member counts by itself, since any may be restored or planned again meanwhile.
 type review struct {
@@ -18,26 +28,81 @@ type review struct {
 	segments []grid.SegmentIndex
 }
 
-func (r *Restorer) scheduleReview(area []grid.SegmentIndex) {
-	r.reviews = append(r.reviews, review{r.Now + reviewInterval, r.marks[area[0]].round, area})
+// getReviewLevel returns how often reviewInterval is doubled for the area of d.
+func (d *decision) getReviewLevel() (level int) {
+	backoff, maxLevel := d.GetBackoff(d.area), maxReviewLevel
+	if slices.ContainsFunc(d.area, d.bordersSupply) {
+		maxLevel = maxSuppliedReviewLevel
+	}
+	for level < maxLevel && reviewInterval<<(level+1) <= backoff {
+		level++
+	}
+	return level
 }
 
-// getReviewDeadline returns when the first segment of the first review is due, or term.NoDeadline.
-func (r *Restorer) getReviewDeadline() time.Duration {
-	for ; len(r.reviews) > 0; r.reviews = r.reviews[1:] {
-		for first := &r.reviews[0]; len(first.segments) > 0; first.segments = first.segments[1:] {
-			if r.marks[first.segments[0]].round == first.round {
-				return first.dueAt
-			}
+// bordersSupply reports that segment holds no known fault, and that a controller in contact separates it from a live one.
+func (v *planView) bordersSupply(segment grid.SegmentIndex) bool {
+	return !v.getSegment(segment).holdsFault &&
+		slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return !v.Contacts.IsSilent(sw) && !v.IsDeadSwitch(sw)
+		})
+}
+
+// sendPolls requests the statuses that d needs, and returns when its area is to be planned again without them, or
+// term.NoDeadline. Above level 0 it polls once in each review interval, since each answer causes another decision.
+func (r *Restorer) sendPolls(d *decision, reviewLevel int) time.Duration {
+	mark := &r.marks[d.area[0]]
+	if reviewLevel > 0 && r.Now < mark.polledAt+reviewInterval<<reviewLevel {
+		return term.NoDeadline
+	}
+	mark.polledAt = r.Now
+	for _, poll := range d.polls {
+		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)
+	}
+	return d.answersDueAt
+}
+
+func (r *Restorer) scheduleReview(area []grid.SegmentIndex, level int) {
+	r.reviews[level] = append(r.reviews[level], review{r.Now + reviewInterval<<level, r.marks[area[0]].round, area})
+}
+
+// findFirstReview returns the review whose first segment is due next, or nil.
+func (r *Restorer) findFirstReview() (first *review) {
+	for level := range r.reviews {
+		queue := &r.reviews[level]
+		for len(*queue) > 0 && !r.trimReview(&(*queue)[0]) {
+			*queue = (*queue)[1:]
 		}
+		if len(*queue) > 0 && (first == nil || (*queue)[0].dueAt < first.dueAt) {
+			first = &(*queue)[0]
+		}
+	}
+	return first
+}
+
+// trimReview removes the leading segments that have been planned again, and reports whether any segment remains.
+func (r *Restorer) trimReview(pending *review) bool {
+	for len(pending.segments) > 0 && r.marks[pending.segments[0]].round != pending.round {
+		pending.segments = pending.segments[1:]
+	}
+	return len(pending.segments) > 0
+}
+
+// getReviewDeadline returns when the next segment is due for a review, or term.NoDeadline.
+func (r *Restorer) getReviewDeadline() time.Duration {
+	if first := r.findFirstReview(); first != nil {
+		return first.dueAt
 	}
 	return term.NoDeadline
 }
 
 // takeReviews appends to seeds up to count segments whose review is due.
 func (r *Restorer) takeReviews(seeds []grid.SegmentIndex, count int) []grid.SegmentIndex {
-	for ; count > 0 && r.getReviewDeadline() <= r.Now; count-- {
-		first := &r.reviews[0]
+	for ; count > 0; count-- {
+		first := r.findFirstReview()
+		if first == nil || first.dueAt > r.Now {
+			break
+		}
 		seeds, first.segments = append(seeds, first.segments[0]), first.segments[1:]
 	}
 	return seeds

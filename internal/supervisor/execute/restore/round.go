@@ -54,8 +54,10 @@ type preparation struct {
 	proposals   []release.Proposal
 	polls       []poll
 	// wakeAt is when a timeout changes what the area can be planned with, or term.NoDeadline.
-	wakeAt   time.Duration
-	transfer *transferChoice
+	wakeAt time.Duration
+	// answersDueAt is when the first of the answers to polls is due that wake no area, or term.NoDeadline.
+	answersDueAt time.Duration
+	transfer     *transferChoice
 }
 
 // decideAreas returns the decisions of a round, in the order of its areas.

@@ -39,7 +39,7 @@ func (r *Restorer) getPace(count, freeCount int) transferPace {
 func (r *Restorer) pauseFailedTransfers() {
 	for _, segment := range r.FailedTransfers {
 		if r.Draft.IsDead(segment) {
-			r.putPace(selectTransfers, segment, r.getPace(max(r.findPace(selectTransfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
+			r.putPace(selectTransfers, segment, r.getPace(max(findPace(r.Term, selectTransfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
 		}
 	}
 	r.FailedTransfers = nil
@@ -52,10 +52,10 @@ func selectTransfers(record *statepb.Segment) **statepb.Backoff { return &record
 
 func selectRetests(record *statepb.Segment) **statepb.Backoff { return &record.Retests }
 
-func (r *Restorer) findPace(field backoffField, segment grid.SegmentIndex) transferPace {
-	record := r.Draft.Segment(segment)
+func findPace(t *term.Term, field backoffField, segment grid.SegmentIndex) transferPace {
+	record := t.Draft.Segment(segment)
 	if backoff := *field(record); backoff != nil && backoff.Incident == record.Incident {
-		return transferPace{int(backoff.Count), r.ToLocalTime(backoff.NotBeforeMs)}
+		return transferPace{int(backoff.Count), t.ToLocalTime(backoff.NotBeforeMs)}
 	}
 	return transferPace{}
 }
@@ -81,8 +81,9 @@ func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
 	}
 	transferCount := 0
 	for _, segment := range d.area {
-		pace := r.findPace(selectTransfers, segment)
-		if d.isUnsettled(segment) || r.Now < pace.notBefore || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
+		pace := findPace(r.Term, selectTransfers, segment)
+		isPaused := r.Now < max(pace.notBefore, r.marks[segment].transferSearchAt)
+		if d.isUnsettled(segment) || isPaused || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
 			return !r.releaser.IsStalled(r.Draft.ActivePlan(id))
 		}) {
 			return nil
@@ -114,7 +115,10 @@ func (r *Restorer) startTransfer(d *decision) {
 		}
 	}
 	for _, segment := range d.area {
-		r.putPace(selectTransfers, segment, next)
+		// A search that found no transfer writes nothing to the log.
+		if r.marks[segment].transferSearchAt = r.Now + term.TransferInterval; next.count > result.earlierCount {
+			r.putPace(selectTransfers, segment, next)
+		}
 	}
 }
 

@@ -35,10 +35,17 @@ type areaPace struct {
 	isStale bool
 	// notBefore keeps a large area, whose reports arrive one by one, from taking all of the leader's time.
 	notBefore time.Duration
+	// changedAt is the time of the last WakeSegment.
+	changedAt time.Duration
 }
 
 // WakeSegment has the area of segment, if it is dead, planned again.
 func (t *Term) WakeSegment(segment grid.SegmentIndex) {
+	t.areas[segment].changedAt = t.Now
+	t.markStale(segment)
+}
+
+func (t *Term) markStale(segment grid.SegmentIndex) {
 	if t.Draft.IsDead(segment) {
 		t.areas[segment].isStale = true
 		t.DueAreas.Schedule(segment, max(t.Now, t.areas[segment].notBefore))
@@ -58,6 +65,29 @@ func (t *Term) WakeSwitch(sw grid.SwitchIndex) {
 		t.WakeSegment(segment)
 	}
 	t.WakePlanOfSwitch(sw)
+}
+
+// RecheckSwitch is WakeSwitch for a status that repeats the previous one. It does not reset GetBackoff.
+func (t *Term) RecheckSwitch(sw grid.SwitchIndex) {
+	for _, segment := range t.Model.Switches[sw].Segments {
+		t.markStale(segment)
+	}
+	t.WakePlanOfSwitch(sw)
+}
+
+// An area that has been unchanged for more than backoffDelay is examined after 1/backoffDivisor of the further time.
+const (
+	backoffDelay   = 20 * time.Second
+	backoffDivisor = 5
+)
+
+// GetBackoff returns how long periodic work on area may wait, from the last WakeSegment for any of its segments.
+func (t *Term) GetBackoff(area []grid.SegmentIndex) time.Duration {
+	changedAt := t.Since
+	for _, segment := range area {
+		changedAt = max(changedAt, t.areas[segment].changedAt)
+	}
+	return max(0, t.Now-changedAt-backoffDelay) / backoffDivisor
 }
 
 // WakePlanOfSwitch schedules the plan, if any, that has an unfinished step for sw.
@@ -82,7 +112,7 @@ func (t *Term) IsStale(segment grid.SegmentIndex) bool {
 // MarkPlanned notes that segment has been planned, and is not to be planned again before a time.
 func (t *Term) MarkPlanned(segment grid.SegmentIndex, notBefore time.Duration) {
 	t.DueAreas.Cancel(segment)
-	t.areas[segment] = areaPace{notBefore: notBefore}
+	t.areas[segment].isStale, t.areas[segment].notBefore = false, notBefore
 }
 
 // ShareEstimate offers the estimate from which area was just planned to the rest of this step.

@@ -1,0 +1,46 @@
+package execute_test
+
+import (
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// countDuring returns by how much a counter of the leader rises in duration.
+func (f *fixture) countDuring(counter string, duration time.Duration) uint64 {
+	before := f.getTerm().Counters[counter]
+	f.advanceTime(duration)
+	return f.getTerm().Counters[counter] - before
+}
+
+func TestUnchangedOutageIsRarelyPlanned(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	restoreRadio := f.cutRadio("ab", "ac")
+	f.advanceTime(settleTime)
+	f.playFault("a2")
+	f.advanceTime(5 * time.Minute)
+	f.expectDead("a2 a3 a4")
+	if count := f.countDuring("area_decided", 2*time.Minute); count > 10 {
+		t.Errorf("the outage was planned %d times in 2 minutes, expected at most 10", count)
+	}
+	restoreRadio()
+	f.advanceTime(settleTime)
+	f.expectDead("a2")
+}
+
+func TestRecloserIsNotPolledInItsDeadTime(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, addReclosing("a-cb"),
+		changeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{15} }))
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+	f.advanceTime(3 * time.Second)
+	if count := f.countDuring("area_decided", 10*time.Second); count > 15 {
+		t.Errorf("the outage was planned %d times in 10 s of a dead time, expected at most 15", count)
+	}
+	f.waitForLockout()
+	f.advanceTime(settleTime)
+	f.expectDead("a2")
+}
