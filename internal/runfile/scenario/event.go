@@ -100,6 +100,8 @@ const (
 	ActionSetAllowance   = "set_allowance"
 	ActionSetProbing     = "set_probing"
 	ActionMarkSwitch     = "mark_switch"
+	// ActionFollowAdvice makes the writes that the list of outages names.
+	ActionFollowAdvice = "follow_advice"
 )
 
 // Event is one element of `events`. eventRules says which fields each type takes.

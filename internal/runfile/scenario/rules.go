@@ -56,6 +56,7 @@ var actionRules = map[string]eventRule{
 	},
 	ActionStopClosing:    {},
 	ActionResumeClosing:  {},
+	ActionFollowAdvice:   {},
 	ActionOperateSwitch:  {required: []string{"switches", "position"}, keywords: map[string][]string{"position": positions}},
 	ActionTagSwitch:      {required: []string{"switches"}, optional: []string{"for_s"}},
 	ActionApprovePlan:    {optional: []string{"feeder"}},

@@ -21,6 +21,10 @@ func (d *Driver) startOperation(index int, event *scenario.Event) {
 		d.openOrder(index, event)
 		return
 	}
+	if event.Action == scenario.ActionFollowAdvice {
+		d.followAdvice()
+		return
+	}
 	record := trace.Record{Type: trace.TypeOperator, Event: index, SentT: d.now}
 	targets := event.Switches
 	if len(targets) == 0 {

@@ -14,6 +14,8 @@ const (
 	patrolTime = repairTime / 4
 	// The crews are numerous enough to finish at about crewEnd.
 	crewEnd = 0.85
+	// From then until adviceEnd, they follow the supervisor's advice once in each patrolTime.
+	adviceEnd = 0.99
 )
 
 // drawCrews sends crews to the faults in the order of their times. A crew tags a permanent fault's segment while it
@@ -53,6 +55,11 @@ func (w *weather) drawCrews(permanent, temporary []fault) (events []scenario.Eve
 		j.atS += j.workS
 		events = append(events, j.buildEvent(w.model, scenario.Repair))
 		idleCrews.Push(scenario.Seconds(j.atS), struct{}{})
+	}
+	for share := crewEnd; share < adviceEnd; share += patrolTime {
+		events = append(events, scenario.Event{
+			AtS: share * w.durationS, Type: scenario.Operator, Action: scenario.ActionFollowAdvice,
+		})
 	}
 	for _, feeder := range w.model.Feeders {
 		events = append(events, scenario.Event{
