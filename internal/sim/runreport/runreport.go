@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -37,6 +38,7 @@ type traceReplay struct {
 	model  *grid.Model
 	walker *topology.Walker
 	closed []bool
+	isLost []bool // by source
 	// open indexes Interruptions for each dead segment.
 	open          map[grid.SegmentIndex]int
 	faultCounts   map[grid.SegmentIndex]int
@@ -45,25 +47,32 @@ type traceReplay struct {
 	faultIncidents map[grid.SegmentIndex]uint64
 }
 
-// Build returns the report of a run. Each fault that trips protection is one incident, and so is each open by hand
-// that de-energizes segments. Records that name no element of model are ignored.
+// Build returns the report of a run. Each fault that trips protection is one incident, and so is each lost source,
+// and each open by hand that de-energizes segments. Records that name no element of model are ignored.
 func Build(model *grid.Model, records []trace.Record) *report.Report {
 	r := &traceReplay{
 		Input: report.Input{Network: model.Name, CustomerCount: report.CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
 		closed: make([]bool, len(model.Switches)), open: map[grid.SegmentIndex]int{}, faultCounts: map[grid.SegmentIndex]int{},
-		faultIncidents: map[grid.SegmentIndex]uint64{},
+		faultIncidents: map[grid.SegmentIndex]uint64{}, isLost: make([]bool, len(model.Sources)),
 	}
 	for i := range r.closed {
 		r.closed[i] = !model.Switches[i].NormallyOpen
 	}
 	for _, record := range records {
 		r.Duration = max(r.Duration, record.T)
+		firstIndex := len(r.Interruptions)
 		if sw, ok := model.SwitchByID[record.Switch]; ok && record.Type == trace.TypeSwitch {
-			firstIndex := len(r.Interruptions)
-			r.moveSwitch(record.T, sw, record.Position == trace.Closed)
-			if begun := r.Interruptions[firstIndex:]; len(begun) > 0 && record.Cause != trace.CauseCommand {
-				r.assignIncident(begun)
+			r.closed[sw] = record.Position == trace.Closed
+			r.updateSupply(record.T, sw)
+		}
+		if source, ok := model.SourceByID[record.Source]; ok && record.Type == trace.TypeSource {
+			r.isLost[source] = !record.Live
+			for _, feeder := range model.Sources[source].Feeders {
+				r.updateSupply(record.T, model.Feeders[feeder].Breaker)
 			}
+		}
+		if begun := r.Interruptions[firstIndex:]; len(begun) > 0 && record.Cause != trace.CauseCommand {
+			r.assignIncident(begun)
 		}
 		bus, ok := model.BusByID[record.Bus]
 		if !ok {
@@ -101,16 +110,20 @@ func (r *traceReplay) assignIncident(begun []report.Interruption) {
 	}
 }
 
-func (r *traceReplay) moveSwitch(now time.Duration, sw grid.SwitchIndex, closed bool) {
-	r.closed[sw] = closed
+// updateSupply begins and ends the interruptions on both sides of sw.
+func (r *traceReplay) updateSupply(now time.Duration, sw grid.SwitchIndex) {
+	hasLiveSource := func(breaker grid.SwitchIndex) bool {
+		return !r.isLost[r.model.Feeders[r.model.Switches[breaker].Heads].Source]
+	}
 	for _, side := range r.model.Switches[sw].Segments {
 		component := r.walker.WalkClosed(func(other grid.SwitchIndex) bool { return r.closed[other] }, side)
+		isSupplied := slices.ContainsFunc(component.Breakers, hasLiveSource)
 		for _, member := range component.Segments {
 			switch index, wasDead := r.open[member]; {
-			case wasDead && component.IsSupplied():
+			case wasDead && isSupplied:
 				r.Interruptions[index].End, r.Interruptions[index].IsOpen = now, false
 				delete(r.open, member)
-			case !wasDead && !component.IsSupplied():
+			case !wasDead && !isSupplied:
 				segment := &r.model.Segments[member]
 				r.open[member] = len(r.Interruptions)
 				r.Interruptions = append(r.Interruptions, report.Interruption{
