@@ -46,7 +46,7 @@ func (c *demoCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer stop()
-	narrator := demo.NewNarrator(model)
+	narrator := demo.NewNarrator(model, script)
 	environment.OnRecord = func(record trace.Record, event *scenario.Event) {
 		if sentence := narrator.DescribeRecord(record, event); sentence != "" {
 			fmt.Fprintf(console.Out, "%7.2f s  %s\n", record.T.Seconds(), sentence)

@@ -31,11 +31,13 @@ const (
 
 // Build returns a small network, and a scenario with a fault every few seconds.
 // The second fault, and every third one after it, also kills the leader.
+// Two further feeders show a reclose, a blown fuse and a lost substation.
 func Build(duration time.Duration) (*grid.Model, *scenario.Scenario, error) {
 	network, err := generate.Network(generate.NetworkOptions{FeederCount: feederCount, SwitchCount: switchCount, Seed: networkSeed})
 	if err != nil {
 		return nil, nil, err
 	}
+	addEquipment(network)
 	model, err := network.Build()
 	if err != nil {
 		return nil, nil, err
@@ -56,6 +58,11 @@ func Build(duration time.Duration) (*grid.Model, *scenario.Scenario, error) {
 		}
 		addEvent(scenario.Event{AtS: atS + repairDelayS, Type: scenario.Repair, Bus: bus})
 	}
+	for startS := 0.0; startS < s.DurationS; startS += equipmentPeriodS {
+		for _, event := range listEquipmentEvents(startS) {
+			addEvent(event)
+		}
+	}
 	return model, s, s.Validate(model)
 }
 
@@ -64,6 +71,9 @@ func Build(duration time.Duration) (*grid.Model, *scenario.Scenario, error) {
 func listFaultBuses(model *grid.Model) []string {
 	var buses []string
 	for _, feeder := range model.Feeders {
+		if slices.Contains(equipmentFeederIDs, feeder.ID) {
+			continue
+		}
 		for position, segment := range slices.Backward(feeder.Segments) {
 			hasTie, parent := false, grid.SegmentIndex(grid.None)
 			for _, index := range model.Segments[segment].Switches {

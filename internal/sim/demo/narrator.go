@@ -13,13 +13,24 @@ import (
 type Narrator struct {
 	model  *grid.Model
 	closed []bool // by switch
+	isLost []bool // by source
+	// temporaryFaults holds the buses of the faults that a trip clears.
+	temporaryFaults map[string]bool
 	// customersOut is the number of customers without supply after the last move.
 	customersOut int
 }
 
 // NewNarrator returns a narrator for a utility in its normal state.
-func NewNarrator(model *grid.Model) *Narrator {
-	n := &Narrator{model: model, closed: make([]bool, len(model.Switches))}
+func NewNarrator(model *grid.Model, script *scenario.Scenario) *Narrator {
+	n := &Narrator{
+		model: model, closed: make([]bool, len(model.Switches)), isLost: make([]bool, len(model.Sources)),
+		temporaryFaults: map[string]bool{},
+	}
+	for _, event := range script.Events {
+		if event.ClearsAfter > 0 {
+			n.temporaryFaults[event.Bus] = true
+		}
+	}
 	for index, s := range model.Switches {
 		n.closed[index] = !s.NormallyOpen
 	}
@@ -34,7 +45,14 @@ func (n *Narrator) DescribeRecord(record trace.Record, event *scenario.Event) st
 		feeder := n.model.Segments[n.model.GetSegmentOfBus(record.Bus)].Feeder
 		return fmt.Sprintf("FAULT at bus %s on feeder %s", record.Bus, n.model.Feeders[feeder].ID)
 	case trace.TypeFaultCleared:
+		if n.temporaryFaults[record.Bus] {
+			return "the fault at bus " + record.Bus + " was temporary, and is gone"
+		}
 		return "the fault at bus " + record.Bus + " is repaired"
+	case trace.TypeLockout:
+		return record.Switch + " locks out, and will not reclose"
+	case trace.TypeSource:
+		return n.describeSource(record)
 	case trace.TypeSwitch:
 		return n.describeMove(record)
 	case trace.TypeLineTestFailed:
@@ -59,6 +77,11 @@ func (n *Narrator) describeMove(record trace.Record) string {
 	switch record.Cause {
 	case trace.CauseProtection:
 		sentence = record.Switch + " trips"
+		if n.model.Switches[n.model.SwitchByID[record.Switch]].Kind == grid.Fuse {
+			sentence = record.Switch + " blows"
+		}
+	case trace.CauseReclose:
+		sentence = record.Switch + " recloses by itself"
 	case trace.CauseGrant:
 		sentence += " to isolate the fault, on its controller's own decision"
 	case trace.CauseCommand:
@@ -66,6 +89,20 @@ func (n *Narrator) describeMove(record trace.Record) string {
 	case trace.CauseManual:
 		sentence += " by hand"
 	}
+	return n.appendCustomerChange(sentence)
+}
+
+func (n *Narrator) describeSource(record trace.Record) string {
+	index := n.model.SourceByID[record.Source]
+	name := fmt.Sprintf("source %s of substation %s", record.Source, n.model.Substations[n.model.Sources[index].Substation].ID)
+	if n.isLost[index] = !record.Live; record.Live {
+		return n.appendCustomerChange(name + " returns")
+	}
+	return n.appendCustomerChange("LOSS of " + name)
+}
+
+// appendCustomerChange adds to sentence how many customers the last record has interrupted or supplied.
+func (n *Narrator) appendCustomerChange(sentence string) string {
 	before := n.customersOut
 	switch n.customersOut = n.countCustomersOut(); {
 	case n.customersOut > before:
@@ -87,8 +124,10 @@ func (n *Narrator) countCustomersOut() int {
 			}
 		}
 	}
-	for _, source := range n.model.Sources {
-		supply(source.Segment)
+	for index, source := range n.model.Sources {
+		if !n.isLost[index] {
+			supply(source.Segment)
+		}
 	}
 	count := 0
 	for index, segment := range n.model.Segments {
@@ -106,6 +145,8 @@ func describeFailure(event *scenario.Event, record trace.Record) string {
 		targets = "replica " + strings.Trim(fmt.Sprint(record.Replicas), "[]")
 	}
 	switch {
+	case event.Type == scenario.SourceLoss: // The source's own record tells it.
+		return ""
 	case event.Type == scenario.ReplicaKill && isStart && event.Replicas[0] == scenario.Leader:
 		return "KILL of the supervisor's leader, " + targets
 	case event.Type == scenario.ReplicaKill && !isStart:
