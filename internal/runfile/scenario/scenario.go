@@ -65,6 +65,8 @@ type Switching struct {
 	SourceLossDelayS *float64 `json:"source_loss_delay_s,omitzero"`
 	// CommandLifetimeS is 0 unless the file gives it. Scenario.GetCommandLifetime applies the default.
 	CommandLifetimeS float64 `json:"command_lifetime_s,omitzero" input:"positive"`
+	// Devices is DevicesDNP3, or else DevicesNative or empty.
+	Devices string `json:"devices,omitzero"`
 }
 
 // GetSourceLossDelay returns how long a source must be dead before automation acts on it.

@@ -72,6 +72,7 @@ func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
 	v.checkRange("measure_from_s", s.MeasureFromS, 0, maxSeconds)
 	v.checkRadiosCanWork(s)
 	v.checkSites(s)
+	v.checkDevices(s)
 	if model != nil {
 		for _, id := range s.LineTestMismatch {
 			checkReference(v, model.SwitchByID, "line_test_mismatch: switch", id)

@@ -24,13 +24,13 @@ var TraceCauses = map[switchio.Cause]trace.Cause{
 func (t *transaction) startMove(s *regionSwitch) {
 	s.removeTravel()
 	request := &t.operation.Request
-	needsDeadSides := !request.Close || request.DeadClose
+	hasInterlock, needsDeadSides := !t.settings.HasNoInterlocks, !request.Close || request.DeadClose
 	switch {
 	case s.Closed == request.Close:
 		t.endTravel(s, switchio.OutcomeDone, t.time)
-	case s.Live == [2]bool{true, true}, needsDeadSides && s.Live != [2]bool{}:
+	case hasInterlock && (s.Live == [2]bool{true, true} || needsDeadSides && s.Live != [2]bool{}):
 		t.endTravel(s, switchio.OutcomeLive, t.time)
-	case !needsDeadSides && !s.Live[getSupplySide(request)]:
+	case hasInterlock && !needsDeadSides && !s.Live[getSupplySide(request)]:
 		t.endTravel(s, switchio.OutcomeDead, t.time)
 	default:
 		state := s.feeder.State

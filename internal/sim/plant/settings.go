@@ -12,6 +12,8 @@ type Settings struct {
 	TripTime time.Duration
 	// SenseTime is the longest delay with which a switch senses a change.
 	SenseTime time.Duration
+	// HasNoInterlocks makes every switch move whatever its voltages are.
+	HasNoInterlocks bool
 	// TravelSpread is the largest share by which a travel is shorter than its nominal time.
 	TravelSpread float64
 	// Seed drives the sensing delays and the travel times.
@@ -38,6 +40,9 @@ func NewSettings(s *scenario.Scenario, seed uint64) Settings {
 		ColdLoadFactor: s.Load.ColdLoad.Factor,
 		ColdLoadRamp:   scenario.Seconds(s.Load.ColdLoad.RampS),
 		ColdLoadHold:   scenario.Seconds(s.Load.ColdLoad.HoldS),
+	}
+	if s.Switching.Devices == scenario.DevicesDNP3 {
+		settings.SenseTime, settings.HasNoInterlocks = scenario.Milliseconds(scenario.DNP3ReportMS), true
 	}
 	for _, point := range s.Load.Profile {
 		settings.Profile = append(settings.Profile, ProfileStep{scenario.Seconds(point.AtS), point.Scale})
