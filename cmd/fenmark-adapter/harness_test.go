@@ -186,10 +186,11 @@ func (c *cabinet) receiveReadings() {
 		if _, err := io.ReadFull(socket, buffer); err != nil {
 			return
 		}
-		if frame, _ := switchio.DecodeFrame[switchio.SwitchFrame](
-			buffer,
-		); frame.Switch == 7 &&
-			!frame.Reading.IsReplay {
+		frame, _ := switchio.DecodeFrame[switchio.SwitchFrame](buffer)
+		if frame.Reading == switchio.ResetReading {
+			return
+		}
+		if frame.Switch == 7 && !frame.Reading.IsReplay {
 			c.mutex.Lock()
 			c.socket, c.reading = socket, frame.Reading
 			c.mutex.Unlock()

@@ -45,11 +45,10 @@ type Config struct {
 type Output struct {
 	// State is nil if it has not changed.
 	State []byte
-	// ClosesController ends the controller's attachment, so that it restarts with the new cabinet.
-	ClosesController bool
 	// NewCabinetReason tells why the history has ended, if it has.
 	NewCabinetReason string
-	Readings         []switchio.Reading
+	// Readings can end with switchio.ResetReading.
+	Readings []switchio.Reading
 	// ClosesDevice ends the device's stream. The runtime then opens another, and calls SetConnected.
 	ClosesDevice bool
 	DeviceBytes  []byte

@@ -296,7 +296,7 @@ func (a *Adapter) startCabinet(now time.Duration) {
 	e, r := &a.evidence, &a.durable.Reading
 	if a.isAttached {
 		a.Detach()
-		a.output.ClosesController = true
+		a.output.Readings = []switchio.Reading{switchio.ResetReading}
 	}
 	a.collectChanges(now)
 	e.isLost, e.pending, e.heldSince, e.passedAt, e.trippedAt = false, nil, never, never, never

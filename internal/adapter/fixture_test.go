@@ -124,9 +124,10 @@ func (f *fixture) flushAdapter() {
 	}
 	f.sendPacket(&f.toDevice, output.DeviceBytes)
 	for _, reading := range output.Readings {
-		f.receiveReading(reading)
-	}
-	if output.ClosesController {
+		if reading != switchio.ResetReading {
+			f.receiveReading(reading)
+			continue
+		}
 		f.reading = switchio.Reading{Cabinet: f.reading.Cabinet}
 		f.Attach()
 	}

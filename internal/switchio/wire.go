@@ -32,6 +32,10 @@ type SwitchFrame struct {
 // Such a frame has the zero Reading, and precedes every change that the attachment misses.
 func (f *SwitchFrame) IsDetachment() bool { return f.Reading == Reading{} }
 
+// ResetReading is that of a frame which ends an attachment because a new cabinet begins. The controller then boots and
+// attaches again.
+var ResetReading = Reading{IsReplay: true}
+
 // Frame is either kind of frame. On the wire it is a version byte, then every
 // field in order of declaration, little-endian and without padding.
 type Frame interface{ ControllerFrame | SwitchFrame }

@@ -125,9 +125,6 @@ func (h *host) flushMachine() error {
 	} else if h.device != nil && len(output.DeviceBytes) > 0 {
 		_, _ = h.device.Write(output.DeviceBytes)
 	}
-	if output.ClosesController {
-		closeStream(&h.controller)
-	}
 	for _, reading := range output.Readings {
 		frame := h.attachment
 		frame.Reading = reading

@@ -13,7 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-func TestDetachedControllerFails(t *testing.T) {
+func TestControllerBootsAtAResetAndFailsAtADetachment(t *testing.T) {
 	directory := t.TempDir()
 	listener, err := net.Listen("unix", filepath.Join(directory, "io"))
 	check(t, err)
@@ -26,11 +26,21 @@ func TestDetachedControllerFails(t *testing.T) {
 	connection, err := listener.Accept()
 	check(t, err)
 	defer connection.Close()
-	data := make([]byte, switchio.GetFrameSize[switchio.ControllerFrame]())
-	_, err = io.ReadFull(connection, data)
-	check(t, err)
-	attach, err := switchio.DecodeFrame[switchio.ControllerFrame](data)
-	check(t, err)
+	readAttach := func() switchio.ControllerFrame {
+		data := make([]byte, switchio.GetFrameSize[switchio.ControllerFrame]())
+		_, err := io.ReadFull(connection, data)
+		check(t, err)
+		frame, err := switchio.DecodeFrame[switchio.ControllerFrame](data)
+		check(t, err)
+		return frame
+	}
+	first := readAttach()
+	reset := switchio.SwitchFrame{Attachment: first.Attachment, Reading: switchio.ResetReading}
+	check(t, switchio.WriteFrame(connection, reset))
+	attach := readAttach()
+	if !attach.Attach || attach.Attachment == first.Attachment {
+		t.Fatalf("got %+v after the reset of %+v, expected a new attachment", attach, first)
+	}
 	check(t, switchio.WriteFrame(connection, switchio.SwitchFrame{Attachment: attach.Attachment, Reading: switchio.Reading{Number: 1, Cabinet: 1}}))
 	check(t, switchio.WriteFrame(connection, switchio.SwitchFrame{Attachment: attach.Attachment}))
 	select {

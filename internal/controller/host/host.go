@@ -4,6 +4,7 @@ package host
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -90,10 +91,16 @@ func (h *Host) reportFailure(err error) {
 	}
 }
 
-func (h *Host) startController(s *slot) {
-	if i := newInstance(h, s.identity); s.running.CompareAndSwap(nil, i) {
+func (h *Host) startController(s *slot) { h.replaceController(s, nil) }
+
+// replaceController boots a controller in s, if s still holds previous.
+func (h *Host) replaceController(s *slot, previous *instance) {
+	if i := newInstance(h, s.identity); s.running.CompareAndSwap(previous, i) {
 		go func() {
-			if err := i.runController(); err != nil {
+			if err := i.runController(); errors.Is(err, errNewCabinet) {
+				i.gate.close()
+				h.replaceController(s, i)
+			} else if err != nil {
 				h.reportFailure(fmt.Errorf("controller of switch %d: %w", s.identity.Switch, err))
 			}
 		}()

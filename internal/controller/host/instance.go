@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,10 @@ const maxQueuedDatagrams = 256
 // second, since its controllers share one disk where real ones have one each.
 const witnessSaveSpacing = 50 * time.Millisecond
 
-var errDetached = errors.New("another controller process has attached to the switch; run only one for each switch")
+var (
+	errDetached   = errors.New("another controller process has attached to the switch; run only one for each switch")
+	errNewCabinet = errors.New("the switch has begun a new cabinet")
+)
 
 // instance is one boot of one controller. It has its own goroutine, so that a
 // disk write delays no other controller.
@@ -146,6 +150,9 @@ func (i *instance) catchUpWithSwitch(machine *controller.Controller) (time.Durat
 		i.mutex.Unlock()
 		if isDetached {
 			return 0, errDetached
+		}
+		if slices.Contains(readings, switchio.ResetReading) {
+			return 0, errNewCabinet
 		}
 		if len(readings) == 0 {
 			return now, nil
