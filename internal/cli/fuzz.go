@@ -13,6 +13,7 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/check/fuzz"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
@@ -41,6 +42,7 @@ type fuzzCommand struct {
 	Shadow      bool     `help:"Also judge each outage by the count rule, and count where it differs from the estimator."`
 	FailOn      string   `placeholder:"PREFIX" help:"Imply --shadow, and fail each seed that has a counter with this prefix."`
 	Counters    bool     `help:"Print every counter, to show which rare paths were reached."`
+	devicesFlag
 }
 
 // Run implements the command.
@@ -89,7 +91,7 @@ func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
 	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, IsSingleFault: c.SingleFault, MaxFailures: c.MaxFailures}
 	search.IsOrdinary = c.Ordinary || slices.ContainsFunc(c.Only, fuzz.IsOrdinaryFeature)
 	search.HasPractices = c.Practices || slices.ContainsFunc(c.Only, fuzz.IsPracticeFeature)
-	search.Required = c.With
+	search.Required, search.HasDNP3Devices = c.With, c.Devices == scenario.DevicesDNP3
 	search.Shadow = fuzz.Shadow{IsEnabled: c.Shadow || c.FailOn != "", FailOn: c.FailOn}
 	if len(c.Only) > 0 {
 		search.Excluded = slices.DeleteFunc(features, func(name string) bool {
@@ -117,6 +119,9 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 	replay := fmt.Sprintf("fenmark fuzz --seed %d --seeds 1", group[0].Seed)
 	if c.SingleFault {
 		replay += " --single-fault"
+	}
+	if c.Devices == scenario.DevicesDNP3 {
+		replay += " --devices dnp3"
 	}
 	if c.Ordinary {
 		replay += " --ordinary"

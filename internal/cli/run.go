@@ -20,6 +20,19 @@ type layoutFlag struct {
 	Layout string `enum:"process,packed" default:"packed" help:"process: each controller, switch and feeder is a process. packed: a process hosts many."`
 }
 
+// devicesFlag is shared by the commands that simulate switches.
+type devicesFlag struct {
+	Devices string `enum:"native,dnp3" default:"native" help:"dnp3: each switch is a DNP3 outstation behind an adapter, with no line test and a start interlock, and sense_ms is at least 250."`
+}
+
+// convertInputs returns the model to simulate, and changes played to match.
+func (f *devicesFlag) convertInputs(model *grid.Model, played *scenario.Scenario) (*grid.Model, error) {
+	if f.Devices != scenario.DevicesDNP3 {
+		return model, nil
+	}
+	return played.ConvertToDNP3(model)
+}
+
 // gatewayFlags are shared by the commands that play a scenario on real processes.
 type gatewayFlags struct {
 	Gateways      int           `enum:"0,1,2" default:"0" help:"Gateway processes between the radios and the replicas. With 0, each radio is its own gateway."`
@@ -38,6 +51,7 @@ type workloadFlags struct {
 	Network  string `required:"" placeholder:"FILE" help:"Network file."`
 	Scenario string `required:"" placeholder:"FILE" help:"Scenario file."`
 	layoutFlag
+	devicesFlag
 	gatewayFlags
 	Seed *uint64 `placeholder:"N" help:"Seed of the radio's draws and the client's queries (default: random)."`
 }
@@ -53,6 +67,9 @@ func (f *workloadFlags) loadWorkload() (launch.Workload, error) {
 	}
 	if workload.Model, err = grid.Load(f.Network); err == nil {
 		workload.Scenario, err = scenario.Load(f.Scenario, workload.Model)
+	}
+	if err == nil {
+		workload.Model, err = f.convertInputs(workload.Model, workload.Scenario)
 	}
 	return workload, err
 }

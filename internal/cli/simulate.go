@@ -42,6 +42,7 @@ type simulateCommand struct {
 	Log       string            `placeholder:"FILE" help:"Write every node's debug log, in virtual time; - for standard error."`
 	Datagrams bool              `help:"Add the field datagrams, but for heartbeats, to the log."`
 	Pacing    map[string]string `placeholder:"NAME=VALUE" help:"Override a field of the controllers' transmission schedule, such as CopyGap=15ms (docs/field-link.md)."`
+	devicesFlag
 }
 
 // Run implements the command.
@@ -58,6 +59,9 @@ func (c *simulateCommand) Run(ctx context.Context, console *Console) error {
 	}
 	played, err := scenario.Load(c.Scenario, model)
 	if err != nil {
+		return err
+	}
+	if model, err = c.convertInputs(model, played); err != nil {
 		return err
 	}
 	console.warnOfOverloadedCollectors(model, played.Radio.CollectorKbitS)

@@ -70,6 +70,7 @@ type upCommand struct {
 	Dir      string `required:"" placeholder:"DIR" help:"Directory that holds the utility's state."`
 	Replicas int    `default:"3" help:"Number of supervisor replicas."`
 	layoutFlag
+	devicesFlag
 	listenFlag
 }
 
@@ -81,6 +82,9 @@ func (c *upCommand) Run(ctx context.Context, console *Console) error {
 	conditions := scenario.Default()
 	conditions.Replicas = c.Replicas
 	if err := conditions.Validate(model); err != nil {
+		return err
+	}
+	if model, err = c.convertInputs(model, conditions); err != nil {
 		return err
 	}
 	return c.serveLasting(console, c.Dir, func(environment launch.Environment) error {

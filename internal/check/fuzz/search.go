@@ -13,6 +13,8 @@ import (
 
 // Search is a range of seeds to run.
 type Search struct {
+	// HasDNP3Devices puts the switches of each drawn case behind adapters.
+	HasDNP3Devices bool
 	FirstSeed, SeedCount uint64
 	// Workers is the number of cases that run at once; at least 1.
 	Workers int
@@ -104,6 +106,9 @@ func (s *Search) DrawCase(seed uint64) (*Case, error) {
 	})
 	if err == nil {
 		drawn.Shadow = s.Shadow
+	}
+	if err == nil && s.HasDNP3Devices {
+		drawn.Model, err = drawn.Scenario.ConvertToDNP3(drawn.Model)
 	}
 	return drawn, err
 }

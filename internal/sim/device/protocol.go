@@ -28,6 +28,12 @@ type SwitchSetup struct {
 	SocketPath string
 	// ReportReadings asks for every new reading in a Report, and for the switches' state in the final one.
 	ReportReadings bool
+	// PointMaps, unless it is empty, puts those switches behind DNP3 adapters with AdapterSenseTime.
+	PointMaps        map[grid.SwitchIndex][]byte
+	AdapterSenseTime time.Duration
+	// AdapterSocketPath, if set, is where the only switch's adapter process serves it. The switch process then also
+	// inherits the TCP listener of its outstation.
+	AdapterSocketPath string
 }
 
 // FeederSetup starts a feeder process, which inherits its TCP listener and then

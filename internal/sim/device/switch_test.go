@@ -12,6 +12,9 @@ import (
 
 func TestReplacedAttachmentIsDetached(t *testing.T) {
 	p := &switchProcess{Loop: &Loop{}, machine: plant.NewSwitches(plant.Settings{}, []plant.SwitchSetup{{}}), attachments: map[grid.SwitchIndex]attachment{}}
+	if err := p.connectDevices(&SwitchSetup{}); err != nil {
+		t.Fatal(err)
+	}
 	var streams [2]bytes.Buffer
 	for index := range streams {
 		p.handleFrame(0, switchio.ControllerFrame{Attachment: uint32(index + 1), Attach: true}, &streams[index])

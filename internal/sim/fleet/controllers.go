@@ -25,6 +25,9 @@ type cabinet struct {
 	// remote lists the switches that have a controller. With none, controllers is nil.
 	remote      []grid.SwitchIndex
 	controllers *process
+	// outstation and adapter are zero unless the cabinet has an adapter process.
+	outstation netip.AddrPort
+	adapter    *process
 }
 
 // getSocketPath is relative to the fleet's directory, in which the processes run.

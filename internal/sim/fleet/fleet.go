@@ -122,7 +122,7 @@ func Listen(config Config) (*Fleet, error) {
 		radioSockets: map[int32]*os.File{}, listeners: map[int32]*os.File{}, feeders: map[int32]*deviceProcess{},
 		cabinetOf: map[grid.SwitchIndex]*cabinet{}, paused: map[grid.SwitchIndex]bool{},
 	}
-	if err := checkCapacity(f.layout.countProcesses(config.HostIndex), listResources()); err != nil {
+	if err := checkCapacity(f.layout.countProcesses(config.HostIndex)+f.countAdapterProcesses(), listResources()); err != nil {
 		return nil, err
 	}
 	if err := f.bindSockets(); err != nil {
@@ -210,7 +210,7 @@ func (f *Fleet) ProcessCount() int {
 	defer f.controllerMutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return len(f.listDevices()) + len(f.listControllerProcesses())
+	return len(f.listDevices()) + len(f.listControllerProcesses()) + len(f.listAdapterProcesses())
 }
 
 func (f *Fleet) listDevices() []*deviceProcess {
@@ -280,7 +280,7 @@ func (f *Fleet) GetRadioCounters() (total radio.Counters) {
 
 func (f *Fleet) stopProcesses() (err error) {
 	f.closeSockets()
-	killProcesses(f.listControllerProcesses())
+	killProcesses(append(f.listControllerProcesses(), f.listAdapterProcesses()...))
 	ctx, cancel := context.WithTimeout(context.Background(), replyTimeout)
 	defer cancel()
 	var processes []*process

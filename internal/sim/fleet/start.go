@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/posix"
@@ -59,6 +60,9 @@ func (f *Fleet) Start(ctx context.Context, replicas []netip.AddrPort) error {
 			return err
 		}
 	}
+	if err := f.startAdapters(ctx); err != nil {
+		return err
+	}
 	return f.startControllers(ctx)
 }
 
@@ -70,9 +74,13 @@ func (f *Fleet) prepareDirectory() (err error) {
 		return err
 	}
 	if !f.config.Persistent {
-		if err := os.RemoveAll(filepath.Join(f.directory, stateDirectory)); err != nil {
+		if err := errors.Join(os.RemoveAll(filepath.Join(f.directory, stateDirectory)),
+			os.RemoveAll(filepath.Join(f.directory, adapterDirectory))); err != nil {
 			return err
 		}
+	}
+	if err := os.RemoveAll(filepath.Join(f.directory, socketDirectory)); err != nil {
+		return err
 	}
 	for _, name := range []string{stateDirectory, socketDirectory, keyDirectory} {
 		if err := os.MkdirAll(filepath.Join(f.directory, name), 0o700); err != nil {
@@ -191,7 +199,12 @@ func (f *Fleet) startGroup(index *plant.Index, groupIndex int32, setup device.Fe
 			return err
 		}
 		sockets = append(sockets, feederEnd)
-		if c.switches, err = f.startDevice(switchProgram, fmt.Sprintf("the process of switch %q", model.Switches[members[0]].ID), switchSetup, switchEnd); err != nil {
+		listeners, err := f.prepareAdapters(c, &switchSetup)
+		if err != nil {
+			return errors.Join(err, switchEnd.Close())
+		}
+		name := fmt.Sprintf("the process of switch %q", model.Switches[members[0]].ID)
+		if c.switches, err = f.startDevice(switchProgram, name, switchSetup, slices.Insert(listeners, 0, switchEnd)...); err != nil {
 			return err
 		}
 		f.cabinets = append(f.cabinets, c)

@@ -91,7 +91,7 @@ func (s *simulation) startController(index grid.SwitchIndex) {
 	if node.core, err = controller.New(config, node.clock.convertToLocal(s.now)); err != nil {
 		s.fail(err)
 	}
-	s.plant.Attach(s.now, index)
+	s.devices.Attach(s.now, index)
 	s.isPlantDirty = true
 }
 
@@ -111,11 +111,7 @@ func (s *simulation) deliverReading(index grid.SwitchIndex, reading switchio.Rea
 	case node.isPaused:
 		node.readings = append(node.readings, reading)
 	default:
-		node.cabinet, reading.Event.Time = reading.Cabinet, node.clock.convertToLocal(reading.Event.Time)
-		if reading.OnBattery {
-			reading.BatteryEmptyAt = node.clock.convertToLocal(reading.BatteryEmptyAt)
-		}
-		node.core.HandleReading(node.clock.convertToLocal(s.now), reading)
+		s.handleReading(index, reading)
 	}
 }
 
@@ -157,7 +153,7 @@ func (s *simulation) flushController(index grid.SwitchIndex) {
 		}
 		for _, request := range output.Requests {
 			request.Deadline = node.clock.convertToGlobal(request.Deadline)
-			s.plant.Request(s.now, index, request)
+			s.devices.Request(s.now, index, request)
 			s.isPlantDirty = true
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/sim/dnp3cabinet"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
@@ -139,6 +140,8 @@ type simulation struct {
 	leaderTerm       uint64
 	leader           int
 	plant            *plant.Plant
+	cabinets         *dnp3cabinet.Cabinets // nil unless the devices are DNP3
+	devices          dnp3cabinet.Plant     // cabinets, or else plant
 	isPlantDirty     bool
 	radio            *radio.Radio
 	driver           *driver.Driver // nil before time 0
@@ -175,6 +178,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
 	s.drawTuning()
 	s.createReplicas()
+	s.createDevices()
 	s.createControllers()
 	s.pollReadiness()
 	for step := 0; s.err == nil && (s.driver == nil || !s.driver.IsDone()); step++ {
@@ -191,7 +195,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 
 // runStep advances to the next deadline and runs all that is due.
 func (s *simulation) runStep() {
-	radioAt, plantAt, driverAt := s.radio.NextDeadline(), s.plant.NextDeadline(), schedule.Never
+	radioAt, plantAt, driverAt := s.radio.NextDeadline(), s.getPlantDeadline(), schedule.Never
 	if s.driver != nil {
 		driverAt = s.timeZero + s.driver.NextDeadline()
 	}
@@ -244,10 +248,10 @@ func (s *simulation) deliverDatagram(datagram fieldlink.Datagram) {
 
 func (s *simulation) flushPlant() {
 	s.isPlantDirty = false
-	output := s.plant.Flush(s.now)
+	output := s.flushDevices()
 	for _, change := range output.Readings {
 		s.deliverReading(change.Switch, change.Reading)
-		if s.ReadingMonitor != nil {
+		if s.ReadingMonitor != nil && change.Reading != switchio.ResetReading {
 			change.Reading.Event.Time = s.controllers[change.Switch].clock.convertToLocal(change.Reading.Event.Time)
 			s.ReadingMonitor.ObserveReading(s.now-s.timeZero, change.Switch, change.Reading)
 		}
