@@ -16,6 +16,8 @@ type blownFuse struct {
 	// entry is the nearest controller that its current passed. boundary holds all those around the zone between the two.
 	entry    grid.SwitchIndex
 	boundary []grid.SwitchIndex
+	// handMoves holds the exemptions of the moves and marks around that zone, which apply at the time of the trip.
+	handMoves []exemption
 }
 
 // recordBlownFuse follows the trip of sw, which has no controller, once the plant's supply is up to date.
@@ -39,6 +41,7 @@ func (m *Monitor) recordBlownFuse(sw grid.SwitchIndex, at time.Duration) {
 		}
 	}
 	if blown.entry != grid.None {
+		blown.handMoves = m.exemptBorderingMoves(zone, at)
 		m.blownFuses = append(m.blownFuses, blown)
 	}
 }
@@ -67,7 +70,8 @@ func (c comparison) checkBlownFuses() {
 	possiblyDead := c.listPossiblyDead()
 	for _, f := range c.blownFuses {
 		isUnsensed := func(evidence audit.Evidence, at time.Duration) bool {
-			return !evidence.IsPassageDue(f.entry, f.boundary, f.at, at)
+			return !evidence.IsPassageDue(f.entry, f.boundary, f.at, at) ||
+				difference{at: f.at, exemptions: f.handMoves}.isExempt(evidence)
 		}
 		for segment := range grid.SegmentIndex(len(c.segments)) {
 			actual, index := &c.segments[segment], c.convertSegment(segment)
