@@ -28,9 +28,9 @@ func (e Evidence) IsReportDue(index grid.SwitchIndex, changedAt, now time.Durati
 // IsMarkDue reports whether the move by hand at movedAt had been marked for reportTimeout at time now, with no contrary mark since.
 func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) bool {
 	position := trace.PositionOf(e.history.isClosedAt(index, movedAt))
-	return e.hasMark(index, position, func(w *write) bool {
+	return e.timeline.operations.hasMark(index, position, func(w *write) bool {
 		return w.isAccepted && e.timeline.majority.unreachable.findGapEnd(max(movedAt, w.answeredAt), reportTimeout) <= now &&
-			!e.hasMark(index, trace.PositionOf(position == trace.Open), func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
+			!e.timeline.operations.hasMark(index, trace.PositionOf(position == trace.Open), func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
 	})
 }
 
@@ -38,16 +38,8 @@ func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) 
 // until a later mark or a report of its controller is due.
 func (e Evidence) HasContraryMark(index grid.SwitchIndex, now time.Duration) bool {
 	movedAt := e.history.getPeriodStart(index, e.history.findPeriod(index, now))
-	return e.hasMark(index, trace.PositionOf(!e.history.isClosedAt(index, now)), func(w *write) bool {
+	return e.timeline.operations.hasMark(index, trace.PositionOf(!e.history.isClosedAt(index, now)), func(w *write) bool {
 		return w.mayPrecede(now) && w.answeredAt >= movedAt && (w.answeredAt > now || !e.IsMarkDue(index, w.answeredAt, now) && !e.IsReportDue(index, w.answeredAt, now))
-	})
-}
-
-func (e Evidence) hasMark(index grid.SwitchIndex, position trace.Position, matches func(*write) bool) bool {
-	o := &e.timeline.operations
-	return slices.ContainsFunc(o.eventsByAction[scenario.ActionMarkSwitch], func(event int) bool {
-		mark := &e.scenario.Events[event]
-		return mark.Mode == string(position) && slices.Contains(mark.Switches, e.model.Switches[index].ID) && matches(&o.writes[event])
 	})
 }
 
@@ -66,10 +58,9 @@ func (e Evidence) MayBeReleased(segment grid.SegmentIndex, now time.Duration) bo
 
 // MayBeMarkedSupplied reports a closed mark of a switch on the feeder of segment that is recent at time now. Such a mark may precede the close.
 func (e Evidence) MayBeMarkedSupplied(segment grid.SegmentIndex, now time.Duration) bool {
-	return e.hasRecentWrite(scenario.ActionMarkSwitch, now, func(event *scenario.Event) bool {
-		return event.Mode == scenario.PositionClosed && slices.ContainsFunc(event.ResolveSwitches(e.model), func(index grid.SwitchIndex) bool {
-			return e.model.Switches[index].Feeder == e.model.Segments[segment].Feeder
-		})
+	return slices.ContainsFunc(e.timeline.operations.marks, func(mark positionMark) bool {
+		return !mark.isOpen && !mark.hasNoEffect && e.isRecent(interval{mark.sentAt, mark.answeredAt}, now) &&
+			e.model.Switches[mark.index].Feeder == e.model.Segments[segment].Feeder
 	})
 }
 

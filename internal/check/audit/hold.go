@@ -61,17 +61,6 @@ func (r *replay) findOpenRequestTime(index grid.SwitchIndex) time.Duration {
 	return requestedAt
 }
 
-// findMarkTime returns when the first mark of a switch as open from now on is accepted, or forever.
-func (r *replay) findMarkTime(index grid.SwitchIndex) time.Duration {
-	markedAt := forever
-	for _, event := range r.timeline.operations.eventsByAction[scenario.ActionMarkSwitch] {
-		if e, w := &r.scenario.Events[event], &r.timeline.operations.writes[event]; e.Mode == scenario.PositionOpen && w.sentAt >= r.now && slices.Contains(e.Switches, r.model.Switches[index].ID) {
-			markedAt = min(markedAt, w.getAcceptanceTime())
-		}
-	}
-	return markedAt
-}
-
 // holdSwitch holds a switch that a person has just opened, which de-energized lost. An open by hand also makes it inoperable.
 func (r *replay) holdSwitch(index grid.SwitchIndex, h *hold, lost []grid.SegmentIndex) {
 	if r.switches[index].hold = h; len(lost) > 0 {

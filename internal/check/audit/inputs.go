@@ -47,7 +47,7 @@ func (e Evidence) sumRadioDelays() (delay time.Duration) {
 }
 
 // MayLearnOfField reports that a position, a command or its result may change in the log at time now:
-// an event may be reported, or a mark, a change of a plan's state, or the start or end of a failure is recent.
+// an event may be reported, or a mark, an order, a change of a plan's state, or the start or end of a failure is recent.
 func (e Evidence) MayLearnOfField(now time.Duration) bool {
 	for index := range grid.SwitchIndex(len(e.model.Switches)) {
 		if e.MayReportEvent(index, now) {
@@ -58,6 +58,8 @@ func (e Evidence) MayLearnOfField(now time.Duration) bool {
 		switch record.Type {
 		case trace.TypePlan: // The client sees a plan late.
 			return e.isRecent(interval{record.T, record.T}, now) || e.isRecent(interval{now, now}, record.T)
+		case trace.TypeOrder:
+			return e.isRecent(interval{record.SentT, record.T}, now)
 		case trace.TypeFailureStart, trace.TypeFailureEnd:
 			event := &e.scenario.Events[record.Event]
 			return event.Type != scenario.ModelEdit && e.isRecent(interval{record.T, record.T + scenario.Seconds(event.DelayS)}, now)

@@ -56,6 +56,7 @@ type operations struct {
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
 
+	marks []positionMark
 	// isMovedByEvent marks the switches that a manual_switch event names.
 	isMovedByEvent map[grid.SwitchIndex]bool
 	// closePlannedAt is when a plan with a close of the switch was last seen.
@@ -80,6 +81,7 @@ func (t *timeline) addOperations(d *runData) {
 	}
 	t.collectWrites(d)
 	o := &t.operations
+	o.collectMarks(d)
 	for index := range d.scenario.Events {
 		switch event := &d.scenario.Events[index]; {
 		case t.eventStarts[index] == forever:
@@ -230,13 +232,6 @@ func (r *replay) scheduleOperations() {
 			r.setTimer(w.getAcceptanceTime(), func() { r.holdRefusedPlan(event, w.sentAt) })
 		case event.Action == scenario.ActionReleaseHold:
 			r.setTimer(w.getAcceptanceTime(), func() { r.releaseHolds(r.model.GetSegmentOfBus(event.Bus), w.sentAt) })
-		case event.Action == scenario.ActionMarkSwitch && (event.Mode == scenario.PositionOpen || event.Mode == scenario.PositionClosed) && !w.hasNoEffect:
-			for _, target := range event.ResolveSwitches(r.model) {
-				r.setTimer(w.sentAt, func() { r.handlePositionMark(target, event.Mode == scenario.PositionOpen, w) })
-				r.setTimer(w.getAcceptanceTime(), func() {
-					r.handleFuseReport(target, event.Mode == scenario.PositionOpen)
-				})
-			}
 		case event.Action == scenario.ActionMarkSwitch && event.Mode == "indicator_bad" && !w.hasNoEffect:
 			r.setTimer(w.sentAt, func() {
 				for _, target := range event.ResolveSwitches(r.model) {

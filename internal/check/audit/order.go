@@ -11,7 +11,7 @@ import (
 // scheduleOrders makes each switching order cover its zones from the sending of its opening until the
 // answer to its end. A zone is that of the opening, with its blown fuses closed.
 func (r *replay) scheduleOrders() {
-	covered, steps := map[string][]grid.SegmentIndex{}, map[string][]grid.SwitchIndex{}
+	covered := map[string][]grid.SegmentIndex{}
 	count := func(segments []grid.SegmentIndex, change int) {
 		for _, segment := range segments {
 			r.segments[segment].openOrderCount += change
@@ -23,7 +23,6 @@ func (r *replay) scheduleOrders() {
 		switch record := &r.records[i]; {
 		case record.Type != trace.TypeOrder:
 		case record.State == trace.OrderOpen:
-			steps[record.ID] = r.listOrderSwitches(record)
 			r.setTimer(record.SentT, func() {
 				zone := r.listZone(r.model.GetSegmentOfBus(record.Bus), isClosed)
 				covered[record.ID] = append(covered[record.ID], zone...)
@@ -33,20 +32,16 @@ func (r *replay) scheduleOrders() {
 			r.setTimer(record.T, func() {
 				count(covered[record.ID], -1)
 				delete(covered, record.ID)
-				for _, index := range steps[record.ID] { // The completion reports their positions.
-					r.handleFuseReport(index, !r.history.isClosedAt(index, record.SentT) && !r.switches[index].closed)
-				}
 			})
 		}
 	}
 }
 
 // listOrderSwitches returns the switches of the open_order event whose answer gave the record opening, if there is one.
-func (r *replay) listOrderSwitches(opening *trace.Record) (switches []grid.SwitchIndex) {
-	o := &r.timeline.operations
+func (o *operations) listOrderSwitches(d *runData, opening *trace.Record) (switches []grid.SwitchIndex) {
 	for _, event := range o.eventsByAction[scenario.ActionOpenOrder] {
 		if w := &o.writes[event]; w.isAccepted && w.answeredAt == opening.T {
-			switches = append(switches, r.scenario.Events[event].ResolveSwitches(r.model)...)
+			switches = append(switches, d.scenario.Events[event].ResolveSwitches(d.model)...)
 		}
 	}
 	return switches

@@ -50,3 +50,18 @@ func TestAutomationStaysOutOfAnOpenOrder(t *testing.T) {
 		{"refused", "", run("", "5.1 operator 0 refused"+restoration)},
 	})
 }
+
+func TestCompletedOrderMarksItsSwitch(t *testing.T) {
+	// The trip cannot be told from the open by hand, so only the completion makes the hold binding.
+	run := func(script string) story {
+		return story{
+			network: equip("sA3", `"remote": false`),
+			events:  makeOperation(5, `"open_order", "switches": ["sA3"], "position": "open", "for_s": 7`),
+			script:  "5.1 operator 0\n5.1 order a4 open id=7\n10.05 manual sA3 open" + isolation + script + "20 close tieB",
+		}
+	}
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"completed", "a person de-energized", run("12.1 order a4 closed id=7\n")},
+		{"never reported", "", run("")},
+	})
+}

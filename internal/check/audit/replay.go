@@ -183,6 +183,7 @@ func (r *replay) scheduleTimeline() {
 	r.scheduleLoadChanges()
 	r.scheduleRepairs()
 	r.scheduleOperations()
+	r.scheduleMarks()
 	r.scheduleTags()
 	r.scheduleOrders()
 }
