@@ -90,6 +90,8 @@ type Zone struct {
 	Terminals []Terminal
 	// EnergizedBy is the latest time, on the caller's clock, at which a close of any kind may have begun a supply.
 	EnergizedBy time.Duration
+	// IsEnclosed means that every switch around the zone, open or closed, has a controller.
+	IsEnclosed bool
 }
 
 // Judgement is the result for one segment.
@@ -125,14 +127,22 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 			return t.Section == section && !t.IsSilent && !z.isSensed(t.Segment, histories)
 		}) {
 			result.Reason, result.AwaitsReport = OutageUnreported, true
+		} else {
+			result = z.assessBehindSilence(section)
 		}
 	}
 	for _, h := range histories {
 		for index := h.findFirstUnsettled(); index < len(h.Losses) && (h.Segment == segment || !isSensed); index++ {
-			loss := reference{history: h, index: index, bound: h.boundLoss(index)}
-			if !slices.ContainsFunc(histories, loss.isCoveredBy) {
-				result.add(loss.judgeLoss(z.Terminals))
+			loss := newReference(h, index)
+			if slices.ContainsFunc(histories, loss.isCoveredBy) {
+				continue
 			}
+			judgement := loss.judgeLoss(z)
+			if isPlaced := judgement.Reason == EntryLeftOver || judgement.Reason == EntryBesideSilence; isPlaced &&
+				slices.ContainsFunc(histories, loss.isOutlastedBy) {
+				judgement.Reason = Contradiction
+			}
+			result.add(judgement)
 		}
 	}
 	return result
@@ -155,7 +165,7 @@ func (z *Zone) FindEarliestLoss() time.Duration {
 		if t := &z.Terminals[index]; t.Report != nil {
 			h := t.getHistory(z.Settings)
 			if first := h.findFirstUnsettled(); first < len(h.Losses) {
-				earliest = min(earliest, (&reference{history: h, bound: h.boundLoss(first)}).getSince())
+				earliest = min(earliest, newReference(h, first).since)
 			}
 		}
 	}
@@ -178,6 +188,14 @@ func (z *Zone) showsCommonOutage(section int, histories []history) bool {
 
 func (z *Zone) isSensed(segment int, histories []history) bool {
 	return slices.ContainsFunc(histories, func(h history) bool { return h.Segment == segment && z.showsOutage(h) })
+}
+
+// isOutlastedBy reports that other has since had a supply for longer than protection usually takes.
+func (r *reference) isOutlastedBy(other history) bool {
+	if other.settings.MaxTripTime = r.settings.UsualTripTime; r.settings.UsualTripTime == 0 {
+		return false
+	}
+	return other.Terminal == r.Terminal && r.index < other.findLastingSupply() || r.isCoveredBy(other)
 }
 
 // isCoveredBy reports that other, on the same segment, has settled the loss. The first element of a history is also

@@ -17,10 +17,15 @@ type action struct {
 
 func newFaultAction(name string, segment int) action {
 	return action{"fault " + name, func(p *plant) bool {
+		segment := segment
+		if segment == end && p.hasFarFuse && p.random.IntN(2) == 0 {
+			segment = farLateral
+		}
 		if p.hasFault[segment] {
 			return false
 		}
 		p.hasFault[segment], p.tripsAt[segment] = true, p.now+tripTime
+		p.faultCount, p.lastFault = p.faultCount+1, segment
 		p.hasHadZoneFault = p.hasHadZoneFault || segment == trunk || segment == tail || segment == lateral
 		return true
 	}}
@@ -37,10 +42,16 @@ var actions = []action{
 	{"transfer", (*plant).transferZone},
 	{"open by hand", (*plant).openJoint},
 	{"new cabinets", (*plant).replaceCabinets},
+	{"empty batteries", (*plant).emptyBatteries},
+	{"source is lost or returns", (*plant).toggleSource},
+	{"open by command", (*plant).openByCommand},
 }
 
+// faultActionCount is the number of the first actions that add a fault.
+const faultActionCount = 8
+
 var (
-	outerSegments = []int{upstream, outside, spur, downstream, end}
+	outerSegments = []int{upstream, outside, spur, downstream, end, farLateral}
 	allSegments   = append([]int{trunk, lateral, tail}, outerSegments...)
 )
 
@@ -64,11 +75,15 @@ func (p *plant) repairSegment() bool {
 // controller test the line first, and a passed test is a proof for the segments that it reached.
 func (p *plant) reclose() bool {
 	for sw, sides := range switchSides {
-		if p.isClosed[sw] || p.isLive[sides[0]] == p.isLive[sides[1]] || sw == tie && p.isClosed[entry] {
+		if p.isClosed[sw] || p.isLive[sides[0]] == p.isLive[sides[1]] || sw == tie && p.isClosed[entry] ||
+			sw == farFuse && !p.hasFarFuse {
 			continue
 		}
 		dead := sides[slices.IndexFunc(sides[:], func(segment int) bool { return !p.isLive[segment] })]
 		reached := p.listJoined(dead, func(int) bool { return true })
+		if isSource(dead) || p.isClosed[breaker] && slices.Contains(reached, upstream) {
+			continue // It would energize the lost source.
+		}
 		hasPassed := sw < controllerCount && p.random.IntN(2) == 0 &&
 			!slices.ContainsFunc(reached, func(segment int) bool { return p.hasFault[segment] })
 		for index := 0; index < len(reached) && hasPassed; index++ {
@@ -102,7 +117,36 @@ func (p *plant) openJoint() bool {
 	return true
 }
 
-// replaceCabinets restarts one cabinet of the zone or, as after empty batteries, all of them.
+// openByCommand opens a drawn switch, live or dead.
+func (p *plant) openByCommand() bool {
+	sw := []int{breaker, entry, branch, exit}[p.random.IntN(4)]
+	if !p.isClosed[sw] {
+		return false
+	}
+	p.moveSwitch(sw, false, switchio.CauseCommand, 0)
+	return true
+}
+
+// toggleSource ends or restores the supply of the breaker, with no fault current and no move.
+func (p *plant) toggleSource() bool {
+	p.isSourceLost = !p.isSourceLost
+	p.updateSupply(0)
+	return true
+}
+
+// emptyBatteries stops about half of the cabinets that are dead on both sides.
+func (p *plant) emptyBatteries() (hasStopped bool) {
+	for sw, sides := range switchSides[:controllerCount] {
+		if !p.isEmpty[sw] && !p.isLive[sides[0]] && !p.isLive[sides[1]] && sw != p.failedSwitch &&
+			p.random.IntN(2) == 0 {
+			p.isEmpty[sw], p.emptyPeriods[sw] = true, append(p.emptyPeriods[sw], [2]time.Duration{p.now, -never})
+			hasStopped, p.hasNewCabinet = true, true
+		}
+	}
+	return hasStopped
+}
+
+// replaceCabinets restarts one cabinet of the zone, or all of them.
 func (p *plant) replaceCabinets() bool {
 	only := entry + p.random.IntN(exit-entry+2)
 	for sw := entry; sw <= exit; sw++ {
@@ -135,9 +179,9 @@ const layoutCount = 2 * 3 * 2
 
 // drawEquipment returns the protection of layout, with drawn indicators.
 func drawEquipment(layout int, random *rand.Rand) equipment {
-	e := equipment{wrongSwitch: noSwitch}
+	e := equipment{wrongSwitch: noSwitch, failedSwitch: noSwitch, hasFarFuse: random.IntN(3) == 0}
 	e.isProtective = [switchCount]bool{
-		breaker: true, tie: true, lateralFuse: true,
+		breaker: true, tie: true, lateralFuse: true, farFuse: e.hasFarFuse,
 		entry: layout%2 == 1, exit: layout/2%3 == 1, farExit: layout/2%3 == 2, joint: layout/6 == 1,
 	}
 	if kind := indicator(random.IntN(6)); kind <= latched {
@@ -149,6 +193,11 @@ func drawEquipment(layout int, random *rand.Rand) equipment {
 	}
 	if random.IntN(3) == 0 {
 		e.wrongSwitch, e.isFalse, e.wrongSteps = random.IntN(controllerCount), random.IntN(2) == 0, random.Int()
+	}
+	// The proofs assume that protection with a controller does not fail together with an indicator, or in silence.
+	if sw := []int{entry, exit, farExit, joint}[random.IntN(4)]; e.isProtective[sw] && random.IntN(3) == 0 &&
+		(sw == joint || e.wrongSwitch == noSwitch) {
+		e.failedSwitch, e.failedSteps = sw, random.Int()
 	}
 	return e
 }
@@ -172,7 +221,7 @@ func playHistory(sequence []int, e equipment, random *rand.Rand) (*plant, []trut
 	states := []truth{p.truth}
 	for step, index := range sequence {
 		if step > 0 {
-			p.advanceTo(p.now + drawGap(random, index < len(allSegments)))
+			p.advanceTo(p.now + drawGap(random, index < faultActionCount))
 			states = append(states, p.truth)
 		}
 		p.advanceTo(p.now + time.Microsecond)

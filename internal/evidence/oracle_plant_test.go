@@ -3,6 +3,7 @@ package evidence_test
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,16 +14,18 @@ import (
 // This file is the oracle's plant. It knows where the faults are, and shares no code with the package under test.
 //
 //	source -breaker- upstream -entry- trunk -branch- spur
-//	                    |              | | \-tie- source
+//	                    |              | | \-tie- backup
 //	                 sibling           | \-lateralFuse- lateral
 //	                    |            joint
 //	                 outside           |
 //	                                  tail -exit- downstream -farExit- end
+//	                                                   \-farFuse- farLateral
 //
-// The judged zone is trunk, lateral and tail. Its controllers are entry, branch, tie and exit.
+// The largest zone is trunk, lateral and tail. Its controllers are entry, branch, tie and exit.
 
 const (
 	source = iota
+	backup
 	upstream
 	outside
 	trunk
@@ -31,6 +34,7 @@ const (
 	spur
 	downstream
 	end
+	farLateral
 	segmentCount
 )
 
@@ -45,21 +49,26 @@ const (
 	controllerCount
 	lateralFuse = controllerCount
 	joint       = controllerCount + 1
-	switchCount = controllerCount + 2
+	farFuse     = controllerCount + 2
+	switchCount = controllerCount + 3
 	noSwitch    = -1
 )
 
 var switchSides = [switchCount][2]int{
 	breaker: {source, upstream}, sibling: {upstream, outside}, entry: {upstream, trunk}, branch: {spur, trunk},
-	tie: {trunk, source}, exit: {tail, downstream}, farExit: {downstream, end},
-	lateralFuse: {trunk, lateral}, joint: {trunk, tail},
+	tie: {trunk, backup}, exit: {tail, downstream}, farExit: {downstream, end},
+	lateralFuse: {trunk, lateral}, joint: {trunk, tail}, farFuse: {downstream, farLateral},
 }
+
+func isSource(segment int) bool { return segment <= backup }
 
 const (
 	senseTime = 40 * time.Millisecond
 	tripTime  = 200 * time.Millisecond
 	latchTime = time.Second
-	never     = -time.Hour
+	// chargeTime is the supply after which a cabinet with an empty battery starts.
+	chargeTime = 2 * time.Second
+	never      = -time.Hour
 )
 
 type indicator uint8
@@ -79,6 +88,10 @@ type equipment struct {
 	wrongSwitch int
 	isFalse     bool
 	wrongSteps  int
+	// failedSwitch does not open on a fault in the steps of failedSteps' bits. A saved fuse behaves in the same way.
+	failedSwitch, failedSteps int
+	// Without hasFarFuse, farLateral does not exist.
+	hasFarFuse bool
 }
 
 type quantity uint8
@@ -103,7 +116,7 @@ type sensedChange struct {
 func (c sensedChange) String() string {
 	name := [...]string{"passage", "from", "to", "closed", "cabinet"}[c.quantity]
 	if c.quantity == passageQuantity {
-		return fmt.Sprintf("%.3f:%s=%d", c.time.Seconds(), name, c.direction)
+		return fmt.Sprintf("%.3f:%s=%d,sag=%t", c.time.Seconds(), name, c.direction, c.value)
 	}
 	return fmt.Sprintf("%.3f:%s=%t", c.time.Seconds(), name, c.value)
 }
@@ -118,7 +131,11 @@ type truth struct {
 	closedUntil, supplyUntil, protectionUntil [controllerCount][2]time.Duration
 	// lateralTrips holds the time of each trip whose current entered the zone and did not leave it.
 	lateralTrips []time.Duration
-	hasTripped   [switchCount]bool
+	// shownAt is indexed by segment, and openUntil, the latest time at which it was open, by switch.
+	shownAt               [segmentCount]time.Duration
+	openUntil             [switchCount]time.Duration
+	isEmpty               [controllerCount]bool
+	faultCount, lastFault int
 	// exitSet has a bit for each switch through which current has left the zone.
 	exitSet int
 	// hasCloseTrips means that two trips, or a trip and a close, were within the windows in which sensors may confuse
@@ -130,14 +147,18 @@ type truth struct {
 type plant struct {
 	truth
 	equipment
-	random     *rand.Rand
-	step       int
-	isClosed   [switchCount]bool
-	supplies   [segmentCount]int
-	tripsAt    [segmentCount]time.Duration
-	lastTripAt time.Duration
-	isLatched  [controllerCount]bool
-	quietSince [controllerCount]time.Duration
+	random   *rand.Rand
+	step     int
+	isClosed [switchCount]bool
+	supplies [segmentCount]int
+	tripsAt  [segmentCount]time.Duration
+	// wrongAt is the time of the latest error of the wrong indicator.
+	lastTripAt, wrongAt time.Duration
+	isLatched           [controllerCount]bool
+	isSourceLost        bool
+	// emptyPeriods holds the start and the end of each time that a battery was empty.
+	emptyPeriods [controllerCount][][2]time.Duration
+	quietSince   [controllerCount]time.Duration
 	// latchPeriods holds the start and the end of each time that a flag was set.
 	latchPeriods [controllerCount][][2]time.Duration
 	sensedAt     [controllerCount][quantityCount]time.Duration
@@ -145,9 +166,9 @@ type plant struct {
 }
 
 func newPlant(e equipment, random *rand.Rand) *plant {
-	p := &plant{equipment: e, random: random, lastTripAt: never}
+	p := &plant{equipment: e, random: random, lastTripAt: never, wrongAt: never}
 	for sw := range switchCount {
-		p.isClosed[sw] = sw != tie
+		p.isClosed[sw], p.openUntil[sw] = sw != tie && (sw != farFuse || e.hasFarFuse), never
 	}
 	for segment := range segmentCount {
 		p.isLive[segment], p.provedAt[segment] = true, never
@@ -155,7 +176,7 @@ func newPlant(e equipment, random *rand.Rand) *plant {
 	for sw := range controllerCount {
 		p.closedUntil[sw] = [2]time.Duration{never, never}
 	}
-	p.supplyUntil, p.protectionUntil, p.supplies[source] = p.closedUntil, p.closedUntil, noSwitch
+	p.supplyUntil, p.protectionUntil, p.supplies[source], p.supplies[backup] = p.closedUntil, p.closedUntil, noSwitch, noSwitch
 	p.updateSupply(0)
 	return p
 }
@@ -168,7 +189,7 @@ func (p *plant) listJoined(start int, crosses func(sw int) bool) []int {
 	for next := 0; next < len(joined); next++ {
 		for sw, sides := range switchSides {
 			far := getFarSegment(sw, joined[next])
-			if slices.Contains(sides[:], joined[next]) && p.isClosed[sw] && crosses(sw) && far != source &&
+			if slices.Contains(sides[:], joined[next]) && p.isClosed[sw] && crosses(sw) && !isSource(far) &&
 				!slices.Contains(joined, far) {
 				joined = append(joined, far)
 			}
@@ -179,7 +200,7 @@ func (p *plant) listJoined(start int, crosses func(sw int) bool) []int {
 
 // listPath returns the switches from the live segment to the source.
 func (p *plant) listPath(segment int) (path []int) {
-	for ; segment != source; segment = getFarSegment(p.supplies[segment], segment) {
+	for ; !isSource(segment); segment = getFarSegment(p.supplies[segment], segment) {
 		path = append(path, p.supplies[segment])
 	}
 	return path
@@ -188,14 +209,11 @@ func (p *plant) listPath(segment int) (path []int) {
 // updateSupply follows a move. flagged has a bit for each switch that a trip's current has passed.
 func (p *plant) updateSupply(flagged int) {
 	wasLive, oldSupplies := p.isLive, p.supplies
-	p.isLive = [segmentCount]bool{source: true}
-	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
+	p.isLive = [segmentCount]bool{source: !p.isSourceLost, backup: true}
+	for queue := []int{source, backup}; len(queue) > 0; queue = queue[1:] {
 		for sw, sides := range switchSides {
-			if far := getFarSegment(
-				sw,
-				queue[0],
-			); slices.Contains(sides[:], queue[0]) && p.isClosed[sw] &&
-				!p.isLive[far] {
+			far := getFarSegment(sw, queue[0])
+			if slices.Contains(sides[:], queue[0]) && p.isClosed[sw] && p.isLive[queue[0]] && !p.isLive[far] {
 				p.isLive[far], p.supplies[far], queue = true, sw, append(queue, far)
 			}
 		}
@@ -208,8 +226,18 @@ func (p *plant) updateSupply(flagged int) {
 	for sw := range controllerCount {
 		hasLoss := slices.ContainsFunc(switchSides[sw][:], func(s int) bool { return wasLive[s] && !p.isLive[s] })
 		isPassed := flagged&(1<<sw) != 0
-		if isPassed != p.isWrong(sw, isPassed, hasLoss) && flagged != 0 {
-			p.flagPassage(sw, oldSupplies[switchSides[sw][0]] != sw)
+		change := sensedChange{quantity: passageQuantity}
+		if p.isWrong(sw, isPassed, hasLoss) {
+			p.wrongAt = p.now
+		}
+		if isPassed != p.isWrong(sw, isPassed, hasLoss) {
+			change.direction = p.flagPassage(sw, oldSupplies[switchSides[sw][0]] != sw)
+		}
+		// Each switch that supplied a segment senses the sag.
+		change.value = flagged != 0 &&
+			slices.ContainsFunc(switchSides[sw][:], func(s int) bool { return wasLive[s] && oldSupplies[s] == sw })
+		if change.value || change.direction != switchio.NoPassage {
+			p.senseChange(sw, change)
 		}
 		for side, segment := range switchSides[sw] {
 			if p.isLive[segment] != wasLive[segment] {
@@ -225,7 +253,8 @@ func (p *plant) isWrong(sw int, isPassed, hasLoss bool) bool {
 	return isDefective && (p.isFalse && hasLoss && !isPassed || !p.isFalse && isPassed)
 }
 
-func (p *plant) flagPassage(sw int, isForward bool) {
+// flagPassage returns what the indicator flags.
+func (p *plant) flagPassage(sw int, isForward bool) switchio.Direction {
 	direction, wasLatched := switchio.Reverse, p.isLatched[sw]
 	if p.indicators[sw] == undirected {
 		direction = switchio.Undirected
@@ -236,9 +265,10 @@ func (p *plant) flagPassage(sw int, isForward bool) {
 	if p.isLatched[sw] && !wasLatched {
 		p.latchPeriods[sw] = append(p.latchPeriods[sw], [2]time.Duration{p.now, -never})
 	}
-	if p.indicators[sw] != absent && !wasLatched {
-		p.senseChange(sw, sensedChange{quantity: passageQuantity, direction: direction})
+	if p.indicators[sw] == absent || wasLatched {
+		return switchio.NoPassage
 	}
+	return direction
 }
 
 // senseChange delays a change by up to senseTime, with a bias toward both limits. No loss precedes its passage.
@@ -280,8 +310,19 @@ func (p *plant) advanceTo(until time.Duration) {
 // setTime records the roles that the switches have had until now.
 func (p *plant) setTime(now time.Duration) {
 	p.now = now
+	for sw, isClosed := range p.isClosed {
+		if !isClosed {
+			p.openUntil[sw] = now
+		}
+	}
 	for sw := range controllerCount {
 		sides := switchSides[sw]
+		for _, side := range sides {
+			if startAt := p.energizedAt[side] + chargeTime; p.isEmpty[sw] && p.isLive[side] && startAt <= now {
+				p.isEmpty[sw], p.emptyPeriods[sw][len(p.emptyPeriods[sw])-1][1] = false, startAt
+				p.changes[sw] = append(p.changes[sw], sensedChange{time: startAt, quantity: newCabinet})
+			}
+		}
 		if resetAt := p.quietSince[sw] + latchTime; p.isLatched[sw] && resetAt <= now && p.isLive[sides[0]] {
 			p.isLatched[sw], p.latchPeriods[sw][len(p.latchPeriods[sw])-1][1] = false, resetAt
 		}
@@ -290,16 +331,29 @@ func (p *plant) setTime(now time.Duration) {
 			if p.isLive[sides[side]] && p.supplies[sides[side]] == sw {
 				p.supplyUntil[sw][side] = now
 			}
-			if p.isProtective[sw] || sw == exit && p.isProtective[farExit] || sw == entry {
+			if p.hasProtectionBeyond(sw, sides[side]) {
 				p.protectionUntil[sw][side] = now
 			}
 		}
 	}
 }
 
+// hasProtectionBeyond reports that sw, or a switch on its far side from segment, is protective.
+func (e *equipment) hasProtectionBeyond(sw, segment int) bool {
+	far := getFarSegment(sw, segment)
+	for next, sides := range switchSides {
+		if next != sw && slices.Contains(sides[:], far) && e.hasProtectionBeyond(next, far) {
+			return true
+		}
+	}
+	return e.isProtective[sw]
+}
+
 func (p *plant) findProtection(segment int) int {
 	path := p.listPath(segment)
-	return path[slices.IndexFunc(path, func(sw int) bool { return p.isProtective[sw] })]
+	return path[slices.IndexFunc(path, func(sw int) bool {
+		return p.isProtective[sw] && (sw != p.failedSwitch || p.failedSteps&(1<<p.step) == 0)
+	})]
 }
 
 func (p *plant) tripProtection(faulted int) {
@@ -311,16 +365,17 @@ func (p *plant) tripProtection(faulted int) {
 		}
 	}
 	for segment := range segmentCount {
-		if p.hasFault[segment] && p.isLive[segment] && p.findProtection(segment) == tripped {
-			p.isShown[segment] = p.isShown[segment] || p.showsFault(segment, tripped, flagged, isInterrupted)
+		if p.hasFault[segment] && p.isLive[segment] && p.findProtection(segment) == tripped && !p.isShown[segment] {
+			p.isShown[segment], p.shownAt[segment] = p.showsFault(segment, tripped, flagged, isInterrupted), p.now
 		}
 	}
-	if p.exitSet |= flagged & (1<<branch | 1<<exit); flagged&(1<<entry|1<<tie) != 0 &&
-		flagged&(1<<branch|1<<exit) == 0 {
+	const zoneSet = 1<<entry | 1<<branch | 1<<tie | 1<<exit
+	if passedSet := flagged & zoneSet; bits.OnesCount(uint(passedSet)) > 1 {
+		p.exitSet |= passedSet &^ (1 << p.supplies[trunk])
+	} else if passedSet != 0 {
 		p.lateralTrips = append(p.lateralTrips, p.now)
 	}
 	p.hasCloseTrips, p.lastTripAt = p.hasCloseTrips || p.now-p.lastTripAt <= 7*senseTime, p.now
-	p.hasTripped[tripped] = true
 	p.moveSwitch(tripped, false, switchio.CauseProtection, flagged)
 }
 
@@ -332,10 +387,11 @@ func (p *plant) listPathIf(condition bool, segment int) []int {
 }
 
 // showsFault applies the definition of a shown fault: no current left its zone, and the indicators around that were
-// correct. Closed switches with no controller or no indicator join zones, up to the protection that tripped.
+// correct, also in any trip that sensors may confuse with this one.
+// Closed switches with no controller, no indicator or no battery join zones, up to the protection that tripped.
 func (p *plant) showsFault(segment, tripped, flagged int, isInterrupted func(int) bool) bool {
 	isInner := func(sw int) bool {
-		return p.isClosed[sw] && sw != tripped && (sw >= controllerCount || p.indicators[sw] == absent)
+		return p.isClosed[sw] && sw != tripped && (sw >= controllerCount || p.indicators[sw] == absent || p.isEmpty[sw])
 	}
 	members, path := p.listJoined(segment, isInner), p.listPath(segment)
 	for sw, sides := range switchSides[:controllerCount] {
@@ -343,7 +399,7 @@ func (p *plant) showsFault(segment, tripped, flagged int, isInterrupted func(int
 			continue
 		}
 		isPassed := flagged&(1<<sw) != 0
-		if isPassed && !slices.Contains(path, sw) ||
+		if isPassed && !slices.Contains(path, sw) || sw == p.wrongSwitch && p.now-p.wrongAt <= 7*senseTime ||
 			p.isWrong(sw, isPassed, slices.ContainsFunc(sides[:], isInterrupted)) {
 			return false
 		}
@@ -365,10 +421,16 @@ func (p *plant) listEvents(sw int) []sensedEvent {
 		Time: time.Duration(sw) * time.Minute, Closed: sw != tie, Live: [2]bool{true, true},
 		LossCounts: [2]uint32{^uint32(0), uint32(sw)},
 	}}
-	events := []sensedEvent{last}
+	events, saggedAt := []sensedEvent{last}, never
 	for _, change := range p.changes[sw] {
 		e := &last.event
-		e.Sequence, e.Time, e.Passage, e.HasSag = e.Sequence+1, e.Time+change.time-last.time, change.direction, true
+		if change.quantity == passageQuantity && change.value {
+			saggedAt = change.time
+		} else if change.quantity == newCabinet {
+			saggedAt = never
+		}
+		e.Sequence, e.Time, e.Passage = e.Sequence+1, e.Time+change.time-last.time, change.direction
+		e.HasSag = change.time-saggedAt <= senseTime
 		switch last.time = change.time; change.quantity {
 		case fromVoltage, toVoltage:
 			if e.Live[change.quantity-fromVoltage] = change.value; !change.value {

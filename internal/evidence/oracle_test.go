@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -36,6 +37,8 @@ type leader struct {
 	lateralBaselines      [controllerCount]evidence.LateralBaseline
 	// isPrompt means that every report is current, and that the positions are known exactly.
 	isPrompt bool
+	// judged lists the segments that the history judges.
+	judged []int
 	*tally
 }
 
@@ -65,6 +68,11 @@ func (l *leader) receiveReports() {
 	}
 	for sw := range controllerCount {
 		at := min(l.state.now-drawDelay(2*tripTime), l.silentFrom[sw])
+		for _, period := range l.emptyPeriods[sw] {
+			if period[0] <= at && at < period[1] {
+				at = period[0]
+			}
+		}
 		if at <= l.sampledAt[sw] {
 			continue
 		}
@@ -115,20 +123,22 @@ func (l *leader) listTerminals(segment, skipped int) (terminals []evidence.Termi
 		if side < 0 || sw == skipped {
 			continue
 		}
+		far := sides[1-side]
 		t := evidence.Terminal{
-			Switch: sw, Fuse: joint, IsFarZoneUnfused: getZone(sides[1-side]) != trunk,
-			Side: side, Segment: sides[side], Section: l.getSection(sides[side]),
+			Switch: sw, Fuse: joint, IsAtSource: isSource(far),
+			IsFarZoneUnfused: getZone(far) != trunk && (far != downstream || !l.hasFarFuse),
+			Side:             side, Segment: sides[side], FarSegment: far, Section: l.getSection(sides[side]),
 			Report:          l.reports[sw],
 			LateralBaseline: l.lateralBaselines[sw], HasIndicator: l.indicators[sw] != absent,
 			IsProtective: l.isProtective[sw], IsLatched: l.indicators[sw] == latched,
 			ClosedUntil: l.state.closedUntil[sw][side], SupplyUntil: l.state.supplyUntil[sw][side],
-			IsSilent:        l.silentFrom[sw] < l.state.now,
+			IsSilent:        l.isSilent(sw),
 			ProtectionUntil: l.state.protectionUntil[sw][side],
 		}
 		if !l.isPrompt && l.random.IntN(8) == 0 {
 			t.ClosedUntil, t.SupplyUntil, t.ProtectionUntil = l.state.now, l.state.now, l.state.now
 		}
-		if far := sides[1-side]; far != source {
+		if !isSource(far) {
 			t.ListBeyond = func() []evidence.Terminal { return l.listTerminals(far, sw) }
 		}
 		terminals = append(terminals, t)
@@ -136,69 +146,105 @@ func (l *leader) listTerminals(segment, skipped int) (terminals []evidence.Termi
 	return terminals
 }
 
+func (l *leader) isSilent(sw int) bool { return l.silentFrom[sw] < l.state.now || l.state.isEmpty[sw] }
+
 // zoneSwitches has the order of listTerminals.
 var zoneSwitches = []int{entry, branch, tie, exit}
 
-// judgeZone applies the proofs that are due, and compares each judgement with the plant.
-func (l *leader) judgeZone() {
-	z := evidence.Zone{Settings: settings, Terminals: l.listTerminals(trunk, noSwitch)}
-	z.EnergizedBy = max(l.state.energizedAt[trunk], l.state.energizedAt[tail])
-	for _, segment := range []int{trunk, tail} {
-		for index, sw := range zoneSwitches {
+// judgeSegments applies the proofs that are due, and compares each judgement with the plant.
+func (l *leader) judgeSegments() {
+	for _, segment := range l.judged {
+		z := evidence.Zone{Settings: settings, Terminals: l.listTerminals(segment, noSwitch), IsEnclosed: true}
+		if z.EnergizedBy = l.state.energizedAt[segment]; getZone(segment) == trunk {
+			z.EnergizedBy = max(l.state.energizedAt[trunk], l.state.energizedAt[tail])
+		}
+		for index := range z.Terminals {
 			t := &z.Terminals[index]
-			t.Baseline = l.baselines[segment][sw]
+			t.Baseline = l.baselines[segment][t.Switch]
 			t.Baseline = t.SettleBefore(l.state.provedAt[segment], settings)
-			l.baselines[segment][sw] = t.Baseline
+			l.baselines[segment][t.Switch] = t.Baseline
+		}
+		if segment == trunk {
+			l.checkLaterals(&z)
 		}
 		if l.state.isLive[segment] {
 			continue
 		}
 		result := z.Assess(segment, l.getSection(segment))
-		reason := result.Reason
-		l.checkSegment(segment, reason)
-		if reason == evidence.UnseenTrip && l.state.isShown[segment] {
-			hasTripped := func(sw int) bool { return l.state.hasTripped[sw] }
-			l.check(
-				"a shown fault has tripped a tripper",
-				segment,
-				slices.ContainsFunc(result.Trippers, hasTripped),
-				reason,
-			)
-		}
-		for index, sw := range zoneSwitches {
-			if t := &z.Terminals[index]; reason == evidence.NoReason && t.Segment == segment {
-				l.baselines[segment][sw] = t.SettleAll()
+		l.counts["reason "+result.Reason.String()]++
+		l.checkSafety(segment, result)
+		l.checkPrecision(segment, result.Reason)
+		for index := range z.Terminals {
+			if t := &z.Terminals[index]; result.Reason == evidence.NoReason && t.Segment == segment {
+				l.baselines[segment][t.Switch] = t.SettleAll()
 			}
 		}
 	}
-	l.checkLaterals(&z)
 }
 
-func (l *leader) checkSegment(segment int, reason evidence.Reason) {
-	verdict, s := reason.GetVerdict(), l.state
-	l.counts["reason "+reason.String()]++
+// hasIdealEquipment reports that every indicator is directional and correct, and that nothing has failed or been lost.
+func (l *leader) hasIdealEquipment() bool {
+	return l.wrongSwitch == noSwitch && l.failedSwitch == noSwitch && l.indicators == [controllerCount]indicator{} &&
+		!l.state.hasNewCabinet
+}
+
+func (l *leader) isUndivided() bool { return !l.isProtective[joint] && !l.state.hasOpenedJoint }
+
+func (l *leader) checkSafety(segment int, result evidence.Judgement) {
+	s, reason := l.state, result.Reason
 	// Only its own terminal can tell of a segment that an unmarked open has cut off.
-	isHidden := s.hasOpenedJoint && segment == tail && l.silentFrom[exit] < l.now
-	if s.isShown[segment] && !isHidden {
-		l.check("a shown fault is never clear", segment, verdict != evidence.Clear, reason)
-	}
-	isIdeal := l.wrongSwitch == noSwitch && l.indicators == [controllerCount]indicator{} && !s.hasNewCabinet
-	isUndivided := isIdeal && !l.isProtective[joint] && !s.hasOpenedJoint
-	hasSilentSwitch := slices.ContainsFunc(zoneSwitches, func(sw int) bool { return l.silentFrom[sw] < s.now })
-	if isUndivided && s.isShown[segment] && !hasSilentSwitch {
-		l.check("a located fault allows no line test", segment, verdict >= evidence.Incomplete, reason)
-	}
-	if isIdeal && !s.hasCloseTrips && !s.hasHadZoneFault && l.isPrompt {
-		l.check("a healthy zone is not located", segment, verdict != evidence.Located, reason)
-	}
-	if !isUndivided || !l.isPrompt || s.now < l.now {
+	isHidden := s.hasOpenedJoint && segment == tail && (l.silentFrom[exit] < l.now || len(l.emptyPeriods[exit]) > 0)
+	if !s.isShown[segment] || isHidden {
 		return
 	}
-	if s.isShown[segment] {
+	l.check("a shown fault is never clear", segment, reason != evidence.NoReason, reason)
+	if reason == evidence.UnseenTrip {
+		hasOpened := func(sw int) bool { return s.openUntil[sw] >= s.shownAt[segment] }
+		l.check("a shown fault lies behind a tripper", segment, slices.ContainsFunc(result.Trippers, hasOpened), reason)
+	}
+	hasSilentSwitch := slices.ContainsFunc(l.listTerminals(segment, noSwitch), func(t evidence.Terminal) bool {
+		return t.IsSilent
+	})
+	if l.hasIdealEquipment() && l.isUndivided() && !hasSilentSwitch {
+		l.check("a located fault allows no line test", segment, reason.GetVerdict() >= evidence.Incomplete, reason)
+	}
+}
+
+// checkPrecision requires the verdicts that restoration needs.
+func (l *leader) checkPrecision(segment int, reason evidence.Reason) {
+	verdict, s := reason.GetVerdict(), l.state
+	isHealthy := getZone(segment) == trunk && !s.hasHadZoneFault
+	if l.hasIdealEquipment() && !s.hasCloseTrips && isHealthy && l.isPrompt {
+		l.check("a healthy zone is not located", segment, verdict != evidence.Located, reason)
+	}
+	if !l.isPrompt || s.now < l.now || s.hasNewCabinet || s.hasOpenedJoint {
+		return
+	}
+	if l.hasIdealEquipment() && l.isUndivided() && s.isShown[segment] {
 		l.check("complete reports locate a shown fault", segment, verdict == evidence.Located, reason)
-	} else if !s.hasCloseTrips && !s.hasHadZoneFault {
+	} else if l.hasIdealEquipment() && l.isUndivided() && isHealthy && !s.hasCloseTrips {
 		l.check("complete reports clear a healthy zone", segment, verdict == evidence.Clear, reason)
 	}
+	// With no count of the entries, an exit may be that of a fuse which blew just before.
+	isUncounted := reason == evidence.EntriesUncounted && slices.Contains(l.indicators[:], absent)
+	if s.faultCount <= 1 && l.wrongSwitch == noSwitch && l.failedSwitch == noSwitch && !l.isProtective[joint] &&
+		!slices.Contains(l.indicators[:], latched) && !isUncounted && !s.hasCloseTrips &&
+		(s.faultCount == 0 || !l.isInIndicatedZone(segment, s.lastFault)) {
+		l.check(
+			"one fault leaves the other zones clear with any indicators",
+			segment,
+			verdict == evidence.Clear,
+			reason,
+		)
+	}
+}
+
+// isInIndicatedZone reports that only switches with no indicator lie between two segments.
+func (l *leader) isInIndicatedZone(segment, other int) bool {
+	normal := newPlant(l.equipment, l.random)
+	return slices.Contains(normal.listJoined(segment, func(sw int) bool {
+		return sw >= controllerCount || l.indicators[sw] == absent
+	}), other)
 }
 
 // checkLaterals requires the counts between two baselines to show whether a trip's current ended in the zone.
@@ -225,7 +271,7 @@ func (l *leader) checkLaterals(z *evidence.Zone) {
 	isUncounted := func(kind indicator) bool { return kind == undirected || kind == latched }
 	if l.wrongSwitch == noSwitch && l.isPrompt && !l.state.hasHadZoneFault &&
 		!slices.ContainsFunc(l.indicators[:], isUncounted) &&
-		l.state.exitSet != 1<<branch|1<<exit {
+		bits.OnesCount(uint(l.state.exitSet)) <= 1 {
 		l.check("a healthy zone has no lateral incident", trunk, reason != evidence.EntryLeftOver, reason)
 	}
 	for index, baseline := range next {
@@ -248,9 +294,10 @@ func (t *tally) runHistory(sequence []int, layout int, random *rand.Rand) {
 		return fmt.Sprintf("%q with %+v", names, e)
 	}
 	l := &leader{plant: p, tally: t, isPrompt: random.IntN(3) == 0}
+	l.judged = []int{trunk, tail, []int{upstream, outside, spur, downstream, end}[random.IntN(5)]}
 	for sw := range controllerCount {
 		l.events[sw], l.trackers[sw], l.silentFrom[sw] = p.listEvents(sw), evidence.NewTracker(senseTime), p.now
-		if !l.isPrompt && random.IntN(4) == 0 {
+		if !l.isPrompt && random.IntN(4) == 0 && sw != e.failedSwitch {
 			l.silentFrom[sw] = states[random.IntN(len(states))].now
 		}
 	}
@@ -258,7 +305,7 @@ func (t *tally) runHistory(sequence []int, layout int, random *rand.Rand) {
 		// A leader that is absent logs no proof.
 		if l.state = &states[index]; index == 0 || index == len(states)-1 || random.IntN(3) > 0 {
 			l.receiveReports()
-			l.judgeZone()
+			l.judgeSegments()
 		}
 	}
 }
@@ -278,7 +325,7 @@ func (t *tally) runRound(round, stepCount int) {
 }
 
 func TestOracleConfirmsEachProof(t *testing.T) {
-	const minCheckCount, propertyCount = 100, 9
+	const minCheckCount, propertyCount = 100, 10
 	result := newTally()
 	for round := *firstRound; round < *firstRound+*roundCount; round++ {
 		for stepCount := 1; stepCount <= *maxStepCount; stepCount++ {

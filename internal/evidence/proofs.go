@@ -16,12 +16,12 @@ import (
 // Each proof refutes that. An indicator further away may flag nothing, so only one that has flagged is a witness.
 
 // judgeLoss judges the reference, whose zone has those terminals.
-func (r *reference) judgeLoss(terminals []Terminal) Judgement {
-	reason, trippers := r.findReason(terminals)
+func (r *reference) judgeLoss(z *Zone) Judgement {
+	reason, trippers := r.findReason(z.Terminals, z.IsEnclosed)
 	return Judgement{Reason: reason, Trippers: trippers, AwaitsReport: reason != NoReason && r.awaitsReport}
 }
 
-func (r *reference) findReason(terminals []Terminal) (reason Reason, trippers []int) {
+func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Reason, trippers []int) {
 	if r.index == 0 && planted.IsActive(planted.NewCabinetProves) {
 		return NoReason, nil
 	} else if r.index == 0 {
@@ -30,6 +30,8 @@ func (r *reference) findReason(terminals []Terminal) (reason Reason, trippers []
 	window, own := r.settings.getWindow(), r.sumFlows(terminals, ownSection)
 	switch {
 	case own.supplierCount > 0 && own.isBalanced(window), own.supplierCount <= 1 && r.hasLossWithoutSag(terminals):
+		return NoReason, nil
+	case own.supplierCount == 0 && isEnclosed && r.isBalancedForAnySupply(terminals):
 		return NoReason, nil
 	case own.supplierCount == 0:
 		return Contradiction, nil
@@ -47,19 +49,30 @@ func (r *reference) findReason(terminals []Terminal) (reason Reason, trippers []
 	case isTraced && len(trippers) == 0:
 		return NoReason, nil
 	case isTraced:
-		return UnseenTrip, trippers
+		return UnseenTrip, append(trippers, outer.fuses...)
 	case outer.isBalanced(window):
 		return OuterFlagsOnly, nil
 	case outer.gap == SwitchSilent && outer.hasEntry:
 		return EntryBesideSilence, nil
 	case outer.gap != NoReason:
 		return outer.gap, nil
-	case outer.hasExit && outer.uncountedAge == Never:
+	case outer.hasExit && outer.findUncounted() >= 0:
 		return EntriesUncounted, nil
-	case r.isContradictedBeyond(terminals):
+	case r.isContradicted(terminals):
 		return Contradiction, nil
 	}
 	return EntryLeftOver, nil
+}
+
+// isBalancedForAnySupply is for a loss that the positions do not explain: a person has closed some switch.
+func (r *reference) isBalancedForAnySupply(terminals []Terminal) bool {
+	terminals = slices.Clone(terminals)
+	for index := range terminals {
+		t := &terminals[index]
+		t.ClosedUntil, t.SupplyUntil, t.ProtectionUntil, t.ListBeyond = -Never, -Never, -Never, nil
+	}
+	sum := r.sumFlows(terminals, ownSection)
+	return sum.isBalanced(r.settings.getWindow())
 }
 
 // hasLossWithoutSag reports that a switch of the segment stayed closed and sensed no sag, so that no trip caused the
@@ -90,8 +103,9 @@ func (r *reference) hasExitWithoutTripBeyond(terminals []Terminal, sum *flow) bo
 	}
 	return slices.ContainsFunc(terminals, func(t Terminal) bool {
 		own := r.readTerminal(&t, ownSection)
-		if own.gap == IndicatorMissing && t.ListBeyond != nil {
-			return r.hasExitWithoutTripBeyond(t.ListBeyond(), sum)
+		if own.gap == IndicatorMissing {
+			far := r.crossSwitch(&t, &own)
+			return far != nil && far.hasExitWithoutTripBeyond(t.ListBeyond(), sum)
 		}
 		return own.hasExit && own.lead == 0 && !r.mayHaveTrippedBeyond(&t)
 	})
@@ -99,20 +113,22 @@ func (r *reference) hasExitWithoutTripBeyond(terminals []Terminal, sum *flow) bo
 
 // mayHaveTrippedBeyond reports that t, or protection on its far side, may have tripped shortly before the loss.
 func (r *reference) mayHaveTrippedBeyond(t *Terminal) bool {
-	if t.ProtectionUntil < r.getSince() {
+	if t.ProtectionUntil < r.since {
 		return false
 	}
 	if t.ListBeyond == nil || !t.IsFarZoneUnfused && !planted.IsActive(planted.FuseBeyondIgnored) {
 		return true
 	}
+	own := r.readTerminal(t, ownSection)
 	if t.IsProtective {
-		own := r.readTerminal(t, ownSection)
 		r.awaitsReport = r.awaitsReport || own.loss != nil && !own.isFinal && !t.IsSilent
-		if !own.isFinal || len(own.tripAges) > 0 || len(own.loss.Passages) == MaxPassageCount {
+		if !own.isFinal || len(own.tripAges) > 0 || own.recordedAge <= 3*r.settings.getWindow() {
 			return true
 		}
 	}
-	return slices.ContainsFunc(t.ListBeyond(), func(next Terminal) bool { return r.mayHaveTrippedBeyond(&next) })
+	far := r.crossSwitch(t, &own)
+	return far == nil ||
+		slices.ContainsFunc(t.ListBeyond(), func(next Terminal) bool { return far.mayHaveTrippedBeyond(&next) })
 }
 
 // isBalancedByWitnesses completes sum, the flow through terminals, by switches further away. One on the supply path
@@ -122,43 +138,42 @@ func (r *reference) isBalancedByWitnesses(terminals []Terminal, sum flow) bool {
 		return false
 	}
 	window := r.settings.getWindow()
-	if sum.uncountedAge == Never {
-		if !sum.hasExit {
+	if index := sum.findUncounted(); index >= 0 {
+		if !sum.hasRecentExit {
 			return false
 		}
-		witness := r.findEntryWitness(terminals)
-		sum.entryAges, sum.uncountedAge = witness.entryAges, witness.uncountedAge
+		sum.crossings = slices.Clone(sum.crossings)
+		sum.crossings[index] = r.findEntryWitness(terminals)
 		return sum.isBalanced(window)
 	}
-	sum.exitAges = nil
+	sum = flow{}
 	for index := range terminals {
 		t := &terminals[index]
 		own := r.readTerminal(t, ownSection)
-		exitAges := slices.Concat(own.exitAges...)
-		if tripAges := r.listTripAges(t); len(tripAges) > len(exitAges) {
-			exitAges, sum.hasExit = slices.Sorted(slices.Values(tripAges)), true
-		}
-		sum.exitAges = append(sum.exitAges, exitAges)
+		own.countTripsAsExits(slices.Sorted(slices.Values(r.listTripAges(t))), window)
+		sum.add(&own.indications, own.crossing)
 	}
 	return sum.isBalanced(window)
 }
 
-// findEntryWitness returns the flow through the nearest switch on the only supply path that has counted its entries.
+// findEntryWitness returns the crossing of the nearest switch on the only supply path that has counted its entries.
 // The search ends at protection that may have tripped, since the loss before it may belong to a later trip.
-func (r *reference) findEntryWitness(terminals []Terminal) flow {
-	witness, supplierCount := flow{uncountedAge: Never}, 0
+func (r *reference) findEntryWitness(terminals []Terminal) crossing {
+	uncounted := crossing{uncountedAge: Never, mayBeEntry: true}
+	witness, supplierCount := uncounted, 0
 	for index := range terminals {
 		t := &terminals[index]
 		own := r.readTerminal(t, wholeZone)
 		switch supplierCount += own.supplierCount; {
 		case supplierCount > 1:
-			return flow{uncountedAge: Never}
+			return uncounted
 		case own.supplierCount == 0, len(own.fuses) > 0 && !planted.IsActive(planted.WitnessBeforeFuse):
-		case own.uncountedAge != Never &&
-			(own.hasEntry && !own.isEntryInferred || planted.IsActive(planted.UnflaggedWitnessCounts)):
-			witness = own.flow
-		case t.ListBeyond != nil && (!t.IsProtective || own.isFinal && !own.loss.HasTripped):
-			witness = r.findEntryWitness(t.ListBeyond())
+		case own.uncountedAge != Never && own.hasEntry && !own.isEntryInferred:
+			witness = own.crossing
+		case !t.IsProtective || own.isFinal && !own.loss.HasTripped:
+			if far := r.crossSwitch(t, &own); far != nil {
+				witness = far.findEntryWitness(t.ListBeyond())
+			}
 		}
 	}
 	return witness
@@ -166,7 +181,7 @@ func (r *reference) findEntryWitness(terminals []Terminal) flow {
 
 // listTripAges returns the ages of the reported trips of t and of the switches on its far side, if t supplied nothing.
 func (r *reference) listTripAges(t *Terminal) []time.Duration {
-	if t.ProtectionUntil < r.getSince() || t.SupplyUntil >= r.getSince() || t.ListBeyond == nil {
+	if t.ProtectionUntil < r.since || t.SupplyUntil >= r.since || t.ListBeyond == nil {
 		return nil
 	}
 	own := r.readTerminal(t, ownSection)
@@ -174,8 +189,10 @@ func (r *reference) listTripAges(t *Terminal) []time.Duration {
 		return own.tripAges
 	}
 	var ages []time.Duration
-	for _, next := range t.ListBeyond() {
-		ages = append(ages, r.listTripAges(&next)...)
+	if far := r.crossSwitch(t, &own); far != nil {
+		for _, next := range t.ListBeyond() {
+			ages = append(ages, far.listTripAges(&next)...)
+		}
 	}
 	return ages
 }
@@ -197,10 +214,16 @@ func (r *reference) traceSupplies(terminals []Terminal, isBoundary, isOuterBalan
 		case own.gap == NoReason && (isBoundary || t.IsProtective || planted.IsActive(planted.SectionalizerProtects)):
 		case t.IsProtective && own.gap == SwitchSilent && isOuterBalanced:
 			trippers = append(trippers, t.Switch)
-		case t.ListBeyond == nil, t.IsProtective && own.gap != IndicatorMissing:
+		case t.IsProtective && own.gap != IndicatorMissing:
 			return nil, false
 		default:
-			further, isTraced := r.traceSupplies(
+			far := r.crossSwitch(t, &own)
+			if far == nil && own.isFinal && own.loss.HasMoved && own.gap == NoReason {
+				continue // Its own open cut the supply.
+			} else if far == nil {
+				return nil, false
+			}
+			further, isTraced := far.traceSupplies(
 				t.ListBeyond(),
 				isBoundary && own.gap == IndicatorMissing,
 				isOuterBalanced,
@@ -212,33 +235,4 @@ func (r *reference) traceSupplies(terminals []Terminal, isBoundary, isOuterBalan
 		}
 	}
 	return trippers, ok
-}
-
-// isContradictedBeyond reports that no switch before the terminals confirms any of their entries, or that one of them
-// has flagged nothing although a switch after it has flagged an exit.
-func (r *reference) isContradictedBeyond(terminals []Terminal) bool {
-	isEntryPossible := false
-	for index := range terminals {
-		t := &terminals[index]
-		own, beyond := r.readTerminal(t, wholeZone), flow{gap: ReportMissing}
-		if t.ListBeyond != nil && t.ClosedUntil >= r.getSince() {
-			beyond = r.sumFlows(t.ListBeyond(), wholeZone)
-		}
-		hasTripped := own.loss != nil && own.loss.HasTripped
-		isDenied := !hasTripped && len(beyond.entryAges) == 0 && beyond.gap == NoReason && r.hasSharedLoss(t)
-		isEntryPossible = isEntryPossible || own.mayHaveEntry && !isDenied
-		if own.loss != nil && own.loss.WasClosed && t.HasIndicator && own.supplierCount == 0 && beyond.hasExit &&
-			len(own.loss.Passages) == 0 {
-			return true
-		}
-	}
-	return !isEntryPossible
-}
-
-// hasSharedLoss reports that each supplier on the far side of t has reported the same loss, and so its flags.
-func (r *reference) hasSharedLoss(t *Terminal) bool {
-	return !slices.ContainsFunc(t.ListBeyond(), func(next Terminal) bool {
-		own := r.readTerminal(&next, wholeZone)
-		return own.supplierCount > 0 && own.loss == nil
-	})
 }

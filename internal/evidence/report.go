@@ -13,6 +13,8 @@ type Settings struct {
 	SenseTime time.Duration
 	// MaxTripTime is the longest that protection takes to clear a fault.
 	MaxTripTime time.Duration
+	// UsualTripTime, unless 0, is the time after which protection is late. A longer supply contradicts a located fault.
+	UsualTripTime time.Duration
 }
 
 func (s Settings) getWindow() time.Duration { return switchio.GetGroupWindow(s.SenseTime) }
@@ -62,6 +64,8 @@ type Terminal struct {
 	Side int
 	// Segment identifies the segment that it touches. Terminals of one segment sense the same losses.
 	Segment int
+	// FarSegment is the one that the other side of the switch touches.
+	FarSegment int
 	// Section is equal for two terminals only if no fuse, or other protection with no controller, lies between them.
 	Section int
 	// Fuse identifies, if Section is not that of the judged segment, the fuse between them that is nearest to the segment.
@@ -78,15 +82,19 @@ type Terminal struct {
 	// IsDetached means that a switch between it and the judged segment may have been open, so that its lasting supplies
 	// settle nothing.
 	IsDetached bool
+	// IsNumbered means that its LossCount is equal, at one loss, to that of each other such terminal of its segment.
+	IsNumbered bool
 	// IsLatched means that a flag hides further passages until it resets.
 	IsLatched bool
 	// These are the latest times at which the switch may have been closed, may have supplied the zone, and may have
 	// carried current to protection that trips without a loss in the zone, its own included. Each may be Never.
 	ClosedUntil, SupplyUntil, ProtectionUntil time.Duration
+	// IsAtSource means that the far side is a source.
+	IsAtSource bool
 	// IsFarZoneUnfused means that the zone on the far side holds no fuse that may have been closed.
 	IsFarZoneUnfused bool
-	// ListBeyond returns the other terminals of the zone on the far side. Its recursion must end. It is nil only if that
-	// side is a source.
+	// ListBeyond returns the other terminals of the zone on the far side. Its recursion must end. It is nil if that side
+	// is a source, or lies in the same zone.
 	ListBeyond func() []Terminal
 }
 
@@ -124,13 +132,17 @@ func (h history) boundSupply(index int) interval {
 	return interval{0, Never}
 }
 
+// getOutageEnd returns the latest cabinet time at which the outage after loss index was sensed.
+func (h history) getOutageEnd(index int) time.Duration {
+	if until, _, hasEnded := h.getSupplyTimes(index + 1); hasEnded {
+		return until
+	}
+	return h.Report.SampledAt
+}
+
 // boundOutage returns an interval throughout which the outage after loss index lasted.
 func (h history) boundOutage(index int) interval {
-	until, _, hasEnded := h.getSupplyTimes(index + 1)
-	if !hasEnded {
-		until = h.Report.SampledAt
-	}
-	return h.Report.boundState(h.Losses[index].LostAt, until, h.settings)
+	return h.Report.boundState(h.Losses[index].LostAt, h.getOutageEnd(index), h.settings)
 }
 
 // findLastingSupply returns the index of the latest supply that outlasted a trip, or 0.
@@ -204,6 +216,9 @@ func (h history) findMatchingLoss(index int, other history) (otherIndex int, ok 
 		if shared := other.findOutage(h.boundOutage(own).overlaps); shared >= 0 {
 			return index - own + shared, true
 		}
+	}
+	if h.IsNumbered && other.IsNumbered && h.Segment == other.Segment {
+		return index - h.getLastIndex() + other.getLastIndex() + int(int32(h.LossCount-other.LossCount)), true
 	}
 	return 0, false
 }

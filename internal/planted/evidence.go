@@ -18,8 +18,8 @@ const (
 	// In the proofs by a sag, and by switches beyond the zone.
 	MovedSwitchSensesSag   Bug = "moved-switch-senses-sag"
 	FuseBeyondIgnored      Bug = "fuse-beyond-ignored"
-	UnflaggedWitnessCounts Bug = "unflagged-witness-counts"
 	WitnessBeforeFuse      Bug = "witness-before-fuse"
+	InheritedBalanceProves Bug = "inherited-balance-proves"
 	SectionalizerProtects  Bug = "sectionalizer-protects"
 	// In the proof by a lasting supply.
 	ShortSupplyProves  Bug = "short-supply-proves"

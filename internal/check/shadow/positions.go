@@ -202,7 +202,9 @@ func (v zoneView) listTerminals(
 		}
 		r := &v.roles[sw][boundary.Side]
 		t := evidence.Terminal{
-			Switch: int(sw), Fuse: int(fuses[z.GetSegment(boundary)]),
+			IsAtSource: v.isSource(device.Across(z.GetSegment(boundary))),
+			FarSegment: int(device.Across(z.GetSegment(boundary))),
+			Switch:     int(sw), Fuse: int(fuses[z.GetSegment(boundary)]),
 			Side: int(boundary.Side), Segment: int(z.GetSegment(boundary)), Report: v.controllers[sw].report,
 			HasIndicator: device.Indicator != grid.IndicatorNone, IsProtective: device.IsProtective(),
 			IsSilent:    v.leader.Contacts.IsSilent(sw),

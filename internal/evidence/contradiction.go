@@ -1,0 +1,60 @@
+package evidence
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// survey follows the outage of one loss through every zone that shared it.
+type survey struct {
+	hasWrongFlag bool
+	// mayHaveTwoTrips means that a wrong flag may belong to another trip than the one that located a fault.
+	mayHaveTwoTrips bool
+	tripCount       int
+}
+
+// isContradicted reports that some indicator was wrong at the loss's trip, which has then located no fault.
+func (r *reference) isContradicted(terminals []Terminal) bool {
+	var s survey
+	s.visitZone(r, terminals, 0, true, false)
+	return s.hasWrongFlag && !s.mayHaveTwoTrips && s.tripCount <= 1
+}
+
+// visitZone looks for a flag of an open switch, and for an exit from a zone with no entry. The other parameters
+// describe the switch through which the survey has come.
+func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int, mayHaveEntry, hasExit bool) {
+	for index := range terminals {
+		t := &terminals[index]
+		own := r.readTerminal(t, wholeZone)
+		supplierCount += own.supplierCount
+		s.hasWrongFlag = s.hasWrongFlag || own.isFlaggedOpen
+		// A supplier that kept its supply, or that lies behind a fuse, has sensed another trip or none.
+		mayHaveEntry = mayHaveEntry || own.mayBeEntry || len(own.entryAges) > 0 ||
+			own.supplierCount > 0 && (own.loss == nil || len(own.fuses) > 0)
+		hasExit = hasExit || own.hasExit && t.Section == r.section
+		if own.loss == nil {
+			continue
+		}
+		s.mayHaveTwoTrips = s.mayHaveTwoTrips || r.countRecentFlags(own.loss) > 1
+		if own.loss.HasTripped || len(own.tripAges) > 0 {
+			s.tripCount++
+		} else if far := r.crossSwitch(t, &own); far != nil && own.loss.WasClosed {
+			s.visitZone(
+				far,
+				t.ListBeyond(),
+				1-own.supplierCount,
+				len(own.exitAges) > 0 || !t.HasIndicator,
+				own.hasEntry,
+			)
+		}
+	}
+	s.mayHaveTwoTrips = s.mayHaveTwoTrips || supplierCount > 1
+	s.hasWrongFlag = s.hasWrongFlag || hasExit && !mayHaveEntry
+}
+
+func (r *reference) countRecentFlags(loss *Loss) int {
+	return len(slices.DeleteFunc(slices.Clone(loss.Passages), func(p Passage) bool {
+		return p.Direction == switchio.NoPassage || loss.LostAt-p.SensedAt > overlapWindowCount*r.settings.getWindow()
+	}))
+}
