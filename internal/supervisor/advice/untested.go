@@ -26,7 +26,7 @@ func (a *Advisor) ExplainLiveUnproved(feeder grid.FeederIndex) (text string, act
 	for _, segment := range a.model.Feeders[feeder].Segments {
 		record := a.current.Segment(segment)
 		isUnproved := record.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED &&
-			record.RepairedMs < record.Finding.LogTimeMs ||
+			record.RepairedMs < record.Finding.LogTimeMs || record.Restriction != nil ||
 			slices.ContainsFunc(a.current.ListSuspectingCandidates(segment),
 				func(c *state.Candidate) bool { return !state.AwaitsMark(c) })
 		if !record.Dead && isUnproved &&

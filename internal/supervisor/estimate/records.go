@@ -25,6 +25,8 @@ type Settings struct {
 	MinTripTime, UsualTripTime, MaxTripTime time.Duration
 	// Laterals indexes the model.
 	Laterals zone.LateralIndex
+	// UsesCounts means that each verdict is that of SegmentRecord.Restriction.
+	UsesCounts bool
 }
 
 // SegmentRecord is what is known about one segment, apart from its switches' events.
@@ -36,7 +38,8 @@ type SegmentRecord struct {
 	// Candidates lists the switches that a fault in the segment may have tripped unseen since RepairedAt.
 	Candidates []Candidate
 	// Carried, unless nil, stands in for events that have been dropped.
-	Carried *CarriedFinding
+	Carried     *CarriedFinding
+	Restriction Restriction
 }
 
 // The records of the switches are those of package timeline.

@@ -102,13 +102,12 @@ func (e *Estimate) hasFaultAfterRecords(s *segmentState) bool {
 	}) {
 		return false
 	}
-	f := e.findStandingFinding(s)
-	return f != nil && f.Verdict >= Doubtful || e.hasFailedTestBehindMark(s)
+	return e.getLoggedVerdict(s) >= Doubtful || e.hasFailedTestBehindMark(s)
 }
 
 // receivesSupply reports that the closed switch of t has probably passed to far the supply that witness measures.
 func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmentState) bool {
-	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured || !t.device.Remote && !far.hasSensor()) {
+	if e.getLoggedVerdict(far) >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured || !t.device.Remote && !far.hasSensor()) {
 		return false // The loss that the fault caused may have been dropped, and a closed mark may precede its close.
 	}
 	if !isDeadPhase(far.phase) && e.HasLocatedFinding(far.index) || e.hasFailedTestBehindMark(far) || witness != nil && !witness.hasSensor() && e.hasFaultAfterRecords(far) {
@@ -138,6 +137,9 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 // hasUnsensedFault reports that s has no sensor, and that the indications of an observed trip place a fault in it, or may yet.
 // A finding decides for the trips before it, except those whose late reports may raise it.
 func (e *Estimate) hasUnsensedFault(s *segmentState) bool {
+	if e.settings.UsesCounts {
+		return !s.hasSensor() && e.GetCarriedVerdict(s.index) >= Doubtful
+	}
 	f := e.records.GetSegmentRecord(s.index).Carried
 	return !s.hasSensor() && slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
 		return l.origin != nil && (f == nil || f.Verdict == Unproved && f.CanRise && !e.isCovered(l) || !e.isBefore(e.getLossStamp(l), getLogStamp(f.LogTime))) &&
@@ -311,8 +313,7 @@ func (e *Estimate) IsSensedLive(segment grid.SegmentIndex) bool {
 
 // HasLocatedFinding reports that a standing finding places a fault in segment.
 func (e *Estimate) HasLocatedFinding(segment grid.SegmentIndex) bool {
-	f := e.findStandingFinding(e.getMatchedSegment(segment))
-	return f != nil && f.Verdict >= InZone
+	return e.getLoggedVerdict(e.getMatchedSegment(segment)) >= InZone
 }
 
 // HasReportedSupply reports that controllers in contact show segment live, or, if it is unmeasured,

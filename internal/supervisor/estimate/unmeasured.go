@@ -52,6 +52,9 @@ func (e *Estimate) hasIndicatedTrip(s *segmentState) bool {
 	if e.GetCarriedVerdict(s.index) == Clear {
 		return false
 	}
+	if e.settings.UsesCounts {
+		return true
+	}
 	if f := e.findStandingFinding(s); f != nil && f.Verdict != Clear && !f.HasNoTrip {
 		return true
 	}

@@ -70,6 +70,9 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*s
 // A mark only adds suspects: a fault that the marked indicators would locate stays located.
 // An added suspect holds a fault only if an indicator is wrong, so a line test may decide it.
 func (e *Estimate) judgeOutages(segment grid.SegmentIndex, isOnPath func(*switchState) bool) (Verdict, int) {
+	if e.settings.UsesCounts {
+		return e.readRestriction(segment, isOnPath)
+	}
 	verdict, supplyCount := e.judgeLosses(e.getMatchedSegment(segment), isOnPath)
 	if !e.hasBadIndicator {
 		return verdict, supplyCount
@@ -164,6 +167,9 @@ func (e *Estimate) listOpenLosses(s *segmentState) (open []*loss) {
 
 // HasOneSupplyLeft reports that segment will need a line test if its next supply ends in a trip too.
 func (e *Estimate) HasOneSupplyLeft(segment grid.SegmentIndex) bool {
+	if e.settings.UsesCounts {
+		return e.records.GetSegmentRecord(segment).Restriction.SupplyCount == maxBriefSupplies-1
+	}
 	if e.isSource(segment) || len(e.getMatchedSegment(segment).losses) < maxBriefSupplies && e.records.GetSegmentRecord(segment).Carried == nil {
 		return false
 	}
@@ -180,6 +186,9 @@ func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
 
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.
 func (e *Estimate) ListMissingReports(segment grid.SegmentIndex) (missing []grid.SwitchIndex) {
+	if e.settings.UsesCounts {
+		return e.records.GetSegmentRecord(segment).Restriction.Awaited
+	}
 	for _, l := range slices.Backward(e.listOpenLosses(e.getMatchedSegment(segment))) {
 		missing = e.appendSightingSensors(append(missing, e.judgeLoss(l).awaited...), l)
 	}

@@ -134,6 +134,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	}
 	for _, sw := range l.Contacts.ListDeadSided() {
 		l.observer.ScheduleAnchorChecks(sw)
+		l.observer.Judge.NoteHeartbeat(sw)
 	}
 	l.finishCommands()
 }

@@ -53,6 +53,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.LostTestBeforeMs = max(merged.LostTestBeforeMs, other.LostTestBeforeMs)
 		merged.RetestInterruptions = slices.Concat(merged.RetestInterruptions, other.RetestInterruptions)
 	}
+	c.convertRestriction(segment, merged)
 	if !c.isReshaped[segment] {
 		// A measurement is of power, so a higher nominal load does not raise it. A lower one lowers it only where it can be measured again.
 		earlier, later := &c.base.Segments[predecessors[0]], &c.next.Segments[segment]
@@ -117,7 +118,7 @@ func getLatestOutage(record *statepb.Segment) uint32 {
 
 // mergeFindings returns the finding of a reshaped segment. No event reaches back to its outage, so none can clear it.
 func (c *conversion) mergeFindings(predecessors []grid.SegmentIndex, record *statepb.Segment) *statepb.Finding {
-	if !record.Dead {
+	if !record.Dead || c.current.Policy().HasRestrictions {
 		return c.findRetainedFinding(predecessors)
 	}
 	merged := &statepb.Finding{FirstOutage: getLatestOutage(record), LastOutage: getLatestOutage(record)}

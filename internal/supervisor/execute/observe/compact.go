@@ -94,6 +94,9 @@ func (o *Observer) compactOverflows() {
 
 // awaitsReports reports a pending verdict that may rest on the events of sw.
 func (o *Observer) awaitsReports(e *estimate.Estimate, sw grid.SwitchIndex) bool {
+	if o.UsesCounts {
+		return o.Judge.IsInput(sw)
+	}
 	return slices.ContainsFunc(e.ListDependentSegments(o.Model.Switches[sw].Segments[:]), func(segment grid.SegmentIndex) bool {
 		return e.GetCarriedVerdict(segment) == estimate.Pending
 	})

@@ -51,6 +51,7 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 			o.Logger.Debug("event logged", "switch", o.Model.Switches[sw].ID, "age", link.GetClockBound(o.Now)-event.Time,
 				"closed", event.Closed, "live", event.Live, "outages", event.LossCounts, "passage", event.Passage, "sag", event.HasSag)
 		}
+		o.Judge.NoteEvent(sw, previous, event)
 		// Across a gap, only the cause shows that an open switch was closed and opened again.
 		if event.Closed != previous.Closed || event.Sequence != previous.Sequence+1 && !event.Closed && event.Cause != previous.Cause {
 			o.recordMove(sw, event)
@@ -128,6 +129,7 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 // setPosition logs a move. A switch that a person has opened is held. So is one that an
 // operator has asked to open, even if a grant or protection opened it before the command did.
 func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause) {
+	o.Judge.NoteMove(sw, isClosed, o.Model.Switches[sw].Remote && !o.Contacts.IsSilent(sw))
 	active, step := o.Draft.FindStep(sw)
 	pending := o.Draft.Switch(sw).Pending
 	// A command outlasts its step if the controller is silent. A sighting has no cause.

@@ -197,6 +197,10 @@ func hasPassageSinceSupply(events []switchio.Event, side grid.Side) bool {
 // extendFindings precedes a person's report that sw is closed. The close came earlier, so a fault that was placed on one side may lie on the other.
 func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 	e, device := o.NewEstimate(), &o.Model.Switches[sw]
+	if o.UsesCounts {
+		o.extendRestrictions(sw)
+		return
+	}
 	var extended state.Findings
 	for _, side := range device.Segments {
 		verdict := min(o.Draft.Segment(side).Finding.GetVerdict(), statepb.Finding_VERDICT_IN_ZONE)
@@ -222,6 +226,31 @@ func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 	o.putFindings(extended)
 }
 
+func (o *Observer) extendRestrictions(sw grid.SwitchIndex) {
+	e, device, mark := o.NewEstimate(), &o.Model.Switches[sw], o.Draft.Switch(sw).Inferred
+	wasJudgedAsClosed := func(segment grid.SegmentIndex) bool {
+		record := o.Draft.Segment(segment)
+		return mark.GetByPerson() && mark.LastOpenMs == 0 && record.Restriction.GetImposedMs() == 0 &&
+			max(record.ProvedMs, record.Restriction.GetRaisedMs()) <= mark.LogTimeMs
+	}
+	isUnindicated := func(other grid.SwitchIndex) bool {
+		return o.Draft.MayBeClosed(other) && (o.Contacts.IsSilent(other) || o.Draft.Switch(other).IndicatorBad)
+	}
+	verdicts := [2]estimate.Verdict{e.GetCarriedVerdict(device.Segments[0]), e.GetCarriedVerdict(device.Segments[1])}
+	for index, side := range device.Segments {
+		verdict := min(verdicts[index], estimate.InZone)
+		if verdict == estimate.Clear || verdict == estimate.Pending || !o.Draft.IsDead(side) {
+			continue
+		}
+		for _, segment := range o.Walker.WalkClosed(isUnindicated, device.Across(side)).Segments {
+			if o.Draft.IsDead(segment) && !o.Draft.Laterals.Contains(segment) && e.GetCarriedVerdict(segment) < verdict &&
+				(!wasJudgedAsClosed(side) || !wasJudgedAsClosed(segment)) && e.MayShareFault(segment, side) {
+				o.Judge.Impose(segment, statepb.Restriction_Verdict(verdict))
+			}
+		}
+	}
+}
+
 // wasJudgedAsClosed reports that the finding of segment rests on outages before the open mark of sw, until which sw counted as closed.
 func (o *Observer) wasJudgedAsClosed(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	mark, finding := o.Draft.Switch(sw).Inferred, o.Draft.Segment(segment).Finding
@@ -235,6 +264,10 @@ func (o *Observer) markLateralsUnproved(segment grid.SegmentIndex) {
 	for _, sw := range o.Model.Segments[segment].Switches {
 		for _, member := range o.Draft.ListUnsensedLateral(o.Walker, sw, segment) {
 			if e := o.NewEstimate(); e.GetCarriedVerdict(member) <= estimate.Unproved && !e.IsUnprovedBehindMark(member) && e.MayShareFault(member, segment) {
+				if o.UsesCounts {
+					o.Judge.Impose(member, statepb.Restriction_VERDICT_UNPROVED)
+					continue
+				}
 				raised.Segments = append(raised.Segments, state.SegmentFinding{Segment: member, Finding: o.newUnprovedFinding(e, member)})
 			}
 		}
@@ -266,6 +299,10 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 		for _, segment := range slices.Clone(o.Walker.WalkClosed(isManualJoint, side).Segments) {
 			if e := o.NewEstimate(); hasOnlyMarkedSupply(segment) && !o.Draft.Laterals.Contains(segment) &&
 				!e.IsDead(segment) && !e.IsSensed(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
+				if o.UsesCounts {
+					o.Judge.Impose(segment, statepb.Restriction_VERDICT_UNPROVED)
+					continue
+				}
 				finding := o.newUnprovedFinding(e, segment)
 				finding.CanRise = true
 				o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment, Finding: finding}}})
@@ -305,6 +342,11 @@ func (o *Observer) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
 		return
 	}
 	o.Counters[CounterIndicatorMarks]++
+	if o.UsesCounts {
+		o.Judge.MarkIndicator(sw, isBad)
+		o.deriveSupply()
+		return
+	}
 	findings, sides := o.carryFindingsAt(sw), o.Model.Switches[sw].Segments
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
 	e := o.NewEstimate()
@@ -340,13 +382,20 @@ func (o *Observer) RecordPassedSegments(segment grid.SegmentIndex) {
 // markUnsensedUnproved makes the next close onto segment need a line test or a repair report, unless a sensor shows
 // its supply. It lowers no verdict.
 func (o *Observer) markUnsensedUnproved(segment grid.SegmentIndex) {
-	if e := o.NewEstimate(); !e.IsSensedLive(segment) && e.GetCarriedVerdict(segment) <= estimate.Unproved {
+	if e := o.NewEstimate(); o.UsesCounts && !e.IsSensedLive(segment) {
+		o.Judge.Impose(segment, statepb.Restriction_VERDICT_UNPROVED)
+	} else if !e.IsSensedLive(segment) && e.GetCarriedVerdict(segment) <= estimate.Unproved {
 		o.putFindings(state.Findings{Segments: []state.SegmentFinding{{Segment: segment,
 			Finding: o.newUnprovedFinding(e, segment)}}})
 	}
 }
 
 func (o *Observer) markInZone(segment grid.SegmentIndex) {
+	if o.UsesCounts {
+		o.Judge.Impose(segment, statepb.Restriction_VERDICT_IN_ZONE)
+		o.changed = append(o.changed, segment)
+		return
+	}
 	finding := &statepb.Finding{Verdict: statepb.Finding_VERDICT_IN_ZONE, LogTimeMs: term.RoundUpMS(o.StampLogTime())}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Finding = finding })
 	o.changed = append(o.changed, segment)

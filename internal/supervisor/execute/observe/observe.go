@@ -8,6 +8,7 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/judge"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -27,6 +28,8 @@ type Outcome struct {
 // Observer turns statuses into log records.
 type Observer struct {
 	*term.Term
+	// Judge keeps the restrictions.
+	Judge *judge.Judge
 	// inheritedVersion is the end of the log at the start of the term.
 	inheritedVersion uint64
 	// inherited lists the switches of Resume that are yet to be examined.
@@ -69,7 +72,8 @@ type Observer struct {
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
 	return &Observer{
-		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
+		Judge: judge.New(t),
+		Term:  t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
 		loggedOutages: map[grid.SegmentIndex][]outageStart{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
 		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
@@ -87,6 +91,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 		}
 	}
 	o.noteSourceStatus(sw)
+	o.Judge.NoteSwitch(sw)
 	for _, side := range o.Model.Switches[sw].Segments {
 		if len(o.Draft.ListIncidentsOfSegment(side)) > 0 {
 			o.changed = append(o.changed, side)
@@ -120,11 +125,11 @@ func (o *Observer) Step() []Outcome {
 
 // NextDeadline returns when Step is next due.
 func (o *Observer) NextDeadline() time.Duration {
-	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 {
+	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 || o.Judge.NextDeadline() <= o.Now {
 		return o.Now
 	}
 	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline(), o.anchorChecks.GetDeadline(),
-		o.dueSources.GetDeadline())
+		o.dueSources.GetDeadline(), o.Judge.NextDeadline())
 }
 
 // noteChange follows new observations of sw.
@@ -135,6 +140,7 @@ func (o *Observer) noteChange(sw grid.SwitchIndex) {
 		}
 	}
 	o.WakeSwitch(sw)
+	o.Judge.NoteSwitch(sw)
 	o.compactions.Schedule(sw, o.Now+compactionDelay)
 	if o.Draft.Switch(sw).Inferred.GetUnexamined() {
 		o.compactions.Schedule(sw, o.Now)

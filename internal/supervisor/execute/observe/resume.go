@@ -20,6 +20,7 @@ const (
 // Resume takes in what arrived before the term, and marks what the previous leader may have left unfinished.
 func (o *Observer) Resume() {
 	o.replaceSegmentGrants()
+	o.Judge.Resume()
 	if o.Draft.Policy().Restored {
 		o.recordRestore()
 	} else if o.UnprovedElection {

@@ -44,6 +44,9 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
 	record, settledAt, isSilent := o.Draft.Switch(sw), o.GetSettledTime(sw), o.Contacts.IsSilent(sw)
 	if isSilent {
 		o.assumeFailedTest(sw)
+		if record.Pending.GetClose() {
+			o.Judge.NoteUnseenClose(sw)
+		}
 	}
 	if record.Unverified {
 		o.Contacts.RequestStatus(sw, max(0, settledAt+o.Links.RoundTrip(sw)-o.Now), false)
@@ -117,6 +120,10 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference position.Infere
 		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() {
 			cause = switchio.CauseProtection
 		}
+	}
+	if !isClosed && !previous.Closed && !inference.HasStayedOpen {
+		o.Judge.NoteUnseenClose(sw)
+		o.Judge.RecordPossibleClose(sw)
 	}
 	if isClosed != previous.Closed {
 		o.setPosition(sw, isClosed, cause)

@@ -44,6 +44,10 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		offsets[side] = number - status.LossCounts[side]
 	}
 	o.keepOutages(sw)
+	if record.Cabinet != 0 && !o.Draft.IsClosed(sw) && o.Draft.IsInDoubt(sw) {
+		o.Judge.NoteUnseenClose(sw)
+		o.Judge.RecordPossibleClose(sw)
+	}
 	delete(o.eventsRequestedAt, sw)
 	var carried state.Findings
 	var nearby, settled []state.SegmentFinding
@@ -139,6 +143,9 @@ func (o *Observer) recordDroppedColdLoads(sw grid.SwitchIndex, start *switchio.E
 
 // carrySettledOutages returns a clear finding for each side of sw that has none, and whose outages a lasting supply has ended. It changes nothing.
 func (o *Observer) carrySettledOutages(sw grid.SwitchIndex) (findings []state.SegmentFinding) {
+	if o.UsesCounts {
+		return nil
+	}
 	e := o.NewEstimate()
 	for _, segment := range o.Model.Switches[sw].Segments {
 		if record := o.Draft.Segment(segment); record.OutageCount > 0 && record.Finding == nil && e.IsSettled(segment) && e.IsMeasuredLive(segment) {

@@ -11,8 +11,37 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// deriveSupply logs which of the changed segments, and of those joined to them, are dead.
+// deriveSupply logs the outages and the restrictions that the changes so far imply. Each can change the other, since a
+// segment with a fault counts as dead until a sensor shows its supply.
 func (o *Observer) deriveSupply() {
+	for isDue := true; isDue; isDue = len(o.changed) > 0 && o.UsesCounts {
+		o.deriveOutages()
+		for _, segment := range o.Judge.Step() {
+			if o.Draft.Laterals.Contains(segment) || o.mayChangeSupply(segment) {
+				o.changed = append(o.changed, segment)
+			}
+		}
+	}
+}
+
+// mayChangeSupply reports that the verdict of segment can decide whether it counts as dead.
+func (o *Observer) mayChangeSupply(segment grid.SegmentIndex) bool {
+	return len(o.Draft.ListIncidentsOfSegment(segment)) > 0 || !o.Draft.IsDead(segment) ||
+		o.Walker.FindSupplyPath(o.Draft.IsClosed, segment) != nil
+}
+
+// DeriveRestrictions follows a repair report.
+func (o *Observer) DeriveRestrictions(segments []grid.SegmentIndex) {
+	if o.UsesCounts {
+		for _, segment := range segments {
+			o.Judge.NoteSegment(segment)
+		}
+		o.deriveSupply()
+	}
+}
+
+// deriveOutages logs which of the changed segments, and of those joined to them, are dead.
+func (o *Observer) deriveOutages() {
 	if len(o.changed) == 0 {
 		return
 	}
@@ -195,7 +224,7 @@ func needsFaultFinding(t *term.Term, e *estimate.Estimate, segment grid.SegmentI
 		return !e.IsDead(segment) || !e.IsMeasured(segment) && verdict != estimate.Clear && verdict.AllowsLineTest()
 	}
 	// An inferred supply lowers the verdict once it has lasted. No event announces that, so its start counts.
-	return !e.IsSensed(segment) && !e.HasLocatedFinding(segment) &&
+	return !t.UsesCounts && !e.IsSensed(segment) && !e.HasLocatedFinding(segment) &&
 		slices.ContainsFunc(t.Walker.WalkClosed(t.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
 			return t.Draft.IsDead(member) && !e.IsDead(member)
 		})
@@ -233,6 +262,7 @@ func (o *Observer) startOutage(segment grid.SegmentIndex, incident uint64) {
 	}
 	o.Times[segment].ChangedBefore = o.Now
 	o.WakeSegment(segment)
+	o.Judge.NoteOutage(segment)
 	for _, sw := range o.Model.Segments[segment].Switches {
 		o.WakePlanOfSwitch(sw)
 	}
@@ -254,7 +284,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	}
 	// A closed mark may precede its close, so the next outage needs the line test that this one did.
 	var unproved *statepb.Finding
-	if e.IsUnprovedBehindMark(segment) {
+	if o.Judge.NoteSegment(segment); !o.UsesCounts && e.IsUnprovedBehindMark(segment) {
 		unproved = o.newUnprovedFinding(e, segment)
 	}
 	o.endOutage(segment, func(record *statepb.Segment) {

@@ -119,7 +119,7 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 	switch {
 	case e.HasFailedAlone(segment):
 		return statepb.Condition_CONDITION_FAULTED
-	case verdict >= estimate.InZone && record.Finding != nil && record.Condition == statepb.Condition_CONDITION_FAULTED:
+	case verdict >= estimate.InZone && (record.Finding != nil || t.UsesCounts) && record.Condition == statepb.Condition_CONDITION_FAULTED:
 		return record.Condition
 	case verdict >= estimate.InZone || record.Unpatrolled || t.Draft.HasBlownItsFuse(segment):
 		return statepb.Condition_CONDITION_SUSPECT

@@ -118,6 +118,7 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 		}
 	}
 	h.observer.RecordLateralRepair(report.segments, report.RepairOutcome)
+	h.observer.DeriveRestrictions(report.segments)
 	e := h.NewEstimate()
 	uncleared = slices.DeleteFunc(slices.Clone(report.segments), func(segment grid.SegmentIndex) bool {
 		if h.Draft.IsDead(segment) {

@@ -14,10 +14,12 @@ func (t *Term) CarryFindings(seeds []grid.SegmentIndex) state.Findings {
 	e, now := t.NewEstimate(), FromMS(RoundUpMS(t.Draft.LogTime(t.Now)))
 	var findings state.Findings
 	for _, segment := range e.ListDependentSegments(seeds) {
-		findings.Segments = append(findings.Segments, state.SegmentFinding{
-			Segment: segment, Finding: encodeFinding(e.CarryFinding(segment, now)),
-			AwaitsReports: e.GetVerdict(segment) == estimate.Pending || len(e.ListMissingReports(segment)) > 0,
-		})
+		if !t.UsesCounts {
+			findings.Segments = append(findings.Segments, state.SegmentFinding{
+				Segment: segment, Finding: encodeFinding(e.CarryFinding(segment, now)),
+				AwaitsReports: e.GetVerdict(segment) == estimate.Pending || len(e.ListMissingReports(segment)) > 0,
+			})
+		}
 		for index, set := range e.ListFailedSets(segment) {
 			if !slices.ContainsFunc(findings.Tests, func(test *statepb.FailedTest) bool { return test.Id == set.ID }) {
 				test := t.Draft.FailedTestsOf(segment)[index].CloneVT()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
@@ -55,6 +56,15 @@ func (t *Term) SkipLocalTime(jump time.Duration) {
 // ToLocalTime returns the local time at which log time reaches logTimeMS.
 func (t *Term) ToLocalTime(logTimeMS uint64) time.Duration {
 	return t.Now + FromMS(logTimeMS) - t.Draft.LogTime(t.Now)
+}
+
+// BoundLocalTime returns a local time before the moment that a record holds as logTimeMS. It returns state.Never if log
+// time may have stood still since then.
+func (t *Term) BoundLocalTime(logTimeMS uint64) time.Duration {
+	if at := t.ToLocalTime(logTimeMS) - time.Millisecond; at > t.steadySince && logTimeMS != 0 {
+		return at
+	}
+	return state.Never
 }
 
 // RoundUpMS converts a time for a record.

@@ -15,7 +15,7 @@ import (
 // changes, and its memory is reused in the next step.
 func (t *Term) NewEstimate() *estimate.Estimate {
 	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.GetLongestTripSetting() + usualTripDelay, MaxTripTime: t.Settings.GetMaxTripTime()}
-	settings.Laterals = t.Draft.Laterals
+	settings.Laterals, settings.UsesCounts = t.Draft.Laterals, t.UsesCounts
 	if t.areEstimatesVoid {
 		t.areEstimatesVoid = false
 		t.estimates.Reset()
@@ -100,6 +100,7 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs),
 		Carried: decodeFinding(logged.Finding),
 	}
+	record.Restriction = r.describeRestriction(segment)
 	for _, candidate := range r.Draft.ListSuspectingCandidates(segment) {
 		record.Candidates = append(record.Candidates, estimate.Candidate{
 			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate),
@@ -107,6 +108,15 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 		})
 	}
 	return record
+}
+
+func (r records) describeRestriction(segment grid.SegmentIndex) estimate.Restriction {
+	logged := r.Draft.Segment(segment)
+	return estimate.Restriction{
+		Counted: estimate.Verdict(logged.Restriction.GetCounted()), Imposed: estimate.Verdict(logged.Restriction.GetImposed()),
+		RaisedAt: FromMS(logged.Restriction.GetRaisedMs()), Trippers: logged.Restriction.GetTrippers(),
+		Awaited: r.AwaitedReports[segment], SupplyCount: int(logged.UntestedSupplyCount),
+	}
 }
 
 func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {

@@ -1,0 +1,270 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// count is what the count rule says about the unsettled outages of a segment.
+type count struct {
+	verdict  statepb.Restriction_Verdict
+	reason   evidence.Reason
+	trippers []int
+	awaited  []grid.SwitchIndex
+}
+
+// applyCounts judges the outages of the restriction, and ends them if their counts balance.
+func (x *examination) applyCounts() {
+	result := x.countPassages(false)
+	// A mark lowers no verdict. A suspect that it adds holds a fault only if an indicator is wrong.
+	if slices.ContainsFunc(x.inputs, func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }) &&
+		result.verdict < pending {
+		if marked := x.countPassages(true); marked.verdict >= inZone {
+			result = count{verdict: doubtful, reason: marked.reason}
+		} else if marked.verdict == pending {
+			result = marked
+		}
+	}
+	restriction := x.next.Restriction
+	x.reason = result.reason
+	if result.verdict == cleared {
+		if x.Walker.FindSupplyPath(x.Draft.MayBeClosed, x.segment) != nil && len(x.sides) == 0 {
+			x.endOutages(0) // A later supply may already have ended, so no time is proved.
+		} else {
+			x.endOutages(x.nowMS)
+		}
+		return
+	}
+	if x.awaitsStatus = len(result.awaited) > 0; x.keepsVerdict(result) {
+		return
+	}
+	x.awaited = result.awaited
+	if len(x.awaited) > 0 {
+		x.recheckAt = min(x.recheckAt, x.Now+x.Links.RoundTrip(x.awaited[0]))
+	}
+	restriction.Counted, restriction.Trippers = result.verdict, nil
+	for _, sw := range result.trippers {
+		restriction.Trippers = append(restriction.Trippers, int32(sw))
+	}
+}
+
+// keepsVerdict reports that result differs from the logged verdict only since evidence has been lost.
+func (x *examination) keepsVerdict(result count) bool {
+	logged := x.next.Restriction.Counted
+	isLost := slices.ContainsFunc(x.inputs, x.startsAfterOutage)
+	switch {
+	case logged >= inZone && result.verdict < logged:
+		return isLost || x.isRaised || result.verdict == pending ||
+			logged == faulted && result.reason != evidence.Contradiction
+	case x.isRaised || logged == pending || logged == provisional || logged == cleared:
+		return false
+	case !x.hasNewEvents:
+		return true
+	case logged == doubtful:
+		return isLost || result.verdict == pending
+	}
+	return isLost && result.verdict <= doubtful && len(x.next.Restriction.Trippers) == 0
+}
+
+// startsAfterOutage reports that the counters of sw may have restarted since the restriction was opened.
+func (x *examination) startsAfterOutage(sw grid.SwitchIndex) bool {
+	report := x.getReport(sw)
+	if report == nil {
+		return false
+	}
+	startedAt := max(report.Sides[grid.From].Losses[0].LostAt, report.Sides[grid.To].Losses[0].LostAt)
+	_, startedBefore := boundReading(x.Term, sw, startedAt)
+	return startedBefore >= x.ToLocalTime(x.next.Restriction.OpenedMs)-time.Second
+}
+
+// buildZone returns the zone of the segment as it may have been during the unsettled outages.
+func (x *examination) buildZone(usesMarks bool) (z evidence.Zone) {
+	z.Settings = evidence.Settings{SenseTime: x.Settings.SenseTime, MaxTripTime: x.Settings.GetMaxTripTime()}
+	if z.EnergizedBy = x.energizedBy; x.endsLive() {
+		z.EnergizedBy = x.Now // A switch that is still dead has yet to report that supply.
+	}
+	openedAt := x.ToLocalTime(x.next.Restriction.OpenedMs) - 2*time.Millisecond
+	view := zoneView{reader: x.reader, since: openedAt, until: x.Now, usesMarks: usesMarks, inputs: &x.inputs}
+	view.lostBefore = max(z.EnergizedBy, x.ToLocalTime(x.next.Restriction.RaisedMs))
+	for range 2 {
+		z.Terminals = view.listTerminals(view.listMembers(member{segment: x.segment, fuse: grid.None}), nil)
+		for index := range z.Terminals {
+			x.assignBaseline(&z.Terminals[index])
+		}
+		since, until := x.boundLosses(&z)
+		view.since, view.until = min(since, openedAt), max(until, x.ToLocalTime(x.next.Restriction.RaisedMs))
+	}
+	return z
+}
+
+// endsLive reports that the latest that the segment's own switches have sensed is a supply.
+func (x *examination) endsLive() bool {
+	return slices.ContainsFunc(x.sides, func(s side) bool { return s.IsLive && s.LossCount == x.lastOutage })
+}
+
+// assignBaseline sets the losses of t that the proofs for the segment have settled.
+func (x *examination) assignBaseline(t *evidence.Terminal) {
+	if t.Report == nil {
+		return
+	}
+	s, restriction := side{&t.Report.Sides[t.Side], grid.SwitchIndex(t.Switch), t.Report}, x.next.Restriction
+	number, isSettled := x.next.SettledOutage, true
+	if grid.SegmentIndex(t.Segment) != x.segment {
+		provedBy := max(boundCabinetTime(x.Term, s.sw, x.next.ProvedMs),
+			boundCabinetTime(x.Term, s.sw, x.next.RepairedMs)+x.Settings.TripTime)
+		if number, isSettled = s.findLastLossBefore(provedBy); !isSettled {
+			// The segment had no restriction when the record began.
+			number = s.getLossNumber(0)
+			isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.Term, s.sw, restriction.OpenedMs) &&
+				number <= x.Draft.Segment(grid.SegmentIndex(t.Segment)).SettledOutage
+		}
+	} else if s.getLossNumber(0) == number && restriction.EnergizedByMs != 0 && !s.IsLive && len(s.Losses) == 1 {
+		// A cabinet that may have started after the supply cannot tell which outage it is in.
+		isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.Term, s.sw, max(x.next.ProvedMs, x.next.RepairedMs))
+	}
+	if isSettled {
+		t.Baseline = evidence.Baseline{Cabinet: t.Report.Cabinet, LossCount: number}
+	}
+}
+
+// countPassages judges the segment by its own section or, if that has no controller, by the nearest ones that have.
+func (x *examination) countPassages(usesMarks bool) (result count) {
+	z := x.buildZone(usesMarks)
+	var sections []int
+	for index := range z.Terminals {
+		if t := &z.Terminals[index]; !slices.Contains(sections, t.Section) {
+			sections = append(sections, t.Section)
+		}
+	}
+	if slices.Contains(sections, 0) || len(sections) == 0 {
+		sections = []int{0}
+	}
+	for index, section := range sections {
+		if other := x.countSection(&z, section); index == 0 || other.verdict > result.verdict {
+			result = other
+		}
+	}
+	return result
+}
+
+func (x *examination) countSection(z *evidence.Zone, section int) count {
+	judgement := z.Assess(int(x.segment), section)
+	result := count{reason: judgement.Reason, trippers: judgement.Trippers}
+	if !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
+		result.reason = judgement.LossReason
+	}
+	if result.reason.GetVerdict() == evidence.Incomplete || judgement.AwaitsReport {
+		result.awaited = x.listAwaited()
+	}
+	if result.reason == evidence.OutageUnreported && len(result.awaited) == 0 {
+		// Every controller in contact has kept its supply, so an open of a switch with no controller began the outage.
+		if result.reason = judgement.LossReason; len(x.sides) > 0 || x.mayHidePassage(z) {
+			result.reason = max(result.reason, evidence.SwitchSilent)
+		}
+	}
+	switch reason := result.reason; {
+	case reason == evidence.NoReason:
+		result.verdict = cleared
+	case reason == evidence.EntryLeftOver:
+		result.verdict = faulted
+	case reason == evidence.EntryBesideSilence:
+		result.verdict, result.awaited = inZone, nil
+	case reason.GetVerdict() == evidence.Incomplete && len(result.awaited) > 0:
+		result.verdict = pending
+	case x.next.Restriction.Counted != doubtful && (x.isRaised || x.next.Restriction.Counted >= pending) &&
+		x.hasIsolatedUnreported():
+		result.verdict = inZone
+	case reason == evidence.Contradiction:
+		result.verdict = doubtful
+	case reason == evidence.SwitchSilent && x.awaitsSilence(z):
+		result.verdict = pending
+	case len(result.awaited) > 0:
+		result.verdict = provisional
+	default:
+		result.verdict = unproved
+	}
+	return result
+}
+
+// mayHidePassage reports that fault current may have entered z that no lateral incident accounts for yet.
+func (x *examination) mayHidePassage(z *evidence.Zone) bool {
+	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+		sw, exit := grid.SwitchIndex(t.Switch), switchio.Forward+switchio.Direction(t.Side)
+		isUnexamined := slices.ContainsFunc(x.Draft.Observation(sw).Events, func(event switchio.Event) bool {
+			return event.Sequence > x.Draft.Switch(sw).ExaminedSequence && event.HasSag &&
+				event.Passage != switchio.NoPassage && event.Passage != exit
+		})
+		return t.SupplyUntil != evidence.Never && (t.IsSilent || !t.HasIndicator || isUnexamined)
+	})
+}
+
+// hasIsolatedUnreported reports that a switch of the segment has opened under its grant in an outage whose start it no
+// longer holds. The controllers had then located a fault on one of its sides, and nothing shows that it was the other.
+func (x *examination) hasIsolatedUnreported() bool {
+	isUnenclosed := func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(x.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return !x.Contacts.IsSilent(sw) && x.Draft.IsClosed(sw)
+		})
+	}
+	return slices.ContainsFunc(x.sides, func(s side) bool {
+		events, far := x.Draft.Observation(s.sw).Events, x.Model.Switches[s.sw].Across(x.segment)
+		if last := &events[len(events)-1]; last.Closed || last.Cause != switchio.CauseGrant || s.IsLive ||
+			len(s.Losses) > 1 || s.LossCount <= x.next.SettledOutage {
+			return false
+		}
+		other := x.Draft.Segment(far).Restriction
+		return x.isSource(far) || other.GetCounted() != faulted && (!isUnenclosed(x.segment) || isUnenclosed(far))
+	})
+}
+
+// awaitsSilence reports a closed boundary switch whose link may yet prove to work. Its report could locate a fault.
+func (x *examination) awaitsSilence(z *evidence.Zone) (isAwaited bool) {
+	for index := range z.Terminals {
+		t := &z.Terminals[index]
+		if at := x.Contacts.GetUnreachableTime(grid.SwitchIndex(t.Switch)); t.IsSilent && x.Now < at &&
+			t.SupplyUntil != evidence.Never {
+			isAwaited, x.recheckAt = true, min(x.recheckAt, at)
+		}
+	}
+	return isAwaited
+}
+
+// listAwaited returns the inputs in contact whose newest status may precede the end of the latest trip.
+func (x *examination) listAwaited() (awaited []grid.SwitchIndex) {
+	raisedAt := max(x.ToLocalTime(x.next.Restriction.RaisedMs), x.energizedBy)
+	for _, sw := range x.inputs {
+		if !x.Model.Switches[sw].Remote || x.Contacts.IsSilent(sw) {
+			continue
+		}
+		sampledAfter := state.Never
+		if report := x.getReport(sw); report != nil {
+			sampledAfter = report.SampledAfter
+		}
+		if sampledAfter <= raisedAt+4*switchio.GetGroupWindow(x.Settings.SenseTime) {
+			awaited = append(awaited, sw)
+		}
+	}
+	// Those that have reported a loss only confirm it, so they are asked last.
+	if unreported := slices.DeleteFunc(slices.Clone(awaited), x.hasReportedOutage); len(unreported) > 0 {
+		return unreported
+	}
+	return awaited
+}
+
+// hasReportedOutage reports that the record of sw shows each side that is logged as dead in its latest outage.
+func (x *examination) hasReportedOutage(sw grid.SwitchIndex) bool {
+	report := x.getReport(sw)
+	for index, segment := range x.Model.Switches[sw].Segments {
+		if report == nil || x.Draft.IsDead(segment) && (report.Sides[index].IsLive ||
+			report.Sides[index].LossCount < x.Draft.Segment(segment).Restriction.GetLastOutage()) {
+			return false
+		}
+	}
+	return true
+}

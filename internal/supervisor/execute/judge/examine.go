@@ -1,0 +1,255 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+const (
+	cleared     = statepb.Restriction_VERDICT_CLEAR
+	unproved    = statepb.Restriction_VERDICT_UNPROVED
+	provisional = statepb.Restriction_VERDICT_PROVISIONAL
+	doubtful    = statepb.Restriction_VERDICT_DOUBTFUL
+	pending     = statepb.Restriction_VERDICT_PENDING
+	inZone      = statepb.Restriction_VERDICT_IN_ZONE
+	faulted     = statepb.Restriction_VERDICT_FAULTED
+)
+
+// examination derives the next record of one segment. It changes nothing else, so it can run on a worker.
+type examination struct {
+	reader
+	segment grid.SegmentIndex
+	// next has the new values of the fields that this package keeps. Its Restriction is a copy.
+	next  statepb.Segment
+	nowMS uint64
+	// sides are the histories of the segment's own switches, and lastOutage the number of their latest loss.
+	sides      []side
+	lastOutage uint32
+	// energizedBy is a local time after the start of the latest supply that may have reached it.
+	energizedBy time.Duration
+	// isRaised means that an outage has been added to the restriction.
+	isRaised bool
+	// hasNewEvents means that an input has gained an event or a mark since the last examination.
+	hasNewEvents bool
+
+	reason  evidence.Reason
+	inputs  []grid.SwitchIndex
+	awaited []grid.SwitchIndex
+	// keepsDoubt means that a possible supply still lasts, so that the segment needs a proof once that has been cut.
+	keepsDoubt   bool
+	awaitsStatus bool
+	recheckAt    time.Duration
+}
+
+func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination {
+	x := examination{
+		reader: r, segment: segment, next: *r.Draft.Segment(segment), nowMS: term.RoundUpMS(r.Draft.LogTime(r.Now)),
+		sides: r.listSides(segment), lastOutage: j.getOutageNumber(segment), recheckAt: term.NoDeadline,
+		energizedBy: state.Never, hasNewEvents: j.hasNewEvents[segment],
+	}
+	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
+	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {
+		x.energizedBy = energizedBy
+	}
+	if loggedMS := x.next.Restriction.EnergizedByMs; loggedMS != 0 {
+		x.energizedBy = max(x.energizedBy, r.ToLocalTime(loggedMS))
+	}
+	x.applySupplies()
+	x.applyRepair()
+	x.addOutages(j.doubts[segment])
+	if x.isOpen() {
+		x.applyCounts()
+	}
+	if restriction := x.next.Restriction; !x.isOpen() && restriction.Imposed == cleared {
+		x.next.Restriction = nil
+	} else {
+		x.watchSupply()
+	}
+	return x
+}
+
+// isOpen reports that the restriction has outages that no proof has settled.
+func (x *examination) isOpen() bool { return x.next.Restriction.OpenedMs != 0 }
+
+// addOutages adds the newly reported losses to the restriction, and the outage for which d stands.
+func (x *examination) addOutages(d doubt) {
+	restriction := x.next.Restriction
+	if d == possibleSupply && (!x.next.Dead || x.Walker.FindSupplyPath(x.Draft.IsClosed, x.segment) != nil) {
+		x.keepsDoubt, d = x.next.Dead, noDoubt
+	}
+	if d == noDoubt && x.lastOutage <= max(x.next.SettledOutage, restriction.LastOutage) {
+		return
+	}
+	// The report of an outage that is already logged adds no later one.
+	isFirstReport := d == noDoubt && x.isOpen() && x.next.Dead && restriction.LastOutage <= x.next.SettledOutage &&
+		x.lastOutage == x.next.SettledOutage+1 && x.isLossBefore(restriction.RaisedMs)
+	if restriction.LastOutage = x.lastOutage; !isFirstReport {
+		x.isRaised, restriction.OpenedMs, restriction.RaisedMs = true, cmp.Or(restriction.OpenedMs, x.nowMS), x.nowMS
+	}
+	if logTime := x.Draft.LogTime(x.energizedBy); d != noDoubt && logTime > 0 {
+		restriction.EnergizedByMs = term.RoundUpMS(logTime)
+	}
+}
+
+// isLossBefore reports that the latest reported loss provably precedes a log time.
+func (x *examination) isLossBefore(logTimeMS uint64) bool {
+	return slices.ContainsFunc(x.sides, func(s side) bool {
+		number, isFound := s.findLastLossBefore(boundCabinetTime(x.Term, s.sw, logTimeMS) + x.Settings.SenseTime)
+		return isFound && number == x.lastOutage
+	})
+}
+
+// settleOutages applies a proof that the segment held no fault after the outage with that number.
+func (x *examination) settleOutages(number uint32) {
+	restriction := x.next.Restriction
+	if number <= x.next.SettledOutage {
+		return
+	}
+	if x.next.SettledOutage = number; x.isOpen() && number >= restriction.LastOutage {
+		restriction.Counted, restriction.Trippers = pending, nil // What is left has not been judged.
+	}
+}
+
+// endOutages applies a proof that covers every outage of the restriction.
+func (x *examination) endOutages(provedMS uint64) {
+	restriction := x.next.Restriction
+	x.next.SettledOutage = max(x.next.SettledOutage, restriction.LastOutage)
+	x.next.ProvedMs = max(x.next.ProvedMs, provedMS)
+	x.next.Restriction = &statepb.Restriction{Imposed: restriction.Imposed, ImposedMs: restriction.ImposedMs}
+}
+
+// applyProof applies a proof that the segment held no fault at a log time, or later.
+func (x *examination) applyProof(provedMS uint64) {
+	restriction := x.next.Restriction
+	if restriction.ImposedMs <= provedMS {
+		restriction.Imposed, restriction.ImposedMs = cleared, 0
+	}
+	if x.isOpen() && restriction.RaisedMs <= provedMS {
+		x.endOutages(provedMS)
+	}
+}
+
+// applySupplies applies the lasting supplies, and the passed line test that a supply shows to have reached the segment.
+func (x *examination) applySupplies() {
+	for _, s := range x.sides {
+		if testedMS := x.next.Restriction.TestedMs; testedMS != 0 &&
+			x.boundChange(s.report, x.getSupplyEnd(s)) > x.ToLocalTime(testedMS) {
+			x.settleBefore(testedMS, 0)
+			x.applyProof(testedMS)
+		}
+		if number, provedAt, isFound := x.findLastingSupply(s); isFound {
+			if number+1 >= x.lastOutage && (number >= x.next.SettledOutage || number == x.lastOutage) &&
+				provedAt > x.energizedBy {
+				x.next.UntestedSupplyCount = 0
+			}
+			x.settleOutages(number)
+			x.applyProof(x.convertProofTime(provedAt))
+		}
+	}
+	if len(x.sides) > 0 && !x.isUnsensed() {
+		return
+	}
+	// A supply of every sensor that unmoved joints connect to the segment is its own, unless an open awaits its mark.
+	provedAt, sensors := x.Now, x.listJoinedSensors()
+	for _, sensor := range sensors {
+		latest := state.Never
+		for _, s := range x.listSides(sensor) {
+			_, at, _ := x.findLastingSupply(s)
+			latest = max(latest, at)
+		}
+		provedAt = min(provedAt, latest)
+	}
+	if len(sensors) > 0 && provedAt != state.Never {
+		if provedAt > x.energizedBy {
+			x.next.UntestedSupplyCount = 0
+		}
+		x.applyProof(x.convertProofTime(provedAt - x.Settings.GetMaxTripTime()))
+	}
+}
+
+// getSupplyEnd returns the cabinet time up to which s has sensed its latest supply, or state.Never.
+func (x *examination) getSupplyEnd(s side) time.Duration {
+	switch {
+	case s.IsLive:
+		return s.report.SampledAt
+	case len(s.Losses) > 1:
+		return s.Losses[len(s.Losses)-1].LostAt
+	}
+	return state.Never
+}
+
+// convertProofTime returns a log time that is no later than the local time provedAt, or 0.
+func (x *examination) convertProofTime(provedAt time.Duration) uint64 {
+	return uint64(max(0, x.Draft.LogTime(provedAt).Milliseconds()))
+}
+
+// isUnsensed reports that every controller of the segment is silent.
+func (x *examination) isUnsensed() bool {
+	return !slices.ContainsFunc(x.sides, func(s side) bool { return !x.Contacts.IsSilent(s.sw) })
+}
+
+// listJoinedSensors returns the nearest other segments with a record that unmoved joints connect to the segment.
+func (x *examination) listJoinedSensors() (sensors []grid.SegmentIndex) {
+	x.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !x.isUnmovedJoint(sw) || x.isSource(far) || len(x.listSides(far)) == 0 {
+			return x.isUnmovedJoint(sw)
+		}
+		sensors = append(sensors, far)
+		return false
+	}, x.segment)
+	return sensors
+}
+
+// applyRepair applies the last repair report. A fault begins at least the shortest trip time before its loss.
+func (x *examination) applyRepair() {
+	if x.next.RepairedMs != 0 {
+		if x.next.Dead && x.BoundLocalTime(x.next.RepairedMs) > x.energizedBy ||
+			x.next.Condition == statepb.Condition_CONDITION_REPAIRED && x.next.RepairedMs > x.next.ProvedMs {
+			x.next.UntestedSupplyCount = 0
+		}
+		x.settleBefore(x.next.RepairedMs, x.Settings.TripTime)
+		x.applyProof(x.next.RepairedMs)
+	}
+}
+
+// settleBefore settles the losses that were sensed at most margin after a log time.
+func (x *examination) settleBefore(logTimeMS uint64, margin time.Duration) {
+	for _, s := range x.sides {
+		if number, isFound := s.findLastLossBefore(boundCabinetTime(x.Term, s.sw, logTimeMS) + margin); isFound {
+			x.settleOutages(number)
+		}
+	}
+}
+
+// supplyCheckInterval is how often a restricted segment that has supply is examined, since no event shows that a supply
+// has lasted.
+const supplyCheckInterval = 500 * time.Millisecond
+
+// watchSupply has the segment examined again while a controller in contact shows a supply that may end its restriction.
+func (x *examination) watchSupply() {
+	sensors := []grid.SegmentIndex{x.segment}
+	if x.isUnsensed() {
+		sensors = append(sensors, x.listJoinedSensors()...)
+	}
+	isLive := true
+	for _, sensor := range sensors {
+		sides := x.listSides(sensor)
+		for _, s := range sides {
+			if !slices.Contains(x.inputs, s.sw) {
+				x.inputs = append(x.inputs, s.sw)
+			}
+		}
+		isLive = isLive && (sensor == x.segment && len(sensors) > 1 ||
+			slices.ContainsFunc(sides, func(s side) bool { return s.IsLive && !x.Contacts.IsSilent(s.sw) }))
+	}
+	if isLive {
+		x.recheckAt = min(x.recheckAt, x.Now+supplyCheckInterval)
+	}
+}

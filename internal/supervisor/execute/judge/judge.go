@@ -1,0 +1,269 @@
+// Package judge is the leader's stage that keeps each segment's restriction.
+//
+// Every outage, and every supply that may have ended unseen, opens a restriction. Only a proof ends it: balanced counts
+// (package evidence), a lasting supply, a passed line test or a repair report. Both are logged in the entry that logs
+// their cause, so a later loss of events changes no verdict.
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// segmentsPerTask is how many segments share one worker's counters.
+const segmentsPerTask = 32
+
+// Judge examines a segment again only when one of its inputs has changed.
+type Judge struct {
+	*term.Term
+	// due lists the segments for the next Step, and timers holds those for a later one.
+	due    []grid.SegmentIndex
+	timers term.Timers[grid.SegmentIndex]
+	doubts map[grid.SegmentIndex]doubt
+	// energizedBy holds, by segment, a local time after the start of the latest supply that its own switches may not
+	// have reported.
+	energizedBy map[grid.SegmentIndex]time.Duration
+	// inputs holds the switches that the last examination of each restricted segment has read. readers is its inverse.
+	inputs  map[grid.SegmentIndex][]grid.SwitchIndex
+	readers map[grid.SwitchIndex][]grid.SegmentIndex
+	// awaitsStatus holds the segments whose verdict a status with no event can change.
+	awaitsStatus map[grid.SegmentIndex]bool
+	// hasNewEvents holds the restricted segments of which an input has gained an event since their examination.
+	hasNewEvents map[grid.SegmentIndex]bool
+}
+
+// doubt is why a segment needs a new proof. A higher one includes the lower.
+type doubt uint8
+
+const (
+	noDoubt doubt = iota
+	// possibleSupply: it may have been energized. That needs no restriction while closed switches join it to a source.
+	possibleSupply
+	// sharedLoss: it has no sensor, and one that may share its supply has reported a loss.
+	sharedLoss
+	// newOutage: it has been logged as dead.
+	newOutage
+)
+
+// New returns the Judge of a term.
+func New(t *term.Term) *Judge {
+	return &Judge{
+		Term: t, doubts: map[grid.SegmentIndex]doubt{}, energizedBy: map[grid.SegmentIndex]time.Duration{},
+		inputs: map[grid.SegmentIndex][]grid.SwitchIndex{}, readers: map[grid.SwitchIndex][]grid.SegmentIndex{},
+		awaitsStatus: map[grid.SegmentIndex]bool{}, hasNewEvents: map[grid.SegmentIndex]bool{},
+	}
+}
+
+// NoteSegment has segment examined in the next Step.
+func (j *Judge) NoteSegment(segment grid.SegmentIndex) {
+	if j.UsesCounts && j.Model.Segments[segment].Source == grid.None {
+		j.due = append(j.due, segment)
+	}
+}
+
+// NoteOutage follows the logging of segment as dead. An ordinary lateral shares the outages of its anchor, through
+// which its every supply passes, and so needs no restriction for them.
+func (j *Judge) NoteOutage(segment grid.SegmentIndex) {
+	if j.UsesCounts && !j.Draft.Laterals.Contains(segment) {
+		j.doubts[segment] = newOutage
+		j.NoteSegment(segment)
+		j.noteUnansweredCloses(segment)
+	}
+}
+
+// NoteSwitch follows a change of the record or of the silence of sw.
+func (j *Judge) NoteSwitch(sw grid.SwitchIndex) {
+	j.due = append(j.due, j.readers[sw]...)
+	for _, side := range j.Model.Switches[sw].Segments {
+		if j.Draft.Segment(side).Restriction != nil || j.getOutageNumber(side) > j.Draft.Segment(side).SettledOutage {
+			j.NoteSegment(side)
+		}
+	}
+}
+
+// NoteHeartbeat follows a status of sw that has changed nothing.
+func (j *Judge) NoteHeartbeat(sw grid.SwitchIndex) {
+	for _, segment := range j.readers[sw] {
+		if j.awaitsStatus[segment] {
+			j.due = append(j.due, segment)
+		}
+	}
+}
+
+// IsInput reports that the verdict of a restricted segment may yet change by the events of sw.
+func (j *Judge) IsInput(sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(j.readers[sw], func(segment grid.SegmentIndex) bool {
+		counted := j.Draft.Segment(segment).Restriction.GetCounted()
+		return counted != cleared && counted != faulted
+	})
+}
+
+// NextDeadline returns when Step is next due.
+func (j *Judge) NextDeadline() time.Duration {
+	if len(j.due) > 0 {
+		return j.Now
+	}
+	return j.timers.GetDeadline()
+}
+
+// Step logs the restrictions and the proofs that are due, and returns the segments whose verdict has changed.
+func (j *Judge) Step() (changed []grid.SegmentIndex) {
+	j.timers.RunDue(j.Now, nil, j.NoteSegment)
+	if len(j.due) == 0 {
+		return nil
+	}
+	slices.Sort(j.due)
+	segments := slices.Compact(j.due)
+	j.due = nil
+	results := make([]examination, len(segments))
+	j.RunOnWorkers((len(segments)+segmentsPerTask-1)/segmentsPerTask, func(own *term.Term, task int) {
+		r := reader{Term: own, reports: map[grid.SwitchIndex]*evidence.Report{}}
+		for index := task * segmentsPerTask; index < min((task+1)*segmentsPerTask, len(segments)); index++ {
+			results[index] = j.examineSegment(r, segments[index])
+		}
+	})
+	j.Counters["segment_judged"] += uint64(len(segments))
+	for index := range results {
+		if j.recordExamination(&results[index]) {
+			changed = append(changed, segments[index])
+		}
+	}
+	return changed
+}
+
+// recordExamination logs x, and reports whether it has changed the verdict.
+func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
+	logged := *j.Draft.Segment(x.segment)
+	if delete(j.hasNewEvents, x.segment); !x.keepsDoubt {
+		delete(j.doubts, x.segment)
+	}
+	if x.next.Restriction == nil {
+		x.inputs, x.awaited, x.awaitsStatus, x.recheckAt = nil, nil, false, term.NoDeadline
+	}
+	j.setInputs(x.segment, x.inputs)
+	if delete(j.awaitsStatus, x.segment); x.awaitsStatus {
+		j.awaitsStatus[x.segment] = true
+	}
+	if j.timers.Cancel(x.segment); x.recheckAt != term.NoDeadline {
+		j.timers.Schedule(x.segment, x.recheckAt)
+	}
+	if !slices.Equal(j.AwaitedReports[x.segment], x.awaited) {
+		if j.AwaitedReports[x.segment] = x.awaited; x.awaited == nil {
+			delete(j.AwaitedReports, x.segment)
+		}
+		j.WakeSegment(x.segment)
+	}
+	if isSameRestriction(logged.Restriction, x.next.Restriction) && logged.SettledOutage == x.next.SettledOutage &&
+		logged.ProvedMs == x.next.ProvedMs && logged.UntestedSupplyCount == x.next.UntestedSupplyCount {
+		return false
+	}
+	j.StampLogTime()
+	j.Draft.UpdateSegment(x.segment, func(record *statepb.Segment) {
+		record.Restriction, record.SettledOutage = x.next.Restriction, x.next.SettledOutage
+		record.ProvedMs, record.UntestedSupplyCount = x.next.ProvedMs, x.next.UntestedSupplyCount
+	})
+	if j.IsDebugging() {
+		j.Logger.Debug("segment judged", "segment", j.Model.SegmentID(x.segment), "reason", x.reason,
+			"counted", x.next.Restriction.GetCounted(), "imposed", x.next.Restriction.GetImposed(),
+			"settled", x.next.SettledOutage)
+	}
+	j.WakeSegment(x.segment)
+	before, after := logged.Restriction, x.next.Restriction
+	return max(before.GetCounted(), before.GetImposed()) != max(after.GetCounted(), after.GetImposed())
+}
+
+func isSameRestriction(a, b *statepb.Restriction) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.Counted == b.Counted && a.OpenedMs == b.OpenedMs && a.RaisedMs == b.RaisedMs &&
+		a.LastOutage == b.LastOutage && a.EnergizedByMs == b.EnergizedByMs && a.Imposed == b.Imposed &&
+		a.ImposedMs == b.ImposedMs && a.TestedMs == b.TestedMs && slices.Equal(a.Trippers, b.Trippers)
+}
+
+func (j *Judge) setInputs(segment grid.SegmentIndex, inputs []grid.SwitchIndex) {
+	if slices.Equal(j.inputs[segment], inputs) {
+		return
+	}
+	for _, sw := range j.inputs[segment] {
+		remaining := slices.DeleteFunc(j.readers[sw], func(other grid.SegmentIndex) bool { return other == segment })
+		if j.readers[sw] = remaining; len(remaining) == 0 {
+			delete(j.readers, sw)
+		}
+	}
+	for _, sw := range inputs {
+		j.readers[sw] = append(j.readers[sw], segment)
+	}
+	if j.inputs[segment] = inputs; inputs == nil {
+		delete(j.inputs, segment)
+	}
+}
+
+// Impose gives segment at least verdict, until its repair report, its lasting supply or a passed line test.
+func (j *Judge) Impose(segment grid.SegmentIndex, verdict statepb.Restriction_Verdict) {
+	j.imposeSince(segment, verdict, term.RoundUpMS(j.StampLogTime()))
+}
+
+// MarkIndicator sets whether the indicator of sw is ignored. The mark applies to the present outages too, and neither
+// it nor its removal lowers a verdict.
+func (j *Judge) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
+	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
+	for _, segment := range slices.Clone(j.readers[sw]) {
+		j.hasNewEvents[segment] = true
+		j.NoteSegment(segment)
+		if counted := j.Draft.Segment(segment).Restriction.GetCounted(); !isBad && counted == doubtful {
+			j.Impose(segment, counted)
+		}
+	}
+	for _, side := range j.Model.Switches[sw].Segments {
+		if isBad && j.Draft.IsDead(side) {
+			j.reopenOutages(side, j.Draft.Segment(side).OutageCount)
+		}
+	}
+}
+
+// reopenOutages withdraws the counts that have settled the outages of segment after the one with that number, and the
+// present outages of the rest of its zone. It follows a fact that those counts ignored.
+func (j *Judge) reopenOutages(segment grid.SegmentIndex, number uint32) {
+	if j.Draft.Segment(segment).SettledOutage <= number {
+		return
+	}
+	for _, member := range j.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return !j.Model.Switches[sw].Remote && j.Draft.IsClosed(sw) && !j.Draft.Laterals.Contains(far)
+	}, segment).Segments {
+		logged := j.Draft.Segment(member)
+		if logged.Condition == statepb.Condition_CONDITION_REPAIRED || member != segment && !logged.Dead {
+			continue
+		}
+		j.Draft.UpdateSegment(member, func(record *statepb.Segment) {
+			if record.ProvedMs = 0; member == segment {
+				record.SettledOutage = number
+			} else {
+				record.SettledOutage = min(record.SettledOutage, record.OutageCount)
+			}
+		})
+		if j.NoteSegment(member); logged.Dead {
+			j.doubts[member] = newOutage
+		}
+	}
+}
+
+// imposeSince is Impose for a cause that precedes the log time causeMS.
+func (j *Judge) imposeSince(segment grid.SegmentIndex, verdict statepb.Restriction_Verdict, causeMS uint64) {
+	next := j.Draft.Segment(segment).Restriction.CloneVT()
+	if next == nil {
+		next = &statepb.Restriction{}
+	}
+	if next.ImposedMs <= j.Draft.Segment(segment).RepairedMs {
+		next.Imposed = cleared
+	}
+	next.Imposed, next.ImposedMs = max(next.Imposed, verdict), max(next.ImposedMs, causeMS)
+	j.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Restriction = next })
+	j.NoteSegment(segment)
+	j.WakeSegment(segment)
+}

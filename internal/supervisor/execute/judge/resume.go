@@ -1,0 +1,129 @@
+package judge
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/workers"
+)
+
+// Resume derives from the log what the previous leader kept outside it: the inputs of each restriction, and the
+// supplies that no proof has followed.
+func (j *Judge) Resume() {
+	if !j.UsesCounts {
+		return
+	}
+	if !j.Draft.Policy().HasRestrictions {
+		j.convertFindings()
+	}
+	j.due = append(j.due, workers.SelectIndexes(j.Workers, len(j.Model.Segments), func(segment grid.SegmentIndex) bool {
+		return j.Draft.Segment(segment).Restriction != nil
+	})...)
+	for _, sw := range workers.SelectIndexes(j.Workers, len(j.Model.Switches), func(sw grid.SwitchIndex) bool {
+		return len(j.Draft.Observation(sw).Events) > 1 || j.Draft.Switch(sw).Inferred != nil
+	}) {
+		j.resumeSupplies(sw)
+	}
+	j.Step() // This finds the inputs, before any of them gains an event.
+}
+
+// resumeSupplies spreads the latest supply that the record of sw shows. A proof that was logged after that sign stands.
+func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
+	logged, record := j.Draft.Observation(sw), j.Draft.Switch(sw)
+	if sighting := record.Inferred; sighting != nil && record.Closed {
+		j.resumeSupply(sw, j.Model.Switches[sw].Segments[:], sighting.LogTimeMs)
+	}
+	for index := len(logged.Events) - 1; index > 0; index-- {
+		if sides := j.listSuppliedSides(sw, &logged.Events[index-1], &logged.Events[index]); len(sides) > 0 {
+			j.resumeSupply(sw, sides, j.findLoggingTime(sw, &logged.Events[index]))
+			return
+		}
+	}
+}
+
+// findLoggingTime returns a log time by which event, one of sw, had been logged.
+func (j *Judge) findLoggingTime(sw grid.SwitchIndex, event *switchio.Event) uint64 {
+	for _, anchor := range j.Draft.Observation(sw).Anchors {
+		if anchor.IsArrival && anchor.CabinetTime >= event.Time {
+			return term.RoundUpMS(anchor.LogTime)
+		}
+	}
+	return term.RoundUpMS(j.Draft.LogTime(j.Now))
+}
+
+func (j *Judge) resumeSupply(sw grid.SwitchIndex, sides []grid.SegmentIndex, loggedMS uint64) {
+	for _, segment := range j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := j.Draft.Switch(other)
+		return other != sw && !j.Draft.Laterals.Contains(far) && (record.Closed || record.ClosedUntilMs >= loggedMS) &&
+			j.getProofTime(far) < loggedMS
+	}, sides...).Segments {
+		record := j.Draft.Segment(segment)
+		if j.getProofTime(segment) >= loggedMS || record.Restriction.GetRaisedMs() >= loggedMS {
+			continue
+		}
+		if earlier, isKnown := j.energizedBy[segment]; !isKnown || earlier < j.ToLocalTime(loggedMS) {
+			j.energizedBy[segment] = j.ToLocalTime(loggedMS)
+		}
+		if record.Dead {
+			j.doubts[segment] = max(j.doubts[segment], possibleSupply)
+			j.NoteSegment(segment)
+		}
+	}
+}
+
+func (j *Judge) getProofTime(segment grid.SegmentIndex) uint64 {
+	return max(j.Draft.Segment(segment).ProvedMs, j.Draft.Segment(segment).RepairedMs)
+}
+
+// convertFindings gives each outage and each finding of the formats up to 4 a restriction.
+func (j *Judge) convertFindings() {
+	j.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.HasRestrictions = true })
+	for sw := range grid.SwitchIndex(len(j.Model.Switches)) {
+		record := j.Draft.Switch(sw)
+		wasClosed := slices.ContainsFunc(j.Draft.Observation(sw).Events, func(e switchio.Event) bool { return e.Closed })
+		if !record.Closed && (wasClosed || record.Tripped || record.Inferred != nil || !j.Model.Switches[sw].NormallyOpen) {
+			j.RecordPossibleClose(sw)
+		}
+	}
+	for segment := range grid.SegmentIndex(len(j.Model.Segments)) {
+		j.convertFinding(segment)
+	}
+}
+
+func (j *Judge) convertFinding(segment grid.SegmentIndex) {
+	logged := *j.Draft.Segment(segment)
+	finding := logged.Finding
+	if finding == nil && logged.OutageCount == 0 && !logged.Dead {
+		return
+	}
+	j.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Finding, record.UntestedSupplyCount = nil, finding.GetSupplyCount()
+		if record.SettledOutage = finding.GetLastOutage(); !record.Dead && finding == nil {
+			record.SettledOutage = record.OutageCount
+		}
+		record.ProvedMs = finding.GetLogTimeMs()
+	})
+	if verdict := statepb.Restriction_Verdict(finding.GetVerdict()); verdict != cleared {
+		if verdict == pending {
+			verdict = inZone // The dropped events may have been the ones that locate it.
+		}
+		j.imposeSince(segment, verdict, finding.LogTimeMs)
+	}
+	if logged.Dead && (finding == nil || finding.FirstOutage != 0 || len(j.listRecorded(segment)) > 0) {
+		j.NoteOutage(segment)
+	}
+	if j.Draft.HoldsKnownFault(segment) && finding == nil && !logged.Unpatrolled && !j.Draft.HasBlownItsFuse(segment) &&
+		len(j.Draft.FailedTestsOf(segment)) == 0 {
+		j.imposeSince(segment, inZone, logged.RepairedMs+1)
+	}
+}
+
+func (j *Judge) listRecorded(segment grid.SegmentIndex) []grid.SwitchIndex {
+	return slices.DeleteFunc(slices.Clone(j.Model.Segments[segment].Switches), func(sw grid.SwitchIndex) bool {
+		return !state.HasReported(j.Draft.Switch(sw))
+	})
+}

@@ -1,0 +1,265 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// A supply can end in a trip before any switch of a segment has reported it. So each sign of a supply voids the proofs
+// of all the segments that it may have reached, until their own switches have reported a later time.
+
+// NoteEvent follows the logging of event, which comes after previous in the record of sw.
+func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) {
+	if !j.UsesCounts {
+		return
+	}
+	sides := j.listSuppliedSides(sw, previous, event)
+	if event.Sequence != previous.Sequence+1 {
+		j.NoteUnseenClose(sw)
+	}
+	if len(sides) > 0 {
+		after, before := boundReading(j.Term, sw, event.Time)
+		j.spreadSupply(sw, sides, after-switchio.GetGroupWindow(j.Settings.SenseTime), before, true)
+	}
+	for side, segment := range j.Model.Switches[sw].Segments {
+		if previous.Live[side] && !event.Live[side] && event.HasSag {
+			j.shareLoss(segment, event.LossCounts[side])
+		}
+	}
+	if isTrip(previous, event) {
+		for _, segment := range j.Walker.WalkClosed(j.Draft.IsClosed, j.Model.Switches[sw].Segments[:]...).Segments {
+			if j.Draft.IsDead(segment) {
+				j.noteUnansweredCloses(segment)
+			}
+		}
+	}
+	if event.Closed && !previous.Closed && event.Cause == switchio.CauseManual {
+		for side, segment := range j.Model.Switches[sw].Segments {
+			j.reopenOutages(segment, event.LossCounts[side])
+		}
+	}
+	for _, segment := range j.readers[sw] {
+		j.hasNewEvents[segment] = true
+	}
+	if command := j.Draft.Switch(sw).Pending; event.Closed && !previous.Closed && event.Epoch != 0 &&
+		event.Epoch == command.GetEpoch() && !command.Dead {
+		j.recordCommandedSupply(sw, command)
+	}
+}
+
+// shareLoss has the loss with that number judged for the unsensed segments that may be joined to segment. Their
+// recorded positions may give them another supply, so that they are never logged as dead.
+func (j *Judge) shareLoss(segment grid.SegmentIndex, number uint32) {
+	if record := j.Draft.Segment(segment); number <= max(record.SettledOutage, record.Restriction.GetLastOutage()) {
+		return
+	}
+	joined := j.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return j.Contacts.IsSilent(sw) && j.Draft.IsClosed(sw) && !j.Draft.Laterals.Contains(far) && !j.isSensed(far)
+	}, segment).Segments
+	for _, member := range joined[min(1, len(joined)):] {
+		if !j.Draft.IsDead(member) {
+			j.doubts[member] = max(j.doubts[member], sharedLoss)
+			j.NoteSegment(member)
+		}
+	}
+}
+
+// isSensed reports that a controller of segment is in contact.
+func (j *Judge) isSensed(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(j.Draft.Laterals.ListOuterSwitches(j.Model, segment), func(sw grid.SwitchIndex) bool {
+		return !j.Contacts.IsSilent(sw)
+	})
+}
+
+// keepVerdicts precedes a closed mark of sw. The controllers beyond it will seem to have shared the earlier outages of
+// the unsensed segments that it joins to them, so their counts may no longer lower those verdicts.
+func (j *Judge) keepVerdicts(sw grid.SwitchIndex) {
+	for _, segment := range j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return !j.Model.Switches[other].Remote && j.Draft.IsClosed(other) && !j.Draft.Laterals.Contains(far)
+	}, j.Model.Switches[sw].Segments[:]...).Segments {
+		restriction := j.Draft.Segment(segment).Restriction
+		if verdict := restriction.GetCounted(); verdict != cleared && !j.isSensed(segment) {
+			if verdict == pending || verdict == provisional {
+				verdict = unproved
+			}
+			j.imposeSince(segment, min(verdict, inZone), restriction.RaisedMs)
+		}
+	}
+}
+
+// listSuppliedSides returns the sides of sw to which event shows that a supply has come. A switch can sense its own
+// close, or a trip, before that voltage.
+func (j *Judge) listSuppliedSides(sw grid.SwitchIndex, previous, event *switchio.Event) (sides []grid.SegmentIndex) {
+	for side, segment := range j.Model.Switches[sw].Segments {
+		wasDead := !previous.Live[side]
+		hasReturned := event.Live[side] && wasDead || event.LossCounts[side] != previous.LossCounts[side] && wasDead
+		isJoined := event.Closed && !previous.Closed && (event.Live[1-side] || previous.Live[1-side])
+		hasCurrent := event.Passage != switchio.NoPassage && event.HasSag || isTrip(previous, event) && !previous.Live[1-side]
+		if hasReturned || wasDead && (isJoined || hasCurrent) {
+			sides = append(sides, segment)
+		}
+	}
+	return sides
+}
+
+func isTrip(previous, event *switchio.Event) bool {
+	return previous.Closed && !event.Closed && event.Cause == switchio.CauseProtection
+}
+
+// NoteUnseenClose notes that sw, if it is in doubt, may have closed with no report.
+func (j *Judge) NoteUnseenClose(sw grid.SwitchIndex) {
+	if !j.UsesCounts || j.Draft.IsClosed(sw) || !j.Draft.IsInDoubt(sw) {
+		return
+	}
+	closedBy := j.Now
+	if !j.Draft.MayReclose(sw) {
+		closedBy = min(closedBy, j.GetSettledTime(sw))
+	}
+	j.noteUnsensedSupply(sw, closedBy)
+}
+
+// noteUnansweredCloses follows a trip of segment. A close beside it that is under way may have caused that trip.
+func (j *Judge) noteUnansweredCloses(segment grid.SegmentIndex) {
+	for _, sw := range j.Draft.Laterals.ListOuterSwitches(j.Model, segment) {
+		record, far := j.Draft.Switch(sw), j.Model.Switches[sw].Across(segment)
+		if record.Pending.GetClose() && !record.Closed && j.Draft.IsDead(far) && !j.hasRecordBeyond(sw, j.Now) {
+			j.spreadSupply(sw, []grid.SegmentIndex{far}, j.Now, min(j.Now, j.GetSettledTime(sw)), false)
+		}
+	}
+}
+
+// noteUnsensedSupply follows a close of sw, before the local time closedBy, that its own switch has not reported.
+func (j *Judge) noteUnsensedSupply(sw grid.SwitchIndex, closedBy time.Duration) {
+	device := &j.Model.Switches[sw]
+	mayConduct := func(other grid.SwitchIndex) bool { return other != sw && j.Draft.MayBeClosed(other) }
+	for _, segment := range device.Segments {
+		// The supply may have tripped since.
+		supply := device.Across(segment)
+		if j.Model.Segments[supply].Source != grid.None || !j.Draft.IsDead(supply) ||
+			j.Walker.FindSupplyPath(mayConduct, supply) != nil || j.Draft.Segment(supply).Restriction != nil {
+			if j.Draft.IsDead(segment) {
+				j.spreadSupply(sw, []grid.SegmentIndex{segment}, j.Now, closedBy, false)
+			}
+		}
+	}
+}
+
+// spreadSupply notes a supply that began between two local times at the given sides of sw. isSensed means that sw has
+// reported it. A switch in doubt that it passed reports that itself, or is found silent.
+func (j *Judge) spreadSupply(
+	sw grid.SwitchIndex, sides []grid.SegmentIndex, after, before time.Duration, isSensed bool,
+) {
+	reached := j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := j.Draft.Switch(other)
+		if other == sw || j.Draft.Laterals.Contains(far) ||
+			!record.Closed && (record.ClosedUntilMs == 0 || j.ToLocalTime(record.ClosedUntilMs) < after) {
+			return false
+		}
+		return !j.hasRecordBeyond(other, before)
+	}, sides...).Segments
+	for _, segment := range reached {
+		earlier, isKnown := j.energizedBy[segment]
+		if isKnown && earlier >= before || isSensed && slices.Contains(sides, segment) && j.hasSensedSupply(sw, segment) {
+			continue
+		}
+		j.energizedBy[segment] = before
+		if j.Draft.IsDead(segment) {
+			j.doubts[segment] = max(j.doubts[segment], possibleSupply)
+			j.NoteSegment(segment)
+		}
+	}
+}
+
+// hasSensedSupply reports that the record of sw ends in a supply of segment, or in an outage that is not settled.
+func (j *Judge) hasSensedSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	events, side := j.Draft.Observation(sw).Events, j.Model.Switches[sw].SideOf(segment)
+	last, record := &events[len(events)-1], j.Draft.Segment(segment)
+	return last.Live[side] || last.LossCounts[side] > max(record.SettledOutage, record.Restriction.GetLastOutage())
+}
+
+// hasRecordBeyond reports that the draft holds all that sw has sensed of the changes up to a local time.
+func (j *Judge) hasRecordBeyond(sw grid.SwitchIndex, at time.Duration) bool {
+	return j.IsLogged(sw) && j.IsStatusDated(sw) &&
+		j.Links.Link(sw).SampledAfter > at+switchio.GetGroupWindow(j.Settings.SenseTime)
+}
+
+// recordCommandedSupply logs, for the segments of a close that has happened, its line test or the lack of one.
+func (j *Judge) recordCommandedSupply(sw grid.SwitchIndex, command *statepb.Command) {
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](command.Energizes) {
+		logged := j.Draft.Segment(segment)
+		switch {
+		case j.Draft.Laterals.Contains(segment):
+		case !j.Links.HasLineTest(sw):
+			j.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.UntestedSupplyCount++ })
+		case logged.Restriction != nil:
+			tested := logged.Restriction.CloneVT()
+			tested.TestedMs = command.ReleasedMs
+			j.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+				record.Restriction, record.UntestedSupplyCount = tested, 0
+			})
+			j.NoteSegment(segment)
+		}
+	}
+}
+
+// NoteMove precedes the logging of a move of sw. isReported means that the switch itself has reported it.
+func (j *Judge) NoteMove(sw grid.SwitchIndex, isClosed, isReported bool) {
+	if !j.UsesCounts {
+		return
+	}
+	for _, segment := range j.readers[sw] {
+		j.hasNewEvents[segment] = true
+	}
+	if isClosed {
+		var fromMS uint64
+		if record := j.Draft.Switch(sw); record.Pending.GetClose() && !record.Unverified {
+			fromMS = record.Pending.ReleasedMs
+		}
+		j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ClosedFromMs = fromMS })
+		if !isReported {
+			j.keepVerdicts(sw)
+			j.noteUnsensedSupply(sw, j.Now)
+		}
+	} else {
+		j.RecordPossibleClose(sw)
+		// It may have passed on the supply of a switch in doubt.
+		if !isReported && slices.ContainsFunc(j.Walker.FindSupplyPath(j.Draft.MayBeClosed, j.findFeederSide(sw)),
+			j.Draft.IsInDoubt) {
+			j.noteUnsensedSupply(sw, j.Now)
+		}
+	}
+	j.NoteSwitch(sw)
+}
+
+func (j *Judge) findFeederSide(sw grid.SwitchIndex) grid.SegmentIndex {
+	sides := j.Model.Switches[sw].Segments
+	if j.Model.Segments[sides[grid.From]].Source != grid.None {
+		return sides[grid.To]
+	}
+	return sides[grid.From]
+}
+
+// RecordPossibleClose logs that sw may have been closed until now. The supplies that it may have passed have ended.
+func (j *Judge) RecordPossibleClose(sw grid.SwitchIndex) {
+	if !j.UsesCounts {
+		return
+	}
+	nowMS := term.RoundUpMS(j.StampLogTime())
+	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ClosedUntilMs = nowMS })
+	if len(j.doubts) == 0 {
+		return
+	}
+	for _, segment := range j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return j.Draft.IsClosed(other) && !j.Draft.Laterals.Contains(far)
+	}, j.Model.Switches[sw].Segments[:]...).Segments {
+		if j.doubts[segment] != noDoubt {
+			j.NoteSegment(segment)
+		}
+	}
+}

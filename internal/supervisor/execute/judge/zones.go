@@ -1,0 +1,176 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/zone"
+)
+
+// zoneView presents the network as it may have been at some time between two local times. The logged positions cover
+// the true ones, since a commanded close is logged before it happens, and an open after. A move by hand counts once it
+// is reported.
+type zoneView struct {
+	reader
+	since, until time.Duration
+	// lostBefore follows the start of the latest outage.
+	lostBefore time.Duration
+	// usesMarks makes an indicator that is marked bad count as absent.
+	usesMarks bool
+	// inputs collects the switches that have been read.
+	inputs *[]grid.SwitchIndex
+}
+
+// getClosedUntil returns the latest local time at which sw may have been closed, or evidence.Never.
+func (v zoneView) getClosedUntil(sw grid.SwitchIndex) time.Duration {
+	record := v.Draft.Switch(sw)
+	fromMS := record.ClosedFromMs
+	if !record.Closed {
+		fromMS = record.Pending.GetReleasedMs()
+	}
+	switch {
+	case v.Draft.MayBeClosed(sw) && (record.Unverified || record.InSequence || v.BoundLocalTime(fromMS) <= v.until):
+		return v.Now
+	case record.ClosedUntilMs != 0:
+		return v.ToLocalTime(record.ClosedUntilMs)
+	}
+	return evidence.Never
+}
+
+func (v zoneView) wasClosed(sw grid.SwitchIndex) bool {
+	closedUntil := v.getClosedUntil(sw)
+	return closedUntil != evidence.Never && closedUntil >= v.since
+}
+
+// member is a segment of a zone, as seen from another.
+type member struct {
+	segment grid.SegmentIndex
+	// section is equal for the members that no fuse divides, and fuse is the first on the way to this one, or grid.None.
+	section int
+	fuse    grid.SwitchIndex
+	// isDetached means that a fuse or a marked switch lies on that way, so that its supply may not be shared.
+	isDetached bool
+}
+
+// listMembers returns the zone of start without its ordinary laterals, nearest first.
+func (v zoneView) listMembers(start member) []member {
+	members := []member{start}
+	for next := 0; next < len(members); next++ {
+		near := members[next]
+		for _, sw := range v.Draft.Laterals.ListOuterSwitches(v.Model, near.segment) {
+			device, far := &v.Model.Switches[sw], near
+			if far.segment = device.Across(near.segment); device.Remote {
+				continue
+			}
+			v.addInput(sw)
+			if !v.wasClosed(sw) || v.isSource(far.segment) ||
+				slices.ContainsFunc(members, func(m member) bool { return m.segment == far.segment }) {
+				continue
+			}
+			if zone.IsFuse(device) {
+				if far.section = int(sw) + 1; far.fuse == grid.None {
+					far.fuse = sw
+				}
+			}
+			far.isDetached = far.isDetached || !v.isUnmovedJoint(sw)
+			members = append(members, far)
+		}
+	}
+	return members
+}
+
+// isUnmovedJoint reports a closed switch that can neither report nor trip, and that has no mark. A closed mark may
+// precede its close.
+func (r reader) isUnmovedJoint(sw grid.SwitchIndex) bool {
+	device, record := &r.Model.Switches[sw], r.Draft.Switch(sw)
+	return !device.Remote && !device.IsProtective() && record.Closed && record.Inferred == nil
+}
+
+func (r reader) isSource(segment grid.SegmentIndex) bool {
+	return r.Model.Segments[segment].Source != grid.None
+}
+
+func (v zoneView) addInput(sw grid.SwitchIndex) {
+	if !slices.Contains(*v.inputs, sw) {
+		*v.inputs = append(*v.inputs, sw)
+	}
+}
+
+// listTerminals returns the terminals of members, but for the switches on path.
+func (v zoneView) listTerminals(members []member, path []grid.SwitchIndex) (terminals []evidence.Terminal) {
+	for _, m := range members {
+		for _, sw := range v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment) {
+			if device := &v.Model.Switches[sw]; device.Remote && !slices.Contains(path, sw) &&
+				device.Across(m.segment) != m.segment {
+				terminals = append(terminals, v.buildTerminal(sw, m, members, path))
+			}
+		}
+	}
+	return terminals
+}
+
+func (v zoneView) buildTerminal(
+	sw grid.SwitchIndex, near member, members []member, path []grid.SwitchIndex,
+) evidence.Terminal {
+	v.addInput(sw)
+	device, far := &v.Model.Switches[sw], near
+	far.segment = device.Across(near.segment)
+	t := evidence.Terminal{
+		Switch: int(sw), Side: int(device.SideOf(near.segment)), Segment: int(near.segment), Section: near.section,
+		Fuse: int(near.fuse), IsDetached: near.isDetached, Report: v.getReportAt(sw, v.lostBefore),
+		HasIndicator: device.Indicator != grid.IndicatorNone && !(v.usesMarks && v.Draft.Switch(sw).IndicatorBad),
+		IsProtective: device.IsProtective(), IsSilent: v.Contacts.IsSilent(sw),
+		ClosedUntil: v.getClosedUntil(sw), SupplyUntil: evidence.Never, ProtectionUntil: evidence.Never,
+	}
+	if v.wasClosed(sw) {
+		v.assignRoles(&t, sw, far.segment)
+	}
+	if !v.isSource(far.segment) && !slices.ContainsFunc(members, func(m member) bool { return m.segment == far.segment }) {
+		beyond := v.listMembers(far)
+		t.IsFarZoneUnfused = !slices.ContainsFunc(beyond, func(m member) bool {
+			return m.section != far.section || v.hasLaterals(m.segment)
+		})
+		t.ListBeyond = func() []evidence.Terminal { return v.listTerminals(beyond, append(slices.Clip(path), sw)) }
+	}
+	return t
+}
+
+func (r reader) hasLaterals(segment grid.SegmentIndex) bool {
+	return len(r.Draft.Laterals.ListSegments(segment)) > 0
+}
+
+// assignRoles sets until when sw may have brought a supply from far, and may have fed protection there.
+func (v zoneView) assignRoles(t *evidence.Terminal, sw grid.SwitchIndex, far grid.SegmentIndex) {
+	isProtected, isSupplied := t.IsProtective, v.isSource(far)
+	if !isSupplied {
+		isProtected = isProtected || v.hasLaterals(far)
+		isSupplied = v.Walker.WalkToSource(func(other grid.SwitchIndex, next grid.SegmentIndex) bool {
+			conducts := other != sw && !v.Draft.Laterals.Contains(next) && v.wasClosed(other)
+			isProtected = isProtected || conducts && (v.Model.Switches[other].IsProtective() || v.hasLaterals(next))
+			return conducts
+		}, far).IsSupplied()
+	}
+	if isSupplied {
+		t.SupplyUntil = t.ClosedUntil
+	}
+	if isProtected || isSupplied {
+		t.ProtectionUntil = t.ClosedUntil
+	}
+}
+
+// boundLosses returns the local times between which the trips of the unsettled losses of z happened, or state.Never for
+// the second if none is reported.
+func (r reader) boundLosses(z *evidence.Zone) (since, until time.Duration) {
+	until = state.Never
+	for index := range z.Terminals {
+		if t := &z.Terminals[index]; t.Report != nil {
+			s := &t.Report.Sides[t.Side]
+			_, lostBefore := boundReading(r.Term, grid.SwitchIndex(t.Switch), s.Losses[len(s.Losses)-1].LostAt)
+			until = max(until, lostBefore)
+		}
+	}
+	return z.FindEarliestLoss(), until
+}

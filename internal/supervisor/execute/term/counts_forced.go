@@ -1,0 +1,5 @@
+//go:build counts
+
+package term
+
+const forcesCounts = true
