@@ -103,6 +103,10 @@ func TestTagNeedsRecloseBlocks(t *testing.T) {
 			run(both + "4 tag_released a3 live_line\n14 unblock cbA\n15 unblock sA2")},
 		{"block arrives after the release", `"cbA" was still blocked`,
 			story{network: network, events: makeTag(1, "a3", `, "for_s": 1`), script: "3 block cbA"}},
+		{"a later block for a move", "",
+			run(both + "4 tag_released a3 live_line\n5 unblock cbA\n5 unblock sA2\n12 block cbA\n20 unblock cbA")},
+		{"a later block that stays", `"cbA" was still blocked`,
+			run(both + "4 tag_released a3 live_line\n5 unblock cbA\n5 unblock sA2\n12 block cbA")},
 		{"another tag stands", "", run(both + "3 tag_confirmed a4\n4 tag_released a3 live_line")},
 	})
 }

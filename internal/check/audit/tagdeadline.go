@@ -120,7 +120,8 @@ func checkBlocksEnd(d *runData) {
 		unavailable := unite(d.timeline.switches[index].inoperable, d.timeline.majority.unreachable)
 		for _, period := range periods {
 			deadline := unavailable.findGapEnd(period.end, tagLimit)
-			if deadline < d.end && !periods.overlaps(period.end, deadline) && blocks[index].contains(deadline) {
+			if deadline < d.end && !periods.overlaps(period.end, deadline) && blocks[index].contains(deadline) &&
+				!d.isLaterBlock(index, blocks[index].getSuffix(deadline)[0], period.end) {
 				id := d.model.Switches[index].ID
 				d.summary.addViolation(TimeLimit, deadline, []string{id},
 					"reclosing of switch %q was still blocked %g s after the last release, at t=%.3f", id,
@@ -128,4 +129,11 @@ func checkBlocksEnd(d *runData) {
 			}
 		}
 	}
+}
+
+// isLaterBlock reports a block that serves another purpose than a tag that was released at releasedAt, such as a move:
+// it began after every command for that tag had expired, and it ends.
+func (d *runData) isLaterBlock(index grid.SwitchIndex, block interval, releasedAt time.Duration) bool {
+	expiry := d.timeline.majority.unreachable.findGapEnd(releasedAt, d.getCommandLifetime(index)+admissionSlack)
+	return block.start > expiry && block.end != forever
 }
