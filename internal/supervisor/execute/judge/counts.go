@@ -86,6 +86,7 @@ func (x *examination) startsAfterOutage(sw grid.SwitchIndex) bool {
 // buildZone returns the zone of the segment as it may have been during the unsettled outages.
 func (x *examination) buildZone(usesMarks bool) (z evidence.Zone) {
 	z.Settings = evidence.Settings{SenseTime: x.Settings.SenseTime, MaxTripTime: x.Settings.GetMaxTripTime()}
+	z.UsualTripTime = x.Settings.GetUsualTripTime()
 	if z.EnergizedBy = x.energizedBy; x.endsLive() {
 		z.EnergizedBy = x.Now // A switch that is still dead has yet to report that supply.
 	}
@@ -93,7 +94,8 @@ func (x *examination) buildZone(usesMarks bool) (z evidence.Zone) {
 	view := zoneView{reader: x.reader, since: openedAt, until: x.Now, usesMarks: usesMarks, inputs: &x.inputs}
 	view.lostBefore = max(z.EnergizedBy, x.ToLocalTime(x.next.Restriction.RaisedMs))
 	for range 2 {
-		z.Terminals = view.listTerminals(view.listMembers(member{segment: x.segment, fuse: grid.None}), nil)
+		members := view.listMembers(member{segment: x.segment, fuse: grid.None})
+		z.Terminals, z.IsEnclosed = view.listTerminals(members, nil), view.isEnclosed(members)
 		for index := range z.Terminals {
 			x.assignBaseline(&z.Terminals[index])
 		}

@@ -100,7 +100,8 @@ func (j *Judge) listSuppliedSides(sw grid.SwitchIndex, previous, event *switchio
 		wasDead := !previous.Live[side]
 		hasReturned := event.Live[side] && wasDead || event.LossCounts[side] != previous.LossCounts[side] && wasDead
 		isJoined := event.Closed && !previous.Closed && (event.Live[1-side] || previous.Live[1-side])
-		hasCurrent := event.Passage != switchio.NoPassage && event.HasSag || isTrip(previous, event) && !previous.Live[1-side]
+		hasCurrent := event.Passage != switchio.NoPassage && event.HasSag ||
+			isTrip(previous, event) && !previous.Live[1-side]
 		if hasReturned || wasDead && (isJoined || hasCurrent) {
 			sides = append(sides, segment)
 		}
@@ -165,7 +166,8 @@ func (j *Judge) spreadSupply(
 	}, sides...).Segments
 	for _, segment := range reached {
 		earlier, isKnown := j.energizedBy[segment]
-		if isKnown && earlier >= before || isSensed && slices.Contains(sides, segment) && j.hasSensedSupply(sw, segment) {
+		if isKnown && earlier >= before ||
+			isSensed && slices.Contains(sides, segment) && j.hasSensedSupply(sw, segment) {
 			continue
 		}
 		j.energizedBy[segment] = before

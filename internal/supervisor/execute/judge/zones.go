@@ -82,6 +82,18 @@ func (v zoneView) listMembers(start member) []member {
 	return members
 }
 
+// isEnclosed reports that no open switch without a controller borders members.
+func (v zoneView) isEnclosed(members []member) bool {
+	return !slices.ContainsFunc(members, func(m member) bool {
+		return slices.ContainsFunc(
+			v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment),
+			func(sw grid.SwitchIndex) bool {
+				return !v.Model.Switches[sw].Remote && !v.wasClosed(sw)
+			},
+		)
+	})
+}
+
 // isUnmovedJoint reports a closed switch that can neither report nor trip, and that has no mark. A closed mark may
 // precede its close.
 func (r reader) isUnmovedJoint(sw grid.SwitchIndex) bool {
@@ -120,6 +132,7 @@ func (v zoneView) buildTerminal(
 	far.segment = device.Across(near.segment)
 	t := evidence.Terminal{
 		Switch: int(sw), Side: int(device.SideOf(near.segment)), Segment: int(near.segment), Section: near.section,
+		FarSegment: int(far.segment), IsAtSource: v.isSource(far.segment), IsNumbered: true,
 		Fuse: int(near.fuse), IsDetached: near.isDetached, Report: v.getReportAt(sw, v.lostBefore),
 		HasIndicator: device.Indicator != grid.IndicatorNone && !(v.usesMarks && v.Draft.Switch(sw).IndicatorBad),
 		IsProtective: device.IsProtective(), IsSilent: v.Contacts.IsSilent(sw),
@@ -128,7 +141,8 @@ func (v zoneView) buildTerminal(
 	if v.wasClosed(sw) {
 		v.assignRoles(&t, sw, far.segment)
 	}
-	if !v.isSource(far.segment) && !slices.ContainsFunc(members, func(m member) bool { return m.segment == far.segment }) {
+	if !v.isSource(far.segment) &&
+		!slices.ContainsFunc(members, func(m member) bool { return m.segment == far.segment }) {
 		beyond := v.listMembers(far)
 		t.IsFarZoneUnfused = !slices.ContainsFunc(beyond, func(m member) bool {
 			return m.section != far.section || v.hasLaterals(m.segment)

@@ -14,7 +14,7 @@ import (
 // NewEstimate returns the estimate for the draft and the newest statuses. It is void once either
 // changes, and its memory is reused in the next step.
 func (t *Term) NewEstimate() *estimate.Estimate {
-	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.GetLongestTripSetting() + usualTripDelay, MaxTripTime: t.Settings.GetMaxTripTime()}
+	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.GetUsualTripTime(), MaxTripTime: t.Settings.GetMaxTripTime()}
 	settings.Laterals, settings.UsesCounts = t.Draft.Laterals, t.UsesCounts
 	if t.areEstimatesVoid {
 		t.areEstimatesVoid = false

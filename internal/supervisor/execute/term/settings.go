@@ -30,6 +30,9 @@ func (s *Settings) GetOpenTime() time.Duration { return s.CloseTime / 4 }
 // GetLongestTripSetting returns the longest TripTime of any replica.
 func (s *Settings) GetLongestTripSetting() time.Duration { return s.TripTime + s.tripTimeSpread }
 
+// GetUsualTripTime returns the time after which protection is late.
+func (s *Settings) GetUsualTripTime() time.Duration { return s.GetLongestTripSetting() + usualTripDelay }
+
 // GetMaxTripTime returns the longest that protection takes to clear a fault.
 func (s *Settings) GetMaxTripTime() time.Duration {
 	return max(minTripAllowance, s.GetLongestTripSetting()+maxTripDelay)
