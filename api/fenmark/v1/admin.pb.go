@@ -414,6 +414,203 @@ func (x *BackupResponse) GetChunk() []byte {
 	return nil
 }
 
+type ExportLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetCredentialsRequest, and required.
+	AuthorityProof []byte `protobuf:"bytes,1,opt,name=authority_proof,json=authorityProof,proto3" json:"authority_proof,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ExportLogRequest) Reset() {
+	*x = ExportLogRequest{}
+	mi := &file_fenmark_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportLogRequest) ProtoMessage() {}
+
+func (x *ExportLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportLogRequest.ProtoReflect.Descriptor instead.
+func (*ExportLogRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ExportLogRequest) GetAuthorityProof() []byte {
+	if x != nil {
+		return x.AuthorityProof
+	}
+	return nil
+}
+
+// A replica with an empty log sends no chunk.
+type ExportLogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportLogResponse) Reset() {
+	*x = ExportLogResponse{}
+	mi := &file_fenmark_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportLogResponse) ProtoMessage() {}
+
+func (x *ExportLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportLogResponse.ProtoReflect.Descriptor instead.
+func (*ExportLogResponse) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExportLogResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+type StageTakeoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetCredentialsRequest, and required.
+	AuthorityProof []byte `protobuf:"bytes,1,opt,name=authority_proof,json=authorityProof,proto3" json:"authority_proof,omitempty"`
+	// The chunks come in order, and offset 0 starts anew.
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Chunk  []byte `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// With the last chunk: the SHA-256 of all of them, in hexadecimal.
+	Sha256        string `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTakeoverRequest) Reset() {
+	*x = StageTakeoverRequest{}
+	mi := &file_fenmark_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTakeoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTakeoverRequest) ProtoMessage() {}
+
+func (x *StageTakeoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTakeoverRequest.ProtoReflect.Descriptor instead.
+func (*StageTakeoverRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StageTakeoverRequest) GetAuthorityProof() []byte {
+	if x != nil {
+		return x.AuthorityProof
+	}
+	return nil
+}
+
+func (x *StageTakeoverRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StageTakeoverRequest) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *StageTakeoverRequest) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+type StageTakeoverResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTakeoverResponse) Reset() {
+	*x = StageTakeoverResponse{}
+	mi := &file_fenmark_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTakeoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTakeoverResponse) ProtoMessage() {}
+
+func (x *StageTakeoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTakeoverResponse.ProtoReflect.Descriptor instead.
+func (*StageTakeoverResponse) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
 var File_fenmark_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fenmark_v1_admin_proto_rawDesc = "" +
@@ -439,12 +636,24 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\x1aInstallCertificateResponse\"\x0f\n" +
 	"\rBackupRequest\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xeb\x02\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\";\n" +
+	"\x10ExportLogRequest\x12'\n" +
+	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\")\n" +
+	"\x11ExportLogResponse\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x85\x01\n" +
+	"\x14StageTakeoverRequest\x12'\n" +
+	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05chunk\x18\x03 \x01(\fR\x05chunk\x12\x16\n" +
+	"\x06sha256\x18\x04 \x01(\tR\x06sha256\"\x17\n" +
+	"\x15StageTakeoverResponse2\x8d\x04\n" +
 	"\fAdminService\x12W\n" +
 	"\x0eGetCredentials\x12!.fenmark.v1.GetCredentialsRequest\x1a\".fenmark.v1.GetCredentialsResponse\x12Z\n" +
 	"\x0fInstallManifest\x12\".fenmark.v1.InstallManifestRequest\x1a#.fenmark.v1.InstallManifestResponse\x12c\n" +
 	"\x12InstallCertificate\x12%.fenmark.v1.InstallCertificateRequest\x1a&.fenmark.v1.InstallCertificateResponse\x12A\n" +
-	"\x06Backup\x12\x19.fenmark.v1.BackupRequest\x1a\x1a.fenmark.v1.BackupResponse0\x01B2Z0fenmark.example/fenmark/api/fenmark/v1;fenmarkv1b\x06proto3"
+	"\x06Backup\x12\x19.fenmark.v1.BackupRequest\x1a\x1a.fenmark.v1.BackupResponse0\x01\x12J\n" +
+	"\tExportLog\x12\x1c.fenmark.v1.ExportLogRequest\x1a\x1d.fenmark.v1.ExportLogResponse0\x01\x12T\n" +
+	"\rStageTakeover\x12 .fenmark.v1.StageTakeoverRequest\x1a!.fenmark.v1.StageTakeoverResponseB2Z0fenmark.example/fenmark/api/fenmark/v1;fenmarkv1b\x06proto3"
 
 var (
 	file_fenmark_v1_admin_proto_rawDescOnce sync.Once
@@ -458,7 +667,7 @@ func file_fenmark_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fenmark_v1_admin_proto_rawDescData
 }
 
-var file_fenmark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fenmark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fenmark_v1_admin_proto_goTypes = []any{
 	(*GetCredentialsRequest)(nil),      // 0: fenmark.v1.GetCredentialsRequest
 	(*GetCredentialsResponse)(nil),     // 1: fenmark.v1.GetCredentialsResponse
@@ -468,21 +677,29 @@ var file_fenmark_v1_admin_proto_goTypes = []any{
 	(*InstallCertificateResponse)(nil), // 5: fenmark.v1.InstallCertificateResponse
 	(*BackupRequest)(nil),              // 6: fenmark.v1.BackupRequest
 	(*BackupResponse)(nil),             // 7: fenmark.v1.BackupResponse
+	(*ExportLogRequest)(nil),           // 8: fenmark.v1.ExportLogRequest
+	(*ExportLogResponse)(nil),          // 9: fenmark.v1.ExportLogResponse
+	(*StageTakeoverRequest)(nil),       // 10: fenmark.v1.StageTakeoverRequest
+	(*StageTakeoverResponse)(nil),      // 11: fenmark.v1.StageTakeoverResponse
 }
 var file_fenmark_v1_admin_proto_depIdxs = []int32{
-	0, // 0: fenmark.v1.AdminService.GetCredentials:input_type -> fenmark.v1.GetCredentialsRequest
-	2, // 1: fenmark.v1.AdminService.InstallManifest:input_type -> fenmark.v1.InstallManifestRequest
-	4, // 2: fenmark.v1.AdminService.InstallCertificate:input_type -> fenmark.v1.InstallCertificateRequest
-	6, // 3: fenmark.v1.AdminService.Backup:input_type -> fenmark.v1.BackupRequest
-	1, // 4: fenmark.v1.AdminService.GetCredentials:output_type -> fenmark.v1.GetCredentialsResponse
-	3, // 5: fenmark.v1.AdminService.InstallManifest:output_type -> fenmark.v1.InstallManifestResponse
-	5, // 6: fenmark.v1.AdminService.InstallCertificate:output_type -> fenmark.v1.InstallCertificateResponse
-	7, // 7: fenmark.v1.AdminService.Backup:output_type -> fenmark.v1.BackupResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: fenmark.v1.AdminService.GetCredentials:input_type -> fenmark.v1.GetCredentialsRequest
+	2,  // 1: fenmark.v1.AdminService.InstallManifest:input_type -> fenmark.v1.InstallManifestRequest
+	4,  // 2: fenmark.v1.AdminService.InstallCertificate:input_type -> fenmark.v1.InstallCertificateRequest
+	6,  // 3: fenmark.v1.AdminService.Backup:input_type -> fenmark.v1.BackupRequest
+	8,  // 4: fenmark.v1.AdminService.ExportLog:input_type -> fenmark.v1.ExportLogRequest
+	10, // 5: fenmark.v1.AdminService.StageTakeover:input_type -> fenmark.v1.StageTakeoverRequest
+	1,  // 6: fenmark.v1.AdminService.GetCredentials:output_type -> fenmark.v1.GetCredentialsResponse
+	3,  // 7: fenmark.v1.AdminService.InstallManifest:output_type -> fenmark.v1.InstallManifestResponse
+	5,  // 8: fenmark.v1.AdminService.InstallCertificate:output_type -> fenmark.v1.InstallCertificateResponse
+	7,  // 9: fenmark.v1.AdminService.Backup:output_type -> fenmark.v1.BackupResponse
+	9,  // 10: fenmark.v1.AdminService.ExportLog:output_type -> fenmark.v1.ExportLogResponse
+	11, // 11: fenmark.v1.AdminService.StageTakeover:output_type -> fenmark.v1.StageTakeoverResponse
+	6,  // [6:12] is the sub-list for method output_type
+	0,  // [0:6] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_admin_proto_init() }
@@ -496,7 +713,7 @@ func file_fenmark_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_admin_proto_rawDesc), len(file_fenmark_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,6 +44,11 @@ const (
 	AdminServiceInstallCertificateProcedure = "/fenmark.v1.AdminService/InstallCertificate"
 	// AdminServiceBackupProcedure is the fully-qualified name of the AdminService's Backup RPC.
 	AdminServiceBackupProcedure = "/fenmark.v1.AdminService/Backup"
+	// AdminServiceExportLogProcedure is the fully-qualified name of the AdminService's ExportLog RPC.
+	AdminServiceExportLogProcedure = "/fenmark.v1.AdminService/ExportLog"
+	// AdminServiceStageTakeoverProcedure is the fully-qualified name of the AdminService's
+	// StageTakeover RPC.
+	AdminServiceStageTakeoverProcedure = "/fenmark.v1.AdminService/StageTakeover"
 )
 
 // AdminServiceClient is a client for the fenmark.v1.AdminService service.
@@ -55,6 +60,10 @@ type AdminServiceClient interface {
 	InstallCertificate(context.Context, *v1.InstallCertificateRequest) (*v1.InstallCertificateResponse, error)
 	// Streams a snapshot of the replicated state.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
+	// Streams the state at the end of this replica's log, committed or not, as a backup. It needs no majority.
+	ExportLog(context.Context, *v1.ExportLogRequest) (*connect.ServerStreamForClient[v1.ExportLogResponse], error)
+	// Stores a part of the state from which a takeover starts. It has no effect until a manifest names that state.
+	StageTakeover(context.Context, *v1.StageTakeoverRequest) (*v1.StageTakeoverResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the fenmark.v1.AdminService service. By default, it
@@ -92,6 +101,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		exportLog: connect.NewClient[v1.ExportLogRequest, v1.ExportLogResponse](
+			httpClient,
+			baseURL+AdminServiceExportLogProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ExportLog")),
+			connect.WithClientOptions(opts...),
+		),
+		stageTakeover: connect.NewClient[v1.StageTakeoverRequest, v1.StageTakeoverResponse](
+			httpClient,
+			baseURL+AdminServiceStageTakeoverProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("StageTakeover")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -101,6 +122,8 @@ type adminServiceClient struct {
 	installManifest    *connect.Client[v1.InstallManifestRequest, v1.InstallManifestResponse]
 	installCertificate *connect.Client[v1.InstallCertificateRequest, v1.InstallCertificateResponse]
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	exportLog          *connect.Client[v1.ExportLogRequest, v1.ExportLogResponse]
+	stageTakeover      *connect.Client[v1.StageTakeoverRequest, v1.StageTakeoverResponse]
 }
 
 // GetCredentials calls fenmark.v1.AdminService.GetCredentials.
@@ -135,6 +158,20 @@ func (c *adminServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) 
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ExportLog calls fenmark.v1.AdminService.ExportLog.
+func (c *adminServiceClient) ExportLog(ctx context.Context, req *v1.ExportLogRequest) (*connect.ServerStreamForClient[v1.ExportLogResponse], error) {
+	return c.exportLog.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// StageTakeover calls fenmark.v1.AdminService.StageTakeover.
+func (c *adminServiceClient) StageTakeover(ctx context.Context, req *v1.StageTakeoverRequest) (*v1.StageTakeoverResponse, error) {
+	response, err := c.stageTakeover.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the fenmark.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetCredentials(context.Context, *v1.GetCredentialsRequest) (*v1.GetCredentialsResponse, error)
@@ -144,6 +181,10 @@ type AdminServiceHandler interface {
 	InstallCertificate(context.Context, *v1.InstallCertificateRequest) (*v1.InstallCertificateResponse, error)
 	// Streams a snapshot of the replicated state.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
+	// Streams the state at the end of this replica's log, committed or not, as a backup. It needs no majority.
+	ExportLog(context.Context, *v1.ExportLogRequest, *connect.ServerStream[v1.ExportLogResponse]) error
+	// Stores a part of the state from which a takeover starts. It has no effect until a manifest names that state.
+	StageTakeover(context.Context, *v1.StageTakeoverRequest) (*v1.StageTakeoverResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -177,6 +218,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceExportLogHandler := connect.NewServerStreamHandlerSimple(
+		AdminServiceExportLogProcedure,
+		svc.ExportLog,
+		connect.WithSchema(adminServiceMethods.ByName("ExportLog")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceStageTakeoverHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceStageTakeoverProcedure,
+		svc.StageTakeover,
+		connect.WithSchema(adminServiceMethods.ByName("StageTakeover")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fenmark.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetCredentialsProcedure:
@@ -187,6 +240,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInstallCertificateHandler.ServeHTTP(w, r)
 		case AdminServiceBackupProcedure:
 			adminServiceBackupHandler.ServeHTTP(w, r)
+		case AdminServiceExportLogProcedure:
+			adminServiceExportLogHandler.ServeHTTP(w, r)
+		case AdminServiceStageTakeoverProcedure:
+			adminServiceStageTakeoverHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -210,4 +267,12 @@ func (UnimplementedAdminServiceHandler) InstallCertificate(context.Context, *v1.
 
 func (UnimplementedAdminServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.AdminService.Backup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ExportLog(context.Context, *v1.ExportLogRequest, *connect.ServerStream[v1.ExportLogResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.AdminService.ExportLog is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) StageTakeover(context.Context, *v1.StageTakeoverRequest) (*v1.StageTakeoverResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.AdminService.StageTakeover is not implemented"))
 }
