@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,24 +72,31 @@ func New(profile *Profile) (*Client, error) {
 	if !roots.AppendCertsFromPEM([]byte(profile.CACertificate)) {
 		return nil, errors.New("ca_certificate holds no PEM certificate")
 	}
-	if len(profile.Replicas) == 0 {
+	first := slices.IndexFunc(profile.Replicas, func(address string) bool { return address != "" })
+	if first < 0 {
 		return nil, errors.New("replicas is empty, expected one address for each replica")
 	}
 	c := new(Client)
+	c.preferred.Store(int32(first))
 	for index := range profile.Replicas {
 		c.replicas = append(c.replicas, newReplica(index, profile, roots))
 	}
-	c.SupervisorServiceClient = fenmarkv1connect.NewSupervisorServiceClient(c, c.replicas[0].URL(),
+	c.SupervisorServiceClient = fenmarkv1connect.NewSupervisorServiceClient(c, c.replicas[first].URL(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)))
-	c.ConsoleServiceClient = fenmarkv1connect.NewConsoleServiceClient(c, c.replicas[0].URL(),
+	c.ConsoleServiceClient = fenmarkv1connect.NewConsoleServiceClient(c, c.replicas[first].URL(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)))
-	c.ModelServiceClient = fenmarkv1connect.NewModelServiceClient(c, c.replicas[0].URL(),
+	c.ModelServiceClient = fenmarkv1connect.NewModelServiceClient(c, c.replicas[first].URL(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)), connect.WithSendGzip())
 	return c, nil
 }
 
 // ReplicaCount returns the number of replicas in the profile.
 func (c *Client) ReplicaCount() int { return len(c.replicas) }
+
+// CountMembers returns the number of replicas that no takeover has removed.
+func (c *Client) CountMembers() int {
+	return len(slices.DeleteFunc(slices.Clone(c.replicas), (*Replica).IsRemoved))
+}
 
 // Replica returns a client that addresses only the replica with that index.
 func (c *Client) Replica(index int) *Replica { return c.replicas[index] }
@@ -138,5 +146,9 @@ func (c *Client) chooseNext(failed int, refusal *fenmarkv1.Refusal) int {
 	if refusal.GetCode() == fenmarkv1.Refusal_CODE_NOT_LEADER && leader >= 0 && leader < len(c.replicas) && leader != failed {
 		return leader
 	}
-	return (failed + 1) % len(c.replicas)
+	next := (failed + 1) % len(c.replicas)
+	for c.replicas[next].IsRemoved() {
+		next = (next + 1) % len(c.replicas)
+	}
+	return next
 }

@@ -52,6 +52,9 @@ func (p *Profile) check(problems *input.Error) {
 		problems.Addf("format is %q, expected %q", p.Format, ProfileFormat)
 	}
 	for index, address := range p.Replicas {
+		if address == "" { // A takeover has removed that replica.
+			continue
+		}
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/ ") {
 			problems.Addf("replicas[%d] is %q, expected HOST:PORT", index, address)
 		}

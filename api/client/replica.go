@@ -76,6 +76,9 @@ func newReplica(index int, profile *Profile, roots *x509.CertPool) *Replica {
 	return r
 }
 
+// IsRemoved reports that the profile has no address for the replica, since a takeover has removed it.
+func (r *Replica) IsRemoved() bool { return r.address == "" }
+
 // URL returns the base URL of the replica's API.
 func (r *Replica) URL() string { return "https://" + r.address }
 

@@ -106,7 +106,7 @@ func (c *call) sendAttempt(ctx context.Context, target int) (connect.AnyResponse
 
 // repeatAttempts returns the first answer that a retry would not change. isAnswered is false if ctx ends first.
 func (c *call) repeatAttempts(ctx context.Context) (response connect.AnyResponse, isAnswered bool, err error) {
-	target, replicaCount := c.client.LastReplica(), len(c.client.replicas)
+	target, replicaCount := c.client.LastReplica(), c.client.CountMembers()
 	// A replica that is cut off may lack a new token, so only a majority can reject one.
 	rejecting := map[int]bool{}
 	for attemptCount := 1; ; attemptCount++ {

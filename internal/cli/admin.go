@@ -32,6 +32,8 @@ type adminCommand struct {
 	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`
 	OfflineBackup     offlineBackupCommand     `cmd:"" help:"Save a stopped replica's state to a file, when no majority is left."`
 	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`
+	Takeover          takeoverCommand          `cmd:"" help:"Make the replicas that survive the loss of the majority the cluster."`
+	FinishTakeover    finishTakeoverCommand    `cmd:"" help:"State that the replicas which a takeover removed cannot run again."`
 }
 
 // clusterFlag is common to the commands that need the certificate authority.
@@ -92,7 +94,7 @@ func (s *adminSession) publishManifest(ctx context.Context) error {
 // sendManifest succeeds if a majority stores the manifest. Every later majority
 // then includes a replica that passes it on.
 func (s *adminSession) sendManifest(ctx context.Context) error {
-	return s.sendManifestToAtLeast(ctx, s.api.ReplicaCount()/2+1)
+	return s.sendManifestToAtLeast(ctx, s.Manifest.CountMembers()/2+1)
 }
 
 // installManifest sends the manifest to every replica. A repeat changes nothing.
@@ -108,6 +110,7 @@ func (s *adminSession) installManifest(ctx context.Context) []replicaResult[*fen
 func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount int) error {
 	results := s.installManifest(ctx)
 	failures := listFailures(results)
+	results = selectMembers(results)
 	summary := fmt.Sprintf("manifest version %d is installed on %d of %d replicas", s.Manifest.Version, len(results)-len(failures), len(results))
 	if len(results)-len(failures) < requiredCount {
 		return fmt.Errorf("%s; run `fenmark admin sync` when %d are up\n%w", summary, requiredCount, errors.Join(failures...))
@@ -159,14 +162,14 @@ func (s *adminSession) awaitSecuredManifest(ctx context.Context) (isSecured bool
 			}
 			return false, ctx.Err()
 		})
-		isSecured = len(listFailures(results)) < len(results)
+		isSecured = len(listFailures(results)) < len(selectMembers(results))
 	}
 	return isSecured
 }
 
 func listFailures[Response any](results []replicaResult[Response]) (failures []error) {
 	for index, result := range results {
-		if result.err != nil {
+		if result.err != nil && !errors.Is(result.err, errRemoved) {
 			failures = append(failures, fmt.Errorf("replica %d: %w", index, result.err))
 		}
 	}

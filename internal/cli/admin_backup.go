@@ -114,10 +114,17 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}
-		_, err = fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. Tags, holds, modes, marks, forecasts and model changes made after %s are LOST, as is any later revocation that this directory lacks: make them again, tag each known fault that `fenmark outages` no longer lists, then run `fenmark closing resume`.\n",
-			backup.Created.Local().Format(time.DateTime))
-		return err
+		return printLoss(console, backup)
 	})
+}
+
+// printLoss states what a cluster that resumes from backup lacks.
+func printLoss(console *Console, backup *cluster.Backup) error {
+	_, err := fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. "+
+		"Tags, holds, modes, marks, forecasts and model changes made after %s are LOST, as is any later revocation "+
+		"that this directory lacks: make them again, tag each known fault that `fenmark outages` no longer lists, "+
+		"then run `fenmark closing resume`.\n", backup.Created.Local().Format(time.DateTime))
+	return err
 }
 
 // moveReplicas applies --replica to manifest, which the restore then saves.

@@ -124,7 +124,7 @@ func (s *adminSession) groupByGeneration(ctx context.Context, acceptsOlderModel 
 	}
 	oldest := map[int]uint32{}
 	for replica, result := range results {
-		if result.err != nil {
+		if result.err != nil && !errors.Is(result.err, errRemoved) {
 			fmt.Fprintf(s.console.Err, "replica %d: %v\n", replica, result.err)
 		}
 		for index, generation := range result.response.GetKeyGenerations() {

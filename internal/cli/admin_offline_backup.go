@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"time"
 
@@ -14,10 +12,8 @@ import (
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/pebblefs"
-	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication/diskstore"
-	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 type offlineBackupCommand struct {
@@ -38,19 +34,15 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 		return input.Errorf(c.Dir, "%v", err)
 	}
 	defer store.Close()
-	machine := &replayMachine{supervisor: supervisor.New(supervisor.Config{
-		Model: directory.Model, Settings: supervisor.DefaultSettings(), Clock: 1, Logger: slog.New(slog.DiscardHandler),
-	}, 0)}
-	snapshot, err := replication.ReadSnapshot(store, machine)
-	if err = cmp.Or(err, machine.failure); err != nil {
-		return input.Errorf(c.Dir, "%v", err)
-	}
-	decoded, err := state.Decode(snapshot.Data)
+	log, err := store.Load()
 	if err != nil {
-		return err
+		return input.Errorf(c.Dir, "load store: %v", err)
 	}
 	// The replica may have lagged, so the backup is dated by its last entry.
-	lastEntryTime := time.UnixMilli(decoded.WallMs)
+	snapshot, lastEntryTime, err := replica.ReplayLog(directory.Model, log)
+	if err != nil {
+		return input.Errorf(c.Dir, "%v", err)
+	}
 	description := fmt.Sprintf("version %d, term %d, last entry at %s", snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
 	data := cluster.EncodeBackup(snapshot, directory, lastEntryTime, false)
 	if c.Diverged != "" { // The replica's history follows the surviving log.
@@ -65,25 +57,4 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	}
 	_, err = fmt.Fprintf(console.Out, "wrote %s: %s\n", c.Output, description)
 	return err
-}
-
-// replayMachine is a replication.Machine that only rebuilds the committed state.
-type replayMachine struct {
-	supervisor *supervisor.Supervisor
-	failure    error // the first error of Apply or Snapshot
-}
-
-func (m *replayMachine) Apply(index, _ uint64, data []byte) {
-	_, err := m.supervisor.Apply(0, index, data)
-	m.failure = cmp.Or(m.failure, err)
-}
-
-func (m *replayMachine) Snapshot() []byte {
-	data, err := m.supervisor.Snapshot()
-	m.failure = cmp.Or(m.failure, err)
-	return data
-}
-
-func (m *replayMachine) Restore(index uint64, data []byte) error {
-	return m.supervisor.Restore(0, index, data)
 }

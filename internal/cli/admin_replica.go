@@ -23,8 +23,8 @@ func (s *adminSession) getCredentials(ctx context.Context) ([]credentialsResult,
 }
 
 func checkMajority[Response any](results []replicaResult[Response]) error {
-	if failures := listFailures(results); 2*len(failures) >= len(results) {
-		return fmt.Errorf("only %d of %d replicas answer\n%w", len(results)-len(failures), len(results), errors.Join(failures...))
+	if failures, count := listFailures(results), len(selectMembers(results)); 2*len(failures) >= count {
+		return fmt.Errorf("only %d of %d replicas answer\n%w", count-len(failures), count, errors.Join(failures...))
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -48,15 +49,7 @@ func (s *adminSession) prepareRestoredModel(backup *cluster.Backup) (*grid.Model
 
 // recordUnknownControllers notes in snapshot that each switch with no reporting controller may have gained one, with a grant, since the backup.
 func recordUnknownControllers(snapshot *statepb.Entry, model *grid.Model) {
-	hasRecord := map[int]bool{}
-	for _, record := range snapshot.Switches {
-		hasRecord[int(record.Index)] = true
-	}
-	for index := range model.Switches {
-		if !hasRecord[index] { // A snapshot omits a switch in its initial state.
-			snapshot.Switches = append(snapshot.Switches, &statepb.Switch{Index: int32(index), Closed: !model.Switches[index].NormallyOpen})
-		}
-	}
+	supervisor.AddOmittedSwitches(snapshot, model)
 	for _, record := range snapshot.Switches {
 		if !state.HasReported(record) && record.RemovedController == nil {
 			record.RemovedController = &statepb.RemovedController{Address: state.UnknownAddress}

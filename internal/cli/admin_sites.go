@@ -3,8 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
-	"math"
 
+	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/replica"
 )
 
@@ -18,9 +18,15 @@ func (c *setSitesCommand) Run(ctx context.Context, console *Console) error {
 		if err := session.Manifest.SetSites("sites", c.Sites); err != nil {
 			return err
 		}
-		printCriticalSites(console, replica.FindCriticalSites(session.Manifest.ListSites(), math.MaxUint32))
+		printPlacement(console, session.Manifest)
 		return session.publishManifest(ctx)
 	})
+}
+
+// printPlacement warns of each site whose loss would end the majority while every replica runs.
+func printPlacement(console *Console, manifest *cluster.Manifest) {
+	critical := replica.FindCriticalSites(manifest.ListSites(), ^manifest.GetRemovedMask(), manifest.CountMembers())
+	printCriticalSites(console, critical)
 }
 
 func printCriticalSites(console *Console, critical []string) {

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"strconv"
 	"strings"
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor/unsupported"
 )
 
@@ -69,7 +67,7 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 	for index := range spec.Replicas {
 		printReplicaDirectory(console, directory, index)
 	}
-	printCriticalSites(console, replica.FindCriticalSites(directory.Manifest.ListSites(), math.MaxUint32))
+	printPlacement(console, directory.Manifest)
 	_, err = fmt.Fprintf(console.Out, "administrator profile: %s\n", directory.ProfilePath(cluster.AdminName))
 	return err
 }

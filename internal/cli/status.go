@@ -39,12 +39,24 @@ type replicaResult[Response any] struct {
 	err      error
 }
 
+// errRemoved is the result of a replica that is no member of the group. It is no failure.
+var errRemoved = errors.New("removed by a takeover")
+
+// selectMembers omits the results of the removed replicas.
+func selectMembers[Response any](results []replicaResult[Response]) []replicaResult[Response] {
+	return slices.DeleteFunc(slices.Clone(results), func(r replicaResult[Response]) bool { return errors.Is(r.err, errRemoved) })
+}
+
 func callEachReplica[Response any](ctx context.Context, c *client.Client, call func(context.Context, *client.Replica) (Response, error)) []replicaResult[Response] {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
 	results := make([]replicaResult[Response], c.ReplicaCount())
 	var group sync.WaitGroup
 	for index := range results {
+		if c.Replica(index).IsRemoved() {
+			results[index].err = errRemoved
+			continue
+		}
 		group.Go(func() { results[index].response, results[index].err = call(ctx, c.Replica(index)) })
 	}
 	group.Wait()
@@ -54,9 +66,17 @@ func callEachReplica[Response any](ctx context.Context, c *client.Client, call f
 type statusResult = replicaResult[*fenmarkv1.GetStatusResponse]
 
 func getStatuses(ctx context.Context, api *client.Client) []statusResult {
-	return callEachReplica(ctx, api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetStatusResponse, error) {
+	results := callEachReplica(ctx, api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetStatusResponse, error) {
 		return replica.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
 	})
+	for _, result := range slices.Clone(results) { // The profile may be older than a takeover.
+		for index, health := range result.response.GetReplicas() {
+			if health.Removed && index < len(results) {
+				results[index].err = errRemoved
+			}
+		}
+	}
+	return results
 }
 
 func (c *statusCommand) Run(ctx context.Context, console *Console) error {
@@ -79,10 +99,12 @@ func (c *statusCommand) checkStatuses(results []statusResult) error {
 	leader := slices.IndexFunc(results, func(r statusResult) bool {
 		return r.err == nil && r.response.Serving && r.response.Leader == r.response.Replica
 	})
-	notServing := slices.IndexFunc(results, func(r statusResult) bool { return !r.response.GetServing() })
+	notServing := slices.IndexFunc(results, func(r statusResult) bool {
+		return !r.response.GetServing() && !errors.Is(r.err, errRemoved)
+	})
 	rejections := slices.DeleteFunc(slices.Clone(results), func(r statusResult) bool { return connect.CodeOf(r.err) != connect.CodeUnauthenticated })
 	switch {
-	case 2*len(rejections) > len(results): // A minority may not have received a new token yet.
+	case 2*len(rejections) > len(selectMembers(results)): // A minority may not have received a new token yet.
 		return rejections[0].err
 	case leader < 0 && !slices.ContainsFunc(results, func(r statusResult) bool { return !r.response.GetRecovering() || r.response.ControllersHeard > 0 }):
 		return errors.New("no replica leads: all have restarted, and they wait for a controller to witness that no log entry was lost")
@@ -103,6 +125,7 @@ func (c *statusCommand) checkStatuses(results []statusResult) error {
 func (c *statusCommand) checkHistories(results []statusResult) error {
 	for index, result := range results {
 		switch status := result.response; {
+		case result.err != nil: // It is removed.
 		case status.HistoryProblem != "" && c.Wait == "ready": // Restoration does not need the history.
 		case status.HistoryProblem != "":
 			return fmt.Errorf("replica %d cannot write its history: %s", index, status.HistoryProblem)
@@ -111,8 +134,9 @@ func (c *statusCommand) checkHistories(results []statusResult) error {
 		}
 	}
 	for index, result := range results {
-		for _, gap := range result.response.HistoryGaps {
-			if result.response.HistoryProblem == "" && slices.ContainsFunc(results, func(peer statusResult) bool { return holdsPartOf(peer.response, gap) }) {
+		for _, gap := range result.response.GetHistoryGaps() {
+			if result.err == nil && result.response.HistoryProblem == "" &&
+				slices.ContainsFunc(selectMembers(results), func(peer statusResult) bool { return holdsPartOf(peer.response, gap) }) {
 				return fmt.Errorf("replica %d is still copying versions %d to %d of the history", index, gap.FirstVersion, gap.LastVersion)
 			}
 		}
@@ -149,7 +173,7 @@ func (c *statusCommand) printStatuses(console *Console, api *client.Client, resu
 			if index < len(view.GetReplicas()) {
 				site = view.Replicas[index].Site
 			}
-			row := append([]any{index, api.Replica(index).URL()}, listStatusCells(results[index], results)...)
+			row := append([]any{index, strings.TrimSuffix(api.Replica(index).URL(), "https://")}, listStatusCells(results[index], results)...)
 			printRow(table, addSite(row, site)...)
 		}
 	})
@@ -162,7 +186,8 @@ func (c *statusCommand) printStatuses(console *Console, api *client.Client, resu
 // chooseStatusView returns the status of the leader, or else of any replica that has answered, or nil.
 func chooseStatusView(results []statusResult) (view *fenmarkv1.GetStatusResponse) {
 	for _, result := range results {
-		if status := result.response; status != nil && (view == nil || status.Serving && status.Leader == status.Replica) {
+		status := result.response
+		if result.err == nil && (view == nil || status.Serving && status.Leader == status.Replica) {
 			view = status
 		}
 	}
@@ -171,7 +196,13 @@ func chooseStatusView(results []statusResult) (view *fenmarkv1.GetStatusResponse
 
 // listStatusCells returns the cells of a replica's row from STATE on.
 func listStatusCells(result statusResult, results []statusResult) []any {
-	if result.err != nil {
+	if errors.Is(result.err, errRemoved) {
+		problems := errRemoved.Error()
+		if result.response != nil {
+			problems += ", and still runs: " + describeProblems(result.response, results)
+		}
+		return []any{"removed", "", "", "", "", "", "", "", problems}
+	} else if result.err != nil {
 		return []any{"no answer", "", "", "", "", "", "", "", result.err}
 	}
 	status, closing := result.response, "enabled"

@@ -46,8 +46,9 @@ func (r *Replica) compareManifests() {
 	a, installed := &r.agreement, r.Manifest()
 	a.held[r.Config.Index] = installed
 	held := a.held[:len(installed.Replicas)]
+	members := installed.selectMembers(held)
 	a.lacksLogged = !installed.includesDigest(a.loggedDigest)
-	a.Agreement = Agreement{IsOnMajority: isMajority(held, installed.IsEqual)}
+	a.Agreement = Agreement{IsOnMajority: isMajority(members, installed.IsEqual)}
 	for index, manifest := range held {
 		switch {
 		case manifest == nil || index == r.Config.Index:
@@ -55,7 +56,7 @@ func (r *Replica) compareManifests() {
 			a.agreeingPeers |= 1 << index
 		case !manifest.includesDigest(a.loggedDigest): // Its change failed, and it refuses every later one.
 			a.agreeingPeers |= 1 << index
-		case a.lacksLogged || isMajority(held, manifest.IsEqual):
+		case a.lacksLogged || isMajority(members, manifest.IsEqual):
 			a.PeersAhead |= 1 << index
 		}
 	}
@@ -106,7 +107,7 @@ func (r *Replica) MayBeRevoked(certificate *x509.Certificate) bool {
 func (r *Replica) CheckManifestInForce() error {
 	a := r.lockAgreement()
 	defer a.mutex.Unlock()
-	switch agreeingCount, replicaCount := 1+bits.OnesCount32(a.agreeingPeers), len(r.Manifest().Replicas); {
+	switch agreeingCount, replicaCount := 1+bits.OnesCount32(a.agreeingPeers), r.Manifest().CountMembers(); {
 	case a.lacksLogged:
 		return errors.New("its manifest lacks a change that the log names; start the other replicas, or run `fenmark admin sync` from the newest cluster directory")
 	case a.PeersAhead != 0:

@@ -139,6 +139,9 @@ func (d *Directory) CheckCertificate(certificate *x509.Certificate) error {
 func (d *Directory) buildProfile(token string) *client.Profile {
 	profile := &client.Profile{Format: client.ProfileFormat, CACertificate: string(d.encodeAuthorities()), Token: token}
 	for _, member := range d.Manifest.Replicas {
+		if member.Removed {
+			member.Endpoints.API = ""
+		}
 		profile.Replicas = append(profile.Replicas, member.Endpoints.API)
 	}
 	return profile

@@ -20,7 +20,9 @@ const (
 	identityFile      = "identity.pem"
 	pepperFile        = "field.key"
 	// stagedAdminFile holds the administrator's next token until a majority accepts it.
-	stagedAdminFile  = "admin-next.token"
+	stagedAdminFile = "admin-next.token"
+	// takeoverFile holds the state of a takeover until the store has it.
+	takeoverFile     = "takeover.state"
 	stagingDirectory = "staging"
 	historyDirectory = "history"
 	dataDirectory    = "data"

@@ -99,13 +99,19 @@ func isMajority(held []*Manifest, matches func(*Manifest) bool) bool {
 }
 
 // IsStaged reports that fewer than a majority of held are the directory's manifest.
-func (d *Directory) IsStaged(held []*Manifest) bool { return !isMajority(held, d.Manifest.IsEqual) }
+func (d *Directory) IsStaged(held []*Manifest) bool {
+	return !isMajority(d.Manifest.selectMembers(held), d.Manifest.IsEqual)
+}
 
 // Reconcile makes the directory's manifest include those that the replicas hold, as far as that is safe.
 // held is nil for a replica that did not answer. If the directory has changes that the manifest in force
 // lacks, and lacks some of its changes, Reconcile returns ErrDiverged, or with discardsStaged drops the former.
 // loggedDigests are those that the replicas' logs name.
 func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool, loggedDigests ...string) error {
+	if isAdopted, err := d.adoptLaterTakeover(held, discardsStaged); isAdopted || err != nil {
+		return err
+	}
+	held = d.Manifest.selectMembers(held)
 	includesLogged := func(manifest *Manifest) bool {
 		return manifest != nil && !slices.ContainsFunc(loggedDigests, func(digest string) bool { return !manifest.includesDigest(digest) })
 	}
@@ -117,7 +123,7 @@ func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool, loggedDiges
 	if inForce == nil {
 		for _, manifest := range held {
 			if manifest != nil && !d.Manifest.Includes(manifest) && manifest.Includes(d.Manifest) {
-				if err := d.adoptManifest(manifest); err != nil {
+				if err := d.AdoptManifest(manifest); err != nil {
 					return err
 				}
 			}
@@ -129,7 +135,7 @@ func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool, loggedDiges
 		if !inForce.Includes(d.Manifest) && !discardsStaged {
 			return fmt.Errorf("%w: the directory has version %d, and the replicas version %d", ErrDiverged, d.Manifest.Version, inForce.Version)
 		}
-		if err := d.adoptManifest(inForce); err != nil {
+		if err := d.AdoptManifest(inForce); err != nil {
 			return err
 		}
 	}
@@ -157,13 +163,14 @@ func (d *Directory) includeStoredManifest(path string) error {
 		return nil
 	}
 	if stored, err := d.ParseManifest(data); err == nil && stored.Includes(d.Manifest) {
-		return d.adoptManifest(stored)
+		return d.AdoptManifest(stored)
 	}
 	return input.Errorf(path, "the manifest is damaged, or has changes that the cluster directory lacks, such as a revocation. "+
 		"Use the newest cluster directory; if this is that directory, remove the file and repeat the command")
 }
 
-func (d *Directory) adoptManifest(manifest *Manifest) error {
+// AdoptManifest stores a signed manifest as the directory's, and updates the profiles.
+func (d *Directory) AdoptManifest(manifest *Manifest) error {
 	if err := storeManifest(d.Path, manifest); err != nil {
 		return err
 	}
@@ -178,6 +185,13 @@ func (d *Directory) Save() error { return d.saveSuccessor(nil) }
 
 // saveSuccessor is Save for a version that also replaces superseded, unless that is nil.
 func (d *Directory) saveSuccessor(superseded *Manifest) error {
+	if err := d.signSuccessor(superseded); err != nil {
+		return err
+	}
+	return storeManifest(d.Path, d.Manifest)
+}
+
+func (d *Directory) signSuccessor(superseded *Manifest) error {
 	if err := d.checkAuthorityTrusted(); err != nil {
 		return err
 	}
@@ -197,7 +211,7 @@ func (d *Directory) saveSuccessor(superseded *Manifest) error {
 		return err
 	}
 	d.savedDigest = m.computeDigest()
-	return storeManifest(d.Path, m)
+	return nil
 }
 
 // ParseManifest decodes a replica's manifest, and checks its signature.

@@ -53,6 +53,8 @@ type Manifest struct {
 	LineageStart uint64   `json:"lineage_start,omitempty"`
 	// PepperSHA256 identifies the file that completes FieldKeys in a cluster with a replica that only votes.
 	PepperSHA256 string `json:"pepper_sha256,omitempty"`
+	// Takeover is the latest one, or nil. Every later manifest keeps it.
+	Takeover *Takeover `json:"takeover,omitempty"`
 	// Signature covers the compact JSON encoding of the other fields.
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -66,6 +68,8 @@ type Member struct {
 	Site string `json:"site,omitempty"`
 	// VotesOnly means that the replica never leads, and can derive no field key.
 	VotesOnly bool `json:"votes_only,omitempty"`
+	// Removed means that a takeover has left the replica out of the group. It keeps its index, and has no certificate.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // Token is the public part of an API token. Tokens that share a name are one
@@ -164,6 +168,9 @@ func storeManifest(directory string, manifest *Manifest) error {
 func (m *Manifest) checkReplicaIndex(index int) error {
 	if index < 0 || index >= len(m.Replicas) {
 		return fmt.Errorf("replica index is %d, expected 0 to %d", index, len(m.Replicas)-1)
+	}
+	if m.Replicas[index].Removed {
+		return fmt.Errorf("replica %d was removed by a takeover; `fenmark admin restore` adds it again", index)
 	}
 	return nil
 }

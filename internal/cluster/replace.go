@@ -43,7 +43,7 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints, deliverManife
 // replacement may exist.
 // Every majority with the revoked replica then includes one that refuses it. A replacement counts toward the
 // next quorum only because its own was reached, so no series of replacements leaves a second majority behind.
-func (m *Manifest) GetRevocationQuorum() int { return (len(m.Replicas) + 1) / 2 }
+func (m *Manifest) GetRevocationQuorum() int { return (m.CountMembers() + 1) / 2 }
 
 // stageReplicas writes the directories of the configured replicas, calls complete to add their data, and
 // only then gives them their names. So an interruption leaves no partial directory that could be installed.
@@ -109,6 +109,9 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 	}
 	if err != nil {
 		return err
+	}
+	for index := range configs {
+		d.Manifest.Replicas[index].Removed = false
 	}
 	snapshot, restoredAt := replication.Snapshot{Index: backup.Index, Term: backup.Term, Data: backup.Data}, time.Now()
 	return d.stageReplicas(configs, func() error {

@@ -137,7 +137,7 @@ func (r *Replica) installManifest(data []byte, includes func(next, installed *Ma
 	installed := r.Manifest()
 	manifest.FieldKeys.Pepper = installed.FieldKeys.Pepper
 	changed = !manifest.IsEqual(installed)
-	if !includes(manifest, installed) {
+	if !includes(manifest, installed) || manifest.Takeover.GetIndex() < installed.Takeover.GetIndex() {
 		return false, fmt.Errorf("%w: received version %d, installed version %d", ErrOldManifest, manifest.Version, installed.Version)
 	}
 	if !manifest.includesDigest(r.getLoggedDigest()) {

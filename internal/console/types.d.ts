@@ -8,7 +8,7 @@ interface Session { caller: string; role: string; network: string; substations: 
 interface ClusterView {
   replica: number; replicaCount: number; leader: number; term: string; serving: boolean; viewAgeMs: number;
   reachableReplicas: number[]; recovering: boolean; diskFull: boolean;
-  replicas: { syncMs: number; problems: string[]; site: string; votesOnly: boolean }[];
+  replicas: { syncMs: number; problems: string[]; site: string; votesOnly: boolean; removed: boolean }[];
 }
 interface Overview {
   cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;

@@ -238,7 +238,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 		return
 	}
 	if m.WitnessTerm < c.durable.witnessTerm {
-		c.counters.add(downlinksOfOldTerm)
+		c.refuseOldTerm(now, replica, m)
 		return
 	}
 	if c.isUninformedSkip(m) {

@@ -30,6 +30,17 @@ func (c *Controller) refuseSkip(now time.Duration, replica int, m *fieldlink.Dow
 	}
 }
 
+// minReplacedIndexGap is the least by which the log of a replaced cluster is behind that of its successor.
+const minReplacedIndexGap = 1 << 19
+
+// refuseOldTerm answers only a cluster that has been replaced, which stops once it reads the witness.
+func (c *Controller) refuseOldTerm(now time.Duration, replica int, m *fieldlink.Downlink) {
+	c.counters.add(downlinksOfOldTerm)
+	if c.durable.witnessIndex >= m.WitnessIndex+minReplacedIndexGap && (m.Poll || m.Command.Epoch != 0) {
+		c.queueLeaderlessReply(replica, leaderlessPoll{newReceivedStamp(now, m), m.UsesDetours})
+	}
+}
+
 // observeWitness records the leader's committed position. On request it is
 // durable before the reply, since a tag's confirmation may rest on that reply.
 func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {

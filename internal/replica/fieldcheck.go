@@ -88,7 +88,7 @@ func (c *fieldCheck) chooseSender(direct *route) int {
 	return c.config.Index
 }
 
-func (c *fieldCheck) isActive() bool { return c.status.Leading && c.config.Count > 1 }
+func (c *fieldCheck) isActive() bool { return c.status.Leading && c.countMembers() > 1 }
 
 func (c *fieldCheck) getReplyTimeout() time.Duration { return 2 * c.roundTrip }
 

@@ -119,6 +119,7 @@ func (h *healthExchange) listReplicas() []*fenmarkv1.ReplicaHealth {
 			replicas[index] = describeHealth(peer, h.impairedLinks&(1<<index) != 0)
 			replicas[index].Problems = append(replicas[index].Problems, h.supervisor.ListSettingProblems(index)...)
 		}
+		replicas[index].Removed = h.config.RemovedMask&(1<<index) != 0
 		if replicas[index].VotesOnly = h.isVoteOnly(index); index < len(h.manifest.Sites) {
 			replicas[index].Site = h.manifest.Sites[index]
 		}

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute"
 )
 
 // LoggedManifest is what the committed log holds about the manifest. An old disk can lose a manifest, but not a secured entry.
@@ -27,6 +28,8 @@ type InstalledManifest struct {
 	PeersAhead uint32
 	// Sites has the site of each replica, or empty strings.
 	Sites []string
+	// Fence is zero unless there has been a takeover.
+	Fence execute.Fence
 }
 
 // SetManifest takes each change of the installed manifest, or of the peers' agreement with it.

@@ -42,10 +42,10 @@ func (h *healthExchange) getQuorumRoundTripMS() int64 {
 			roundTripsMS = append(roundTripsMS, slices.Min(delay.samplesMS))
 		}
 	}
-	if slices.Sort(roundTripsMS); len(roundTripsMS) <= h.config.Count/2 {
+	if slices.Sort(roundTripsMS); len(roundTripsMS) <= h.countMembers()/2 {
 		return 0
 	}
-	return roundTripsMS[h.config.Count/2]
+	return roundTripsMS[h.countMembers()/2]
 }
 
 // findCloserReplica returns a replica that can lead and is much closer to a majority than this one, if this one is distant.

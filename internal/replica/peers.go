@@ -48,7 +48,7 @@ func (r *Replica) sendData(mask uint32, data []byte) {
 		channel = replication.ChannelRoutineRelay
 	}
 	for to := range r.config.Count {
-		if to != r.config.Index && mask&(1<<to) != 0 {
+		if to != r.config.Index && (mask&^r.config.RemovedMask)&(1<<to) != 0 {
 			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data, Channel: channel})
 		}
 	}

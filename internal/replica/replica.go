@@ -27,11 +27,11 @@ const never = time.Duration(math.MaxInt64)
 // Config configures a Replica.
 type Config struct {
 	Index, Count int
-	// VoteOnlyMask is replication.Config.VoteOnlyMask.
-	VoteOnlyMask uint32
-	Model        *grid.Model
-	Keys         *fieldlink.Keyring
-	Store        replication.Store
+	// RemovedMask and VoteOnlyMask are as in replication.Config.
+	RemovedMask, VoteOnlyMask uint32
+	Model                     *grid.Model
+	Keys                      *fieldlink.Keyring
+	Store                     replication.Store
 	// StartSave is replication.Config.StartSave. Pass the result of each write to FinishSave.
 	StartSave func(replication.Update)
 	// AdvanceClock is replication.Config.AdvanceClock.
@@ -76,6 +76,7 @@ type Replica struct {
 	reads        reads
 	witnessPolls witnessPolls
 	revocations  grantRevocations
+	fenceReview  fenceReview
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
 	clockLag time.Duration
 	// output collects what the next Flush returns, as released.
@@ -110,7 +111,8 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
-		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked, VoteOnlyMask: config.VoteOnlyMask,
+		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
+		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -148,6 +150,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 			ManifestDigests: r.manifest.Digests, IsManifestOnMajority: r.manifest.IsOnMajority, LacksManifest: r.lacksManifest,
 		})
 		r.advanceRevocations(leader)
+		r.reviewFence(leader)
 	}
 	r.inputsPending = false
 	r.serveRequests()

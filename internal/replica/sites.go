@@ -6,9 +6,9 @@ import (
 	"strings"
 )
 
-// FindCriticalSites returns each site without which the replicas in reachableMask would be no majority.
-// sites has the site of each replica, or empty strings.
-func FindCriticalSites(sites []string, reachableMask uint32) (critical []string) {
+// FindCriticalSites returns each site without which the replicas in reachableMask would be no majority of
+// memberCount. sites has the site of each replica, or empty strings.
+func FindCriticalSites(sites []string, reachableMask uint32, memberCount int) (critical []string) {
 	reachableCount, countsBySite := 0, map[string]int{}
 	for index, site := range sites {
 		if reachableMask&(1<<index) != 0 {
@@ -17,7 +17,7 @@ func FindCriticalSites(sites []string, reachableMask uint32) (critical []string)
 		}
 	}
 	for _, site := range sites {
-		if count := countsBySite[site]; site != "" && count > 0 && 2*(reachableCount-count) <= len(sites) &&
+		if count := countsBySite[site]; site != "" && count > 0 && 2*(reachableCount-count) <= memberCount &&
 			!slices.Contains(critical, site) {
 			critical = append(critical, site)
 		}

@@ -22,7 +22,8 @@ func TestFindCriticalSites(t *testing.T) {
 		{"a,a,b,b,c", 0b11110, "b"},
 		{"a,a,b,b,c", 0b01111, "a,b"},
 	} {
-		critical := replica.FindCriticalSites(strings.Split(c.sites, ","), c.reachableMask)
+		sites := strings.Split(c.sites, ",")
+		critical := replica.FindCriticalSites(sites, c.reachableMask, len(sites))
 		if actual := strings.Join(critical, ","); actual != c.expected {
 			t.Errorf("sites %s with mask %b give %q, expected %q", c.sites, c.reachableMask, actual, c.expected)
 		}

@@ -47,9 +47,10 @@ func (r *Replica) reportProgress() {
 func (r *Replica) DescribeCluster(now time.Duration) *fenmarkv1.ClusterView {
 	r.now = now
 	view := &fenmarkv1.ClusterView{
-		Replica: int32(r.config.Index), ReplicaCount: int32(r.config.Count), Leader: int32(r.status.Leader), Term: r.status.Term,
+		Replica: int32(r.config.Index), ReplicaCount: int32(r.countMembers()),
+		Leader: int32(r.status.Leader), Term: r.status.Term,
 		Serving: r.isServing(), ViewAgeMs: -1, Recovering: r.status.Recovering, DiskFull: r.status.DiskFull, Replicas: r.health.listReplicas(),
-		CriticalSites: FindCriticalSites(r.manifest.Sites, r.relay.getReachableMask()),
+		CriticalSites: FindCriticalSites(r.manifest.Sites, r.relay.getReachableMask(), r.countMembers()),
 	}
 	if r.status.ProvedAt >= 0 {
 		view.ViewAgeMs = int32(min((now - r.status.ProvedAt).Milliseconds(), math.MaxInt32))

@@ -103,6 +103,10 @@ func (r *Replica) describeRecoveryObstacle() string {
 			"if that controller served another cluster, revoke it and restart the replicas",
 			r.nameWitness(obstacle.Witness), obstacle.Witness.Index, obstacle.Witness.Term)
 	case replication.IsReplaced:
+		if obstacle.Witness.KeyGeneration == 0 {
+			return "cluster replaced: another replica has taken over, so this one has stopped for good, and keeps " +
+				"its data for `fenmark admin offline-backup`"
+		}
 		return fmt.Sprintf("cluster replaced: controller %s obeys a later cluster, so this one has stopped for good, "+
 			"and keeps its data for `fenmark admin offline-backup`; if there is no such cluster, check the clock and "+
 			"restore again, or revoke that controller and restart the replicas", r.nameWitness(obstacle.Witness))

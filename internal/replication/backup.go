@@ -29,10 +29,26 @@ func ReadSnapshot(store Store, machine Machine) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("load store: %w", err)
 	}
-	if contents.Snapshot.Index == 0 && len(contents.Entries) == 0 {
-		return Snapshot{}, errors.New("store holds no snapshot and no log entry")
+	return ReplayContents(contents, machine)
+}
+
+// ExportContents returns the whole log of a running replica, for ReplayContents.
+func (n *Node) ExportContents() Contents {
+	return Contents{
+		State: State{ReplacedBy: n.recovery.replacedBy}, Snapshot: n.log.takeSnapshot(),
+		Entries: n.log.listEntries(n.log.applied.index+1, n.log.getLast().index),
 	}
-	log, err := newLog(contents, machine, len(contents.State.WriteCounts))
+}
+
+// ErrEmptyLog reports that there is nothing to replay.
+var ErrEmptyLog = errors.New("store holds no snapshot and no log entry")
+
+// ReplayContents is ReadSnapshot for the contents of a store.
+func ReplayContents(contents Contents, machine Machine) (Snapshot, error) {
+	if contents.Snapshot.Index == 0 && len(contents.Entries) == 0 {
+		return Snapshot{}, ErrEmptyLog
+	}
+	log, err := newLog(contents, machine)
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -48,6 +64,21 @@ func ReadSnapshot(store Store, machine Machine) (Snapshot, error) {
 // from the same backup, so controllers accept the new epochs. Both are derived
 // from restoredAt: pass the same backup and restoredAt for every replica.
 func InitializeFromSnapshot(store Store, replicaCount int, backup Snapshot, restoredAt time.Time) error {
+	return initializeStore(store, replicaCount, AdvanceSnapshot(backup, restoredAt))
+}
+
+// ResumeFromSnapshot is InitializeFromSnapshot for a result of AdvanceSnapshot, and a store that may hold an earlier
+// log, which it replaces. It leaves a store alone that has reached resumed.
+func ResumeFromSnapshot(store Store, replicaCount int, resumed Snapshot) error {
+	contents, err := store.Load()
+	if err != nil || contents.State.Commit >= resumed.Index {
+		return err
+	}
+	return saveFirstState(store, replicaCount, resumed)
+}
+
+// AdvanceSnapshot returns backup with the index and the term at which a group resumes from it.
+func AdvanceSnapshot(backup Snapshot, restoredAt time.Time) Snapshot {
 	floor := restoreOffset + uint64(max(restoredAt.UnixMilli(), 0))*restoreGrowthPerMillisecond
 	// A result ahead of the floor would exceed that of a later restore, so the jump applies only where the floor fails.
 	getRestored := func(backedUp uint64) uint64 {
@@ -57,5 +88,5 @@ func InitializeFromSnapshot(store Store, replicaCount int, backup Snapshot, rest
 		return backedUp + restoreJump
 	}
 	backup.Index, backup.Term = getRestored(backup.Index), getRestored(backup.Term)
-	return initializeStore(store, replicaCount, backup)
+	return backup
 }

@@ -39,7 +39,7 @@ type clockGap struct {
 // reportClockGap follows a rejoin that no recovered majority proved. Such a majority would have
 // included a running clock. So does any other peer, if a minority is a single replica.
 func (n *Node) reportClockGap() {
-	if n.config.Count-n.getQuorum() > 1 {
+	if n.countMembers()-n.getQuorum() > 1 {
 		n.clockGap = clockGap{max(n.clockGap.number, n.log.term) + 1, n.now}
 	}
 }
@@ -71,7 +71,7 @@ func (n *Node) mergeClocks(from int, envelope *replicationpb.Envelope) {
 
 // getClockCheckedSince returns the time from which the peers heard after stamp have checked this replica's clock.
 func (n *Node) getClockCheckedSince(stamp time.Duration) time.Duration {
-	if n.config.Count == 1 {
+	if n.countMembers() == 1 {
 		return 0
 	}
 	since := stamp

@@ -288,7 +288,7 @@ func (n *Node) sendHeartbeats() {
 	limit := stepDownHeartbeats * int(n.getTimeoutScale())
 	reachableCount := 1
 	for replica := range n.peers {
-		if replica == n.config.Index {
+		if replica == n.config.Index || n.isRemoved(replica) {
 			continue
 		}
 		follower := &n.peers[replica].follower

@@ -53,11 +53,8 @@ type memoryLog struct {
 	isPreparing bool
 }
 
-func newLog(contents Contents, machine Machine, replicaCount int) (*memoryLog, error) {
+func newLog(contents Contents, machine Machine) (*memoryLog, error) {
 	l := &memoryLog{machine: machine, term: contents.State.Term, vote: contents.State.Vote, commit: contents.State.Commit}
-	for replica := range replicaCount {
-		l.voters = append(l.voters, toRaftID(replica))
-	}
 	if contents.Snapshot.Index > 0 {
 		if err := l.installSnapshot(contents.Snapshot, contents.State.Skips); err != nil {
 			return nil, err

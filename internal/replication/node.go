@@ -54,7 +54,9 @@ type Machine interface {
 
 // Config configures a Node.
 type Config struct {
-	Index, Count int // this replica, from 0, and the size of the group
+	Index, Count int // this replica, from 0, and the number of indexes
+	// RemovedMask has a bit for each index below Count that is no member of the group.
+	RemovedMask uint32
 	// VoteOnlyMask has a bit for each replica that votes and stores the log, but never leads. They are a minority.
 	VoteOnlyMask uint32
 	Store        Store
@@ -194,6 +196,9 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	if config.Index < 0 || config.Index >= config.Count || config.Count > MaxReplicas {
 		return nil, fmt.Errorf("replica index %d and count %d must satisfy 0 <= index < count <= %d", config.Index, config.Count, MaxReplicas)
 	}
+	if config.RemovedMask&(1<<config.Index) != 0 {
+		return nil, fmt.Errorf("replica index %d is in the removed mask %b", config.Index, config.RemovedMask)
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -221,8 +226,13 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 		status:   Status{Leader: -1, ProvedAt: -1, DiscardedIndex: contents.State.DiscardedIndex},
 		counters: map[string]uint64{},
 	}
-	if n.log, err = newLog(contents, config.Machine, config.Count); err != nil {
+	if n.log, err = newLog(contents, config.Machine); err != nil {
 		return nil, err
+	}
+	for replica := range config.Count {
+		if !n.isRemoved(replica) {
+			n.log.voters = append(n.log.voters, toRaftID(replica))
+		}
 	}
 	n.log.prepareSnapshot = config.PrepareSnapshot
 	for replica, writeCount := range contents.State.WriteCounts {
@@ -399,7 +409,11 @@ func (n *Node) updateStatus() {
 	s.CommitLatency = n.latency.measureLatency(n.now, s.Applied)
 }
 
-func (n *Node) getQuorum() int { return n.config.Count/2 + 1 }
+func (n *Node) isRemoved(replica int) bool { return n.config.RemovedMask&(1<<replica) != 0 }
+
+func (n *Node) countMembers() int { return len(n.log.voters) }
+
+func (n *Node) getQuorum() int { return n.countMembers()/2 + 1 }
 
 func toRaftID(replica int) uint64 { return uint64(replica) + 1 }
 

@@ -150,7 +150,7 @@ func (n *Node) advanceRecovery() {
 	if r.hasJoined {
 		return
 	}
-	if n.now-r.phaseStartedAt >= witnessDelay && (!r.isLost || n.countReports().all == len(n.peers)-1) {
+	if n.now-r.phaseStartedAt >= witnessDelay && (!r.isLost || n.countReports().all == n.countMembers()-1) {
 		n.openWitnessWindow()
 	}
 	n.sendProbes()
@@ -215,7 +215,7 @@ func (n *Node) expireForkedReports() {
 // If at most a minority of disks is lost or old, the longest log then holds every committed entry.
 func (n *Node) hasEveryReport() bool {
 	counts := n.countReports()
-	return !n.recovery.isLost && counts.all+1 == n.config.Count && counts.intact+1 >= n.getQuorum() &&
+	return !n.recovery.isLost && counts.all+1 == n.countMembers() && counts.intact+1 >= n.getQuorum() &&
 		!n.hasForkedReports(n.log.skips)
 }
 
@@ -226,7 +226,7 @@ func (n *Node) evaluateReports() {
 		// The group has run before, and this store may be an early copy of one that took part.
 		r.isFirstStart = false
 	}
-	isProved := counts.trusted > n.config.Count-n.getQuorum() && !n.hasForkedReports(nil)
+	isProved := counts.trusted > n.countMembers()-n.getQuorum() && !n.hasForkedReports(nil)
 	isGroupComplete := n.hasEveryReport() && counts.all >= n.getQuorum()
 	r.isBoundByPeers = isProved || n.hasEveryReport()
 	switch {
@@ -245,7 +245,7 @@ func (n *Node) evaluateReports() {
 			return
 		}
 		n.joinGroup("recovery_unproved", never)
-	case hasWitnesses && r.isLost && counts.all+1 == n.config.Count && counts.intact > 0 && (counts.intact < n.getQuorum() || n.arePeersDeadlocked()):
+	case hasWitnesses && r.isLost && counts.all+1 == n.countMembers() && counts.intact > 0 && (counts.intact < n.getQuorum() || n.arePeersDeadlocked()):
 		// Too many disks are lost or diverged for a proof, and every surviving copy is known.
 		r.isVoteNeeded = true
 		n.joinGroup("recovery_from_minority", never)

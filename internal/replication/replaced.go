@@ -64,7 +64,8 @@ func (n *Node) stopIfPeerIsReplaced(encoded *replicationpb.Witness) {
 
 // stopForGood ends this replica's part in the group, unless the key that sent witness has been revoked.
 func (n *Node) stopForGood(witness Witness) {
-	if n.recovery.replacedBy != nil || n.config.IsWitnessRevoked != nil && n.config.IsWitnessRevoked(witness) {
+	if n.recovery.replacedBy != nil ||
+		witness.KeyGeneration != 0 && n.config.IsWitnessRevoked != nil && n.config.IsWitnessRevoked(witness) {
 		return
 	}
 	n.counters["cluster_replaced"]++
@@ -80,4 +81,13 @@ func (n *Node) encodeReplacement() *replicationpb.Witness {
 		return nil
 	}
 	return &replicationpb.Witness{Address: w.Address, KeyGeneration: w.KeyGeneration, Term: w.Term, Index: w.Index}
+}
+
+// ObserveTakeover takes an authentic peer's notice that it has left this group for one that resumed at term and index.
+// The stored witness then has no key generation.
+func (n *Node) ObserveTakeover(now time.Duration, term, index uint64) {
+	if n.now = now; n.mayFollowRestore(position{term, index}) {
+		n.hasInput = true
+		n.stopForGood(Witness{Term: term, Index: index})
+	}
 }

@@ -112,6 +112,11 @@ func initializeStore(store Store, replicaCount int, snapshot Snapshot) error {
 	if len(contents.State.WriteCounts) > 0 {
 		return ErrInitialized
 	}
+	return saveFirstState(store, replicaCount, snapshot)
+}
+
+// saveFirstState replaces all that store holds, in one write.
+func saveFirstState(store Store, replicaCount int, snapshot Snapshot) error {
 	state := State{Term: snapshot.Term, Commit: snapshot.Index, FirstStart: true}
 	// After a restore the counts start at the jumped index, so that a store left
 	// over from before the restore is detected as rolled back.

@@ -19,7 +19,7 @@ func (n *Node) getCampaignRank() (rank int) {
 		replica := (n.election.lastLeader + offset) % n.config.Count
 		if replica == n.config.Index {
 			return rank
-		} else if !n.isVoteOnly(replica) {
+		} else if !n.isVoteOnly(replica) && !n.isRemoved(replica) {
 			rank++
 		}
 	}

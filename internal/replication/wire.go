@@ -30,7 +30,8 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		return
 	}
 	var envelope replicationpb.Envelope
-	if from < 0 || from >= len(n.peers) || from == n.config.Index || len(data) == 0 || envelope.UnmarshalVT(data[1:]) != nil ||
+	if from < 0 || from >= len(n.peers) || from == n.config.Index || n.isRemoved(from) ||
+		len(data) == 0 || envelope.UnmarshalVT(data[1:]) != nil ||
 		len(envelope.Incarnations) != len(n.peers) || len(envelope.WriteCounts) != len(n.peers) {
 		n.counters["malformed_message"]++
 		return
@@ -216,7 +217,7 @@ func marshalRaftMessage(message *raftpb.Message) []byte {
 
 func (n *Node) broadcastEnvelope(envelope *replicationpb.Envelope) {
 	for replica := range n.peers {
-		if replica != n.config.Index {
+		if replica != n.config.Index && !n.isRemoved(replica) {
 			n.sendEnvelope(replica, envelope)
 		}
 	}

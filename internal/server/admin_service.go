@@ -34,10 +34,8 @@ func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.Get
 	certificate, manifest := s.directory.Identity().Leaf, s.directory.Manifest()
 	var manifestData []byte
 	if len(request.AuthorityProof) > 0 {
-		if !s.directory.IsAuthorityProof(request.AuthorityProof) {
-			return nil, convertRefusal(&fenmarkv1.Refusal{
-				Code: fenmarkv1.Refusal_CODE_FORBIDDEN, Leader: -1, Reason: "authority_proof is not from an authority that the replica trusts",
-			})
+		if err := s.checkAuthorityProof(request.AuthorityProof); err != nil {
+			return nil, err
 		}
 		manifestData = manifest.Marshal()
 	}
@@ -52,6 +50,16 @@ func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.Get
 		ManifestSecured:         state.logged.IsSecured && slices.Index(manifest.ListDigests(), state.logged.Digest) == 0,
 		LoggedManifestDigest:    state.logged.Digest,
 	}, nil
+}
+
+func (s adminService) checkAuthorityProof(proof []byte) error {
+	if s.directory.IsAuthorityProof(proof) {
+		return nil
+	}
+	return convertRefusal(&fenmarkv1.Refusal{
+		Code: fenmarkv1.Refusal_CODE_FORBIDDEN, Leader: -1,
+		Reason: "authority_proof is not from an authority that the replica trusts",
+	})
 }
 
 // credentialState is the event loop's share of GetCredentials.

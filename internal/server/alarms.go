@@ -19,7 +19,8 @@ const (
 
 // listAlarms returns the conditions of the runtime that need an administrator.
 func (s *Server) listAlarms() []*fenmarkv1.Alarm {
-	alarms := slices.Concat(s.listCertificateAlarms(), s.listPeerAlarms(), s.listDivergedLogAlarms())
+	alarms := slices.Concat(s.listCertificateAlarms(), s.listPeerAlarms(), s.listDivergedLogAlarms(),
+		s.listTakeoverAlarms())
 	for _, address := range s.field.ListSilentGateways() {
 		alarms = append(alarms, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("gateway/", address), Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: "gateway_silent",

@@ -101,6 +101,7 @@ func (s *Server) mountHandler(pattern string, role fenmarkv1.Role, handler http.
 var recoveryPaths = []string{
 	"/metrics", fenmarkv1connect.SupervisorServiceGetStatusProcedure, fenmarkv1connect.ConsoleServiceGetHealthProcedure,
 	fenmarkv1connect.AdminServiceGetCredentialsProcedure, fenmarkv1connect.AdminServiceInstallManifestProcedure, fenmarkv1connect.AdminServiceInstallCertificateProcedure,
+	fenmarkv1connect.AdminServiceExportLogProcedure, fenmarkv1connect.AdminServiceStageTakeoverProcedure,
 }
 
 func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role) (replica.Caller, error) {

@@ -72,6 +72,9 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		drainQueue(s.saver.results, 1, s.finishSave)
 		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
 		manifest = s.applyManifest(manifest) // A manifest arrives before the entry that names it.
+		if manifest.Takeover.GetIndex() != s.startManifest.Takeover.GetIndex() {
+			return ErrTakeover
+		}
 		drainReports(s.field.Urgent, urgentBatchBytes, s.handleUrgentReports)
 		s.urgentRelays.drain(urgentBatchBytes, s.handleCoreMessage)
 		drainQueue(s.writes, writeBatchSize, s.runTask)
@@ -132,6 +135,10 @@ func (s *Server) handlePeerMessage(message peernet.Message) {
 		s.core.ObserveTransfer(message.From)
 		return
 	}
+	if resumed := message.Takeover; resumed != nil {
+		s.core.ObserveTakeover(s.readClock(), resumed.Term, resumed.Index)
+		return
+	}
 	if s.takeHistoryMessage(message) {
 		return
 	}
@@ -182,7 +189,7 @@ func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
 func describeManifest(manifest *cluster.Manifest, agreement cluster.Agreement) replica.InstalledManifest {
 	return replica.InstalledManifest{
 		Digests: manifest.ListDigests(), IsOnMajority: agreement.IsOnMajority, PeersAhead: agreement.PeersAhead,
-		Sites: manifest.ListSites(),
+		Sites: manifest.ListSites(), Fence: convertTakeover(manifest.Takeover),
 	}
 }
 

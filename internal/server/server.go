@@ -67,6 +67,9 @@ type Server struct {
 	// writes and reads hold the work that API calls queue for the event loop.
 	writes, reads chan task
 	pending       pendingRequests
+	upload        takeoverUpload
+	// startManifest is the one from which the core has its group and its first keys.
+	startManifest *cluster.Manifest
 }
 
 // New loads the replica from store and binds its three addresses. The caller
@@ -77,13 +80,14 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 		saver:  saver{updates: make(chan replication.Update, 1), results: make(chan error, 1)},
 		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity), admission: newAdmission(),
 	}
-	s.metrics = newMetrics(s)
+	s.startManifest, s.metrics = directory.Manifest(), newMetrics(s)
 	s.createRecorder()
 	s.createLimiter()
 	var err error
 	s.core, err = replica.New(replica.Config{
 		Index:        directory.Config.Index,
 		Count:        len(directory.Manifest().Replicas),
+		RemovedMask:  directory.Manifest().GetRemovedMask(),
 		VoteOnlyMask: directory.Manifest().GetVoteOnlyMask(),
 		Model:        directory.Model,
 		Keys:         directory.Manifest().FieldKeys,
@@ -127,8 +131,8 @@ func (s *Server) bindAddresses() (err error) {
 }
 
 // Run serves until ctx ends, or until an error after which the process must restart.
+// After ErrTakeover, it is enough to load the directory again and create a new Server.
 func (s *Server) Run(ctx context.Context) error {
-	manifest := s.directory.Manifest()
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() { s.saveUpdates(ctx) })
@@ -144,7 +148,7 @@ func (s *Server) Run(ctx context.Context) error {
 	})
 	listen := s.directory.GetListenEndpoints()
 	s.logger.Info("replica started", "api", listen.API, "peer", listen.Peer, "field", listen.Field)
-	err := s.runLoop(ctx, manifest)
+	err := s.runLoop(ctx, s.startManifest)
 	cancel()
 	group.Wait()
 	return errors.Join(err, apiErr)

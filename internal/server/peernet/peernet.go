@@ -32,6 +32,7 @@ const (
 	frameManifest     = 1
 	frameMessage      = 2
 	framePacedMessage = 3
+	frameTakeover     = 4
 	frameHeaderBytes  = 5
 
 	// maxMessageBytes bounds one frame, and so a snapshot.
@@ -51,6 +52,8 @@ type Message struct {
 	Data []byte
 	// IsProgress marks a notice with no Data: more of a long message has arrived.
 	IsProgress bool
+	// Takeover, if not nil, is a notice with no Data: the sender has taken over, and resumed the log at this position.
+	Takeover *replication.StoredPosition
 }
 
 // Transport is one replica's connections to the others.
@@ -60,7 +63,7 @@ type Transport struct {
 
 	replica  *cluster.Replica
 	listener net.Listener
-	senders  [][]*sender // by replica index and channel; empty for this replica
+	senders  [][]*sender // by replica index and channel; empty for this replica and for a removed one
 	cache    nameCache
 	counters *expvar.Map
 	logger   *slog.Logger
@@ -77,7 +80,7 @@ func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger)
 	t.cache.lookupContext, t.cache.stopLookups = context.WithCancel(context.Background())
 	t.senders = make([][]*sender, len(replica.Manifest().Replicas))
 	for index := range t.senders {
-		if index == replica.Config.Index {
+		if index == replica.Config.Index || replica.Manifest().Replicas[index].Removed {
 			continue
 		}
 		for channel := range replication.ChannelCount {
@@ -96,6 +99,11 @@ func (t *Transport) Run(ctx context.Context) {
 	defer group.Wait()
 	for _, s := range slices.Concat(t.senders...) {
 		group.Go(func() { s.run(ctx) })
+	}
+	for index, member := range t.replica.Manifest().Replicas {
+		if member.Removed {
+			group.Go(func() { t.announceTakeover(ctx, index) })
+		}
 	}
 	context.AfterFunc(ctx, t.Close)
 	for ctx.Err() == nil {
@@ -120,7 +128,9 @@ func (t *Transport) Send(to int, data []byte) { t.SendOn(replication.ChannelCont
 // SendOn queues data for the replica with index to, and retains it. It never
 // blocks: it drops and counts the message if the queue is full.
 func (t *Transport) SendOn(channel replication.Channel, to int, data []byte) {
-	t.senders[to][channel].enqueue(data)
+	if senders := t.senders[to]; len(senders) > 0 {
+		senders[channel].enqueue(data)
+	}
 }
 
 // AnnounceManifest sends the installed manifest to the peers that lack it.

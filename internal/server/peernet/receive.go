@@ -14,6 +14,7 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 // errRefused marks a connection that this replica ends on purpose.
@@ -74,11 +75,18 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 			t.replica.ObservePeerManifest(from, body)
 			continue
 		}
+		message := Message{From: from, Data: body}
+		if kind == frameTakeover {
+			message.Data, message.Takeover = nil, new(replication.StoredPosition)
+			if _, err := binary.Decode(body, binary.BigEndian, message.Takeover); err != nil {
+				return fmt.Errorf("%w: notice of a takeover: %w", errRefused, err)
+			}
+		}
 		if t.replica.MayBeRevoked(certificate) {
 			t.counters.Add("peer_messages_dropped_outdated_manifest", 1)
 		} else {
 			select {
-			case t.Inbound <- Message{From: from, Data: body}:
+			case t.Inbound <- message:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -110,8 +118,8 @@ func readFrame(reader *bufio.Reader, connection io.Writer, limit uint32, reportP
 		return 0, nil, err
 	}
 	kind, length := header[0], binary.BigEndian.Uint32(header[1:])
-	if kind < frameManifest || kind > framePacedMessage || length > limit {
-		return 0, nil, fmt.Errorf("%w: frame has kind %d and %d bytes, expected kind 1 to 3 and at most %d bytes",
+	if kind < frameManifest || kind > frameTakeover || length > limit {
+		return 0, nil, fmt.Errorf("%w: frame has kind %d and %d bytes, expected kind 1 to 4 and at most %d bytes",
 			errRefused, kind, length, limit)
 	}
 	_, _ = reader.Discard(frameHeaderBytes) // already buffered

@@ -29,8 +29,16 @@ type Flags struct {
 }
 
 // RunReplica runs the replica until ctx ends. output receives the result of a check, and log the replica's log.
-func (c *Flags) RunReplica(ctx context.Context, output, log io.Writer) (err error) {
+func (c *Flags) RunReplica(ctx context.Context, output, log io.Writer) error {
 	prepareHeap((&cluster.Directory{Path: c.Dir}).NetworkPath())
+	for {
+		if err := c.loadAndRun(ctx, output, log); !errors.Is(err, server.ErrTakeover) {
+			return err
+		}
+	}
+}
+
+func (c *Flags) loadAndRun(ctx context.Context, output, log io.Writer) (err error) {
 	directory, err := cluster.LoadReplica(c.Dir)
 	if err != nil {
 		return err
@@ -52,6 +60,9 @@ func (c *Flags) RunReplica(ctx context.Context, output, log io.Writer) (err erro
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	if err := directory.CompleteTakeover(disk); err != nil {
+		return err
+	}
 	var store replication.Store = disk
 	if c.SimulateDiskFull {
 		store = fillableStore{store, filepath.Join(c.Dir, "disk-full")}

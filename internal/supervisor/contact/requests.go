@@ -14,9 +14,12 @@ import (
 // neededTime is how long after a request or a release a silent controller is asked often.
 const neededTime = 3 * time.Second
 
+// maxRequestDelay bounds a request for a switch that never settles, which would keep its controller needed for ever.
+const maxRequestDelay = time.Minute
+
 // RequestStatus makes the next status of sw an update, and polls after delay unless one arrives first. It is idempotent.
 func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrgent bool) {
-	c := &m.contacts[sw]
+	c, delay := &m.contacts[sw], min(delay, maxRequestDelay)
 	if !c.isRequested || m.now+delay < c.requestDueAt {
 		c.requestDueAt = m.now + delay
 		m.markDue(sw)

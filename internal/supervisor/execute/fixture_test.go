@@ -78,6 +78,8 @@ type fixture struct {
 	records  []trace.Record
 	// isReplicaBusy makes runTick skip the replica's Flush.
 	isReplicaBusy bool
+	// divertDatagram, if not nil, reports whether it has taken a datagram in place of the radio.
+	divertDatagram func(fieldlink.Datagram) bool
 }
 
 type cabinet struct {
@@ -207,7 +209,9 @@ func (f *fixture) runTick() {
 
 func (f *fixture) sendDatagrams(datagrams []fieldlink.Datagram) {
 	for _, datagram := range datagrams {
-		f.radio.Send(f.now, datagram.Data)
+		if f.divertDatagram == nil || !f.divertDatagram(datagram) {
+			f.radio.Send(f.now, datagram.Data)
+		}
 	}
 }
 

@@ -5,9 +5,9 @@ import { renderChip, renderFeederLink, renderFigures, renderGaps, renderPagedLis
 
 /** @param {ClusterView} cluster */
 function renderReplicas(cluster) {
-  return renderTable(["Replica", "Role", "Log write", "State"], Array.from({ length: cluster.replicaCount }, (_, index) => {
+  return renderTable(["Replica", "Role", "Log write", "State"], cluster.replicas.map(({ site, votesOnly, removed }, index) => {
+    if (removed) return [index, "removed by a takeover", "", ""];
     const isReachable = cluster.reachableReplicas.includes(index), isSelf = index === cluster.replica;
-    const { site, votesOnly } = cluster.replicas[index];
     const role = votesOnly ? "voter" : index === cluster.leader ? `leader of term ${cluster.term}` : "follower";
     return [
       [index, site && ` at ${site}`, isSelf && " (serves this page)"], isReachable ? role : "?",

@@ -1,0 +1,71 @@
+package deploy_test
+
+import (
+	"syscall"
+	"testing"
+)
+
+const takeoverHeading = "Take over"
+
+func TestTakeoverByOneSurvivor(t *testing.T) {
+	f := startFieldWithFlags(t, "--site north,north,south")
+	f.placeTag("survives")
+	f.run("cp -r cluster north-cluster; cp cluster/profiles/admin.json old.json")
+	f.expect("fenmark admin takeover", 3, "in contact with a majority")
+	f.expect("fenmark admin finish-takeover", 2, "no takeover")
+
+	f.killReplicas(2)
+	f.run("fenmark mode advisory")
+	f.killReplicas(0, 1)
+	f.expect("fenmark admin takeover", 3, "no replica that can lead answers")
+	f.startReplica(2)
+	f.waitForOutput("fenmark admin takeover --dry-run", "would keep replicas [2]")
+	f.run("cmp cluster/manifest.json north-cluster/manifest.json")
+	f.runBlock(sitesPage, takeoverHeading, 0, "Replicas [2] are now the cluster", "LOST")
+	f.run("fenmark status --wait ready --timeout 60s", "removed", "STOPPED", "automatic")
+	f.runBlock(sitesPage, takeoverHeading, 1, "survives")
+	f.expectCommandIsObeyed(f.model.Feeders[1].Breaker)
+	f.run("fenmark alarms --json; fenmark history", "takeover_unfinished", "survives")
+
+	// With the gateways down, only the survivor can tell a returning replica.
+	for _, gateway := range f.gateways {
+		killProcess(gateway)
+	}
+	f.startReplica(0)
+	f.waitForOutput("fenmark status --profile old.json", "still runs: cluster replaced: another replica has taken over")
+	f.killReplicas(0, 2)
+	f.startReplica(0)
+	f.startReplica(1)
+	f.waitForOutput("fenmark status --profile old.json | grep -c 'cluster replaced'", "2")
+	f.expect("fenmark closing resume --profile old.json --timeout 2s", 3)
+	f.startReplica(2)
+	f.startGateways()
+	f.run("fenmark status --wait ready --timeout 60s")
+
+	// The lost site's copy of the directory takes the takeover, although a majority of its replicas answers.
+	f.run("fenmark admin token add bo --role viewer --dir north-cluster", "1 of 1")
+	f.runBlock(sitesPage, "Fencing", 0, "1 of 1")
+	f.run("fenmark alarms --json > alarms.json; ! grep takeover_unfinished alarms.json")
+	f.run("fenmark admin renew-certificates; fenmark admin key list; fenmark admin backup -o fenmark.backup")
+	f.expect("fenmark admin replace-replica 0", 2, "removed by a takeover")
+
+	f.killReplicas(0, 1, 2)
+	f.run("fenmark admin offline-backup --dir machine-0 -o north.backup; fenmark admin restore fenmark.backup")
+	f.installReplicas(0, 1, 2)
+	f.run("fenmark status --wait ready --timeout 60s; fenmark tags", "survives", "follower")
+}
+
+// The majority is only paused, and resumes as if nothing had happened.
+func TestTakeoverStopsAMajorityThatResumes(t *testing.T) {
+	f := startField(t)
+	f.run("cp cluster/profiles/admin.json old.json")
+	for _, replica := range f.replicas[:2] {
+		check(t, replica.Process.Signal(syscall.SIGSTOP))
+	}
+	f.run("fenmark admin takeover", "Replicas [2] are now the cluster")
+	for _, replica := range f.replicas[:2] {
+		check(t, replica.Process.Signal(syscall.SIGCONT))
+	}
+	f.waitForOutput("fenmark status --profile old.json | grep -c 'cluster replaced'", "2")
+	f.run("fenmark closing resume --profile old.json; fenmark status --wait ready --timeout 60s", "enabled")
+}

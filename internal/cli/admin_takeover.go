@@ -1,0 +1,229 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+const (
+	takeoverChunkBytes = 1 << 20
+	// lostMajorityTimeout exceeds the time for which a replica still serves after its last contact with a majority.
+	lostMajorityTimeout = 3 * time.Second
+)
+
+type takeoverCommand struct {
+	clusterFlag
+	DryRun  bool          `help:"Only show the survivors, and what would be lost."`
+	Timeout time.Duration `default:"2m" help:"How long to wait for the transfers and for the new leader."`
+}
+
+func (c *takeoverCommand) Run(ctx context.Context, console *Console) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return c.useSession(console, func(session *adminSession) error {
+		survivors, err := session.findSurvivors(ctx)
+		if err != nil {
+			return err
+		}
+		newest, err := session.fetchNewestLog(ctx, survivors, !c.DryRun)
+		if err != nil {
+			return err
+		}
+		if c.DryRun {
+			_, err := fmt.Fprintf(console.Out, "A takeover would keep replicas %v, and lose every write after %s.\n",
+				survivors, newest.Created.Local().Format(time.DateTime))
+			return err
+		}
+		if err := session.takeOver(ctx, survivors, newest); err != nil {
+			return err
+		}
+		fmt.Fprintf(console.Out, "Replicas %v are now the cluster. Give every user a profile with only their addresses, "+
+			"as in %s.\nThe other replicas may still command each switch until its controller answers these. Once they "+
+			"cannot run again, run `fenmark admin finish-takeover`.\n", survivors, session.ProfilePath(cluster.AdminName))
+		return errors.Join(printLoss(console, newest), session.awaitNewLeader(ctx))
+	})
+}
+
+// findSurvivors returns the indexes of the replicas that answer, unless the cluster can do without a takeover.
+func (s *adminSession) findSurvivors(ctx context.Context) (survivors []int, err error) {
+	held, _, err := s.reconcileManifest(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	statuses, deadline := getStatuses(ctx, s.api), time.Now().Add(lostMajorityTimeout)
+	isServing := func(result statusResult) bool { return result.err == nil && result.response.Serving }
+	for slices.ContainsFunc(statuses, isServing) && time.Now().Before(deadline) {
+		time.Sleep(statusPollInterval)
+		statuses = getStatuses(ctx, s.api)
+	}
+	for index, result := range statuses {
+		switch {
+		case result.err != nil:
+		case isServing(result):
+			return nil, fmt.Errorf("no takeover: replica %d is in contact with a majority", index)
+		case held[index] == nil || !s.Manifest.Includes(held[index]):
+			return nil, fmt.Errorf("no takeover: this directory's manifest does not include that of replica %d; "+
+				"repeat the command, or replace its manifest.json with that replica's", index)
+		default:
+			survivors = append(survivors, index)
+		}
+	}
+	if 2*len(survivors) > s.Manifest.CountMembers() {
+		return nil, fmt.Errorf("no takeover: replicas %v answer and are a majority; `fenmark status` shows what "+
+			"they wait for", survivors)
+	}
+	if !slices.ContainsFunc(survivors, func(index int) bool { return !s.Manifest.Replicas[index].VotesOnly }) {
+		return nil, fmt.Errorf("no takeover: no replica that can lead answers\n%w", errors.Join(listFailures(statuses)...))
+	}
+	return survivors, nil
+}
+
+// fetchNewestLog returns the survivors' log with the highest term and index. With isSaved, the directory keeps each.
+func (s *adminSession) fetchNewestLog(
+	ctx context.Context, survivors []int, isSaved bool,
+) (newest *cluster.Backup, err error) {
+	for _, index := range survivors {
+		data, err := s.downloadLog(ctx, s.api.Replica(index))
+		if err != nil {
+			return nil, fmt.Errorf("no takeover: the log of replica %d: %w", index, err)
+		} else if len(data) == 0 {
+			fmt.Fprintf(s.console.Out, "replica %d: empty log\n", index)
+			continue
+		}
+		log, err := cluster.ParseBackup(fmt.Sprint("the log of replica ", index), data)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(s.console.Out, "replica %d: version %d, term %d, last entry at %s\n",
+			index, log.Index, log.Term, log.Created.Local().Format(time.DateTime))
+		if name := fmt.Sprintf("replica-%d-%d-%d.backup", index, log.Term, log.Index); isSaved {
+			if err := cluster.WriteSecret(filepath.Join(s.Path, "before-takeover", name), data); err != nil {
+				return nil, err
+			}
+		}
+		if newest == nil || log.Term > newest.Term || log.Term == newest.Term && log.Index > newest.Index {
+			newest = log
+		}
+	}
+	if newest == nil {
+		return nil, errors.New("no takeover: no replica that answers has a log; restore a backup")
+	}
+	return newest, nil
+}
+
+func (s *adminSession) downloadLog(ctx context.Context, replica *client.Replica) (data []byte, err error) {
+	proof, err := s.CreateAuthorityProof()
+	if err != nil {
+		return nil, err
+	}
+	stream, err := replica.ExportLog(ctx, &fenmarkv1.ExportLogRequest{AuthorityProof: proof})
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		data = append(data, stream.Msg().Chunk...)
+	}
+	return data, stream.Err()
+}
+
+// takeOver has the survivors resume from log, and stores their manifest.
+func (s *adminSession) takeOver(ctx context.Context, survivors []int, log *cluster.Backup) (err error) {
+	now := time.Now()
+	if log.Data, err = supervisor.PrepareRestore(log.Data, log.GetCommittedIndex(), now); err != nil {
+		return err
+	}
+	model, err := s.prepareRestoredModel(log)
+	if err != nil {
+		return err
+	}
+	state := replication.Snapshot{Term: log.Term, Index: log.Index}
+	if state.Data, err = supervisor.PrepareTakeover(log.Data, model); err != nil {
+		return err
+	}
+	for _, index := range survivors {
+		if err := s.uploadState(ctx, s.api.Replica(index), state.Data); err != nil {
+			return fmt.Errorf("no takeover: replica %d: %w", index, err)
+		}
+	}
+	if err := s.SignTakeover(survivors, state, now); err != nil {
+		return err
+	}
+	if err := s.deliverTakeover(ctx, survivors); err != nil {
+		return err
+	}
+	return errors.Join(s.AdoptManifest(s.Manifest), s.SaveModel(model))
+}
+
+func (s *adminSession) uploadState(ctx context.Context, replica *client.Replica, state []byte) (err error) {
+	request := &fenmarkv1.StageTakeoverRequest{}
+	if request.AuthorityProof, err = s.CreateAuthorityProof(); err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(state, takeoverChunkBytes) {
+		if request.Chunk = chunk; int(request.Offset)+len(chunk) == len(state) {
+			request.Sha256 = cluster.HashState(state)
+		}
+		if _, err := replica.StageTakeover(ctx, request); err != nil {
+			return err
+		}
+		request.Offset += uint64(len(chunk))
+	}
+	return nil
+}
+
+// deliverTakeover repeats the call to each survivor, whose restart may cut off its answer.
+func (s *adminSession) deliverTakeover(ctx context.Context, survivors []int) error {
+	request := &fenmarkv1.InstallManifestRequest{Manifest: s.Manifest.Marshal()}
+	for _, index := range survivors {
+		for {
+			_, err := s.api.Replica(index).InstallManifest(ctx, request)
+			if err == nil {
+				break
+			} else if ctx.Err() != nil || connect.CodeOf(err) == connect.CodeFailedPrecondition {
+				return fmt.Errorf("the takeover may have begun, but replica %d has not confirmed it; run "+
+					"`fenmark admin sync` and `fenmark status`: %w", index, err)
+			}
+			time.Sleep(statusPollInterval)
+		}
+	}
+	return nil
+}
+
+// awaitNewLeader waits until a survivor leads the resumed log.
+func (s *adminSession) awaitNewLeader(ctx context.Context) error {
+	defer s.api.Close()
+	if err := s.connect(""); err != nil {
+		return err
+	}
+	for ; ctx.Err() == nil; time.Sleep(statusPollInterval) {
+		if view := chooseStatusView(getStatuses(ctx, s.api)); view.GetServing() && view.Term > s.Manifest.Takeover.Term {
+			return nil
+		}
+	}
+	return errors.New("the takeover is in force, but no replica leads yet; see `fenmark status`")
+}
+
+type finishTakeoverCommand struct{ clusterFlag }
+
+func (c *finishTakeoverCommand) Run(ctx context.Context, console *Console) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
+		if session.Manifest.Takeover == nil {
+			return usageError("this cluster has had no takeover")
+		}
+		session.Manifest.Takeover.IsFinished = true
+		return session.publishManifest(ctx)
+	})
+}

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/replication"
+)
+
+// A takeover first stages one state at every survivor, and then gives them a manifest that names that state and
+// removes the other replicas. Each survivor then restarts from it. An interruption before that manifest changes nothing.
+
+// Takeover records that a minority of the replicas has become the cluster.
+type Takeover struct {
+	Time time.Time `json:"time"`
+	// Term and Index are where the log resumed, from the state with StateSHA256.
+	Term        uint64 `json:"term"`
+	Index       uint64 `json:"index"`
+	StateSHA256 string `json:"state_sha256"`
+	// IsFinished is an administrator's statement that the removed replicas will never again form a majority.
+	IsFinished bool `json:"finished,omitempty"`
+}
+
+// GetIndex returns 0 for nil. A later takeover has a higher index.
+func (t *Takeover) GetIndex() uint64 {
+	if t == nil {
+		return 0
+	}
+	return t.Index
+}
+
+// HashState returns the value of Takeover.StateSHA256 for state.
+func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
+
+// GetRemovedMask has a bit for each replica that a takeover has removed.
+func (m *Manifest) GetRemovedMask() (mask uint32) {
+	for index, member := range m.Replicas {
+		if member.Removed {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// CountMembers returns the size of the group.
+func (m *Manifest) CountMembers() int { return len(m.Replicas) - bits.OnesCount32(m.GetRemovedMask()) }
+
+// selectMembers returns the elements of held, which is by index, that belong to the members.
+func (m *Manifest) selectMembers(held []*Manifest) (selected []*Manifest) {
+	for index, manifest := range held {
+		if m.GetRemovedMask()&(1<<index) == 0 {
+			selected = append(selected, manifest)
+		}
+	}
+	return selected
+}
+
+// SignTakeover makes the directory's manifest one in which only survivors remain, and resume from state. It does
+// not store it, since a later command would deliver a stored one: call AdoptManifest once a survivor has it.
+func (d *Directory) SignTakeover(survivors []int, state replication.Snapshot, now time.Time) error {
+	for index := range d.Manifest.Replicas {
+		if member := &d.Manifest.Replicas[index]; !slices.Contains(survivors, index) {
+			member.Removed, member.Certificates = true, nil
+		}
+	}
+	state = replication.AdvanceSnapshot(state, now)
+	d.Manifest.Takeover = &Takeover{Time: now.UTC(), Term: state.Term, Index: state.Index, StateSHA256: HashState(state.Data)}
+	return d.signSuccessor(nil)
+}
+
+// adoptLaterTakeover takes the one of held with a takeover that the directory lacks. That outranks any majority.
+func (d *Directory) adoptLaterTakeover(held []*Manifest, discardsStaged bool) (isAdopted bool, err error) {
+	latest := d.Manifest
+	for _, manifest := range held {
+		if manifest != nil && manifest.Takeover.GetIndex() > latest.Takeover.GetIndex() {
+			latest = manifest
+		}
+	}
+	if latest == d.Manifest {
+		return false, nil
+	}
+	if !latest.Includes(d.Manifest) && !discardsStaged {
+		return false, fmt.Errorf("%w: a takeover has followed it", ErrDiverged)
+	}
+	return true, d.AdoptManifest(latest)
+}
+
+// StageTakeover stores state for CompleteTakeover.
+func (r *Replica) StageTakeover(state []byte) error {
+	return WriteSecret(filepath.Join(r.Path, takeoverFile), state)
+}
+
+// CompleteTakeover runs before each start. It gives store the staged state, if the manifest names that.
+func (r *Replica) CompleteTakeover(store replication.Store) error {
+	path, takeover := filepath.Join(r.Path, takeoverFile), r.Manifest().Takeover
+	state, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (takeover == nil || takeover.StateSHA256 != HashState(state)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	resumed := replication.Snapshot{Term: takeover.Term, Index: takeover.Index, Data: state}
+	if err := replication.ResumeFromSnapshot(store, len(r.Manifest().Replicas), resumed); err != nil {
+		return fmt.Errorf("%s: %w", r.DataDirectory(), err)
+	}
+	return errors.Join(os.Remove(path), syncDirectory(r.Path))
+}

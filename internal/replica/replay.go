@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// ExportLog returns the whole log, for ReplayLog.
+func (r *Replica) ExportLog() replication.Contents { return r.node.ExportContents() }
+
+// ReplayLog returns the state at the end of a log that began with model, committed or not, and its last entry's time.
+func ReplayLog(model *grid.Model, log replication.Contents) (replication.Snapshot, time.Time, error) {
+	machine := &replayMachine{supervisor: supervisor.New(supervisor.Config{
+		Model: model, Settings: supervisor.DefaultSettings(), Clock: 1, Logger: slog.New(slog.DiscardHandler),
+	}, 0)}
+	snapshot, err := replication.ReplayContents(log, machine)
+	if err = cmp.Or(err, machine.failure); err != nil {
+		return snapshot, time.Time{}, err
+	}
+	decoded, err := state.Decode(snapshot.Data)
+	return snapshot, time.UnixMilli(decoded.GetWallMs()), err
+}
+
+// replayMachine is a replication.Machine that only rebuilds the committed state.
+type replayMachine struct {
+	supervisor *supervisor.Supervisor
+	failure    error // the first error of Apply or Snapshot
+}
+
+func (m *replayMachine) Apply(index, _ uint64, data []byte) {
+	_, err := m.supervisor.Apply(0, index, data)
+	m.failure = cmp.Or(m.failure, err)
+}
+
+func (m *replayMachine) Snapshot() []byte {
+	data, err := m.supervisor.Snapshot()
+	m.failure = cmp.Or(m.failure, err)
+	return data
+}
+
+func (m *replayMachine) Restore(index uint64, data []byte) error {
+	return m.supervisor.Restore(0, index, data)
+}

@@ -1,0 +1,162 @@
+package execute_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/memstore"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// splitField runs the cluster from before a takeover beside the fixture's, on a radio with no delay.
+type splitField struct {
+	*fixture
+	earlier *replica.Replica
+	fence   execute.Fence
+	// The earlier cluster reaches the controllers of earlierIDs, and the fixture's reaches all but those of hiddenIDs.
+	earlierIDs, hiddenIDs []string
+}
+
+// takeOver starts a new cluster from the present state. Only the earlier one reaches the controllers of ids.
+func takeOver(f *fixture, ids ...string) *splitField {
+	s := &splitField{fixture: f, earlier: f.replica, earlierIDs: ids, hiddenIDs: ids}
+	backup, now := f.takeBackup(), time.Unix(1.8e9, 0)
+	var err error
+	backup.Data, err = supervisor.PrepareRestore(backup.Data, 0, now)
+	f.checkError(err)
+	backup.Data, err = supervisor.PrepareTakeover(backup.Data, f.model)
+	f.checkError(err)
+	backup = replication.AdvanceSnapshot(backup, now)
+	f.store, f.divertDatagram = memstore.New(), s.routeDatagram
+	f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup))
+	f.keys = &fieldlink.Keyring{Secrets: f.keys.Secrets, AddressSalts: []fieldlink.AddressSalt{{FirstAddress: 1000}}}
+	s.fence = execute.Fence{Term: backup.Term, Index: backup.Index}
+	s.restartNewCluster()
+	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+	return s
+}
+
+func (s *splitField) restartNewCluster() {
+	s.restartReplica()
+	s.replica.SetManifest(replica.InstalledManifest{Fence: s.fence})
+	s.runBothClusters(15 * time.Second)
+}
+
+func (s *splitField) isListed(ids []string, address fieldlink.Address) bool {
+	return !address.IsReplica() && slices.Contains(ids, s.model.Switches[address.Index()].ID)
+}
+
+// routeDatagram also drops the detours to and from a hidden controller.
+func (s *splitField) routeDatagram(datagram fieldlink.Datagram) (isTaken bool) {
+	from, _, _ := fieldlink.ParseHeader(datagram.Data)
+	if datagram.To.IsReplica() && s.isListed(s.earlierIDs, from) {
+		s.earlier.HandleDatagram(s.now, datagram.Data)
+	}
+	return s.isListed(s.hiddenIDs, from) || s.isListed(s.hiddenIDs, datagram.To)
+}
+
+func (s *splitField) runBothClusters(duration time.Duration) {
+	for end := s.now + duration; s.now < end; {
+		s.runTick()
+		output, err := s.earlier.Flush(s.now, time.UnixMilli(s.now.Milliseconds()))
+		s.checkError(err)
+		for _, datagram := range output.Datagrams {
+			if s.isListed(s.earlierIDs, datagram.To) {
+				s.cabinets[datagram.To.Index()].HandleDatagram(s.now, datagram.Data)
+			}
+		}
+	}
+}
+
+func (s *splitField) sendToEarlierCluster(request proto.Message) {
+	s.lastID++
+	s.earlier.HandleRequest(s.now, s.lastID, administrator, request)
+	s.runBothClusters(settleTime)
+}
+
+func (s *splitField) listUnfenced() (ids []string) {
+	for sw, device := range s.model.Switches {
+		if state.IsUnfenced(s.getTerm().Committed.Switch(grid.SwitchIndex(sw))) {
+			ids = append(ids, device.ID)
+		}
+	}
+	return ids
+}
+
+// strandLoad leaves a2 to a4 dead beside the tie ac, which only the earlier cluster reaches.
+func strandLoad(t *testing.T) *splitField {
+	s := takeOver(startFixture(t), "ac")
+	s.playFault("a1")
+	s.runBothClusters(time.Minute)
+	s.expectDead("a1 a2 a3 a4")
+	expectEqual(t, "the number of moves of ab", s.countMovesOf("ab"), 0)
+	return s
+}
+
+func TestTakeoverRestoresLoadOnceEveryControllerIsFenced(t *testing.T) {
+	s := takeOver(startFixture(t))
+	expectEqual(t, "the number of unfenced switches", len(s.listUnfenced()), 0)
+	s.playFault("a1")
+	s.expectDead("a1")
+}
+
+func TestEarlierClusterCommandsOnlyAnUnfencedSwitchUntilItHearsAFencedOne(t *testing.T) {
+	s := takeOver(startFixture(t), "c-cb", "b-cb")
+	s.sendToEarlierCluster(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN})
+	expectEqual(t, "the number of moves of c-cb", s.countMovesOf("c-cb"), 1)
+	s.earlierIDs = []string{"c-cb", "b-cb", "a12"}
+	s.runBothClusters(5 * time.Second)
+	s.sendToEarlierCluster(&fenmarkv1.OperateSwitchRequest{Switch: "b-cb", Position: fenmarkv1.Position_POSITION_OPEN})
+	expectEqual(t, "the number of moves of b-cb", s.countMovesOf("b-cb"), 0)
+	expectEqual(t, "the earlier cluster's leadership", s.earlier.Status().Leading, false)
+}
+
+func TestUnfencedTieBlocksClosesAndTagsUntilItIsFenced(t *testing.T) {
+	s := strandLoad(t)
+	s.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a4"}, "")
+	id := s.response.Message.(*fenmarkv1.WriteResponse).Id
+	s.restartNewCluster()
+	expectEqual(t, "the confirmation beside an unfenced tie", s.getTerm().Committed.Tag(id).Confirmed, false)
+	s.hiddenIDs = nil
+	s.runBothClusters(settleTime)
+	expectEqual(t, "the confirmation beside a fenced tie", s.getTerm().Committed.Tag(id).Confirmed, true)
+	s.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
+	s.runBothClusters(settleTime)
+	s.expectDead("a1")
+}
+
+func TestFinishedTakeoverEndsTheDoubtAboutASilentTie(t *testing.T) {
+	s := strandLoad(t)
+	s.fence.IsEarlierClusterStopped = true
+	s.replica.SetManifest(replica.InstalledManifest{Fence: s.fence})
+	s.advanceTime(2 * time.Second)
+	expectEqual(t, "the number of moves of ab within a command's lifetime", s.countMovesOf("ab"), 0)
+	s.advanceTime(settleTime)
+	s.expectDead("a1")
+}
+
+func TestUnfencedBreakerBlocksATagOnItsLiveFeeder(t *testing.T) {
+	s := takeOver(startFixture(t), "a-cb")
+	s.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a3"}, "")
+	id := s.response.Message.(*fenmarkv1.WriteResponse).Id
+	s.runBothClusters(settleTime)
+	expectEqual(t, "the confirmation", s.getTerm().Committed.Tag(id).Confirmed, false)
+}
+
+func TestControllerThatLosesItsDiskIsUnfencedAgain(t *testing.T) {
+	s := takeOver(startFixture(t))
+	s.divertDatagram = func(datagram fieldlink.Datagram) bool { return !datagram.To.IsReplica() }
+	s.startController(s.model.SwitchByID["ac"])
+	s.advanceTime(5 * time.Second)
+	expectEqual(t, "the list of unfenced switches is ac", slices.Equal(s.listUnfenced(), []string{"ac"}), true)
+}

@@ -1,0 +1,39 @@
+package supervisor
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// PrepareTakeover follows PrepareRestore, for a cluster whose predecessor may still run. That one may move each
+// remote switch of model until its controller is fenced.
+func PrepareTakeover(data []byte, model *grid.Model) ([]byte, error) {
+	snapshot, err := state.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	snapshot.Policy.StopReason = "a minority has taken over; check the tags, holds, modes and manual switches " +
+		"before resuming"
+	AddOmittedSwitches(snapshot, model)
+	for _, record := range snapshot.Switches {
+		if model.Switches[record.Index].Remote {
+			state.MarkUnfenced(record)
+		}
+	}
+	return snapshot.MarshalVT()
+}
+
+// AddOmittedSwitches gives snapshot the records of the switches in their initial state, which a snapshot omits.
+func AddOmittedSwitches(snapshot *statepb.Entry, model *grid.Model) {
+	hasRecord := map[int]bool{}
+	for _, record := range snapshot.Switches {
+		hasRecord[int(record.Index)] = true
+	}
+	for index := range model.Switches {
+		if !hasRecord[index] {
+			record := &statepb.Switch{Index: int32(index), Closed: !model.Switches[index].NormallyOpen}
+			snapshot.Switches = append(snapshot.Switches, record)
+		}
+	}
+}

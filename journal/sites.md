@@ -1,0 +1,41 @@
+# Sites, the voter and the takeover
+
+A utility has two or three control centres, and a storm can take one. Nothing knew of sites, and the loss of the centre
+with the majority needed an offline backup, a restore and new directories, with no protection against an old majority that still ran.
+
+## The voter
+
+**No field key.** The manifest holds the field keys, is signed whole, and passes from replica to replica. A redacted copy for the voter
+would need a second signature and digest, and the voter could not pass a revocation on, although it may be the only running holder.
+So the manifest is the same everywhere, and the keys also derive from a file that the voter lacks.
+
+**Leading.** The voter may hold the only newest log, so it must be able to win. Its first commit proves that another replica has the log,
+and it hands over in the same flush. Five replicas placed 2+2+1, round trips of 28 to 30 ms, virtual time, 100 seeds:
+
+| the leader's site is lost | longest time to the next leader |
+| --- | --- |
+| the other site has the log | 341 ms |
+| only the voter has it | 607 ms |
+
+**A trap.** A leader logs that its election was unproved, and the voter logs nothing. Its successor's election can be proved, and would
+then overlook commands from lost entries. Every unproved election follows a skip of terms, so the successor logs any skip that is not logged yet.
+
+## The takeover
+
+**One state for all survivors.** Letting the newest survivor convert its own store, and the others start empty, needs no upload.
+But two survivors would then recover as from a lost majority of disks, which waits for six witnesses that the surviving site may not reach.
+So the command stages one state everywhere, and the signed manifest that names it is the commit point. The cluster directory stores that
+manifest only after the survivors have it. Any later command would otherwise deliver a staged takeover, perhaps after the majority's return.
+
+**Fencing.** A flag for each switch in `IsInDoubt` was the first idea. It misses every rule that asks when a command settles, such as the wait for a dead close.
+An unfenced switch is instead unverified until a log time that never comes, which admission, tags and the estimator already respect. The schema is unchanged.
+Closed switches count too: the old cluster can open one and close it again under a new tag.
+A controller counts as fenced once it reports a new grant, since it saves the term with that. Its witness alone may stay unsaved for 30 s.
+
+**Telling the old cluster.** The first test showed an old group of one that went on commanding beside a fenced controller, since that controller dropped its polls
+in silence. It now answers them. The survivors also tell each removed replica directly, with no manifest, so a single returning replica learns too.
+
+**Not at the gateways.** They hold no key, so any host could forge a fence and stop the cluster. They also carry the replies that stop the old one.
+
+With real processes on loopback, five replicas placed 3+2 and 800 controllers, the three were killed during a storm.
+The takeover and the resume took 2.0 s in one run, and restoration went on.
