@@ -42,9 +42,9 @@ func (v admissionView) IsDead(segment grid.SegmentIndex) bool {
 
 func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 	if slices.Contains(v.interrupted, segment) {
-		return max(v.InterruptedScale(segment), v.LoadView.LoadScale(segment))
+		return max(v.InterruptedScale(segment), v.GetReservedScale(segment))
 	}
-	return v.LoadView.LoadScale(segment)
+	return v.GetReservedScale(segment)
 }
 
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {

@@ -274,6 +274,14 @@ func (v *planView) isOpening(sw grid.SwitchIndex) bool {
 	return pending != nil && !pending.Close && slices.Contains(v.ownPlans, pending.Plan) && v.releaser.IsOperable(sw) && !v.Draft.Switch(sw).Stuck
 }
 
+// LoadScale implements plan.View.
+func (v *planView) LoadScale(segment grid.SegmentIndex) float64 { return v.GetReservedScale(segment) }
+
+// InterruptedScale implements plan.View.
+func (v *planView) InterruptedScale(segment grid.SegmentIndex) float64 {
+	return max(v.LoadView.InterruptedScale(segment), v.GetReservedScale(segment))
+}
+
 // CanOpen implements plan.View.
 func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 	segments := v.Model.Switches[sw].Segments
