@@ -287,7 +287,7 @@ func (x MarkSwitchRequest_Mark) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MarkSwitchRequest_Mark.Descriptor instead.
 func (MarkSwitchRequest_Mark) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // WriteOptions is common to all writes.
@@ -1334,6 +1334,8 @@ type GetSettingsResponse struct {
 	PeakScale float64 `protobuf:"fixed64,7,opt,name=peak_scale,json=peakScale,proto3" json:"peak_scale,omitempty"`
 	// The configured load multiplier after a long outage.
 	ColdLoadFactor float64 `protobuf:"fixed64,8,opt,name=cold_load_factor,json=coldLoadFactor,proto3" json:"cold_load_factor,omitempty"`
+	// The feeders whose isolated faults are probed automatically.
+	ProbingFeeders []string `protobuf:"bytes,60,rep,name=probing_feeders,json=probingFeeders,proto3" json:"probing_feeders,omitempty"`
 	// That of the whole utility comes first.
 	Allowances    []*Allowance `protobuf:"bytes,40,rep,name=allowances,proto3" json:"allowances,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1424,6 +1426,13 @@ func (x *GetSettingsResponse) GetColdLoadFactor() float64 {
 		return x.ColdLoadFactor
 	}
 	return 0
+}
+
+func (x *GetSettingsResponse) GetProbingFeeders() []string {
+	if x != nil {
+		return x.ProbingFeeders
+	}
+	return nil
 }
 
 func (x *GetSettingsResponse) GetAllowances() []*Allowance {
@@ -2177,6 +2186,67 @@ func (x *DecidePlanRequest) GetVersion() uint64 {
 	return 0
 }
 
+type SetProbingRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	// Empty for every feeder of the present model.
+	Feeder        string `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Automatic     bool   `protobuf:"varint,3,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProbingRequest) Reset() {
+	*x = SetProbingRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProbingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProbingRequest) ProtoMessage() {}
+
+func (x *SetProbingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProbingRequest.ProtoReflect.Descriptor instead.
+func (*SetProbingRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SetProbingRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *SetProbingRequest) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *SetProbingRequest) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
 type ProbeSegmentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
@@ -2187,7 +2257,7 @@ type ProbeSegmentRequest struct {
 
 func (x *ProbeSegmentRequest) Reset() {
 	*x = ProbeSegmentRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2269,7 @@ func (x *ProbeSegmentRequest) String() string {
 func (*ProbeSegmentRequest) ProtoMessage() {}
 
 func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2282,7 @@ func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ProbeSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProbeSegmentRequest) GetOptions() *WriteOptions {
@@ -2241,7 +2311,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2323,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2336,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{28}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReleaseHoldRequest) GetOptions() *WriteOptions {
@@ -2296,7 +2366,7 @@ type MarkSwitchRequest struct {
 
 func (x *MarkSwitchRequest) Reset() {
 	*x = MarkSwitchRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2378,7 @@ func (x *MarkSwitchRequest) String() string {
 func (*MarkSwitchRequest) ProtoMessage() {}
 
 func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2391,7 @@ func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSwitchRequest.ProtoReflect.Descriptor instead.
 func (*MarkSwitchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{29}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MarkSwitchRequest) GetOptions() *WriteOptions {
@@ -2372,7 +2442,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2454,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2467,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2473,7 +2543,7 @@ type SwitchPosition struct {
 
 func (x *SwitchPosition) Reset() {
 	*x = SwitchPosition{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2555,7 @@ func (x *SwitchPosition) String() string {
 func (*SwitchPosition) ProtoMessage() {}
 
 func (x *SwitchPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2568,7 @@ func (x *SwitchPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchPosition.ProtoReflect.Descriptor instead.
 func (*SwitchPosition) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{31}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SwitchPosition) GetSwitch() string {
@@ -2523,7 +2593,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2605,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[32]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2618,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{32}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{33}
 }
 
 type ListOrdersResponse struct {
@@ -2562,7 +2632,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2644,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[33]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2657,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{33}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListOrdersResponse) GetVersion() uint64 {
@@ -2620,7 +2690,7 @@ type OpenOrderRequest struct {
 
 func (x *OpenOrderRequest) Reset() {
 	*x = OpenOrderRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2702,7 @@ func (x *OpenOrderRequest) String() string {
 func (*OpenOrderRequest) ProtoMessage() {}
 
 func (x *OpenOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[34]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2715,7 @@ func (x *OpenOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrderRequest.ProtoReflect.Descriptor instead.
 func (*OpenOrderRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{34}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OpenOrderRequest) GetOptions() *WriteOptions {
@@ -2690,7 +2760,7 @@ type CompleteOrderRequest struct {
 
 func (x *CompleteOrderRequest) Reset() {
 	*x = CompleteOrderRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2772,7 @@ func (x *CompleteOrderRequest) String() string {
 func (*CompleteOrderRequest) ProtoMessage() {}
 
 func (x *CompleteOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[35]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2785,7 @@ func (x *CompleteOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteOrderRequest.ProtoReflect.Descriptor instead.
 func (*CompleteOrderRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{35}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CompleteOrderRequest) GetOptions() *WriteOptions {
@@ -2756,7 +2826,7 @@ type CancelOrderRequest struct {
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[36]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2838,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[36]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2851,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{36}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CancelOrderRequest) GetOptions() *WriteOptions {
@@ -2810,7 +2880,7 @@ type GetSettingsResponse_AreaMode struct {
 
 func (x *GetSettingsResponse_AreaMode) Reset() {
 	*x = GetSettingsResponse_AreaMode{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2892,7 @@ func (x *GetSettingsResponse_AreaMode) String() string {
 func (*GetSettingsResponse_AreaMode) ProtoMessage() {}
 
 func (x *GetSettingsResponse_AreaMode) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[38]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2940,7 @@ type SetForecastRequest_Step struct {
 
 func (x *SetForecastRequest_Step) Reset() {
 	*x = SetForecastRequest_Step{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2952,7 @@ func (x *SetForecastRequest_Step) String() string {
 func (*SetForecastRequest_Step) ProtoMessage() {}
 
 func (x *SetForecastRequest_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[39]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2996,7 @@ type Order_Step struct {
 
 func (x *Order_Step) Reset() {
 	*x = Order_Step{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[40]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3008,7 @@ func (x *Order_Step) String() string {
 func (*Order_Step) ProtoMessage() {}
 
 func (x *Order_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[40]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3021,7 @@ func (x *Order_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Step.ProtoReflect.Descriptor instead.
 func (*Order_Step) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{30, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Order_Step) GetSwitch() string {
@@ -3065,7 +3135,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\bsegments\x18\x02 \x03(\v2\x17.fenmark.v1.DeadSegmentR\bsegments\x12H\n" +
 	"\x11lateral_incidents\x18\x1e \x03(\v2\x1b.fenmark.v1.LateralIncidentR\x10lateralIncidents\x129\n" +
 	"\flost_sources\x18( \x03(\v2\x16.fenmark.v1.LostSourceR\vlostSources\"\x14\n" +
-	"\x12GetSettingsRequest\"\xa0\x04\n" +
+	"\x12GetSettingsRequest\"\xc9\x04\n" +
 	"\x13GetSettingsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\vsystem_mode\x18\x02 \x01(\x0e2\x10.fenmark.v1.ModeR\n" +
@@ -3078,7 +3148,8 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\bforecast\x18\x06 \x03(\v2#.fenmark.v1.SetForecastRequest.StepR\bforecast\x12\x1d\n" +
 	"\n" +
 	"peak_scale\x18\a \x01(\x01R\tpeakScale\x12(\n" +
-	"\x10cold_load_factor\x18\b \x01(\x01R\x0ecoldLoadFactor\x125\n" +
+	"\x10cold_load_factor\x18\b \x01(\x01R\x0ecoldLoadFactor\x12'\n" +
+	"\x0fprobing_feeders\x18< \x03(\tR\x0eprobingFeeders\x125\n" +
 	"\n" +
 	"allowances\x18( \x03(\v2\x15.fenmark.v1.AllowanceR\n" +
 	"allowances\x1ah\n" +
@@ -3163,7 +3234,11 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x14DECISION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10DECISION_APPROVE\x10\x01\x12\x13\n" +
 	"\x0fDECISION_REJECT\x10\x02\x12\x12\n" +
-	"\x0eDECISION_ABORT\x10\x03\"[\n" +
+	"\x0eDECISION_ABORT\x10\x03\"}\n" +
+	"\x11SetProbingRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
+	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1c\n" +
+	"\tautomatic\x18\x03 \x01(\bR\tautomatic\"[\n" +
 	"\x13ProbeSegmentRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\"Z\n" +
@@ -3219,7 +3294,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x10occurred_unix_ms\x18\x04 \x01(\x03R\x0eoccurredUnixMs\"X\n" +
 	"\x12CancelOrderRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id2\xa9\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id2\xf1\x0e\n" +
 	"\x11SupervisorService\x12H\n" +
 	"\tGetStatus\x12\x1c.fenmark.v1.GetStatusRequest\x1a\x1d.fenmark.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetSwitchStates\x12\".fenmark.v1.GetSwitchStatesRequest\x1a#.fenmark.v1.GetSwitchStatesResponse\x12H\n" +
@@ -3241,7 +3316,9 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\rOperateSwitch\x12 .fenmark.v1.OperateSwitchRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
 	"\n" +
 	"DecidePlan\x12\x1d.fenmark.v1.DecidePlanRequest\x1a\x19.fenmark.v1.WriteResponse\x12J\n" +
-	"\fProbeSegment\x12\x1f.fenmark.v1.ProbeSegmentRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
+	"\fProbeSegment\x12\x1f.fenmark.v1.ProbeSegmentRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
+	"\n" +
+	"SetProbing\x12\x1d.fenmark.v1.SetProbingRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
 	"\vReleaseHold\x12\x1e.fenmark.v1.ReleaseHoldRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
 	"\n" +
 	"MarkSwitch\x12\x1d.fenmark.v1.MarkSwitchRequest\x1a\x19.fenmark.v1.WriteResponse\x12D\n" +
@@ -3263,7 +3340,7 @@ func file_fenmark_v1_supervisor_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(PlaceTagRequest_Kind)(0),            // 0: fenmark.v1.PlaceTagRequest.Kind
 	(ReportRepairRequest_Finding)(0),     // 1: fenmark.v1.ReportRepairRequest.Finding
@@ -3297,49 +3374,50 @@ var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(*SetClosingStoppedRequest)(nil),     // 29: fenmark.v1.SetClosingStoppedRequest
 	(*OperateSwitchRequest)(nil),         // 30: fenmark.v1.OperateSwitchRequest
 	(*DecidePlanRequest)(nil),            // 31: fenmark.v1.DecidePlanRequest
-	(*ProbeSegmentRequest)(nil),          // 32: fenmark.v1.ProbeSegmentRequest
-	(*ReleaseHoldRequest)(nil),           // 33: fenmark.v1.ReleaseHoldRequest
-	(*MarkSwitchRequest)(nil),            // 34: fenmark.v1.MarkSwitchRequest
-	(*Order)(nil),                        // 35: fenmark.v1.Order
-	(*SwitchPosition)(nil),               // 36: fenmark.v1.SwitchPosition
-	(*ListOrdersRequest)(nil),            // 37: fenmark.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),           // 38: fenmark.v1.ListOrdersResponse
-	(*OpenOrderRequest)(nil),             // 39: fenmark.v1.OpenOrderRequest
-	(*CompleteOrderRequest)(nil),         // 40: fenmark.v1.CompleteOrderRequest
-	(*CancelOrderRequest)(nil),           // 41: fenmark.v1.CancelOrderRequest
-	nil,                                  // 42: fenmark.v1.GetStatusResponse.CountersEntry
-	(*GetSettingsResponse_AreaMode)(nil), // 43: fenmark.v1.GetSettingsResponse.AreaMode
-	(*SetForecastRequest_Step)(nil),      // 44: fenmark.v1.SetForecastRequest.Step
-	(*Order_Step)(nil),                   // 45: fenmark.v1.Order.Step
-	(Mode)(0),                            // 46: fenmark.v1.Mode
-	(*ReplicaHealth)(nil),                // 47: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),                   // 48: fenmark.v1.HistoryGap
-	(*SwitchState)(nil),                  // 49: fenmark.v1.SwitchState
-	(*Plan)(nil),                         // 50: fenmark.v1.Plan
-	(*Tag)(nil),                          // 51: fenmark.v1.Tag
-	(*DeadSegment)(nil),                  // 52: fenmark.v1.DeadSegment
-	(*LateralIncident)(nil),              // 53: fenmark.v1.LateralIncident
-	(*LostSource)(nil),                   // 54: fenmark.v1.LostSource
-	(*Allowance)(nil),                    // 55: fenmark.v1.Allowance
-	(Position)(0),                        // 56: fenmark.v1.Position
+	(*SetProbingRequest)(nil),            // 32: fenmark.v1.SetProbingRequest
+	(*ProbeSegmentRequest)(nil),          // 33: fenmark.v1.ProbeSegmentRequest
+	(*ReleaseHoldRequest)(nil),           // 34: fenmark.v1.ReleaseHoldRequest
+	(*MarkSwitchRequest)(nil),            // 35: fenmark.v1.MarkSwitchRequest
+	(*Order)(nil),                        // 36: fenmark.v1.Order
+	(*SwitchPosition)(nil),               // 37: fenmark.v1.SwitchPosition
+	(*ListOrdersRequest)(nil),            // 38: fenmark.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),           // 39: fenmark.v1.ListOrdersResponse
+	(*OpenOrderRequest)(nil),             // 40: fenmark.v1.OpenOrderRequest
+	(*CompleteOrderRequest)(nil),         // 41: fenmark.v1.CompleteOrderRequest
+	(*CancelOrderRequest)(nil),           // 42: fenmark.v1.CancelOrderRequest
+	nil,                                  // 43: fenmark.v1.GetStatusResponse.CountersEntry
+	(*GetSettingsResponse_AreaMode)(nil), // 44: fenmark.v1.GetSettingsResponse.AreaMode
+	(*SetForecastRequest_Step)(nil),      // 45: fenmark.v1.SetForecastRequest.Step
+	(*Order_Step)(nil),                   // 46: fenmark.v1.Order.Step
+	(Mode)(0),                            // 47: fenmark.v1.Mode
+	(*ReplicaHealth)(nil),                // 48: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                   // 49: fenmark.v1.HistoryGap
+	(*SwitchState)(nil),                  // 50: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 51: fenmark.v1.Plan
+	(*Tag)(nil),                          // 52: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 53: fenmark.v1.DeadSegment
+	(*LateralIncident)(nil),              // 54: fenmark.v1.LateralIncident
+	(*LostSource)(nil),                   // 55: fenmark.v1.LostSource
+	(*Allowance)(nil),                    // 56: fenmark.v1.Allowance
+	(Position)(0),                        // 57: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	7,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
-	42, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
-	46, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
-	47, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
-	48, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	49, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	50, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	43, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
+	47, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
+	48, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
+	49, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	50, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	51, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
 	14, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
-	51, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	52, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	53, // 10: fenmark.v1.ListOutagesResponse.lateral_incidents:type_name -> fenmark.v1.LateralIncident
-	54, // 11: fenmark.v1.ListOutagesResponse.lost_sources:type_name -> fenmark.v1.LostSource
-	46, // 12: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	43, // 13: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	44, // 14: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	55, // 15: fenmark.v1.GetSettingsResponse.allowances:type_name -> fenmark.v1.Allowance
+	52, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	53, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	54, // 10: fenmark.v1.ListOutagesResponse.lateral_incidents:type_name -> fenmark.v1.LateralIncident
+	55, // 11: fenmark.v1.ListOutagesResponse.lost_sources:type_name -> fenmark.v1.LostSource
+	47, // 12: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	44, // 13: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	45, // 14: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	56, // 15: fenmark.v1.GetSettingsResponse.allowances:type_name -> fenmark.v1.Allowance
 	5,  // 16: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
 	5,  // 17: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
 	0,  // 18: fenmark.v1.PlaceTagRequest.kind:type_name -> fenmark.v1.PlaceTagRequest.Kind
@@ -3349,82 +3427,85 @@ var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	2,  // 22: fenmark.v1.ReportRepairRequest.extent:type_name -> fenmark.v1.ReportRepairRequest.Extent
 	5,  // 23: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
 	5,  // 24: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	44, // 25: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	45, // 25: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
 	5,  // 26: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	46, // 27: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	47, // 27: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
 	5,  // 28: fenmark.v1.SetAllowanceRequest.options:type_name -> fenmark.v1.WriteOptions
 	5,  // 29: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
 	5,  // 30: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	56, // 31: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	57, // 31: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
 	5,  // 32: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
 	3,  // 33: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	5,  // 34: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 35: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	5,  // 36: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	4,  // 37: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	45, // 38: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
-	56, // 39: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
-	35, // 40: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
-	5,  // 41: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	36, // 42: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
-	5,  // 43: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	36, // 44: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
-	5,  // 45: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
-	46, // 46: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	56, // 47: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
-	8,  // 48: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	10, // 49: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	12, // 50: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	15, // 51: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	17, // 52: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	19, // 53: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	37, // 54: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
-	22, // 55: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	23, // 56: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	24, // 57: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	25, // 58: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	26, // 59: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	28, // 60: fenmark.v1.SupervisorService.SetAllowance:input_type -> fenmark.v1.SetAllowanceRequest
-	27, // 61: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	29, // 62: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	30, // 63: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	31, // 64: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	32, // 65: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	33, // 66: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	34, // 67: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	39, // 68: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
-	40, // 69: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
-	41, // 70: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
-	21, // 71: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	9,  // 72: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	11, // 73: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	13, // 74: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	16, // 75: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	18, // 76: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	20, // 77: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	38, // 78: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
-	6,  // 79: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	6,  // 80: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	6,  // 81: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	6,  // 82: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	6,  // 83: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	6,  // 84: fenmark.v1.SupervisorService.SetAllowance:output_type -> fenmark.v1.WriteResponse
-	6,  // 85: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	6,  // 86: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	6,  // 87: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	6,  // 88: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	6,  // 89: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	6,  // 90: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	6,  // 91: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	6,  // 92: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
-	6,  // 93: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
-	6,  // 94: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
-	6,  // 95: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	72, // [72:96] is the sub-list for method output_type
-	48, // [48:72] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	5,  // 34: fenmark.v1.SetProbingRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 35: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 36: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	5,  // 37: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	4,  // 38: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	46, // 39: fenmark.v1.Order.steps:type_name -> fenmark.v1.Order.Step
+	57, // 40: fenmark.v1.SwitchPosition.position:type_name -> fenmark.v1.Position
+	36, // 41: fenmark.v1.ListOrdersResponse.orders:type_name -> fenmark.v1.Order
+	5,  // 42: fenmark.v1.OpenOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	37, // 43: fenmark.v1.OpenOrderRequest.steps:type_name -> fenmark.v1.SwitchPosition
+	5,  // 44: fenmark.v1.CompleteOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	37, // 45: fenmark.v1.CompleteOrderRequest.positions:type_name -> fenmark.v1.SwitchPosition
+	5,  // 46: fenmark.v1.CancelOrderRequest.options:type_name -> fenmark.v1.WriteOptions
+	47, // 47: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	57, // 48: fenmark.v1.Order.Step.position:type_name -> fenmark.v1.Position
+	8,  // 49: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	10, // 50: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	12, // 51: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	15, // 52: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	17, // 53: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	19, // 54: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	38, // 55: fenmark.v1.SupervisorService.ListOrders:input_type -> fenmark.v1.ListOrdersRequest
+	22, // 56: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	23, // 57: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	24, // 58: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	25, // 59: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	26, // 60: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	28, // 61: fenmark.v1.SupervisorService.SetAllowance:input_type -> fenmark.v1.SetAllowanceRequest
+	27, // 62: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	29, // 63: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	30, // 64: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	31, // 65: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	33, // 66: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	32, // 67: fenmark.v1.SupervisorService.SetProbing:input_type -> fenmark.v1.SetProbingRequest
+	34, // 68: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	35, // 69: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	40, // 70: fenmark.v1.SupervisorService.OpenOrder:input_type -> fenmark.v1.OpenOrderRequest
+	41, // 71: fenmark.v1.SupervisorService.CompleteOrder:input_type -> fenmark.v1.CompleteOrderRequest
+	42, // 72: fenmark.v1.SupervisorService.CancelOrder:input_type -> fenmark.v1.CancelOrderRequest
+	21, // 73: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	9,  // 74: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	11, // 75: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	13, // 76: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	16, // 77: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	18, // 78: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	20, // 79: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	39, // 80: fenmark.v1.SupervisorService.ListOrders:output_type -> fenmark.v1.ListOrdersResponse
+	6,  // 81: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	6,  // 82: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	6,  // 83: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	6,  // 84: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	6,  // 85: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	6,  // 86: fenmark.v1.SupervisorService.SetAllowance:output_type -> fenmark.v1.WriteResponse
+	6,  // 87: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	6,  // 88: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	6,  // 89: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	6,  // 90: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	6,  // 91: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	6,  // 92: fenmark.v1.SupervisorService.SetProbing:output_type -> fenmark.v1.WriteResponse
+	6,  // 93: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	6,  // 94: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	6,  // 95: fenmark.v1.SupervisorService.OpenOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 96: fenmark.v1.SupervisorService.CompleteOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 97: fenmark.v1.SupervisorService.CancelOrder:output_type -> fenmark.v1.WriteResponse
+	6,  // 98: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	74, // [74:99] is the sub-list for method output_type
+	49, // [49:74] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }
@@ -3440,7 +3521,7 @@ func file_fenmark_v1_supervisor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_supervisor_proto_rawDesc), len(file_fenmark_v1_supervisor_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

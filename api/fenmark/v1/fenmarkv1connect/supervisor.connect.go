@@ -87,6 +87,9 @@ const (
 	// SupervisorServiceProbeSegmentProcedure is the fully-qualified name of the SupervisorService's
 	// ProbeSegment RPC.
 	SupervisorServiceProbeSegmentProcedure = "/fenmark.v1.SupervisorService/ProbeSegment"
+	// SupervisorServiceSetProbingProcedure is the fully-qualified name of the SupervisorService's
+	// SetProbing RPC.
+	SupervisorServiceSetProbingProcedure = "/fenmark.v1.SupervisorService/SetProbing"
 	// SupervisorServiceReleaseHoldProcedure is the fully-qualified name of the SupervisorService's
 	// ReleaseHold RPC.
 	SupervisorServiceReleaseHoldProcedure = "/fenmark.v1.SupervisorService/ReleaseHold"
@@ -140,6 +143,8 @@ type SupervisorServiceClient interface {
 	DecidePlan(context.Context, *v1.DecidePlanRequest) (*v1.WriteResponse, error)
 	// Line-tests an isolated suspect segment once, in case its fault was temporary.
 	ProbeSegment(context.Context, *v1.ProbeSegmentRequest) (*v1.WriteResponse, error)
+	// Sets whether a feeder's isolated faults get that test automatically.
+	SetProbing(context.Context, *v1.SetProbingRequest) (*v1.WriteResponse, error)
 	// Hands held segments back to automatic restoration.
 	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.WriteResponse, error)
 	// Marks an indicator as bad or good, or a stuck switch as fixed.
@@ -275,6 +280,12 @@ func NewSupervisorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(supervisorServiceMethods.ByName("ProbeSegment")),
 			connect.WithClientOptions(opts...),
 		),
+		setProbing: connect.NewClient[v1.SetProbingRequest, v1.WriteResponse](
+			httpClient,
+			baseURL+SupervisorServiceSetProbingProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("SetProbing")),
+			connect.WithClientOptions(opts...),
+		),
 		releaseHold: connect.NewClient[v1.ReleaseHoldRequest, v1.WriteResponse](
 			httpClient,
 			baseURL+SupervisorServiceReleaseHoldProcedure,
@@ -334,6 +345,7 @@ type supervisorServiceClient struct {
 	operateSwitch     *connect.Client[v1.OperateSwitchRequest, v1.WriteResponse]
 	decidePlan        *connect.Client[v1.DecidePlanRequest, v1.WriteResponse]
 	probeSegment      *connect.Client[v1.ProbeSegmentRequest, v1.WriteResponse]
+	setProbing        *connect.Client[v1.SetProbingRequest, v1.WriteResponse]
 	releaseHold       *connect.Client[v1.ReleaseHoldRequest, v1.WriteResponse]
 	markSwitch        *connect.Client[v1.MarkSwitchRequest, v1.WriteResponse]
 	openOrder         *connect.Client[v1.OpenOrderRequest, v1.WriteResponse]
@@ -504,6 +516,15 @@ func (c *supervisorServiceClient) ProbeSegment(ctx context.Context, req *v1.Prob
 	return nil, err
 }
 
+// SetProbing calls fenmark.v1.SupervisorService.SetProbing.
+func (c *supervisorServiceClient) SetProbing(ctx context.Context, req *v1.SetProbingRequest) (*v1.WriteResponse, error) {
+	response, err := c.setProbing.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReleaseHold calls fenmark.v1.SupervisorService.ReleaseHold.
 func (c *supervisorServiceClient) ReleaseHold(ctx context.Context, req *v1.ReleaseHoldRequest) (*v1.WriteResponse, error) {
 	response, err := c.releaseHold.CallUnary(ctx, connect.NewRequest(req))
@@ -591,6 +612,8 @@ type SupervisorServiceHandler interface {
 	DecidePlan(context.Context, *v1.DecidePlanRequest) (*v1.WriteResponse, error)
 	// Line-tests an isolated suspect segment once, in case its fault was temporary.
 	ProbeSegment(context.Context, *v1.ProbeSegmentRequest) (*v1.WriteResponse, error)
+	// Sets whether a feeder's isolated faults get that test automatically.
+	SetProbing(context.Context, *v1.SetProbingRequest) (*v1.WriteResponse, error)
 	// Hands held segments back to automatic restoration.
 	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.WriteResponse, error)
 	// Marks an indicator as bad or good, or a stuck switch as fixed.
@@ -722,6 +745,12 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 		connect.WithSchema(supervisorServiceMethods.ByName("ProbeSegment")),
 		connect.WithHandlerOptions(opts...),
 	)
+	supervisorServiceSetProbingHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceSetProbingProcedure,
+		svc.SetProbing,
+		connect.WithSchema(supervisorServiceMethods.ByName("SetProbing")),
+		connect.WithHandlerOptions(opts...),
+	)
 	supervisorServiceReleaseHoldHandler := connect.NewUnaryHandlerSimple(
 		SupervisorServiceReleaseHoldProcedure,
 		svc.ReleaseHold,
@@ -796,6 +825,8 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 			supervisorServiceDecidePlanHandler.ServeHTTP(w, r)
 		case SupervisorServiceProbeSegmentProcedure:
 			supervisorServiceProbeSegmentHandler.ServeHTTP(w, r)
+		case SupervisorServiceSetProbingProcedure:
+			supervisorServiceSetProbingHandler.ServeHTTP(w, r)
 		case SupervisorServiceReleaseHoldProcedure:
 			supervisorServiceReleaseHoldHandler.ServeHTTP(w, r)
 		case SupervisorServiceMarkSwitchProcedure:
@@ -887,6 +918,10 @@ func (UnimplementedSupervisorServiceHandler) DecidePlan(context.Context, *v1.Dec
 
 func (UnimplementedSupervisorServiceHandler) ProbeSegment(context.Context, *v1.ProbeSegmentRequest) (*v1.WriteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.ProbeSegment is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) SetProbing(context.Context, *v1.SetProbingRequest) (*v1.WriteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.SetProbing is not implemented"))
 }
 
 func (UnimplementedSupervisorServiceHandler) ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.WriteResponse, error) {

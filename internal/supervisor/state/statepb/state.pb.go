@@ -2289,9 +2289,11 @@ type Feeder struct {
 	// With return_requested: the ids of the other feeders whose requests cover this one as a backup.
 	ReturnOrigins []string `protobuf:"bytes,160,rep,name=return_origins,json=returnOrigins,proto3" json:"returnOrigins,omitempty"`
 	// The ids of the other feeders whose switches automation has moved for this feeder's faults or outages, since its last completed return to normal.
-	DisplacedFeeders []string  `protobuf:"bytes,380,rep,name=displaced_feeders,json=displacedFeeders,proto3" json:"displacedFeeders,omitempty"`
-	GrantVersion     uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	Overload         *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
+	DisplacedFeeders []string `protobuf:"bytes,380,rep,name=displaced_feeders,json=displacedFeeders,proto3" json:"displacedFeeders,omitempty"`
+	GrantVersion     uint64   `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	// Each fault that is isolated in it gets one automatic probe.
+	ProbesAutomatically bool      `protobuf:"varint,60,opt,name=probes_automatically,json=probesAutomatically,proto3" json:"probesAutomatically,omitempty"`
+	Overload            *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 	// It is absent until the normal state of the feeder's source has broken a limit.
 	LastLoad *LoadSample `protobuf:"bytes,150,opt,name=last_load,json=lastLoad,proto3" json:"lastLoad,omitempty"`
 }
@@ -2349,6 +2351,13 @@ func (x *Feeder) GetGrantVersion() uint64 {
 		return x.GrantVersion
 	}
 	return 0
+}
+
+func (x *Feeder) GetProbesAutomatically() bool {
+	if x != nil {
+		return x.ProbesAutomatically
+	}
+	return false
 }
 
 func (x *Feeder) GetOverload() *Overload {
@@ -2558,6 +2567,8 @@ type Plan struct {
 	Cancelled bool `protobuf:"varint,8,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// Each step touches or energizes a feeder in advisory mode.
 	NeedsApproval bool `protobuf:"varint,9,opt,name=needs_approval,json=needsApproval,proto3" json:"needsApproval,omitempty"`
+	// With PURPOSE_PROBE: no operator asked for it.
+	Automatic bool `protobuf:"varint,60,opt,name=automatic,proto3" json:"automatic,omitempty"`
 	// The log time at which the plan failed or was cancelled. It stays set if a later event makes the plan applied.
 	FailedMs uint64 `protobuf:"varint,10,opt,name=failed_ms,json=failedMs,proto3" json:"failedMs,omitempty"`
 	// An operator rejected or aborted it, so it gains no step.
@@ -2648,6 +2659,13 @@ func (x *Plan) GetCancelled() bool {
 func (x *Plan) GetNeedsApproval() bool {
 	if x != nil {
 		return x.NeedsApproval
+	}
+	return false
+}
+
+func (x *Plan) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
 	}
 	return false
 }
@@ -4372,6 +4390,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.ReturnRequested = m.ReturnRequested
 	r.ReturnNamed = m.ReturnNamed
 	r.GrantVersion = m.GrantVersion
+	r.ProbesAutomatically = m.ProbesAutomatically
 	r.ReturnOrigins = protobuf_go_lite.CloneSlice(m.ReturnOrigins)
 	r.DisplacedFeeders = protobuf_go_lite.CloneSlice(m.DisplacedFeeders)
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
@@ -4462,6 +4481,7 @@ func (m *Plan) CloneVT() *Plan {
 	r.Incident = m.Incident
 	r.Cancelled = m.Cancelled
 	r.NeedsApproval = m.NeedsApproval
+	r.Automatic = m.Automatic
 	r.FailedMs = m.FailedMs
 	r.Aborted = m.Aborted
 	r.Steps = protobuf_go_lite.CloneVTSlice(m.Steps)
@@ -6874,6 +6894,13 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ProbesAutomatically {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ProbesAutomatically)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Overload != nil {
 		size, err := m.Overload.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7167,6 +7194,13 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.Automatic {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Automatic)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.FailedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FailedMs))
@@ -8997,6 +9031,7 @@ func (m *Feeder) SizeVT() (n int) {
 		l = m.Overload.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ProbesAutomatically)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ReturnNamed)
 	if m.LastLoad != nil {
 		l = m.LastLoad.SizeVT()
@@ -9074,6 +9109,7 @@ func (m *Plan) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Cancelled)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.NeedsApproval)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailedMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Automatic)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Aborted)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Pickups)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.ApprovedPickups)
@@ -12521,6 +12557,16 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbesAutomatically", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ProbesAutomatically = bool(v)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReturnNamed", wireType)
@@ -13023,6 +13069,16 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Automatic", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Automatic = bool(v)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Aborted", wireType)
