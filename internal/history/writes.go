@@ -26,7 +26,7 @@ type writeArguments struct {
 	ID                              uint64 `json:"id,string"`
 	Position, Mode, Decision, Mark  string
 	MoreBuses                       []string `json:"more_buses"`
-	Stopped, Withdraw               bool
+	Stopped, Withdraw, Automatic    bool
 	ReturnToNormal                  bool `json:"return_to_normal"`
 	Profile                         []struct {
 		AtS   float64 `json:"at_s"`
@@ -144,6 +144,11 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 		return text
 	case "ProbeSegment":
 		return fmt.Sprintf("commanded a line test of %s, as plan %d", equipment, receipt.Id)
+	case "SetProbing":
+		if arguments.Automatic {
+			return "turned the automatic probe on for " + equipment
+		}
+		return "turned the automatic probe off for " + equipment
 	case "ReleaseHold":
 		return "released the hold on " + equipment + " and its switches"
 	case "MarkSwitch":

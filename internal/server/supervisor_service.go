@@ -34,6 +34,8 @@ func (s *Server) mountSupervisorService() {
 	mountMethod[fenmarkv1.SetClosingStoppedRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceSetClosingStoppedProcedure)
 	mountMethod[fenmarkv1.OperateSwitchRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceOperateSwitchProcedure)
 	mountMethod[fenmarkv1.DecidePlanRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceDecidePlanProcedure)
+	mountMethod[fenmarkv1.SetProbingRequest, fenmarkv1.WriteResponse](s,
+		fenmarkv1connect.SupervisorServiceSetProbingProcedure)
 	mountMethod[fenmarkv1.ProbeSegmentRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceProbeSegmentProcedure)
 	mountMethod[fenmarkv1.ReleaseHoldRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReleaseHoldProcedure)
 	mountMethod[fenmarkv1.MarkSwitchRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceMarkSwitchProcedure)

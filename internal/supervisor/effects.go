@@ -54,6 +54,8 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 		return w.advisor.PredictCondition(sw, mark)
 	case *fenmarkv1.ProbeSegmentRequest:
 		return w.advisor.PredictProbe(model.GetSegmentOfBus(r.GetBus()))
+	case *fenmarkv1.SetProbingRequest:
+		return advice.PredictProbing(r)
 	case *fenmarkv1.ReturnToNormalRequest:
 		return w.predictReturn(r)
 	case *fenmarkv1.SetAllowanceRequest:

@@ -28,6 +28,9 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 		}
 	}
 	for i := range committed.Model.Feeders {
+		if committed.Feeder(grid.FeederIndex(i)).ProbesAutomatically {
+			response.ProbingFeeders = append(response.ProbingFeeders, committed.Model.Feeders[i].ID)
+		}
 		if mode := committed.Feeder(grid.FeederIndex(i)).Mode; state.Mode(mode) > state.Automatic {
 			response.AreaModes = append(response.AreaModes, &areaMode{Feeder: committed.Model.Feeders[i].ID, Mode: fenmarkv1.Mode(mode)})
 		}

@@ -48,6 +48,8 @@ func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
 		return w.decidePlan(r)
 	case *fenmarkv1.ProbeSegmentRequest:
 		return w.probeSegment(r)
+	case *fenmarkv1.SetProbingRequest:
+		return w.setProbing(r)
 	case *fenmarkv1.ReleaseHoldRequest:
 		segment, refusal := w.findSegment(r.GetBus())
 		return withoutID(func() { w.leader.ReleaseHold(segment) }), refusal
@@ -251,6 +253,15 @@ func (w writer) decidePlan(r *fenmarkv1.DecidePlanRequest) (action, *fenmarkv1.R
 		return withoutID(func() { w.leader.AbortPlan(plan, cancellationPrefix+w.caller.Name) }), nil
 	}
 	return nil, refuseInvalid("decision is %v; expected approve, reject or abort", r.GetDecision())
+}
+
+func (w writer) setProbing(r *fenmarkv1.SetProbingRequest) (action, *fenmarkv1.Refusal) {
+	feeder := grid.FeederIndex(grid.None)
+	var refusal *fenmarkv1.Refusal
+	if r.GetFeeder() != "" {
+		feeder, refusal = findElement(w.draft.Model.FeederByID, "feeder", r.GetFeeder())
+	}
+	return withoutID(func() { w.leader.SetProbing(feeder, r.GetAutomatic()) }), refusal
 }
 
 func (w writer) probeSegment(r *fenmarkv1.ProbeSegmentRequest) (action, *fenmarkv1.Refusal) {

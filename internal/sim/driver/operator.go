@@ -81,6 +81,9 @@ func (d *Driver) buildOperation(event *scenario.Event, switchID string, options 
 		return d.buildDecision(event, options, trace.PlanRunning, fenmarkv1.DecidePlanRequest_DECISION_ABORT)
 	case scenario.ActionProbeSegment:
 		return &fenmarkv1.ProbeSegmentRequest{Options: options, Bus: event.Bus}
+	case scenario.ActionSetProbing:
+		isAutomatic := event.Mode == scenario.ModeOn
+		return &fenmarkv1.SetProbingRequest{Options: options, Feeder: event.Feeder, Automatic: isAutomatic}
 	case scenario.ActionReleaseHold:
 		return &fenmarkv1.ReleaseHoldRequest{Options: options, Bus: event.Bus}
 	case scenario.ActionReportRepair:

@@ -89,6 +89,19 @@ func (a *Advisor) PredictReturnWithdrawal(feeder grid.FeederIndex, ended, retain
 	return effects
 }
 
+// PredictProbing returns the effects of a checked SetProbingRequest.
+func PredictProbing(request *fenmarkv1.SetProbingRequest) Effects {
+	area := "any feeder"
+	if request.GetFeeder() != "" {
+		area = "feeder " + request.GetFeeder()
+	}
+	if !request.GetAutomatic() {
+		return buildNote("No fault in %s is probed automatically.", area)
+	}
+	return buildWarning("A fault in %s is line-tested once within 2 minutes, where a switch can test it and nothing "+
+		"recloses. If the test finds no fault, the segment is energized with no patrol.", area)
+}
+
 // PredictProbe returns the effects of an admitted line test of segment.
 func (a *Advisor) PredictProbe(segment grid.SegmentIndex) Effects {
 	return buildWarning("This tests segment %s, and energizes it if the test finds no fault. Everyone must be clear.", a.model.SegmentID(segment))

@@ -49,7 +49,7 @@ func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	v.estimate = cmp.Or(v.FindSharedEstimate(segments), v.estimate)
-	isProbe := v.authority == Probe && v.Links.HasLineTest(sw)
+	isProbe := (v.authority == Probe || v.authority == AutomaticProbe) && v.Links.HasLineTest(sw)
 	if err := v.checkObstacles(segments); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 		}
 	}
 	if isProbe {
-		return nil
+		return v.checkProbe(sw, segments)
 	}
 	return cmp.Or(v.estimate.CheckEnergize(sw, segments), checkSegmentModes(v.Draft, segments, v.authority))
 }

@@ -15,6 +15,8 @@ type Authority uint8
 // The authorities.
 const (
 	Automatic Authority = iota
+	// AutomaticProbe is Automatic, but may line-test a suspect segment where its feeder's setting allows that.
+	AutomaticProbe
 	Approved
 	// ReturnRequested is an operator's request for the normal configuration.
 	ReturnRequested
@@ -25,6 +27,8 @@ const (
 
 func getAuthority(active *statepb.Plan, step *statepb.Step) Authority {
 	switch {
+	case active.Automatic:
+		return AutomaticProbe
 	case active.Purpose == statepb.Purpose_PURPOSE_PROBE:
 		return Probe
 	case active.Purpose == statepb.Purpose_PURPOSE_OPERATOR:

@@ -1,8 +1,6 @@
 package request
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -13,23 +11,7 @@ import (
 
 // CheckOperation returns why an operator may not move sw now, or nil.
 func (h *Handler) CheckOperation(sw grid.SwitchIndex, closing bool) error {
-	return h.checkManualMove(sw, closing, release.ByOperator)
-}
-
-func (h *Handler) checkManualMove(sw grid.SwitchIndex, closing bool, authority release.Authority) error {
-	if err := h.releaser.CheckOperable(sw, closing, authority); err != nil {
-		return err
-	}
-	if active, _ := h.Draft.FindStep(sw); active != nil {
-		return fmt.Errorf("plan %d moves this switch; abort or reject it first", active.Id)
-	}
-	if h.Draft.IsClosed(sw) == closing && !h.Draft.MayReclose(sw) {
-		return errors.New("the switch is already in that position")
-	}
-	if !closing {
-		return h.releaser.CheckOpen(sw)
-	}
-	return h.releaser.CheckClose(sw, authority)
+	return h.releaser.CheckSingleMove(sw, closing, release.ByOperator)
 }
 
 // OperateSwitch starts a plan that moves one switch, which CheckOperation must allow.
@@ -49,41 +31,22 @@ func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 }
 
 // FindProbeSwitch returns a switch that can line-test the suspect segment from a live side.
-// It returns one that is stuck, or whose controller's disk has failed, only if no other can.
 func (h *Handler) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, error) {
-	switch record := h.Draft.Segment(segment); {
-	case !h.Draft.HoldsKnownFault(segment) && record.Condition != statepb.Condition_CONDITION_DOUBTFUL:
-		return grid.None, errors.New("the segment is not marked as faulted")
-	case record.Probed:
-		return grid.None, errors.New("the segment has already been tested in this outage")
-	case slices.ContainsFunc(h.Model.Segments[segment].Switches, h.Draft.MayBeClosed):
-		return grid.None, errors.New("the segment is not isolated")
-	}
-	var refusals []error
-	var defectiveSwitches []grid.SwitchIndex
-	for _, sw := range h.Model.Segments[segment].Switches {
-		err := h.checkManualMove(sw, true, release.Probe)
-		if !h.Links.HasLineTest(sw) {
-			err = errors.New("the switch has no line test")
-		}
-		switch {
-		case err != nil:
-			refusals = append(refusals, fmt.Errorf("%s: %w", h.Model.Switches[sw].ID, err))
-		case h.Draft.HasDefect(sw, true):
-			defectiveSwitches = append(defectiveSwitches, sw)
-		default:
-			return sw, nil
-		}
-	}
-	if len(defectiveSwitches) > 0 {
-		return defectiveSwitches[0], nil
-	}
-	return grid.None, errors.Join(refusals...)
+	return h.releaser.FindProbeSwitch(segment, release.Probe)
 }
 
 // Probe starts the deliberate line test through a switch from FindProbeSwitch.
 func (h *Handler) Probe(sw grid.SwitchIndex) uint64 {
 	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_PROBE, []plan.Step{{Switch: sw, Close: true}}, nil)
+}
+
+// SetProbing sets whether the faults of feeder, or with grid.None those of every feeder, are probed automatically.
+func (h *Handler) SetProbing(feeder grid.FeederIndex, isAutomatic bool) {
+	for index := range grid.FeederIndex(len(h.Model.Feeders)) {
+		if (feeder == grid.None || feeder == index) && h.Draft.Feeder(index).ProbesAutomatically != isAutomatic {
+			h.Draft.UpdateFeeder(index, func(record *statepb.Feeder) { record.ProbesAutomatically = isAutomatic })
+		}
+	}
 }
 
 // MarkIndicator sets whether the fault indicator of sw is ignored.

@@ -175,6 +175,7 @@ func (r *Restorer) applyDecision(d *decision) {
 	r.recordFaultEffects(d)
 	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
+	r.probeFaults(d)
 	reviewLevel := d.getReviewLevel()
 	wakeAt := min(d.wakeAt, r.sendPolls(d, reviewLevel))
 	if d.transfer != nil {
