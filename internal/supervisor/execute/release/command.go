@@ -25,7 +25,7 @@ var (
 )
 
 var transientErrors = []error{
-	errAwaitingStatus, errAwaitingClose, errAwaitingOpen, errAwaitingLockout, errPaced,
+	errAwaitingStatus, errAwaitingClose, errAwaitingOpen, errAwaitingLockout, errLowBattery, errPaced,
 	admit.ErrNoSupply, admit.ErrDeadClose,
 }
 
@@ -134,6 +134,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 		return r.isSupplyComing(side, fieldlink.GetStartTimeout(r.GetLifetimeExtension(sw)))
 	}) {
 		return admit.ErrNoSupply
+	}
+	if r.mayEmptyBattery(sw) {
+		return errLowBattery
 	}
 	// A controller that fell silent just before the outage would leave the close in doubt.
 	if slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
