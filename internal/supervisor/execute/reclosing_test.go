@@ -297,3 +297,25 @@ func TestLoadBeyondASilentRecloserOfAnUnmeasuredSourceIsRestored(t *testing.T) {
 		expectEqual(t, "whether a4 is dead", f.getSegment("a4").Dead, false)
 	}
 }
+
+func TestDeadRecloserIsBlockedBeforeItsBatteryIsEmpty(t *testing.T) {
+	addBattery := changeSwitch("a34", func(record *grid.SwitchRecord) {
+		record.BatteryS, record.RecloseS = 615, []float64{1, 1, 1}
+	})
+	f := startFixture(t, removeLineTests, addReclosing("a34"), addBattery)
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_OPEN}, "")
+	f.advanceTime(settleTime)
+	f.expectBlocked("")
+	f.restartReplica()
+	f.advanceTime(settleTime)
+	f.expectBlocked("a34")
+	restoreRadio := f.cutRadio("a34")
+	f.restartReplica()
+	f.advanceTime(settleTime)
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_CLOSED}, "")
+	f.advanceTime(settleTime)
+	f.expectDead("")
+	restoreRadio()
+	f.advanceTime(settleTime)
+	f.expectBlocked("")
+}

@@ -23,6 +23,8 @@ type Blocker struct {
 	// switchesByHolder indexes the records' holder ids.
 	switchesByHolder map[uint64][]grid.SwitchIndex
 	dueSwitches      term.Timers[grid.SwitchIndex]
+	// batteryTimers holds the switches for which followBattery is due.
+	batteryTimers term.Timers[grid.SwitchIndex]
 	// refusals holds the switches that have refused their last command, until the next attempt.
 	refusals term.Timers[grid.SwitchIndex]
 }
@@ -38,10 +40,14 @@ func (b *Blocker) Resume() {
 		return
 	}
 	for sw := range grid.SwitchIndex(len(b.Model.Switches)) {
+		if b.Links.Link(sw).Status.Equipment.OnBattery {
+			b.batteryTimers.Schedule(sw, b.Now)
+		}
 		if block := b.Draft.Switch(sw).RecloseBlock; block != nil {
 			b.dueSwitches.Schedule(sw, b.Now)
 			for _, id := range block.HolderIds {
-				if b.switchesByHolder[id] = append(b.switchesByHolder[id], sw); b.Draft.Tag(id) == nil {
+				if b.switchesByHolder[id] = append(b.switchesByHolder[id], sw); b.Draft.Tag(id) == nil &&
+					id != batteryHolderID {
 					b.extendBlocks(id, b.GetCloseDelay())
 				}
 			}

@@ -16,6 +16,9 @@ const refusalPause = 5 * time.Second
 // RecordStatus logs what the newest status of sw, or its silence, shows about its block.
 func (b *Blocker) RecordStatus(sw grid.SwitchIndex) {
 	block, link := b.Draft.Switch(sw).RecloseBlock, b.Links.Link(sw)
+	if b.Model.Switches[sw].HasReclosing() && (block != nil || link.Status.Equipment.OnBattery) {
+		b.batteryTimers.Schedule(sw, b.Now)
+	}
 	if block == nil {
 		return
 	}
@@ -44,6 +47,7 @@ func (b *Blocker) RecordStatus(sw grid.SwitchIndex) {
 // Step releases the commands that are due.
 func (b *Blocker) Step() {
 	b.DueBlockPaths.RunDue(b.Now, nil, b.followPaths)
+	b.batteryTimers.RunDue(b.Now, nil, b.followBattery)
 	b.planTimers.RunDue(b.Now, nil, b.endPlanBlocks)
 	b.refusals.RunDue(b.Now, nil, func(sw grid.SwitchIndex) { b.dueSwitches.Schedule(sw, b.Now) })
 	b.dueSwitches.RunDue(b.Now, nil, b.advanceBlock)
@@ -52,7 +56,7 @@ func (b *Blocker) Step() {
 // NextDeadline returns when Step is next due.
 func (b *Blocker) NextDeadline() time.Duration {
 	return min(b.DueBlockPaths.GetDeadline(), b.refusals.GetDeadline(), b.dueSwitches.GetDeadline(),
-		b.planTimers.GetDeadline())
+		b.planTimers.GetDeadline(), b.batteryTimers.GetDeadline())
 }
 
 // advanceBlock releases the command that the block of sw needs. The end of a silence, of local mode or of another
@@ -77,14 +81,7 @@ func (b *Blocker) advanceBlock(sw grid.SwitchIndex) {
 			block.Owned = block.Owned || !link.Status.Equipment.RecloseBlocked
 		})
 		b.Contacts.HandleRelease(sw)
-		b.Logger.Info(
-			"reclose block released",
-			"switch",
-			b.Model.Switches[sw].ID,
-			"epoch",
-			command.Epoch,
-			"blocks",
-			blocks,
-		)
+		b.Logger.Info("reclose block released", "switch", b.Model.Switches[sw].ID, "epoch", command.Epoch,
+			"blocks", blocks)
 	}
 }
