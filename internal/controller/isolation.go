@@ -18,8 +18,9 @@ const (
 	// lateSensingWindow covers a commanded close that ended just before the loss, and was sensed after it.
 	lateSensingWindow = 500 * time.Millisecond
 	// maxSensingSkew is how much more than sense_ms apart two switches may date one loss of voltage.
-	maxSensingSkew    = 250 * time.Millisecond
-	grantOpenLifetime = time.Second
+	maxSensingSkew = 250 * time.Millisecond
+	// grantOpenLifetime exceeds the longest select timeout of a device, which an adapter must fit before the deadline.
+	grantOpenLifetime = 2 * time.Second
 	// A stored grant may have been revoked, so after a boot it waits for a leader's
 	// answer, which carries any newer one. With no leader it applies after grantCheckTimeout.
 	grantCheckTimeout = 2 * time.Second

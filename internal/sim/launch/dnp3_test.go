@@ -23,6 +23,22 @@ const dnp3Network = `{"format": "fenmark-network/1",
 const dnp3Scenario = `{"format": "fenmark-scenario/1", "duration_s": 14, "switching": {"sense_ms": 1000},
  "events": [{"at_s": 6, "type": "fault", "bus": "a1"}]}`
 
+func TestGrantIsolatesThroughDNP3WithNoMajority(t *testing.T) {
+	t.Parallel()
+	const played = `{"format": "fenmark-scenario/1", "duration_s": 12, "events": [
+	 {"at_s": 5, "type": "replica_kill", "replicas": [0, 1, 2]}, {"at_s": 6, "type": "fault", "bus": "a1"}]}`
+	output := t.TempDir()
+	p := startProgram(t, "simulate", "--devices", "dnp3", "--out", output,
+		"--network", writeFile(t, dnp3Network), "--scenario", writeFile(t, played))
+	if err := p.Wait(); err != nil {
+		t.Fatalf("the run failed (%v):\n%s", err, p.getOutput())
+	}
+	records, err := trace.ReadFile(filepath.Join(output, trace.FileName))
+	if !slices.ContainsFunc(records, func(r trace.Record) bool { return r.Switch == "sw" && r.Cause == trace.CauseGrant }) {
+		t.Errorf("sw has not opened under its grant (%v):\n%s", err, p.getOutput())
+	}
+}
+
 func TestFaultIsRestoredThroughDNP3InEveryRuntime(t *testing.T) {
 	t.Parallel()
 	for _, command := range []string{"simulate", "run --layout process", "run --layout packed"} {
