@@ -20,8 +20,10 @@ func (f *fixture) upgradeFromFormat(format uint32, edit func(*statepb.Segment)) 
 	snapshot.Format = format
 	for _, record := range snapshot.Segments {
 		record.Finding, record.Origin, record.HeldMs = nil, statepb.Origin_ORIGIN_UNSPECIFIED, 0
+		record.Restriction, record.SettledOutage, record.ProvedMs, record.UntestedSupplyCount = nil, 0, 0, 0
 		edit(record)
 	}
+	snapshot.Policy.HasRestrictions = false
 	if format == 1 {
 		snapshot.Observations = nil
 		for _, record := range snapshot.Switches {

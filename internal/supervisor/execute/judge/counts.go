@@ -17,15 +17,24 @@ type count struct {
 	reason   evidence.Reason
 	trippers []int
 	awaited  []grid.SwitchIndex
+	// isBesideSilence means that only silent switches could show where the current of a trip ended, and isCutByTrip
+	// that one of those, which supplied the zone, is known to have tripped.
+	isBesideSilence, isCutByTrip bool
 }
 
 // applyCounts judges the outages of the restriction, and ends them if their counts balance.
 func (x *examination) applyCounts() {
-	result := x.countPassages(false)
+	result := x.countPassages(zoneView{})
+	// Current that ended in a zone with silent switches may have ended anywhere in it.
+	if result.verdict > cleared && result.verdict < inZone && result.isBesideSilence {
+		if result.isCutByTrip || x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone {
+			result = count{verdict: inZone, reason: evidence.EntryBesideSilence}
+		}
+	}
 	// A mark lowers no verdict. A suspect that it adds holds a fault only if an indicator is wrong.
 	if slices.ContainsFunc(x.inputs, func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }) &&
 		result.verdict < pending {
-		if marked := x.countPassages(true); marked.verdict >= inZone {
+		if marked := x.countPassages(zoneView{usesMarks: true}); marked.verdict >= inZone {
 			result = count{verdict: doubtful, reason: marked.reason}
 		} else if marked.verdict == pending {
 			result = marked
@@ -84,14 +93,14 @@ func (x *examination) startsAfterOutage(sw grid.SwitchIndex) bool {
 }
 
 // buildZone returns the zone of the segment as it may have been during the unsettled outages.
-func (x *examination) buildZone(usesMarks bool) (z evidence.Zone) {
+func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 	z.Settings = evidence.Settings{SenseTime: x.Settings.SenseTime, MaxTripTime: x.Settings.GetMaxTripTime()}
 	z.UsualTripTime = x.Settings.GetUsualTripTime()
 	if z.EnergizedBy = x.energizedBy; x.endsLive() {
 		z.EnergizedBy = x.Now // A switch that is still dead has yet to report that supply.
 	}
 	openedAt := x.ToLocalTime(x.next.Restriction.OpenedMs) - 2*time.Millisecond
-	view := zoneView{reader: x.reader, since: openedAt, until: x.Now, usesMarks: usesMarks, inputs: &x.inputs}
+	view.reader, view.since, view.until, view.inputs = x.reader, min(openedAt, x.sharedAfter), x.Now, &x.inputs
 	view.lostBefore = max(z.EnergizedBy, x.ToLocalTime(x.next.Restriction.RaisedMs))
 	for range 2 {
 		members := view.listMembers(member{segment: x.segment, fuse: grid.None})
@@ -100,7 +109,7 @@ func (x *examination) buildZone(usesMarks bool) (z evidence.Zone) {
 			x.assignBaseline(&z.Terminals[index])
 		}
 		since, until := x.boundLosses(&z)
-		view.since, view.until = min(since, openedAt), max(until, x.ToLocalTime(x.next.Restriction.RaisedMs))
+		view.since, view.until = min(since, view.since), max(until, x.ToLocalTime(x.next.Restriction.RaisedMs))
 	}
 	return z
 }
@@ -118,7 +127,7 @@ func (x *examination) assignBaseline(t *evidence.Terminal) {
 	s, restriction := side{&t.Report.Sides[t.Side], grid.SwitchIndex(t.Switch), t.Report}, x.next.Restriction
 	number, isSettled := x.next.SettledOutage, true
 	if grid.SegmentIndex(t.Segment) != x.segment {
-		provedBy := max(boundCabinetTime(x.Term, s.sw, x.next.ProvedMs),
+		provedBy := max(findLoggedCabinetTime(x.Term, s.sw, x.next.ProvedMs),
 			boundCabinetTime(x.Term, s.sw, x.next.RepairedMs)+x.Settings.TripTime)
 		if number, isSettled = s.findLastLossBefore(provedBy); !isSettled {
 			// The segment had no restriction when the record began.
@@ -136,15 +145,15 @@ func (x *examination) assignBaseline(t *evidence.Terminal) {
 }
 
 // countPassages judges the segment by its own section or, if that has no controller, by the nearest ones that have.
-func (x *examination) countPassages(usesMarks bool) (result count) {
-	z := x.buildZone(usesMarks)
+func (x *examination) countPassages(view zoneView) (result count) {
+	z := x.buildZone(view)
 	var sections []int
 	for index := range z.Terminals {
 		if t := &z.Terminals[index]; !slices.Contains(sections, t.Section) {
 			sections = append(sections, t.Section)
 		}
 	}
-	if slices.Contains(sections, 0) || len(sections) == 0 {
+	if slices.Contains(sections, 0) && !view.joinsSilent || len(sections) == 0 {
 		sections = []int{0}
 	}
 	for index, section := range sections {
@@ -158,7 +167,7 @@ func (x *examination) countPassages(usesMarks bool) (result count) {
 func (x *examination) countSection(z *evidence.Zone, section int) count {
 	judgement := z.Assess(int(x.segment), section)
 	result := count{reason: judgement.Reason, trippers: judgement.Trippers}
-	if !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
+	if x.isOnlyShared || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}
 	if result.reason.GetVerdict() == evidence.Incomplete || judgement.AwaitsReport {
@@ -170,8 +179,17 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 			result.reason = max(result.reason, evidence.SwitchSilent)
 		}
 	}
+	for index := range z.Terminals {
+		t := &z.Terminals[index]
+		if record := x.Draft.Switch(grid.SwitchIndex(t.Switch)); t.IsSilent && t.ClosedUntil != evidence.Never &&
+			result.reason != evidence.OuterFlagsOnly && result.reason != evidence.Contradiction {
+			result.isBesideSilence = true
+			result.isCutByTrip = result.isCutByTrip || result.reason == evidence.SwitchSilent &&
+				t.SupplyUntil != evidence.Never && record.Inferred != nil && record.Tripped
+		}
+	}
 	switch reason := result.reason; {
-	case reason == evidence.NoReason:
+	case reason == evidence.NoReason, x.isProtectedByFuse(z, &result):
 		result.verdict = cleared
 	case reason == evidence.EntryLeftOver:
 		result.verdict = faulted
@@ -192,6 +210,34 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		result.verdict = unproved
 	}
 	return result
+}
+
+// isProtectedByFuse reports that a fault in the segment would have blown a fuse on its supply path. A lateral incident
+// then restricts it. A fuse that fails to open is the subject of the repair report for the trunk.
+func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
+	switch result.reason {
+	case evidence.UnseenTrip:
+		return !slices.ContainsFunc(result.trippers, func(sw int) bool { return x.Model.Switches[sw].Remote }) &&
+			!x.mayHidePassage(z)
+	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
+		isSupplier := func(t evidence.Terminal) bool { return t.SupplyUntil != evidence.Never }
+		return slices.ContainsFunc(z.Terminals, isSupplier) && !slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+			return isSupplier(t) && (t.Fuse == grid.None || x.Model.Switches[t.Fuse].Remote || !hasSinglePassage(&t))
+		})
+	default:
+		return false
+	}
+}
+
+// hasSinglePassage reports that t has had one unsettled loss, and that this came with one passage.
+func hasSinglePassage(t *evidence.Terminal) bool {
+	if t.Report == nil {
+		return false
+	}
+	s := &t.Report.Sides[t.Side]
+	flags := slices.DeleteFunc(slices.Clone(s.Losses[len(s.Losses)-1].Passages),
+		func(p evidence.Passage) bool { return p.Direction == switchio.NoPassage })
+	return s.LossCount == t.Baseline.LossCount+1 && len(flags) == 1
 }
 
 // mayHidePassage reports that fault current may have entered z that no lateral incident accounts for yet.

@@ -36,6 +36,10 @@ type examination struct {
 	energizedBy time.Duration
 	// isRaised means that an outage has been added to the restriction.
 	isRaised bool
+	// isOnlyShared means that the restriction is new, and has no other cause than a loss beside the segment, which
+	// followed the local time sharedAfter.
+	isOnlyShared bool
+	sharedAfter  time.Duration
 	// hasNewEvents means that an input has gained an event or a mark since the last examination.
 	hasNewEvents bool
 
@@ -52,7 +56,7 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 	x := examination{
 		reader: r, segment: segment, next: *r.Draft.Segment(segment), nowMS: term.RoundUpMS(r.Draft.LogTime(r.Now)),
 		sides: r.listSides(segment), lastOutage: j.getOutageNumber(segment), recheckAt: term.NoDeadline,
-		energizedBy: state.Never, hasNewEvents: j.hasNewEvents[segment],
+		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
 	}
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {
@@ -60,6 +64,9 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 	}
 	if loggedMS := x.next.Restriction.EnergizedByMs; loggedMS != 0 {
 		x.energizedBy = max(x.energizedBy, r.ToLocalTime(loggedMS))
+	}
+	if sharedAfter, isShared := j.sharedAfter[segment]; isShared {
+		x.sharedAfter = sharedAfter
 	}
 	x.applySupplies()
 	x.applyRepair()
@@ -87,6 +94,7 @@ func (x *examination) addOutages(d doubt) {
 	if d == noDoubt && x.lastOutage <= max(x.next.SettledOutage, restriction.LastOutage) {
 		return
 	}
+	x.isOnlyShared = d == sharedLoss && !x.isOpen()
 	// The report of an outage that is already logged adds no later one.
 	isFirstReport := d == noDoubt && x.isOpen() && x.next.Dead && restriction.LastOutage <= x.next.SettledOutage &&
 		x.lastOutage == x.next.SettledOutage+1 && x.isLossBefore(restriction.RaisedMs)

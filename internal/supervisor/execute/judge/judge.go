@@ -28,6 +28,8 @@ type Judge struct {
 	// energizedBy holds, by segment, a local time after the start of the latest supply that its own switches may not
 	// have reported.
 	energizedBy map[grid.SegmentIndex]time.Duration
+	// sharedAfter holds, for an unsensed segment with a restriction, a local time before a loss that it may have shared.
+	sharedAfter map[grid.SegmentIndex]time.Duration
 	// inputs holds the switches that the last examination of each restricted segment has read. readers is its inverse.
 	inputs  map[grid.SegmentIndex][]grid.SwitchIndex
 	readers map[grid.SwitchIndex][]grid.SegmentIndex
@@ -55,6 +57,7 @@ func New(t *term.Term) *Judge {
 	return &Judge{
 		Term: t, doubts: map[grid.SegmentIndex]doubt{}, energizedBy: map[grid.SegmentIndex]time.Duration{},
 		inputs: map[grid.SegmentIndex][]grid.SwitchIndex{}, readers: map[grid.SwitchIndex][]grid.SegmentIndex{},
+		sharedAfter:  map[grid.SegmentIndex]time.Duration{},
 		awaitsStatus: map[grid.SegmentIndex]bool{}, hasNewEvents: map[grid.SegmentIndex]bool{},
 	}
 }
@@ -144,6 +147,7 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	}
 	if x.next.Restriction == nil {
 		x.inputs, x.awaited, x.awaitsStatus, x.recheckAt = nil, nil, false, term.NoDeadline
+		delete(j.sharedAfter, x.segment)
 	}
 	j.setInputs(x.segment, x.inputs)
 	if delete(j.awaitsStatus, x.segment); x.awaitsStatus {

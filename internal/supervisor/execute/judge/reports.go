@@ -112,6 +112,18 @@ func boundCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) time.
 	return bound
 }
 
+// findLoggedCabinetTime returns the cabinet time of sw that the log had reached at the log time logTimeMS, or
+// state.Never. A proof of that time has seen no later event.
+func findLoggedCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) time.Duration {
+	reached := state.Never
+	for _, anchor := range t.Draft.Observation(sw).Anchors {
+		if anchor.IsArrival && anchor.LogTime <= term.FromMS(logTimeMS) {
+			reached = max(reached, anchor.CabinetTime)
+		}
+	}
+	return reached
+}
+
 // side is the voltage history of a terminal that has a report.
 type side struct {
 	*evidence.Side

@@ -84,13 +84,9 @@ func (j *Judge) convertFindings() {
 	j.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.HasRestrictions = true })
 	for sw := range grid.SwitchIndex(len(j.Model.Switches)) {
 		record := j.Draft.Switch(sw)
-		wasClosed := slices.ContainsFunc(
-			j.Draft.Observation(sw).Events,
-			func(e switchio.Event) bool { return e.Closed },
-		)
-		if !record.Closed &&
-			(wasClosed || record.Tripped || record.Inferred != nil || !j.Model.Switches[sw].NormallyOpen) {
-			j.RecordPossibleClose(sw)
+		wasClosed := slices.ContainsFunc(j.Draft.Observation(sw).Events, func(e switchio.Event) bool { return e.Closed })
+		if !record.Closed && (wasClosed || record.Tripped || record.Inferred != nil || !j.Model.Switches[sw].NormallyOpen) {
+			j.recordPossibleClose(sw)
 		}
 	}
 	for segment := range grid.SegmentIndex(len(j.Model.Segments)) {

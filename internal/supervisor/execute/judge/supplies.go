@@ -21,7 +21,7 @@ func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) 
 	}
 	sides := j.listSuppliedSides(sw, previous, event)
 	if event.Sequence != previous.Sequence+1 {
-		j.NoteUnseenClose(sw)
+		j.RecordUnseenClose(sw)
 	}
 	if len(sides) > 0 {
 		after, before := boundReading(j.Term, sw, event.Time)
@@ -29,7 +29,8 @@ func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) 
 	}
 	for side, segment := range j.Model.Switches[sw].Segments {
 		if previous.Live[side] && !event.Live[side] && event.HasSag {
-			j.shareLoss(segment, event.LossCounts[side])
+			after, _ := boundReading(j.Term, sw, event.Time)
+			j.shareLoss(segment, event.LossCounts[side], after-switchio.GetGroupWindow(j.Settings.SenseTime))
 		}
 	}
 	if isTrip(previous, event) {
@@ -55,19 +56,29 @@ func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) 
 
 // shareLoss has the loss with that number judged for the unsensed segments that may be joined to segment. Their
 // recorded positions may give them another supply, so that they are never logged as dead.
-func (j *Judge) shareLoss(segment grid.SegmentIndex, number uint32) {
+func (j *Judge) shareLoss(segment grid.SegmentIndex, number uint32, lostAfter time.Duration) {
 	if record := j.Draft.Segment(segment); number <= max(record.SettledOutage, record.Restriction.GetLastOutage()) {
 		return
 	}
 	joined := j.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return j.Contacts.IsSilent(sw) && j.Draft.IsClosed(sw) && !j.Draft.Laterals.Contains(far) && !j.isSensed(far)
+		return j.Contacts.IsSilent(sw) && j.wasClosedSince(sw, lostAfter) && !j.Draft.Laterals.Contains(far) &&
+			!j.isSensed(far)
 	}, segment).Segments
 	for _, member := range joined[min(1, len(joined)):] {
-		if !j.Draft.IsDead(member) {
-			j.doubts[member] = max(j.doubts[member], sharedLoss)
-			j.NoteSegment(member)
+		if earlier, isKnown := j.sharedAfter[member]; !isKnown || lostAfter < earlier {
+			j.sharedAfter[member] = lostAfter
 		}
+		if j.hasNewEvents[member] = true; !j.Draft.IsDead(member) || j.Draft.Segment(member).Restriction.GetOpenedMs() == 0 {
+			j.doubts[member] = max(j.doubts[member], sharedLoss)
+		}
+		j.NoteSegment(member)
 	}
+}
+
+// wasClosedSince reports that sw is logged as closed, or may have been at or after a local time.
+func (j *Judge) wasClosedSince(sw grid.SwitchIndex, since time.Duration) bool {
+	record := j.Draft.Switch(sw)
+	return record.Closed || record.ClosedUntilMs != 0 && j.ToLocalTime(record.ClosedUntilMs) >= since
 }
 
 // isSensed reports that a controller of segment is in contact.
@@ -115,7 +126,7 @@ func isTrip(previous, event *switchio.Event) bool {
 
 // NoteUnseenClose notes that sw, if it is in doubt, may have closed with no report.
 func (j *Judge) NoteUnseenClose(sw grid.SwitchIndex) {
-	if !j.UsesCounts || j.Draft.IsClosed(sw) || !j.Draft.IsInDoubt(sw) {
+	if !j.UsesCounts || !j.mayHaveClosedUnseen(sw) {
 		return
 	}
 	closedBy := j.Now
@@ -123,6 +134,20 @@ func (j *Judge) NoteUnseenClose(sw grid.SwitchIndex) {
 		closedBy = min(closedBy, j.GetSettledTime(sw))
 	}
 	j.noteUnsensedSupply(sw, closedBy)
+}
+
+// mayHaveClosedUnseen reports a switch that is logged as open, and that a command or its reclosing may have closed.
+func (j *Judge) mayHaveClosedUnseen(sw grid.SwitchIndex) bool {
+	record := j.Draft.Switch(sw)
+	return !record.Closed && (record.Pending.GetClose() || record.InSequence || record.Unverified && !j.IsLogProvedComplete())
+}
+
+// RecordUnseenClose precedes the end of the doubt about sw, if nothing shows that it has stayed open.
+func (j *Judge) RecordUnseenClose(sw grid.SwitchIndex) {
+	if j.UsesCounts && j.mayHaveClosedUnseen(sw) {
+		j.NoteUnseenClose(sw)
+		j.recordPossibleClose(sw)
+	}
 }
 
 // noteUnansweredCloses follows a trip of segment. A close beside it that is under way may have caused that trip.
@@ -157,12 +182,8 @@ func (j *Judge) spreadSupply(
 	sw grid.SwitchIndex, sides []grid.SegmentIndex, after, before time.Duration, isSensed bool,
 ) {
 	reached := j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		record := j.Draft.Switch(other)
-		if other == sw || j.Draft.Laterals.Contains(far) ||
-			!record.Closed && (record.ClosedUntilMs == 0 || j.ToLocalTime(record.ClosedUntilMs) < after) {
-			return false
-		}
-		return !j.hasRecordBeyond(other, before)
+		return other != sw && !j.Draft.Laterals.Contains(far) && j.wasClosedSince(other, after) &&
+			!j.hasRecordBeyond(other, before)
 	}, sides...).Segments
 	for _, segment := range reached {
 		earlier, isKnown := j.energizedBy[segment]
@@ -229,7 +250,7 @@ func (j *Judge) NoteMove(sw grid.SwitchIndex, isClosed, isReported bool) {
 			j.noteUnsensedSupply(sw, j.Now)
 		}
 	} else {
-		j.RecordPossibleClose(sw)
+		j.recordPossibleClose(sw)
 		// It may have passed on the supply of a switch in doubt.
 		if !isReported && slices.ContainsFunc(j.Walker.FindSupplyPath(j.Draft.MayBeClosed, j.findFeederSide(sw)),
 			j.Draft.IsInDoubt) {
@@ -247,8 +268,8 @@ func (j *Judge) findFeederSide(sw grid.SwitchIndex) grid.SegmentIndex {
 	return sides[grid.From]
 }
 
-// RecordPossibleClose logs that sw may have been closed until now. The supplies that it may have passed have ended.
-func (j *Judge) RecordPossibleClose(sw grid.SwitchIndex) {
+// recordPossibleClose logs that sw may have been closed until now. The supplies that it may have passed have ended.
+func (j *Judge) recordPossibleClose(sw grid.SwitchIndex) {
 	if !j.UsesCounts {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/zone"
 )
 
 // zoneView presents the network as it may have been at some time between two local times. The logged positions cover
@@ -20,6 +19,8 @@ type zoneView struct {
 	lostBefore time.Duration
 	// usesMarks makes an indicator that is marked bad count as absent.
 	usesMarks bool
+	// joinsSilent makes a switch whose controller is silent count as one with none.
+	joinsSilent bool
 	// inputs collects the switches that have been read.
 	inputs *[]grid.SwitchIndex
 }
@@ -45,6 +46,21 @@ func (v zoneView) wasClosed(sw grid.SwitchIndex) bool {
 	return closedUntil != evidence.Never && closedUntil >= v.since
 }
 
+// isBoundary reports a switch at which a zone ends.
+func (v zoneView) isBoundary(sw grid.SwitchIndex) bool {
+	device := &v.Model.Switches[sw]
+	return device.Remote && (!v.joinsSilent || !v.Contacts.IsSilent(sw) || device.Heads != grid.None)
+}
+
+// isEnclosed reports that no open switch with no controller borders members.
+func (v zoneView) isEnclosed(members []member) bool {
+	return !slices.ContainsFunc(members, func(m member) bool {
+		return slices.ContainsFunc(v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment), func(sw grid.SwitchIndex) bool {
+			return !v.isBoundary(sw) && !v.wasClosed(sw)
+		})
+	})
+}
+
 // member is a segment of a zone, as seen from another.
 type member struct {
 	segment grid.SegmentIndex
@@ -62,7 +78,7 @@ func (v zoneView) listMembers(start member) []member {
 		near := members[next]
 		for _, sw := range v.Draft.Laterals.ListOuterSwitches(v.Model, near.segment) {
 			device, far := &v.Model.Switches[sw], near
-			if far.segment = device.Across(near.segment); device.Remote {
+			if far.segment = device.Across(near.segment); v.isBoundary(sw) {
 				continue
 			}
 			v.addInput(sw)
@@ -70,7 +86,7 @@ func (v zoneView) listMembers(start member) []member {
 				slices.ContainsFunc(members, func(m member) bool { return m.segment == far.segment }) {
 				continue
 			}
-			if zone.IsFuse(device) {
+			if device.IsProtective() {
 				if far.section = int(sw) + 1; far.fuse == grid.None {
 					far.fuse = sw
 				}
@@ -115,7 +131,7 @@ func (v zoneView) addInput(sw grid.SwitchIndex) {
 func (v zoneView) listTerminals(members []member, path []grid.SwitchIndex) (terminals []evidence.Terminal) {
 	for _, m := range members {
 		for _, sw := range v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment) {
-			if device := &v.Model.Switches[sw]; device.Remote && !slices.Contains(path, sw) &&
+			if device := &v.Model.Switches[sw]; v.isBoundary(sw) && !slices.Contains(path, sw) &&
 				device.Across(m.segment) != m.segment {
 				terminals = append(terminals, v.buildTerminal(sw, m, members, path))
 			}

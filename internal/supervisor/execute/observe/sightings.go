@@ -121,9 +121,8 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference position.Infere
 			cause = switchio.CauseProtection
 		}
 	}
-	if !isClosed && !previous.Closed && !inference.HasStayedOpen {
-		o.Judge.NoteUnseenClose(sw)
-		o.Judge.RecordPossibleClose(sw)
+	if !isClosed && !inference.HasStayedOpen {
+		o.Judge.RecordUnseenClose(sw)
 	}
 	if isClosed != previous.Closed {
 		o.setPosition(sw, isClosed, cause)

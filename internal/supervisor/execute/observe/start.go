@@ -44,9 +44,8 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		offsets[side] = number - status.LossCounts[side]
 	}
 	o.keepOutages(sw)
-	if record.Cabinet != 0 && !o.Draft.IsClosed(sw) && o.Draft.IsInDoubt(sw) {
-		o.Judge.NoteUnseenClose(sw)
-		o.Judge.RecordPossibleClose(sw)
+	if record.Cabinet != 0 {
+		o.Judge.RecordUnseenClose(sw)
 	}
 	delete(o.eventsRequestedAt, sw)
 	var carried state.Findings

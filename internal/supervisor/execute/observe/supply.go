@@ -286,6 +286,8 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	var unproved *statepb.Finding
 	if o.Judge.NoteSegment(segment); !o.UsesCounts && e.IsUnprovedBehindMark(segment) {
 		unproved = o.newUnprovedFinding(e, segment)
+	} else if record := o.Draft.Segment(segment); record.RepairedMs < record.LostTestBeforeMs && e.IsUnprovedBehindMark(segment) {
+		o.Judge.Impose(segment, statepb.Restriction_VERDICT_UNPROVED)
 	}
 	o.endOutage(segment, func(record *statepb.Segment) {
 		if record.Held {
