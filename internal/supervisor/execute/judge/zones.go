@@ -98,17 +98,6 @@ func (v zoneView) listMembers(start member) []member {
 	return members
 }
 
-// isEnclosed reports that no open switch without a controller borders members.
-func (v zoneView) isEnclosed(members []member) bool {
-	return !slices.ContainsFunc(members, func(m member) bool {
-		return slices.ContainsFunc(
-			v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment),
-			func(sw grid.SwitchIndex) bool {
-				return !v.Model.Switches[sw].Remote && !v.wasClosed(sw)
-			},
-		)
-	})
-}
 
 // isUnmovedJoint reports a closed switch that can neither report nor trip, and that has no mark. A closed mark may
 // precede its close.
