@@ -187,7 +187,7 @@ func measureSimulation(ctx context.Context, model *grid.Model, played *scenario.
 	if err := errors.Join(err, writeSimulation(directory, model, played, simulated)); err != nil {
 		return nil, err
 	}
-	run.Records, run.Radio = simulated.Records, simulated.Radio
+	run.Records, run.Radio, run.Residue = simulated.Records, simulated.Radio, simulated.Residue
 	result, summary := run.AnalyzeTrace()
 	return result, summary.WriteFile(directory)
 }

@@ -32,6 +32,11 @@ const (
 	metricElections       = "elections"
 	metricAuditTime       = "audit_wall_s"
 	metricAvoidable       = "avoidable_customer_minutes"
+	metricCustomerMinutes = "customer_minutes_interrupted"
+	metricOffNormal       = "switches_off_normal"
+	metricRestrictions    = "restrictions_left"
+	metricStateGrowth     = "state_growth_kib"
+	metricUnsafe          = "safety_violations"
 	metricUnrestored      = "unrestored_kw"
 	metricStranded        = "stranded_kw"
 	metricViolations      = "violations"
@@ -42,12 +47,13 @@ var metricNames = []string{
 	metricIsolateP99, metricFirstClose, metricOperations, metricFailedTests, metricFaultsEnergized,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
 	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricElections, metricAuditTime,
-	metricAvoidable, metricUnrestored, metricStranded, metricViolations,
+	metricOffNormal, metricRestrictions, metricStateGrowth,
+	metricCustomerMinutes, metricAvoidable, metricUnrestored, metricStranded, metricUnsafe, metricViolations,
 }
 
 // averagedMetrics are pooled as the mean over the runs.
 var averagedMetrics = []string{
-	metricOperations, metricFailedTests, metricFaultsEnergized, metricAvoidable, metricUnrestored,
+	metricOperations, metricFailedTests, metricFaultsEnergized, metricCustomerMinutes, metricAvoidable, metricUnrestored,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops,
 }
 

@@ -21,7 +21,11 @@ func PrintReport(output io.Writer, workload *Workload, results []*Result, pool *
 		printSlowest(w, pool)
 	}
 	for _, result := range results {
-		for _, violation := range result.Violations[:min(len(result.Violations), listedCount)] {
+		listed := listSafetyViolations(result.Violations)
+		if len(listed) == 0 {
+			listed = result.Violations
+		}
+		for _, violation := range listed[:min(len(listed), listedCount)] {
 			fmt.Fprintf(w, "VIOLATION, seed %d: %v\n", result.Seed, violation)
 		}
 	}
@@ -44,7 +48,7 @@ func printMetrics(w io.Writer, workload *Workload, results []*Result, pool *Pool
 		fmt.Fprintf(w, "%s\t%.4g\t%.4g\t%.4g\t%.4g\t%d\t", name, pool.Metrics[name],
 			measured[0].Metrics[name], measured[len(measured)/2].Metrics[name], worst.Metrics[name], worst.Seed)
 		switch target, hasTarget := workload.Targets[name]; {
-		case !hasTarget && name != metricStranded && name != metricViolations:
+		case !hasTarget && name != metricStranded && name != metricUnsafe && name != metricViolations:
 			fmt.Fprintln(w)
 		case pool.Metrics[name] <= target:
 			fmt.Fprintf(w, "%g met\n", target)

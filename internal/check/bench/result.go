@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -12,6 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/launch"
 	"fenmark.example/fenmark/internal/sim/radio"
+	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
 // Run is the output of one finished run.
@@ -22,6 +24,8 @@ type Run struct {
 	Records  []trace.Record
 	Radio    radio.Counters
 	Log      CommandLog
+	// Residue is nil for a run on real processes.
+	Residue *virtual.Residue
 }
 
 // Result is the outcome of one audited run.
@@ -49,17 +53,24 @@ func (r *Run) AnalyzeTrace() (*Result, *audit.Summary) {
 			metricCollectorUp: upBytes * kbitSPerByte, metricCollectorDown: downBytes * kbitSPerByte,
 			metricFailedTests: float64(summary.LineTestsFailed), metricFaultsEnergized: float64(summary.FaultsEnergized),
 			metricUnrestored: summary.UnrestoredKW, metricStranded: summary.StrandedKW,
-			metricAvoidable:  summary.AvoidableCustomerMinutes,
+			metricAvoidable: summary.AvoidableCustomerMinutes, metricCustomerMinutes: summary.CustomerMinutesInterrupted,
+			metricUnsafe:     float64(len(listSafetyViolations(summary.Violations))),
 			metricViolations: float64(len(summary.Violations) + summary.ViolationsOmitted),
 		},
 	}
 	if summary.Faults > 0 {
 		result.Metrics[metricOperations] = float64(summary.SwitchOperations) / float64(summary.Faults)
 	}
+	r.measureResidue(result.Metrics)
 	r.collectSamples(result, summary)
 	result.summarizeSamples(result.Metrics)
 	result.FloorS = result.Metrics[metricFloorP50]
 	return result, summary
+}
+
+// listSafetyViolations returns the violations of every promise but that on time.
+func listSafetyViolations(violations []audit.Violation) []audit.Violation {
+	return slices.DeleteFunc(slices.Clone(violations), func(v audit.Violation) bool { return v.Kind == audit.TimeLimit })
 }
 
 func (r *Run) collectSamples(result *Result, summary *audit.Summary) {

@@ -27,7 +27,10 @@ func listWeatherWorkloads() []Workload {
 		defineWeather("derecho", "200 ordinary feeders, a derecho of 1 h; for --mode simulate",
 			generate.KindDerecho, func(*Workload) {}),
 		defineWeather("ice-days", "50 ordinary feeders, 3 days of ice and repairs; for --mode simulate",
-			generate.KindIce, func(w *Workload) { w.Network.FeederCount, w.Storm.QueriesPerS = 50, 1 }),
+			generate.KindIce, func(w *Workload) {
+				w.Network.FeederCount, w.Storm.QueriesPerS = 50, 1
+				w.Targets = map[string]float64{metricOffNormal: 0, metricRestrictions: 0}
+			}),
 		defineWeather("grid-loss", "200 ordinary feeders, 3 groups of substations lost in 2 h; for --mode simulate",
 			generate.KindGridLoss, func(*Workload) {}),
 	}

@@ -62,6 +62,9 @@ func (s *simulation) startScenario() {
 	s.timeZero = s.now
 	s.plant.SetTimeZero(s.now)
 	s.radio.ResetReportCount()
+	if initial := s.getCommittedState(); initial != nil {
+		s.initialStateBytes = initial.Snapshot().SizeVT()
+	}
 	for _, node := range s.replicas {
 		node.oldStore = node.disk.Clone()
 	}

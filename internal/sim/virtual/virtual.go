@@ -105,6 +105,8 @@ type Result struct {
 	Outages map[string]Outage
 	// LostWrite, unless it is empty, describes an acknowledged write that a later leader lacked. It needs a run of under 10,000 writes.
 	LostWrite string
+	// Residue is nil if the run has failed, or ends with no leader.
+	Residue *Residue
 }
 
 // Outage is the stated reason for which a segment is dead.
@@ -152,6 +154,9 @@ type simulation struct {
 	outages  map[string]Outage
 	counters map[string]uint64
 	ledger   writeLedger
+	// initialStateBytes is the size of a snapshot at time 0.
+	initialStateBytes int
+	residue           *Residue
 }
 
 // Run plays a validated scenario. An error means that the run itself failed: a
@@ -173,6 +178,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
 		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages, LostWrite: s.ledger.loss}, s.err
+		result.Residue = s.residue
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
@@ -187,6 +193,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		}
 		s.runStep()
 	}
+	s.residue = s.measureResidue()
 	s.collectOutages()
 	s.collectCounters()
 	s.counters["simulation.acknowledged_writes"] = uint64(len(s.ledger.writes))
