@@ -34,7 +34,7 @@ type fuzzCommand struct {
 	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
 	With        []string `placeholder:"FEATURE" help:"Features to draw in every case, also without --ordinary."`
 	Ordinary    bool     `xor:"draw" help:"Also draw reclosing, fuses, lost sources and imperfect devices. Most such cases fail, since the supervisor does not handle them yet."`
-	Practices   bool     `help:"Also draw switching orders, crews who skip them or mark early and late, and load allowances."`
+	Practices   bool     `help:"Also draw switching orders, crews who skip them or mark early and late, load allowances and automatic probes."`
 	SingleFault bool     `xor:"draw" help:"Draw one fault and no other failure, on every kind of equipment and radio."`
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
 	Shrink      int      `default:"1" help:"Number of seeds to shrink in each class of failure."`

@@ -13,18 +13,29 @@ import (
 var practiceFeatures = []feature{
 	{
 		name: "orders", probability: 0.5,
-		changeNetwork: (*drawer).removeControllers, changeScenario: (*drawer).drawOrders,
+		changeNetwork: (*drawer).addManualSwitches, changeScenario: (*drawer).drawOrders,
 	},
 	{
 		name: "undeclared-work", probability: 0.35,
-		changeNetwork: (*drawer).removeControllers, changeScenario: (*drawer).drawUndeclaredWork,
+		changeNetwork: (*drawer).addManualSwitches, changeScenario: (*drawer).drawUndeclaredWork,
 	},
 	{name: "allowances", probability: 0.15, changeScenario: (*drawer).drawAllowances},
+	{name: "automatic-probes", probability: 0.2, changeScenario: (*drawer).drawAutomaticProbes},
 }
 
 // IsPracticeFeature reports whether the feature with that name needs Search.HasPractices.
 func IsPracticeFeature(name string) bool {
 	return slices.ContainsFunc(practiceFeatures, func(f feature) bool { return f.name == name })
+}
+
+// addManualSwitches removes controllers, and with each the equipment that needs it.
+func (d *drawer) addManualSwitches(network *grid.Network) {
+	d.removeControllers(network)
+	for index := range network.Switches {
+		if s := &network.Switches[index]; s.Remote != nil && !*s.Remote {
+			s.RecloseS, s.ResetS, s.FuseSaving, s.Indicator, s.Interlock, s.BatteryS = nil, 0, false, "", "", 0
+		}
+	}
 }
 
 // drawWorkSite returns a time before, during or after the response to a fault, and a switch on its feeder or a backup.
@@ -79,5 +90,21 @@ func (d *drawer) drawAllowances() {
 			e.AtS, e.KW = e.AtS+holdS, nil
 			d.addEvent(e)
 		}
+	}
+}
+
+// drawAutomaticProbes turns probing on for a faulted feeder or for all, lets some faults vanish, and turns it off
+// before or after their probes.
+func (d *drawer) drawAutomaticProbes() {
+	f := seeded.DrawElement(d, d.faults...)
+	e := scenario.Event{Type: scenario.Operator, Action: scenario.ActionSetProbing, Mode: scenario.ModeOn}
+	if e.AtS = f.atS + d.drawUniform(-10, 10); d.DrawBool(0.5) {
+		e.Feeder = d.model.Feeders[d.model.Segments[f.segment].Feeder].ID
+	}
+	d.addEvent(e)
+	e.AtS, e.Mode = f.atS+d.drawUniform(12, 50), scenario.ModeOff
+	d.addEvent(e)
+	if fault := &d.scenario.Events[f.event]; fault.ForS == 0 && d.DrawBool(0.5) {
+		fault.ForS = d.drawUniform(0.2, 20)
 	}
 }

@@ -21,6 +21,7 @@ func TestPracticeFeaturesAreDrawnOnlyOnRequest(t *testing.T) {
 		if !bytes.Equal(plain, encodeCase(Search{HasPractices: true, Excluded: names}, seed)) {
 			t.Fatalf("seed %d: with its features excluded, HasPractices changes the case", seed)
 		}
+		encodeCase(Search{IsOrdinary: true, Required: []string{"orders", "reclosing", "batteries"}}, seed)
 		for _, name := range names {
 			if bytes.Equal(plain, encodeCase(Search{Required: []string{name}}, seed)) {
 				t.Errorf("seed %d: the required feature %s leaves the case unchanged", seed, name)

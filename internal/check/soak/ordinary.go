@@ -50,6 +50,7 @@ func (b *scenarioBuilder) addOrdinaryEvents(seed uint64, s *scenario.Scenario) {
 		UplinkMS: scenario.DelayOverride{Median: new(300.0), P99: new(1500.0)}, CommandLifetimeS: 6, Peers: new(false),
 	}
 	s.Radio.Substations = map[string]scenario.RadioOverride{seeded.DrawElement(b, b.model.Substations...).ID: slow}
+	b.addEvent(scenario.Event{Type: scenario.Operator, Action: scenario.ActionSetProbing, Mode: scenario.ModeOn})
 	for _, fault := range listFaults(&scenario.Scenario{Events: b.events}) {
 		feeder := &b.model.Feeders[b.model.Segments[b.model.GetSegmentOfBus(fault.Bus)].Feeder]
 		for _, companion := range []struct {

@@ -27,7 +27,7 @@ func TestOrdinaryRunDrawsItsEquipmentAndEvents(t *testing.T) {
 		func(device grid.Switch) bool { return device.BatteryS > 0 && device.BatteryS <= 60 })
 	for _, expected := range []string{
 		"slow radio", "temporary fault", "weak battery", "source_loss", "protection_fail",
-		"operator/open_order", "operator/set_allowance",
+		"operator/open_order", "operator/set_allowance", "operator/set_probing",
 	} {
 		if !isDrawn[expected] {
 			t.Errorf("%s is not drawn", expected)
