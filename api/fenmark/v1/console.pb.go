@@ -1337,10 +1337,11 @@ func (x *GetSubstationRequest) GetSubstation() string {
 }
 
 type GetSubstationResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Summary       *AreaSummary           `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
-	Feeders       []*AreaSummary         `protobuf:"bytes,3,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	state         protoimpl.MessageState          `protogen:"open.v1"`
+	Version       uint64                          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Summary       *AreaSummary                    `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	Feeders       []*AreaSummary                  `protobuf:"bytes,3,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	Sources       []*GetSubstationResponse_Source `protobuf:"bytes,40,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,6 +1393,13 @@ func (x *GetSubstationResponse) GetSummary() *AreaSummary {
 func (x *GetSubstationResponse) GetFeeders() []*AreaSummary {
 	if x != nil {
 		return x.Feeders
+	}
+	return nil
+}
+
+func (x *GetSubstationResponse) GetSources() []*GetSubstationResponse_Source {
+	if x != nil {
+		return x.Sources
 	}
 	return nil
 }
@@ -3154,6 +3162,67 @@ func (x *Repair_Obstacle) GetText() string {
 	return ""
 }
 
+type GetSubstationResponse_Source struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lost  bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	// As in Allowance.
+	AllowanceKw   *float64 `protobuf:"fixed64,3,opt,name=allowance_kw,json=allowanceKw,proto3,oneof" json:"allowance_kw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSubstationResponse_Source) Reset() {
+	*x = GetSubstationResponse_Source{}
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSubstationResponse_Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSubstationResponse_Source) ProtoMessage() {}
+
+func (x *GetSubstationResponse_Source) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSubstationResponse_Source.ProtoReflect.Descriptor instead.
+func (*GetSubstationResponse_Source) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *GetSubstationResponse_Source) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetSubstationResponse_Source) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *GetSubstationResponse_Source) GetAllowanceKw() float64 {
+	if x != nil && x.AllowanceKw != nil {
+		return *x.AllowanceKw
+	}
+	return 0
+}
+
 type SearchResponse_Match struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// incident, substation, feeder, switch or bus.
@@ -3169,7 +3238,7 @@ type SearchResponse_Match struct {
 
 func (x *SearchResponse_Match) Reset() {
 	*x = SearchResponse_Match{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	mi := &file_fenmark_v1_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3250,7 @@ func (x *SearchResponse_Match) String() string {
 func (*SearchResponse_Match) ProtoMessage() {}
 
 func (x *SearchResponse_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	mi := &file_fenmark_v1_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,11 +3423,17 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x14GetSubstationRequest\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x01 \x01(\tR\n" +
-	"substation\"\x97\x01\n" +
+	"substation\"\xc2\x02\n" +
 	"\x15GetSubstationResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\asummary\x18\x02 \x01(\v2\x17.fenmark.v1.AreaSummaryR\asummary\x121\n" +
-	"\afeeders\x18\x03 \x03(\v2\x17.fenmark.v1.AreaSummaryR\afeeders\"F\n" +
+	"\afeeders\x18\x03 \x03(\v2\x17.fenmark.v1.AreaSummaryR\afeeders\x12B\n" +
+	"\asources\x18( \x03(\v2(.fenmark.v1.GetSubstationResponse.SourceR\asources\x1ae\n" +
+	"\x06Source\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\x12&\n" +
+	"\fallowance_kw\x18\x03 \x01(\x01H\x00R\vallowanceKw\x88\x01\x01B\x0f\n" +
+	"\r_allowance_kw\"F\n" +
 	"\x10GetFeederRequest\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1a\n" +
 	"\bincident\x18\x02 \x01(\x04R\bincident\"\xd3\x04\n" +
@@ -3583,124 +3658,126 @@ func file_fenmark_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_fenmark_v1_console_proto_goTypes = []any{
-	(Alarm_Priority)(0),           // 0: fenmark.v1.Alarm.Priority
-	(Event_Kind)(0),               // 1: fenmark.v1.Event.Kind
-	(GetReportRequest_Format)(0),  // 2: fenmark.v1.GetReportRequest.Format
-	(*GetSessionRequest)(nil),     // 3: fenmark.v1.GetSessionRequest
-	(*GetSessionResponse)(nil),    // 4: fenmark.v1.GetSessionResponse
-	(*ClusterView)(nil),           // 5: fenmark.v1.ClusterView
-	(*GetOverviewRequest)(nil),    // 6: fenmark.v1.GetOverviewRequest
-	(*Overview)(nil),              // 7: fenmark.v1.Overview
-	(*AreaSummary)(nil),           // 8: fenmark.v1.AreaSummary
-	(*Trend)(nil),                 // 9: fenmark.v1.Trend
-	(*Alarm)(nil),                 // 10: fenmark.v1.Alarm
-	(*ListRepairsRequest)(nil),    // 11: fenmark.v1.ListRepairsRequest
-	(*ListRepairsResponse)(nil),   // 12: fenmark.v1.ListRepairsResponse
-	(*Repair)(nil),                // 13: fenmark.v1.Repair
-	(*GetSubstationRequest)(nil),  // 14: fenmark.v1.GetSubstationRequest
-	(*GetSubstationResponse)(nil), // 15: fenmark.v1.GetSubstationResponse
-	(*GetFeederRequest)(nil),      // 16: fenmark.v1.GetFeederRequest
-	(*GetFeederResponse)(nil),     // 17: fenmark.v1.GetFeederResponse
-	(*SegmentDetail)(nil),         // 18: fenmark.v1.SegmentDetail
-	(*SwitchDetail)(nil),          // 19: fenmark.v1.SwitchDetail
-	(*FeederLoading)(nil),         // 20: fenmark.v1.FeederLoading
-	(*GetHealthRequest)(nil),      // 21: fenmark.v1.GetHealthRequest
-	(*GetHealthResponse)(nil),     // 22: fenmark.v1.GetHealthResponse
-	(*Collector)(nil),             // 23: fenmark.v1.Collector
-	(*SwitchProblem)(nil),         // 24: fenmark.v1.SwitchProblem
-	(*SearchRequest)(nil),         // 25: fenmark.v1.SearchRequest
-	(*SearchResponse)(nil),        // 26: fenmark.v1.SearchResponse
-	(*Event)(nil),                 // 27: fenmark.v1.Event
-	(*ListEventsRequest)(nil),     // 28: fenmark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),    // 29: fenmark.v1.ListEventsResponse
-	(*WatchEventsRequest)(nil),    // 30: fenmark.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 31: fenmark.v1.WatchEventsResponse
-	(*GetReportRequest)(nil),      // 32: fenmark.v1.GetReportRequest
-	(*GetReportResponse)(nil),     // 33: fenmark.v1.GetReportResponse
-	(*Repair_Obstacle)(nil),       // 34: fenmark.v1.Repair.Obstacle
-	(*SearchResponse_Match)(nil),  // 35: fenmark.v1.SearchResponse.Match
-	(Role)(0),                     // 36: fenmark.v1.Role
-	(*ReplicaHealth)(nil),         // 37: fenmark.v1.ReplicaHealth
-	(Mode)(0),                     // 38: fenmark.v1.Mode
-	(*NextAction)(nil),            // 39: fenmark.v1.NextAction
-	(*LateralIncident)(nil),       // 40: fenmark.v1.LateralIncident
-	(*Plan)(nil),                  // 41: fenmark.v1.Plan
-	(*Tag)(nil),                   // 42: fenmark.v1.Tag
-	(Supply)(0),                   // 43: fenmark.v1.Supply
-	(*SwitchState)(nil),           // 44: fenmark.v1.SwitchState
-	(*HistoryGap)(nil),            // 45: fenmark.v1.HistoryGap
+	(Alarm_Priority)(0),                  // 0: fenmark.v1.Alarm.Priority
+	(Event_Kind)(0),                      // 1: fenmark.v1.Event.Kind
+	(GetReportRequest_Format)(0),         // 2: fenmark.v1.GetReportRequest.Format
+	(*GetSessionRequest)(nil),            // 3: fenmark.v1.GetSessionRequest
+	(*GetSessionResponse)(nil),           // 4: fenmark.v1.GetSessionResponse
+	(*ClusterView)(nil),                  // 5: fenmark.v1.ClusterView
+	(*GetOverviewRequest)(nil),           // 6: fenmark.v1.GetOverviewRequest
+	(*Overview)(nil),                     // 7: fenmark.v1.Overview
+	(*AreaSummary)(nil),                  // 8: fenmark.v1.AreaSummary
+	(*Trend)(nil),                        // 9: fenmark.v1.Trend
+	(*Alarm)(nil),                        // 10: fenmark.v1.Alarm
+	(*ListRepairsRequest)(nil),           // 11: fenmark.v1.ListRepairsRequest
+	(*ListRepairsResponse)(nil),          // 12: fenmark.v1.ListRepairsResponse
+	(*Repair)(nil),                       // 13: fenmark.v1.Repair
+	(*GetSubstationRequest)(nil),         // 14: fenmark.v1.GetSubstationRequest
+	(*GetSubstationResponse)(nil),        // 15: fenmark.v1.GetSubstationResponse
+	(*GetFeederRequest)(nil),             // 16: fenmark.v1.GetFeederRequest
+	(*GetFeederResponse)(nil),            // 17: fenmark.v1.GetFeederResponse
+	(*SegmentDetail)(nil),                // 18: fenmark.v1.SegmentDetail
+	(*SwitchDetail)(nil),                 // 19: fenmark.v1.SwitchDetail
+	(*FeederLoading)(nil),                // 20: fenmark.v1.FeederLoading
+	(*GetHealthRequest)(nil),             // 21: fenmark.v1.GetHealthRequest
+	(*GetHealthResponse)(nil),            // 22: fenmark.v1.GetHealthResponse
+	(*Collector)(nil),                    // 23: fenmark.v1.Collector
+	(*SwitchProblem)(nil),                // 24: fenmark.v1.SwitchProblem
+	(*SearchRequest)(nil),                // 25: fenmark.v1.SearchRequest
+	(*SearchResponse)(nil),               // 26: fenmark.v1.SearchResponse
+	(*Event)(nil),                        // 27: fenmark.v1.Event
+	(*ListEventsRequest)(nil),            // 28: fenmark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),           // 29: fenmark.v1.ListEventsResponse
+	(*WatchEventsRequest)(nil),           // 30: fenmark.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),          // 31: fenmark.v1.WatchEventsResponse
+	(*GetReportRequest)(nil),             // 32: fenmark.v1.GetReportRequest
+	(*GetReportResponse)(nil),            // 33: fenmark.v1.GetReportResponse
+	(*Repair_Obstacle)(nil),              // 34: fenmark.v1.Repair.Obstacle
+	(*GetSubstationResponse_Source)(nil), // 35: fenmark.v1.GetSubstationResponse.Source
+	(*SearchResponse_Match)(nil),         // 36: fenmark.v1.SearchResponse.Match
+	(Role)(0),                            // 37: fenmark.v1.Role
+	(*ReplicaHealth)(nil),                // 38: fenmark.v1.ReplicaHealth
+	(Mode)(0),                            // 39: fenmark.v1.Mode
+	(*NextAction)(nil),                   // 40: fenmark.v1.NextAction
+	(*LateralIncident)(nil),              // 41: fenmark.v1.LateralIncident
+	(*Plan)(nil),                         // 42: fenmark.v1.Plan
+	(*Tag)(nil),                          // 43: fenmark.v1.Tag
+	(Supply)(0),                          // 44: fenmark.v1.Supply
+	(*SwitchState)(nil),                  // 45: fenmark.v1.SwitchState
+	(*HistoryGap)(nil),                   // 46: fenmark.v1.HistoryGap
 }
 var file_fenmark_v1_console_proto_depIdxs = []int32{
-	36, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
-	37, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
+	37, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
+	38, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
 	5,  // 2: fenmark.v1.Overview.cluster:type_name -> fenmark.v1.ClusterView
-	38, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
+	39, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
 	8,  // 4: fenmark.v1.Overview.substations:type_name -> fenmark.v1.AreaSummary
 	10, // 5: fenmark.v1.Overview.alarms:type_name -> fenmark.v1.Alarm
 	9,  // 6: fenmark.v1.Overview.trend:type_name -> fenmark.v1.Trend
-	38, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
+	39, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
 	0,  // 8: fenmark.v1.AreaSummary.priority:type_name -> fenmark.v1.Alarm.Priority
 	0,  // 9: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
-	39, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
+	40, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
 	13, // 11: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
-	40, // 12: fenmark.v1.Alarm.lateral_incident:type_name -> fenmark.v1.LateralIncident
+	41, // 12: fenmark.v1.Alarm.lateral_incident:type_name -> fenmark.v1.LateralIncident
 	13, // 13: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
 	34, // 14: fenmark.v1.Repair.obstacles:type_name -> fenmark.v1.Repair.Obstacle
 	8,  // 15: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
 	8,  // 16: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
-	38, // 17: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
-	38, // 18: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
-	18, // 19: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
-	19, // 20: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
-	20, // 21: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
-	41, // 22: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
-	42, // 23: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
-	8,  // 24: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
-	10, // 25: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
-	39, // 26: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
-	43, // 27: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
-	44, // 28: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
-	5,  // 29: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
-	23, // 30: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
-	24, // 31: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	45, // 32: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	35, // 33: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
-	1,  // 34: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
-	27, // 35: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	45, // 36: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	27, // 37: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	45, // 38: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	2,  // 39: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	45, // 40: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 41: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 42: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 43: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	14, // 44: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	16, // 45: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	11, // 46: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
-	21, // 47: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	25, // 48: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	28, // 49: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	30, // 50: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	32, // 51: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 52: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 53: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 54: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	15, // 55: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	17, // 56: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	12, // 57: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
-	22, // 58: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	26, // 59: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	29, // 60: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	31, // 61: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	33, // 62: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	52, // [52:63] is the sub-list for method output_type
-	41, // [41:52] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	35, // 17: fenmark.v1.GetSubstationResponse.sources:type_name -> fenmark.v1.GetSubstationResponse.Source
+	39, // 18: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
+	39, // 19: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
+	18, // 20: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
+	19, // 21: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
+	20, // 22: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
+	42, // 23: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
+	43, // 24: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
+	8,  // 25: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
+	10, // 26: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
+	40, // 27: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
+	44, // 28: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
+	45, // 29: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
+	5,  // 30: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
+	23, // 31: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
+	24, // 32: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
+	46, // 33: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	36, // 34: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	1,  // 35: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
+	27, // 36: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
+	46, // 37: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	27, // 38: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
+	46, // 39: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	2,  // 40: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	46, // 41: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 42: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 43: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 44: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	14, // 45: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	16, // 46: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	11, // 47: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	21, // 48: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	25, // 49: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	28, // 50: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	30, // 51: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	32, // 52: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 53: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 54: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 55: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	15, // 56: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	17, // 57: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	12, // 58: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	22, // 59: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	26, // 60: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	29, // 61: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	31, // 62: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	33, // 63: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	53, // [53:64] is the sub-list for method output_type
+	42, // [42:53] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }
@@ -3711,13 +3788,14 @@ func file_fenmark_v1_console_proto_init() {
 	file_fenmark_v1_types_proto_init()
 	file_fenmark_v1_console_proto_msgTypes[24].OneofWrappers = []any{}
 	file_fenmark_v1_console_proto_msgTypes[27].OneofWrappers = []any{}
+	file_fenmark_v1_console_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_console_proto_rawDesc), len(file_fenmark_v1_console_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
