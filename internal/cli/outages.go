@@ -49,6 +49,10 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 				printRow(table, "", "", "", "", "", "", formatNextAction(segment.NextAction))
 			}
 		}
+		for _, lost := range response.LostSources {
+			printRow(table, "source "+lost.Source, "", "", "", formatTime(lost.SinceUnixMs), advice.CauseSourceLost, lost.Text)
+			printRow(table, "", "", "", "", "", "", formatNextAction(lost.NextAction))
+		}
 		for _, incident := range response.LateralIncidents {
 			customers := fmt.Sprintf("%d-%d", incident.MinCustomers, incident.MaxCustomers)
 			printRow(table, fmt.Sprint("incident ", incident.Id), incident.Feeder, "", customers,

@@ -187,6 +187,7 @@ func (s *Service) GetSubstation(ctx context.Context, request *fenmarkv1.GetSubst
 	}
 	response := &fenmarkv1.GetSubstationResponse{Version: current.overview.Version, Summary: findSummary(current.substations, index, request.Substation)}
 	for _, source := range model.Substations[index].Sources {
+		response.Sources = append(response.Sources, current.sources[source])
 		for _, feeder := range model.Sources[source].Feeders {
 			response.Feeders = append(response.Feeders, findSummary(current.feeders, feeder, model.Feeders[feeder].ID))
 		}

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -43,14 +44,14 @@ func (s *Service) GetFeeder(ctx context.Context, request *fenmarkv1.GetFeederReq
 	})
 }
 
-// findIncidentFeeder returns the feeder of the incident's first event, or "".
+// findIncidentFeeder returns the feeder of the incident's first event that has one, or "".
 func (s *Service) findIncidentFeeder(ctx context.Context, incident uint64) (feeder string, err error) {
 	view, err := s.recorder.OpenView(ctx, s.getVersion())
 	if err != nil {
 		return "", err
 	}
 	err = view.ScanBackward(history.GetIncidentTopic(incident), math.MaxUint64, func(event *fenmarkv1.Event) bool {
-		feeder = event.Feeder
+		feeder = cmp.Or(event.Feeder, feeder)
 		return true
 	})
 	return feeder, err
@@ -89,7 +90,8 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	}
 	response.Summary = findSummary(current.feeders, current.model.FeederByID[id], id)
 	for _, alarm := range current.alarms {
-		if alarm.Feeder == id || alarm.Feeder == "" && alarm.Substation == response.Substation && response.Summary.SilentCount > 0 {
+		if alarm.Feeder == id || alarm.Feeder == "" && alarm.Substation == response.Substation &&
+			(response.Summary.SilentCount > 0 || alarm.Kind == advice.CauseSourceLost) {
 			response.Alarms = append(response.Alarms, alarm)
 		}
 	}

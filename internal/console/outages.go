@@ -170,6 +170,8 @@ func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecen
 	switch cause := reason.Cause; {
 	case cause == advice.CauseApproval:
 		alarm.Priority, alarm.Kind = high, "approval"
+	case cause == advice.CauseSourceLost: // The source has its own alarm.
+		alarm.Priority, alarm.Kind = medium, "unrestored"
 	case cause == advice.CauseTagged:
 		alarm.Priority, alarm.Kind = low, "tagged"
 	case s.current.Segment(row.segments[0]).Held:
@@ -195,6 +197,11 @@ func (s surveyor) countIncidents() {
 			isCounted[key] = true
 			*count++
 		}
+	}
+	for _, source := range s.current.ListLostSources() {
+		incident, summary := s.current.GetSourceLoss(source).Incident, s.getSubstationSummary(s.model.Sources[source].Substation)
+		countOnce(areaIncident{nil, incident}, &s.overview.IncidentCount)
+		countOnce(areaIncident{summary, incident}, &summary.IncidentCount)
 	}
 	for _, segment := range s.current.DeadSegments() {
 		incident := state.GetIncident(s.current.Segment(segment))

@@ -43,6 +43,11 @@ func findRepairObstacles(current *state.State, advisor *advice.Advisor) repairOb
 			putObstacle(found.ofSwitches, sw, advisor.FindSwitchObstacle(sw))
 		}
 	}
+	for _, source := range current.ListLostSources() {
+		for _, breaker := range current.Model.Segments[current.Model.Sources[source].Segment].Switches {
+			putObstacle(found.ofSwitches, breaker, advisor.FindSwitchObstacle(breaker))
+		}
+	}
 	return found
 }
 

@@ -143,7 +143,7 @@ func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnsw
 	}
 	for i := range model.Switches {
 		sw := grid.SwitchIndex(i)
-		input.isClosed[i] = current.IsClosed(sw)
+		input.isClosed[i] = current.IsClosed(sw) && input.obstacles.ofSwitches[sw].Cause != advice.CauseSourceLost
 		input.isOperable[i] = advisor.IsOperable(sw) && input.obstacles.ofSwitches[sw].Cause == ""
 	}
 	for segment := range grid.SegmentIndex(len(model.Segments)) {

@@ -32,6 +32,7 @@ type survey struct {
 	// substations and feeders hold the areas that are not in their normal state.
 	substations map[grid.SubstationIndex]*fenmarkv1.AreaSummary
 	feeders     map[grid.FeederIndex]*fenmarkv1.AreaSummary
+	sources     []*fenmarkv1.GetSubstationResponse_Source // by index
 }
 
 func findSummary[Index comparable](summaries map[Index]*fenmarkv1.AreaSummary, index Index, id string) *fenmarkv1.AreaSummary {
@@ -120,9 +121,11 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	}}
 	s.surveySwitches()
 	s.surveySettings()
+	s.surveySources()
 	s.surveyOutages()
 	s.countUnknownCustomers()
 	s.addDangerAlarms()
+	s.addSourceAlarms()
 	s.addOrderAlarms()
 	s.addRemovedControllerAlarms()
 	s.addLateralAlarms()

@@ -26,7 +26,8 @@ interface Alarm {
 }
 interface Repair { rank: number; restoredCustomers: number; restoredKw: number; restoredWeight: number; pairedSegment: string;
   waitingCustomers: number; obstacles: { cause: string; text: string }[] }
-interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[]; needsInspection: boolean }
+interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[]; needsInspection: boolean;
+  source: string }
 interface Order {
   id: string; holder: string; reason: string; dueUnixMs: string; overdue: boolean; segments: string[]; feeders: string[];
   steps: { switch: string; position: Position; manual: boolean; marked: boolean }[];
@@ -34,8 +35,10 @@ interface Order {
 interface Effect { text: string; warning: boolean }
 /** A feeder, a substation, or with neither, the system. */
 interface Area { feeder?: string; substation?: string }
-interface Settings { systemMode: Mode; areaModes: (Area & { mode: Mode })[]; forecast: { atS: number; scale: number }[]; peakScale: number }
-interface SubstationDetail { summary: AreaSummary; feeders: AreaSummary[] }
+interface Settings { systemMode: Mode; areaModes: (Area & { mode: Mode })[]; forecast: { atS: number; scale: number }[]; peakScale: number;
+  allowances: { source: string; kw: number }[] }
+interface SubstationDetail { summary: AreaSummary; feeders: AreaSummary[];
+  sources: { id: string; lost: boolean; allowanceKw?: number }[] }
 interface FeederDetail {
   version: string; feeder: string; substation: string; mode: Mode; ownMode: Mode; returnRequested: boolean; fromLeader: boolean;
   segments: SegmentDetail[]; switches: SwitchDetail[]; loadings: FeederLoading[]; plans: Plan[]; tags: Tag[]; summary: AreaSummary; alarms: Alarm[];
@@ -111,5 +114,5 @@ interface Action {
   /** Each is a list box, whose selected option adds to the request. Lists in it are concatenated. */
   choices?: { label: string; options: { label: string; request: object }[] }[];
   /** A number that the operator enters, and the part of the request that it gives. */
-  numberField?: { label: string; value: number; buildRequest(value: number): object };
+  numberField?: { label: string; value?: number; buildRequest(value: number): object };
 }

@@ -191,6 +191,7 @@ func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	index := grid.SegmentIndex(record.Index)
 	at := d.locateSegment(index)
 	at.incident = cmp.Or(state.GetIncident(record), state.GetIncident(previous))
+	d.compareSource(previous, record)
 	d.compareSupply(previous, record)
 	if previous.Dead && !record.Dead && d.isStillTagged(index) {
 		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "DANGER: %s was energized under a do-not-energize tag", at.element)

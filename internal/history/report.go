@@ -25,6 +25,11 @@ func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*r
 		for _, event := range listOpenOutages(current) {
 			c.addInterruption(event).IsOpen = true
 		}
+		for _, source := range current.ListLostSources() {
+			c.SourceLosses = append(c.SourceLosses, report.SourceLoss{
+				Incident: current.GetSourceLoss(source).Incident, Source: current.Model.Sources[source].ID, IsOpen: true,
+			})
+		}
 	})
 	view, err := r.OpenView(ctx, version)
 	if err != nil {
@@ -89,6 +94,9 @@ func (c *collector) addEvent(event *fenmarkv1.Event) {
 		if c.addInterruption(event); event.RestoredUnixMs != 0 {
 			c.loggedCounts[event.Element] = len(c.Interruptions)
 		}
+	case event.Kind == fenmarkv1.Event_KIND_SOURCE_RETURNED:
+		c.SourceLosses = append(c.SourceLosses,
+			report.SourceLoss{Incident: event.Incident, Source: event.Element, End: c.convertTime(event.UnixMs)})
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_LOST:
 		c.loggedCounts[event.Element] = len(c.Interruptions)
 	case event.Kind == fenmarkv1.Event_KIND_OUTAGE_REVISED:

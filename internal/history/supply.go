@@ -71,8 +71,8 @@ func formatSeconds(milliseconds int64) string {
 // listOpenOutages describes the outage of each dead segment so far.
 func listOpenOutages(current *state.State) []*fenmarkv1.Event {
 	d := newDerivation(current, 0, &statepb.Entry{})
-	for _, index := range current.DeadSegments() {
-		d.addOutageEnd(fenmarkv1.Event_KIND_UNSPECIFIED, current.Segment(index), "has no supply")
+	for _, record := range listDeadRecords(current) {
+		d.addOutageEnd(fenmarkv1.Event_KIND_UNSPECIFIED, record, "has no supply")
 	}
 	return d.events
 }
@@ -89,12 +89,13 @@ func deriveModelEvents(before, after *state.State, version uint64, entry *statep
 	if servedCount == report.CountCustomers(after.Model) && slices.EqualFunc(listOpenOutages(before), listOpenOutages(after), isSame) {
 		return d.events
 	}
-	for _, index := range before.DeadSegments() {
+	for _, record := range listDeadRecords(before) {
+		index := grid.SegmentIndex(record.Index)
 		successor, predicate := findDeadSuccessor(before.Model, after, index), "still has no supply at the change of the model"
 		if successor == "" {
 			predicate = "was removed from the model while it had no supply"
 		}
-		d.addOutageEnd(fenmarkv1.Event_KIND_OUTAGE_REVISED, before.Segment(index), predicate).Successor = successor
+		d.addOutageEnd(fenmarkv1.Event_KIND_OUTAGE_REVISED, record, predicate).Successor = successor
 	}
 	return d.events
 }
@@ -102,7 +103,7 @@ func deriveModelEvents(before, after *state.State, version uint64, entry *statep
 // findDeadSuccessor returns the id of a dead segment of after that has a bus of segment, or "".
 func findDeadSuccessor(model *grid.Model, after *state.State, segment grid.SegmentIndex) string {
 	for _, bus := range model.Segments[segment].Buses {
-		if next, exists := after.Model.BusByID[model.Buses[bus].ID]; exists && after.IsDead(after.Model.Buses[next].Segment) {
+		if next, exists := after.Model.BusByID[model.Buses[bus].ID]; exists && after.LacksVoltage(after.Model.Buses[next].Segment) {
 			return after.Model.SegmentID(after.Model.Buses[next].Segment)
 		}
 	}

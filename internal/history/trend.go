@@ -57,8 +57,8 @@ func (t *trend) addEvents(events []*fenmarkv1.Event) {
 // recountCustomers takes the number of customers out from a state that no events led to.
 func (t *trend) recountCustomers(wallMS int64, current *state.State) {
 	change := -t.customersOut
-	for _, segment := range current.DeadSegments() {
-		change += int32(current.Model.Segments[segment].Customers)
+	for _, record := range listDeadRecords(current) {
+		change += int32(current.Model.Segments[record.Index].Customers)
 	}
 	t.addCustomers(wallMS, change)
 }

@@ -50,6 +50,14 @@ type Rest struct {
 	IsOpen bool
 }
 
+// SourceLoss is an incident in which a source supplied nothing. End and IsOpen are as in Interruption.
+type SourceLoss struct {
+	Incident uint64
+	Source   string
+	End      time.Duration
+	IsOpen   bool
+}
+
 // Input is what a report is built from.
 type Input struct {
 	Network string
@@ -62,6 +70,7 @@ type Input struct {
 	KnownDuration time.Duration
 	// Interruptions may lie outside the period.
 	Interruptions []Interruption
+	SourceLosses  []SourceLoss
 	// IsIncomplete means that some interruptions may be missing.
 	IsIncomplete bool
 }
@@ -108,7 +117,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.CarriedCustomers += other.CarriedCustomers
 }
 
-// Incident totals the interruptions that one fault, or one open by a person, caused.
+// Incident totals the interruptions that one fault, one lost source or one open by a person caused.
 type Incident struct {
 	ID         uint64
 	Feeder     string
@@ -116,6 +125,8 @@ type Incident struct {
 	IsOpen     bool
 	// FaultedSegments is empty for an open by a person, and for a fault that was not located.
 	FaultedSegments []string
+	// LostSource is the id of the source whose loss began it, or "".
+	LostSource string
 	Totals
 }
 
@@ -145,12 +156,17 @@ func Build(input Input) *Report {
 	r := &Report{Input: input}
 	r.KnownDuration = max(r.KnownDuration, r.Duration)
 	sorted := joinShots(slices.SortedStableFunc(slices.Values(input.Interruptions), compareSegmentAndStart))
-	// repairEnds holds, by incident, when the last faulted segment had supply again.
+	// repairEnds holds, by incident, when the last faulted segment had supply again, or the lost source returned.
 	repairEnds := map[uint64]time.Duration{}
 	for _, interruption := range sorted {
 		if earlier, exists := repairEnds[interruption.Incident]; interruption.HeldFault && interruption.Incident != 0 &&
 			(!exists || r.getWhole(interruption).End > earlier) {
 			repairEnds[interruption.Incident] = r.getWhole(interruption).End
+		}
+	}
+	for _, loss := range input.SourceLosses {
+		if repairEnds[loss.Incident] = loss.End; loss.IsOpen {
+			repairEnds[loss.Incident] = r.KnownDuration
 		}
 	}
 	// baselineEnds holds, by segment, until when its interruptions so far would have lasted without automation.
@@ -225,6 +241,11 @@ func (r *Report) groupIncidents() map[uint64]*Incident {
 		incident.End, incident.IsOpen = max(incident.End, row.End), incident.IsOpen || row.IsOpen
 		if row.HeldFault && !slices.Contains(incident.FaultedSegments, row.Segment) {
 			incident.Feeder, incident.FaultedSegments = row.Feeder, append(incident.FaultedSegments, row.Segment)
+		}
+	}
+	for _, loss := range r.SourceLosses {
+		if incident := incidents[loss.Incident]; incident != nil {
+			incident.LostSource = loss.Source
 		}
 	}
 	return incidents

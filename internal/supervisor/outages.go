@@ -116,7 +116,7 @@ func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmar
 	}
 	response.Segments = append(response.Segments, s.listPossibleOutages(now, advisor, request.GetBuses())...)
 	if len(request.GetBuses()) == 0 {
-		response.LateralIncidents = advisor.ListLateralIncidents()
+		response.LateralIncidents, response.LostSources = advisor.ListLateralIncidents(), advisor.ListLostSources()
 	}
 	return response, nil
 }

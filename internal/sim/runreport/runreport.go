@@ -38,7 +38,8 @@ type traceReplay struct {
 	model  *grid.Model
 	walker *topology.Walker
 	closed []bool
-	isLost []bool // by source
+	// lostSources indexes SourceLosses for each lost source.
+	lostSources map[grid.SourceIndex]int
 	// open indexes Interruptions for each dead segment.
 	open          map[grid.SegmentIndex]int
 	faultCounts   map[grid.SegmentIndex]int
@@ -53,26 +54,23 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 	r := &traceReplay{
 		Input: report.Input{Network: model.Name, CustomerCount: report.CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
 		closed: make([]bool, len(model.Switches)), open: map[grid.SegmentIndex]int{}, faultCounts: map[grid.SegmentIndex]int{},
-		faultIncidents: map[grid.SegmentIndex]uint64{}, isLost: make([]bool, len(model.Sources)),
+		faultIncidents: map[grid.SegmentIndex]uint64{}, lostSources: map[grid.SourceIndex]int{},
 	}
 	for i := range r.closed {
 		r.closed[i] = !model.Switches[i].NormallyOpen
 	}
 	for _, record := range records {
 		r.Duration = max(r.Duration, record.T)
-		firstIndex := len(r.Interruptions)
 		if sw, ok := model.SwitchByID[record.Switch]; ok && record.Type == trace.TypeSwitch {
+			firstIndex := len(r.Interruptions)
 			r.closed[sw] = record.Position == trace.Closed
 			r.updateSupply(record.T, sw)
-		}
-		if source, ok := model.SourceByID[record.Source]; ok && record.Type == trace.TypeSource {
-			r.isLost[source] = !record.Live
-			for _, feeder := range model.Sources[source].Feeders {
-				r.updateSupply(record.T, model.Feeders[feeder].Breaker)
+			if begun := r.Interruptions[firstIndex:]; len(begun) > 0 && record.Cause != trace.CauseCommand {
+				r.assignIncident(begun)
 			}
 		}
-		if begun := r.Interruptions[firstIndex:]; len(begun) > 0 && record.Cause != trace.CauseCommand {
-			r.assignIncident(begun)
+		if source, ok := model.SourceByID[record.Source]; ok && record.Type == trace.TypeSource {
+			r.changeSource(record.T, source, record.Live)
 		}
 		bus, ok := model.BusByID[record.Bus]
 		if !ok {
@@ -110,27 +108,61 @@ func (r *traceReplay) assignIncident(begun []report.Interruption) {
 	}
 }
 
+// changeSource begins or ends the incident of a lost source, and the interruption of its own bus's load.
+func (r *traceReplay) changeSource(now time.Duration, source grid.SourceIndex, isLive bool) {
+	firstIndex, bus := len(r.Interruptions), r.model.Sources[source].Segment
+	switch index, wasLost := r.lostSources[source]; {
+	case wasLost != isLive:
+		return
+	case isLive:
+		r.SourceLosses[index].End, r.SourceLosses[index].IsOpen = now, false
+		delete(r.lostSources, source)
+	default:
+		r.incidentCount++
+		r.lostSources[source] = len(r.SourceLosses)
+		r.SourceLosses = append(r.SourceLosses,
+			report.SourceLoss{Incident: r.incidentCount, Source: r.model.Sources[source].ID, IsOpen: true})
+	}
+	for _, breaker := range r.model.Segments[bus].Switches {
+		r.updateSupply(now, breaker)
+	}
+	if own := &r.model.Segments[bus]; own.Customers > 0 || own.KW > 0 {
+		r.setSupply(now, bus, isLive)
+	}
+	for index := firstIndex; index < len(r.Interruptions); index++ {
+		r.Interruptions[index].Incident = r.incidentCount
+	}
+}
+
 // updateSupply begins and ends the interruptions on both sides of sw.
 func (r *traceReplay) updateSupply(now time.Duration, sw grid.SwitchIndex) {
 	hasLiveSource := func(breaker grid.SwitchIndex) bool {
-		return !r.isLost[r.model.Feeders[r.model.Switches[breaker].Heads].Source]
+		_, isLost := r.lostSources[r.model.Feeders[r.model.Switches[breaker].Heads].Source]
+		return !isLost
 	}
 	for _, side := range r.model.Switches[sw].Segments {
 		component := r.walker.WalkClosed(func(other grid.SwitchIndex) bool { return r.closed[other] }, side)
 		isSupplied := slices.ContainsFunc(component.Breakers, hasLiveSource)
 		for _, member := range component.Segments {
-			switch index, wasDead := r.open[member]; {
-			case wasDead && isSupplied:
-				r.Interruptions[index].End, r.Interruptions[index].IsOpen = now, false
-				delete(r.open, member)
-			case !wasDead && !isSupplied:
-				segment := &r.model.Segments[member]
-				r.open[member] = len(r.Interruptions)
-				r.Interruptions = append(r.Interruptions, report.Interruption{
-					Feeder: r.model.Feeders[segment.Feeder].ID, Segment: r.model.SegmentID(member),
-					Customers: segment.Customers, KW: segment.KW, Start: now, IsOpen: true, HeldFault: r.faultCounts[member] > 0,
-				})
-			}
+			r.setSupply(now, member, isSupplied)
 		}
+	}
+}
+
+func (r *traceReplay) setSupply(now time.Duration, member grid.SegmentIndex, isSupplied bool) {
+	switch index, wasDead := r.open[member]; {
+	case wasDead && isSupplied:
+		r.Interruptions[index].End, r.Interruptions[index].IsOpen = now, false
+		delete(r.open, member)
+	case !wasDead && !isSupplied:
+		segment := &r.model.Segments[member]
+		begun := report.Interruption{
+			Segment: r.model.SegmentID(member), Customers: segment.Customers, KW: segment.KW,
+			Start: now, IsOpen: true, HeldFault: r.faultCounts[member] > 0,
+		}
+		if segment.Feeder != grid.None {
+			begun.Feeder = r.model.Feeders[segment.Feeder].ID
+		}
+		r.open[member], r.Interruptions = len(r.Interruptions), append(r.Interruptions, begun)
 	}
 }

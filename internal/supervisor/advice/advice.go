@@ -88,6 +88,8 @@ type Reason struct {
 
 	// blockedSupplies lead to a supply, and automation cannot close them.
 	blockedSupplies []grid.SwitchIndex
+	// lostSupply is a clause on a lost source that could otherwise supply the segment, or "".
+	lostSupply string
 }
 
 // Advise returns a next action that no write carries out.

@@ -52,6 +52,8 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 		reason = Reason{
 			Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is restoring supply", restoring.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring]), NeedsLeader: true,
 		}
+	case a.explainLostSource(segment) != nil:
+		return *a.explainLostSource(segment)
 	case a.findJoinObstacle(segment) != nil:
 		return *a.findJoinObstacle(segment)
 	default:
@@ -72,6 +74,7 @@ var leaderAdvice = map[string]string{
 	CauseReclosing:         "Wait for the reclose or the lockout.",
 	CauseLocating:          "Wait a few seconds, then check the radio.",
 	plan.CauseLimit:        limitAdvice,
+	CauseSourceLost:        sourceAdvice,
 	plan.CauseAllowance:    allowanceAdvice,
 	CauseOrder:             "Have the order completed or cancelled, or repair the fault.",
 	plan.CauseInseparable:  "Repair the fault, or have the switches between it and the fault opened.",
@@ -96,7 +99,7 @@ var weakCauses = []string{
 }
 
 // supplyCauses are the leader's causes that another supply would end.
-var supplyCauses = []string{plan.CauseLimit, plan.CauseNoPath, CauseHeld, CauseTagged, CauseMode}
+var supplyCauses = []string{plan.CauseLimit, plan.CauseAllowance, plan.CauseNoPath, CauseHeld, CauseTagged, CauseMode}
 
 // CompleteReason returns the leader's answer if it adds to the Reason from the log.
 func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answer plan.Reason) Reason {
@@ -119,6 +122,7 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 			reason.NextAction, reason.NeedsAdmission = other.NextAction, other.NeedsAdmission
 		}
 	}
+	a.blameSource(segment, logged, &reason)
 	for _, tie := range answer.RejectedTies {
 		id, _, _ := strings.Cut(tie, ": ")
 		if !slices.ContainsFunc(logged.RejectedTies, func(known string) bool { return strings.HasPrefix(known, id+": ") }) {

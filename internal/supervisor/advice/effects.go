@@ -30,6 +30,9 @@ func (a *Advisor) nameLoad(segments []grid.SegmentIndex) string {
 // PredictTag returns the effects of a do-not-energize tag on segment. It never calls the segment dead: only a confirmed tag's state does.
 func (a *Advisor) PredictTag(segment grid.SegmentIndex) Effects {
 	switch id := a.model.SegmentID(segment); {
+	case a.current.IsDead(segment) && a.explainLostSource(segment) != nil:
+		return buildWarning("Segment %s is joined to a lost source, which may return at any time. Treat it as LIVE. "+
+			"The tag is confirmed only once an open switch separates them.", id)
 	case a.MayBeLive(segment):
 		return append(buildWarning("Segment %s %s. %s", id, a.describeLiveness(segment), liveTagAdvice),
 			buildNote("No automatic close draws its supply through it while the tag stands.")...)

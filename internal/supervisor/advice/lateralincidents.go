@@ -24,6 +24,11 @@ func (a *Advisor) ExplainUnknown(segment grid.SegmentIndex) Reason {
 	switch answer := a.Supply.GetSupply(segment); answer.Doubt {
 	case supply.BehindCandidate:
 		return a.explainCandidate(answer.Switch)
+	case supply.SourceLost:
+		return Reason{
+			Cause: CauseSourceLost, Detail: a.describeLoss(segment) + ", and may return at any time",
+			NextAction: Advise("%s", sourceAdvice),
+		}
 	case supply.BehindOrder:
 		return Reason{
 			Cause: CausePositionUnknown, Detail: "an open switching order moves " + a.model.Switches[answer.Switch].ID,

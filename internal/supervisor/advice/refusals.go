@@ -27,6 +27,8 @@ func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmar
 		return Advise("Check the tags with the crews, then resume closing. To release no automatic close by that, first set the mode to advisory.")
 	case !closing:
 		return Advise("Check the radio link of %s, then try again.", a.model.Switches[sw].ID)
+	case a.findLostSupply(sw) != nil:
+		return a.findLostSupply(sw).NextAction
 	case !slices.ContainsFunc(sides[:], a.current.IsDead):
 		return Advise("Both sides are live. First open the switch that supplies one of them.")
 	case a.current.IsDead(sides[grid.From]) && a.current.IsDead(sides[grid.To]):

@@ -21,12 +21,14 @@ func (a *Advisor) findCloseObstacle(sw grid.SwitchIndex) *Reason {
 	if a.current.MayBeClosed(sw) {
 		return nil
 	}
-	return cmp.Or(a.findPlanObstacle(sw, true), a.findSupplyTag(sw))
+	return cmp.Or(a.findLostSupply(sw), a.findPlanObstacle(sw, true), a.findSupplyTag(sw))
 }
 
 // regionBoundary is what surrounds the restorable segments that switching could join.
 type regionBoundary struct {
 	hasSupply bool
+	// lostSupply is as in Reason.
+	lostSupply string
 	// blockedSupplies lead to a live segment, and cannot be closed.
 	blockedSupplies []grid.SwitchIndex
 	// barriers are the adjacent dead segments that are not restorable.
@@ -55,6 +57,9 @@ func (a *Advisor) findBoundary(region []grid.SegmentIndex) (boundary regionBound
 		for _, sw := range a.model.Segments[member].Switches {
 			device := &a.model.Switches[sw]
 			switch far, obstacle := device.Across(member), a.findCloseObstacle(sw); {
+			case obstacle != nil && obstacle.Cause == CauseSourceLost:
+				boundary.lostSupply = cmp.Or(boundary.lostSupply, obstacle.Detail)
+				boundary.rejectedTies = append(boundary.rejectedTies, device.ID+": "+obstacle.Detail)
 			case a.isRestorable(far):
 			case a.current.IsDead(far):
 				if !slices.Contains(boundary.barriers, far) {
@@ -100,7 +105,7 @@ func (a *Advisor) selectSupply(blocked []grid.SwitchIndex) grid.SwitchIndex {
 
 func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true, blockedSupplies: boundary.blockedSupplies}
-	switch {
+	switch reason.lostSupply = boundary.lostSupply; {
 	case boundary.hasSupply:
 		reason.NeedsAdmission = a.Admission == nil && slices.ContainsFunc(boundary.blockedSupplies, a.isClosedByHand)
 	case len(boundary.blockedSupplies) > 0:
@@ -111,6 +116,12 @@ func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 			reason.NextAction, reason.NeedsAdmission = a.adviseManualClose(sw, a.findDeadSide(sw))
 		}
 		reason.Detail = fmt.Sprintf("%s leads to a supply, but %s", a.model.Switches[sw].ID, obstacle.Detail)
+		if boundary.lostSupply != "" {
+			reason.Cause, reason.Detail = CauseSourceLost, boundary.lostSupply+"; "+reason.Detail
+		}
+	case boundary.lostSupply != "":
+		reason.Cause, reason.NextAction = CauseSourceLost, Advise("%s", sourceAdvice)
+		reason.Detail = boundary.lostSupply + ", and no other supply can reach it"
 	case len(boundary.barriers) > 0:
 		var names []string
 		for _, barrier := range boundary.barriers {

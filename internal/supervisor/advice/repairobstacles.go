@@ -43,6 +43,8 @@ func (a *Advisor) FindSwitchObstacle(sw grid.SwitchIndex) RepairObstacle {
 		reason = a.findSupplyTag(sw)
 	}
 	switch {
+	case device.Heads != grid.None && a.current.IsSourceLost(a.model.Feeders[device.Heads].Source):
+		return RepairObstacle{CauseSourceLost, "the return of source", a.model.Sources[a.model.Feeders[device.Heads].Source].ID}
 	case reason == nil || !device.Remote:
 		return RepairObstacle{}
 	case a.isSilent(sw):

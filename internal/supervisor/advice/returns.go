@@ -18,6 +18,8 @@ func (a *Advisor) ExplainPendingReturn(feeder grid.FeederIndex) string {
 	case len(uncovered) > 0:
 		return fmt.Sprintf("switching since the request has left %s open, so it needs another request",
 			a.nameSwitches(uncovered))
+	case a.current.IsSourceLost(a.model.Feeders[feeder].Source):
+		return "its source is lost"
 	case a.current.Policy().ClosingStopped:
 		return "automatic closing is stopped"
 	case a.current.FeederMode(feeder) > state.Advisory:
@@ -85,11 +87,12 @@ type OffNormalFeeder struct {
 }
 
 // ListOffNormalFeeders returns the feeders on which automation has left a switch open
-// that no return covers, apart from those that have an outage or are displaced by one.
+// that no return covers, apart from those with a lost source or an outage, or that one has displaced.
 func (a *Advisor) ListOffNormalFeeders() (feeders []OffNormalFeeder) {
 	servesOutage := map[string]bool{}
 	for feeder := range grid.FeederIndex(len(a.model.Feeders)) {
-		if slices.ContainsFunc(a.model.Feeders[feeder].Segments, a.current.IsDead) {
+		if a.current.IsSourceLost(a.model.Feeders[feeder].Source) ||
+			slices.ContainsFunc(a.model.Feeders[feeder].Segments, a.current.IsDead) {
 			servesOutage[a.model.Feeders[feeder].ID] = true
 			for _, id := range a.current.Feeder(feeder).DisplacedFeeders {
 				servesOutage[id] = true

@@ -37,6 +37,8 @@ const (
 	Unobserved
 	// JoinedToSource: it counts as dead, no controller of its own reports, and the recorded positions join it to a source.
 	JoinedToSource
+	// SourceLost: it is the own segment of a lost source, which no switch separates from it.
+	SourceLost
 )
 
 // Answer is the supply of one segment.
@@ -63,6 +65,9 @@ func NewView(current *state.State, walker *topology.Walker, isSilent func(grid.S
 
 // GetSupply returns the supply of segment.
 func (v *View) GetSupply(segment grid.SegmentIndex) Answer {
+	if v.current.IsLostSourceSegment(segment) {
+		return Answer{Unknown, SourceLost, grid.None}
+	}
 	if v.model.Segments[segment].Source != grid.None {
 		return Answer{Live, NoDoubt, grid.None}
 	}

@@ -75,6 +75,36 @@ export function buildReturnWithdrawal(feeder) {
   return { label: "Withdraw return", title: `Withdraw the return of ${feeder} to normal`, method: "ReturnToNormal", request: { feeder, withdraw: true } };
 }
 
+/** @param {string} source @returns {Action} */
+function buildSourceReturn(source) {
+  return {
+    label: "Return to normal", title: `Return the feeders of ${source} to normal`, method: "ReturnToNormal",
+    request: { source },
+  };
+}
+
+/** @param {string} source Empty for the whole utility. */
+function nameSupplier(source) {
+  return source ? `source ${source}` : "the whole utility";
+}
+
+/** @param {string} source @param {number} [kw] The allowance in force. @returns {Action} */
+export function buildAllowance(source, kw) {
+  return {
+    label: "Set allowance", title: `Set the load allowance of ${nameSupplier(source)}`, method: "SetAllowance",
+    request: { source }, consequence: "It limits every later close, and sheds no load.",
+    numberField: { label: "Allowance in kW", value: kw, buildRequest: (value) => ({ kw: value }) },
+  };
+}
+
+/** @param {string} source @returns {Action} */
+export function buildAllowanceRemoval(source) {
+  return {
+    label: "Clear allowance", title: `Clear the load allowance of ${nameSupplier(source)}`, method: "SetAllowance",
+    request: { source, clear: true },
+  };
+}
+
 /** @param {string} bus @returns {Action} */
 export function buildProbe(bus) {
   return {
@@ -161,6 +191,8 @@ export function convertNextAction(next, session) {
     case "KIND_ABORT_PLAN": return [buildDecision(next.id, next.version, "Abort")];
     case "KIND_RESUME_CLOSING": return [buildClosingStop(false)];
     case "KIND_SET_AUTOMATIC": return [{ ...buildModeChange(next, "MODE_AUTOMATIC"), label: "Set to automatic" }];
+    case "KIND_SET_ALLOWANCE": return [buildAllowance(next.source), buildAllowanceRemoval(next.source)];
+    case "KIND_RETURN_SOURCE": return [buildSourceReturn(next.source)];
     case "KIND_OPEN_SWITCH": return [{ ...buildMove(next.switch, "Open"), label: "Open switch" }];
     case "KIND_MARK_FIXED": return [buildMark(next.switch, "MARK_FIXED")];
     case "KIND_MARK_OPEN": return [buildMark(next.switch, "MARK_OPEN"), ...next.needsInspection ? [buildMark(next.switch, "MARK_CLOSED")] : []];

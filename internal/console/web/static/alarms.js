@@ -8,8 +8,11 @@ import { keepIdsWhole, renderChip, renderNextAction, renderPriority } from "./wi
 const maxDangerBars = 3;
 
 /** @param {Alarm} alarm @returns {Route} */
-function getAlarmRoute({ feeder, incident, segment, switch: switchId, kind }) {
+function getAlarmRoute({ feeder, substation, incident, segment, switch: switchId, kind }) {
   if (feeder) return { view: "feeder", feeder, incident, segment, switch: switchId };
+  if (["source_lost", "source_returned", "allowance"].includes(kind)) {
+    return substation ? { view: "substation", substation } : { view: "overview" };
+  }
   return { view: kind === "closing_stopped" ? "tags" : "health" };
 }
 

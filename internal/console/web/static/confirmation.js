@@ -202,7 +202,8 @@ function renderDialog() {
       options.map((option, value) => node("option", { value }, option.label))))),
   action.numberField && node("label", null, action.numberField.label,
     node("input", {
-      id: "action-number", type: "number", min: 0, step: "any", placeholder: `now ${action.numberField.value}`, required: true,
+      id: "action-number", type: "number", min: 0, step: "any", required: true,
+      placeholder: action.numberField.value === undefined ? "" : `now ${action.numberField.value}`,
       readonly: selected.isInDoubt || phase === "sending", oninput: () => showCheck(selected),
     })),
   node("label", null, action.reasonLabel ?? "Reason",

@@ -22,6 +22,7 @@ export function holdsFault(segment) {
 /** Returns the class and the label of a segment's state. @param {SegmentDetail} segment @returns {[string, string]} */
 export function getSegmentState(segment) {
   if (holdsFault(segment)) return ["faulted", segment.condition + (segment.unknown ? ", unknown" : segment.held ? ", held" : "")];
+  if (!segment.feeder && segment.cause === "source_lost") return ["unknown", "lost"];
   if (segment.unknown) return ["unknown", segment.dead ? "unknown, was dead" : "unknown"];
   if (segment.dead) return ["dead", segment.held ? "dead, held" : "dead"];
   return segment.supplier && segment.supplier !== segment.feeder ? ["backfed", `via ${segment.supplier}`] : ["live", ""];

@@ -1,8 +1,8 @@
-import { nameArea } from "./actions.js";
+import { buildAllowance, buildAllowanceRemoval, nameArea } from "./actions.js";
 import { callConsole, callLeader } from "./api.js";
 import { createNode as node } from "./dom.js";
 import { formatClock, formatCount, formatDuration, formatEnum, formatQuantity, formatRoute } from "./format.js";
-import { describeArea, renderChip, renderControl, renderFigures, renderModeSelector, renderPagedList, renderPanel, renderTile } from "./widgets.js";
+import { describeArea, renderChip, renderControl, renderFigures, renderModeSelector, renderPagedList, renderPanel, renderTable, renderTile } from "./widgets.js";
 
 const trendWidth = 470, trendHeight = 96;
 /** The trend widens from this many intervals as data arrives. */
@@ -26,17 +26,31 @@ function renderTrend({ startUnixMs, intervalMs, customersOut }) {
 
 const maxForecastSteps = 6;
 
+/** @param {number | undefined} kw */
+function formatAllowance(kw) {
+  return kw === undefined ? "none" : `${formatCount(kw)} kW`;
+}
+
+/** @param {Context} context @param {string} source @param {number | undefined} kw */
+function renderAllowanceControls(context, source, kw) {
+  return [renderControl(context, buildAllowance(source, kw)), " ",
+    kw !== undefined && renderControl(context, buildAllowanceRemoval(source))];
+}
+
 /** @param {Context} context @param {Settings} settings */
-function renderSettings(context, { forecast, peakScale, systemMode, areaModes }) {
+function renderSettings(context, { forecast, peakScale, systemMode, areaModes, allowances }) {
   const steps = forecast.slice(0, maxForecastSteps).map(({ atS, scale }) => `${scale} ${atS > 0 ? `in ${formatDuration(atS * 1000)}` : "now"}`);
   if (forecast.length > steps.length) steps.push(`${formatCount(forecast.length - steps.length)} more steps`);
+  const utilityKw = allowances.find(({ source }) => source === "")?.kw;
   return node("div.columns", null,
     renderPanel("Load forecast", renderControl(context, {
       label: "Set forecast", title: "Set the load forecast", method: "SetForecast", request: {},
       consequence: "This replaces the whole forecast with one scale, at which every later close is checked.",
       numberField: { label: "Highest expected load, as a multiple of nominal", value: peakScale, buildRequest: (scale) => ({ profile: [{ atS: 0, scale }] }) },
     }), "Every close is checked at ", node("b", null, `${peakScale} × nominal load`), ", plus cold load. ",
-    steps.length > 1 ? `Forecast: ${steps.join(", ")}.` : steps.length === 0 && "No forecast is set."),
+    steps.length > 1 ? `Forecast: ${steps.join(", ")}.` : steps.length === 0 && "No forecast is set.",
+    node("p", null, "Load allowance of the whole utility: ", node("b", null, formatAllowance(utilityKw)), " ",
+      renderAllowanceControls(context, "", utilityKw))),
     renderPanel("Modes in force", null, node("div.modes", null, "The system is ", node("b", null, formatEnum(systemMode)), ". ",
       areaModes.length === 0 ? "No substation or feeder is restricted further." : renderPagedList(context.route, "page", areaModes, (areas) => areas.map((area) => node("a.chip.notice", {
         "data-key": nameArea(area), href: formatRoute({ view: area.feeder ? "feeder" : "substation", feeder: area.feeder, substation: area.substation }),
@@ -74,11 +88,15 @@ export const substationView = {
   isLive: true,
   reloadMs: 200,
   loadData: ({ substation }) => callConsole("GetSubstation", { substation }),
-  renderContent: ({ summary, feeders }, context) => [
+  renderContent: ({ summary, feeders, sources }, context) => [
     node("div.title", null, node("h1", null, `Substation ${summary.id}`),
       node("span", null, describeArea(summary)),
       renderModeSelector(context, summary.mode, { substation: summary.id })),
     renderPanel("Feeders", null, renderPagedList(context.route, "tilePage", feeders, (pageFeeders) =>
       node("div.tiles", null, pageFeeders.map((feeder) => renderTile(feeder, { view: "feeder", feeder: feeder.id }))))),
+    renderPanel("Sources", null, renderTable(["Source", "Load allowance", ""], sources.map(({ id, lost, allowanceKw }) => [
+      [id, " ", lost && renderChip("high", "lost")], formatAllowance(allowanceKw),
+      renderAllowanceControls(context, id, allowanceKw),
+    ]), "", sources.map(({ id }) => id))),
   ],
 };

@@ -34,7 +34,7 @@ func (t *Term) FindSourceReading(source grid.SourceIndex) (sensor grid.SwitchInd
 	readSensors := func(segment grid.SegmentIndex) {
 		for _, sw := range t.Model.Segments[segment].Switches {
 			link := t.Links.Link(sw)
-			if at := link.SampledAfter - t.Settings.SenseTime; t.IsLogged(sw) && at > liveAt &&
+			if at := max(state.Never, link.SampledAfter-t.Settings.SenseTime); t.IsLogged(sw) && at >= liveAt &&
 				link.Status.Live[t.Model.Switches[sw].SideOf(segment)] {
 				sensor, liveAt = sw, at
 			}
