@@ -162,7 +162,8 @@ func (s surveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, isRecent
 func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {
 	reason := row.reason
 	alarm.Id, alarm.Cause = "outage/"+alarm.Segment, reason.Cause
-	alarm.Text = fmt.Sprintf("No supply in %s: %s", s.advisor.NameSegments(row.segments), cmp.Or(reason.Detail, "the cause is not yet known"))
+	alarm.Text = fmt.Sprintf("No supply in %s: %s", s.advisor.NameSegments(row.segments),
+		cmp.Or(reason.Detail, reason.LostSupply, "the cause is not yet known"))
 	if slices.ContainsFunc(row.segments, s.isUnobserved) {
 		alarm.Text += ". That is the last known state: no controller reports the voltage"
 	}

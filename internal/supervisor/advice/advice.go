@@ -79,6 +79,8 @@ type Reason struct {
 	NextAction   *fenmarkv1.NextAction
 	// Faults holds the faulted segments whose repair the segment waits for.
 	Faults []grid.SegmentIndex
+	// LostSupply is a clause on a lost source that could otherwise supply the segment, or "".
+	LostSupply string
 	// HasNoOtherSupply means that no open of a switch could restore the segment before its obstacle ends.
 	HasNoOtherSupply bool
 	// NeedsLeader means that the leader may know a cause that the log does not show. See CompleteReason.
@@ -88,8 +90,6 @@ type Reason struct {
 
 	// blockedSupplies lead to a supply, and automation cannot close them.
 	blockedSupplies []grid.SwitchIndex
-	// lostSupply is a clause on a lost source that could otherwise supply the segment, or "".
-	lostSupply string
 }
 
 // Advise returns a next action that no write carries out.

@@ -27,7 +27,7 @@ func (a *Advisor) findCloseObstacle(sw grid.SwitchIndex) *Reason {
 // regionBoundary is what surrounds the restorable segments that switching could join.
 type regionBoundary struct {
 	hasSupply bool
-	// lostSupply is as in Reason.
+	// lostSupply is Reason.LostSupply.
 	lostSupply string
 	// blockedSupplies lead to a live segment, and cannot be closed.
 	blockedSupplies []grid.SwitchIndex
@@ -105,7 +105,7 @@ func (a *Advisor) selectSupply(blocked []grid.SwitchIndex) grid.SwitchIndex {
 
 func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true, blockedSupplies: boundary.blockedSupplies}
-	switch reason.lostSupply = boundary.lostSupply; {
+	switch reason.LostSupply = boundary.lostSupply; {
 	case boundary.hasSupply:
 		reason.NeedsAdmission = a.Admission == nil && slices.ContainsFunc(boundary.blockedSupplies, a.isClosedByHand)
 	case len(boundary.blockedSupplies) > 0:

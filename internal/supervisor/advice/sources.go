@@ -88,11 +88,11 @@ func (a *Advisor) explainClosedBreaker(breaker grid.SwitchIndex) (string, *fenma
 func (a *Advisor) blameSource(segment grid.SegmentIndex, logged Reason, reason *Reason) {
 	switch {
 	case reason.Cause != plan.CauseLimit && reason.Cause != plan.CauseNoPath:
-	case logged.lostSupply != "":
+	case logged.LostSupply != "":
 		if reason.NextAction.Kind == fenmarkv1.NextAction_KIND_UNSPECIFIED {
 			reason.NextAction = Advise("%s", sourceAdvice)
 		}
-		reason.Cause, reason.Detail = CauseSourceLost, logged.lostSupply+", and no neighbour can take it: "+reason.Detail
+		reason.Cause, reason.Detail = CauseSourceLost, logged.LostSupply+", and no neighbour can take it: "+reason.Detail
 	case reason.Cause == plan.CauseLimit && a.current.Segment(segment).Origin == statepb.Origin_ORIGIN_SOURCE &&
 		reason.NextAction.Kind == fenmarkv1.NextAction_KIND_UNSPECIFIED:
 		reason.NextAction = Advise("%s", stagedReturnAdvice)
