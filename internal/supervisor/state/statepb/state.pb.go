@@ -750,6 +750,8 @@ type Switch struct {
 	ClosedUntilMs uint64 `protobuf:"varint,210,opt,name=closed_until_ms,json=closedUntilMs,proto3" json:"closedUntilMs,omitempty"`
 	// While it is closed: a log time before that close, or 0.
 	ClosedFromMs uint64 `protobuf:"varint,211,opt,name=closed_from_ms,json=closedFromMs,proto3" json:"closedFromMs,omitempty"`
+	// The record of its previous cabinet, while the verdict of a restriction may still change by it.
+	Replaced *ReplacedRecord `protobuf:"bytes,212,opt,name=replaced,proto3" json:"replaced,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -999,6 +1001,49 @@ func (x *Switch) GetClosedUntilMs() uint64 {
 func (x *Switch) GetClosedFromMs() uint64 {
 	if x != nil {
 		return x.ClosedFromMs
+	}
+	return 0
+}
+
+func (x *Switch) GetReplaced() *ReplacedRecord {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+// ReplacedRecord holds the events of a cabinet that has been replaced, or has restarted.
+type ReplacedRecord struct {
+	unknownFields []byte
+	Cabinet       uint32       `protobuf:"fixed32,1,opt,name=cabinet,proto3" json:"cabinet,omitempty"`
+	Observation   *Observation `protobuf:"bytes,2,opt,name=observation,proto3" json:"observation,omitempty"`
+	// The log time at which the next record began.
+	ReplacedMs uint64 `protobuf:"varint,3,opt,name=replaced_ms,json=replacedMs,proto3" json:"replacedMs,omitempty"`
+}
+
+func (x *ReplacedRecord) Reset() {
+	*x = ReplacedRecord{}
+}
+
+func (*ReplacedRecord) ProtoMessage() {}
+
+func (x *ReplacedRecord) GetCabinet() uint32 {
+	if x != nil {
+		return x.Cabinet
+	}
+	return 0
+}
+
+func (x *ReplacedRecord) GetObservation() *Observation {
+	if x != nil {
+		return x.Observation
+	}
+	return nil
+}
+
+func (x *ReplacedRecord) GetReplacedMs() uint64 {
+	if x != nil {
+		return x.ReplacedMs
 	}
 	return 0
 }
@@ -3988,6 +4033,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.TripZone = protobuf_go_lite.CloneSlice(m.TripZone)
 	r.RemovedController = protobuf_go_lite.CloneVTValue(m.RemovedController)
 	r.RecloseBlock = protobuf_go_lite.CloneVTValue(m.RecloseBlock)
+	r.Replaced = protobuf_go_lite.CloneVTValue(m.Replaced)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3995,6 +4041,24 @@ func (m *Switch) CloneVT() *Switch {
 }
 
 func (m *Switch) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *ReplacedRecord) CloneVT() *ReplacedRecord {
+	if m == nil {
+		return (*ReplacedRecord)(nil)
+	}
+	r := new(ReplacedRecord)
+	r.Cabinet = m.Cabinet
+	r.ReplacedMs = m.ReplacedMs
+	r.Observation = protobuf_go_lite.CloneVTValue(m.Observation)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReplacedRecord) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -5246,6 +5310,18 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Replaced != nil {
+		size, err := m.Replaced.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.ClosedFromMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedFromMs))
 		i--
@@ -5490,6 +5566,58 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ReplacedRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReplacedRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReplacedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ReplacedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReplacedMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Observation != nil {
+		size, err := m.Observation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Cabinet != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Cabinet))
+		i--
+		dAtA[i] = 0xd
 	}
 	return len(dAtA) - i, nil
 }
@@ -8677,6 +8805,26 @@ func (m *Switch) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedUntilMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedFromMs)
+	if m.Replaced != nil {
+		l = m.Replaced.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ReplacedRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Cabinet)
+	if m.Observation != nil {
+		l = m.Observation.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReplacedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -10364,6 +10512,98 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClosedFromMs = 0
 			m.ClosedFromMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 212:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Replaced == nil {
+				m.Replaced = &ReplacedRecord{}
+			}
+			if err := m.Replaced.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ReplacedRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReplacedRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReplacedRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cabinet", wireType)
+			}
+			m.Cabinet = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Cabinet = uint32(_v32)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Observation", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Observation == nil {
+				m.Observation = &Observation{}
+			}
+			if err := m.Observation.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedMs", wireType)
+			}
+			m.ReplacedMs = 0
+			m.ReplacedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
