@@ -97,9 +97,16 @@ func (r *replay) listIsolatingSwitches(f *fault) []grid.SwitchIndex {
 	if !r.hasFuses {
 		return r.model.Segments[f.segment].Switches
 	}
-	return slices.DeleteFunc(slices.Clone(f.boundary), func(index grid.SwitchIndex) bool {
-		return !r.model.Switches[index].Remote
-	})
+	switches := slices.Clone(f.boundary)
+	// An empty battery joins two zones for their indications, and its controller still bounds the fault's own.
+	for _, segment := range r.listZone(f.segment, f.lastTrip.crosses) {
+		for _, index := range r.model.Segments[segment].Switches {
+			if r.timeline.switches[index].batteryEmpty.contains(f.shownAt) {
+				switches = append(switches, index)
+			}
+		}
+	}
+	return slices.DeleteFunc(switches, func(index grid.SwitchIndex) bool { return !r.model.Switches[index].Remote })
 }
 
 func (o *operations) addManualEvent(model *grid.Model, event *scenario.Event) {

@@ -100,3 +100,16 @@ func TestZoneWithFuseIsIsolatedWithoutMajority(t *testing.T) {
 		{"recloser with no controller", "", run(manualRecloser, "")},
 	})
 }
+
+func TestIsolationWithNoMajorityNeedsEachControllerOfTheZone(t *testing.T) {
+	run := func(script string) story {
+		return story{
+			network: slices.Concat(addLateral("b1", fuse), equip("sA1", `"battery_s": 1`)), events: killReplicas("kept"),
+			script: script + "6 failure_start 0 0 1\n10 fault a2\n10.1 trip cbA",
+		}
+	}
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"all have power", "not isolated", run("")},
+		{"one has an empty battery", "", run("5 battery_empty sA1\n")},
+	})
+}
