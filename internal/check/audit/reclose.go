@@ -18,6 +18,13 @@ func (r *replay) noteConnectedFaults(index grid.SwitchIndex, record *trace.Recor
 	if record.Cause != trace.CauseCommand {
 		return
 	}
+	for _, side := range r.model.Switches[index].Segments {
+		if state := &r.segments[side]; state.live {
+			r.commandedSources[r.getSupplyingSource(side)] = true
+		} else if state.lastSource != grid.None {
+			r.commandedSources[state.lastSource] = true
+		}
+	}
 	if r.countLiveSides(index) == 0 {
 		energized = r.listJoinedSegments(index)
 	}
@@ -74,15 +81,15 @@ func (r *replay) findUndoneReclose(index grid.SwitchIndex, record *trace.Record,
 	return nil
 }
 
-// checkRatingsAfterReclose checks promise 3 on the reclose e, if another close has changed the load of its source.
+// checkRatingsAfterReclose checks promise 3 on the reclose e, if a command has changed the load of its source.
 // It does not blame the reclose for load that a close which is exempt from that promise has added.
 func (r *replay) checkRatingsAfterReclose(e *episode) {
-	source := &r.model.Sources[r.getSupplyingSource(e.segments[0])]
-	if !slices.ContainsFunc(source.Feeders, func(feeder grid.FeederIndex) bool { return r.switchedFeeders[feeder] }) {
+	source := r.getSupplyingSource(e.segments[0])
+	if !r.commandedSources[source] {
 		return
 	}
 	exempt := map[grid.SwitchIndex]bool{}
-	for _, feeder := range source.Feeders {
+	for _, feeder := range r.model.Sources[source].Feeders {
 		for _, segment := range r.listSuppliedSegments(feeder) {
 			if entry := r.segments[segment].parent; r.switches[entry].isLoadExempt || r.switches[entry].isReturnExempt {
 				exempt[entry] = false

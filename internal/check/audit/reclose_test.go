@@ -179,3 +179,17 @@ func TestRecloseKeepsRatings(t *testing.T) {
 		{"beyond", `closing switch "cbC" left source "t1"`, story{network: network("5500"), script: script}},
 	})
 }
+
+func TestRecloseIsBlamedOnlyForLoadThatACommandAdded(t *testing.T) {
+	const deadTime = "10 fault c1\n10.1 trip cbC\n10.1 fault_cleared c1\n25.5 reclose cbC\n"
+	const instantColdLoad = `"load": {"cold_load": {"factor": 2, "ramp_s": 0}}`
+	network := equip("cbC", `"reclose_s": [15]`)
+	runPromiseCases(t, Ratings, []promiseCase{
+		{"cold load after a close by hand elsewhere", "", story{
+			network: network, settings: instantColdLoad, script: deadTime + "3 manual sA3 open\n4 manual sA3 closed",
+		}},
+		{"dead close in the dead time", `closing switch "cbC" left feeder "C"`, story{
+			network: network, script: deadTime + "5 open sA3\n12 close tieC dead",
+		}},
+	})
+}

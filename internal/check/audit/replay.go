@@ -46,6 +46,8 @@ type replay struct {
 	inDoubtBySource [][]grid.SwitchIndex
 	// switchedFeeders marks the feeders that a close has ever added load to.
 	switchedFeeders []bool
+	// commandedSources marks the sources to which a commanded close has added load, live or dead.
+	commandedSources []bool
 	// coldLoadCheckedAt holds, by source, the last time at which a cold load ended on its island.
 	coldLoadCheckedAt []time.Duration
 	// isLightLoadLimiting: less load can break a limit.
@@ -141,6 +143,7 @@ func newReplay(d *runData) *replay {
 		coldLoadCheckedAt:   make([]time.Duration, len(d.model.Sources)),
 		isLightLoadLimiting: canReverseFlow(d.model) || canApproachMaxVoltage(d.model),
 		switchedFeeders:     make([]bool, len(d.model.Feeders)),
+		commandedSources:    make([]bool, len(d.model.Sources)),
 		inDoubtBySource:     make([][]grid.SwitchIndex, len(d.model.Sources)),
 		watchers:            newWatchers(d.model),
 		solver:              powerflow.NewSolver(d.model),
