@@ -98,6 +98,8 @@ type Grant struct {
 	LacksIndicator bool `protobuf:"varint,12,opt,name=lacks_indicator,json=lacksIndicator,proto3" json:"lacksIndicator,omitempty"`
 	// The switch cannot abort an open. Its statuses then tell whether the grant may still start one.
 	HasStartInterlock bool `protobuf:"varint,13,opt,name=has_start_interlock,json=hasStartInterlock,proto3" json:"hasStartInterlock,omitempty"`
+	// Unless 0, how long a full battery lasts. It dates the end of a battery that the switch cannot.
+	BatteryMs uint64 `protobuf:"varint,14,opt,name=battery_ms,json=batteryMs,proto3" json:"batteryMs,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -167,6 +169,13 @@ func (x *Grant) GetHasStartInterlock() bool {
 		return x.HasStartInterlock
 	}
 	return false
+}
+
+func (x *Grant) GetBatteryMs() uint64 {
+	if x != nil {
+		return x.BatteryMs
+	}
+	return 0
 }
 
 // ForeignVersion is a grant version that one boot of a controller has reported, and that the leader's log never issued.
@@ -242,6 +251,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.MaxSequenceMs = m.MaxSequenceMs
 	r.LacksIndicator = m.LacksIndicator
 	r.HasStartInterlock = m.HasStartInterlock
+	r.BatteryMs = m.BatteryMs
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
@@ -397,6 +407,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.BatteryMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.BatteryMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.HasStartInterlock {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasStartInterlock)
@@ -555,6 +570,7 @@ func (m *Grant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxSequenceMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.LacksIndicator)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasStartInterlock)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.BatteryMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -827,6 +843,15 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasStartInterlock = bool(v)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatteryMs", wireType)
+			}
+			m.BatteryMs = 0
+			m.BatteryMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
