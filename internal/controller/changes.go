@@ -149,7 +149,7 @@ func (c *Controller) isStatusSent() bool {
 	sent := &c.history.sent
 	return sent.Sequence == c.sensor.Event.Sequence && sent.Local == c.sensor.Local &&
 		sent.Epoch == c.durable.epoch && sent.Result == c.actuator.result &&
-		sent.Equipment == fieldlink.SampleEquipment(&c.sensor.Reading, sent.Equipment.MayStartOpen)
+		sent.Equipment == c.sampleEquipment(sent.Equipment.MayStartOpen)
 }
 
 // observeSentChanges notes a report to the leader that carries the changes. It replaces a deferred report of them.

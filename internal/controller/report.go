@@ -68,7 +68,7 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		Epoch: c.durable.epoch, Result: c.actuator.result, GrantVersion: c.inhibit.effectiveVersion, GrantConflict: c.getGrantConflict(),
 		Clock: echo.clock, Stamp: echo.stamp, ContactTime: echo.receivedAt.Truncate(time.Millisecond) + time.Millisecond,
 		WitnessTerm: c.durable.witnessTerm, WitnessIndex: c.durable.witnessIndex,
-		Equipment:  fieldlink.SampleEquipment(&s.Reading, c.mayStartOpen(now)),
+		Equipment:  c.sampleEquipment(c.mayStartOpen(now)),
 		MayIsolate: c.durable.grant.GetReportsIsolation() && c.isIsolationGranted() && !c.isInhibited(),
 	}
 	if c.durable.grant.GetReportsIsolation() {

@@ -123,6 +123,7 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 		Version: m.getCommittedGrantVersion(sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To),
 		SenseUs: new(GetGrantSenseUS(m.Committed.Policy())), ReportsIsolation: true,
 		MaxSequenceMs:     uint32(m.Settings.MaxSequenceTime.Milliseconds()),
+		BatteryMs:         uint64(m.Model.Switches[sw].BatteryS * 1000),
 		LacksIndicator:    m.Model.Switches[sw].Indicator == grid.IndicatorNone,
 		HasStartInterlock: m.Model.Switches[sw].Interlock == grid.InterlockStart,
 	}
