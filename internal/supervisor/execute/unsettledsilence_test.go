@@ -7,7 +7,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
 // silentLateralCases leave a4 dead, disconnected and unproved, with one controller silent.
@@ -22,7 +21,7 @@ func TestTieMarkKeepsAPendingSuspect(t *testing.T) {
 	restoreRadio := p.cutRadio("a8-a9")
 	p.checkError(p.playSteps("fault a4", "open a1-a4", "release a4", "wait - 20s"))
 	restoreRadio()
-	p.waitUntil(func() bool { return p.getVerdict("a4") == estimate.Pending })
+	p.waitUntil(func() bool { return !p.getTerm().Contacts.IsSilent(p.model.SwitchByID["a8-a9"]) })
 	p.checkError(p.closeMarkedTie(25 * time.Second))
 }
 

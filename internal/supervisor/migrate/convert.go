@@ -126,6 +126,7 @@ func (c *conversion) convertSwitches() {
 		exists := earlier != grid.None
 		if exists {
 			record = c.current.Switch(earlier).CloneVT()
+			record.Replaced = nil // Its outage numbers may shift.
 		}
 		c.convertReclosing(device, record)
 		switch wasRemote := exists && c.base.Switches[earlier].Remote; {

@@ -27,14 +27,7 @@ func (s *State) putObservation(record *statepb.Observation) {
 	if !record.Replaces {
 		next = *s.observations[record.Switch]
 	}
-	next.Events = slices.Grow(slices.Clip(next.Events), len(record.Events))
-	for _, event := range record.Events {
-		next.Events = append(next.Events, switchio.Event{
-			Sequence: event.Sequence, Time: fieldlink.FromMilliseconds(event.TimeMs), Epoch: event.Epoch, LossCounts: [2]uint32{event.FromOutage, event.ToOutage},
-			Closed: event.Closed, Cause: switchio.Cause(event.Cause), Live: [2]bool{event.FromLive, event.ToLive},
-			Passage: switchio.Direction(event.Passage), HasSag: event.HasSag, TestFailed: event.TestFailed,
-		})
-	}
+	next.Events = DecodeEvents(next.Events, record)
 	next.Anchors = slices.Grow(slices.Clip(next.Anchors), len(record.Anchors))
 	for _, anchor := range record.Anchors {
 		next.Anchors = append(next.Anchors, estimate.Anchor{
@@ -47,6 +40,20 @@ func (s *State) putObservation(record *statepb.Observation) {
 	next.Events = next.Events[max(0, len(next.Events)-maxEvents):]
 	next.CompleteUntil = max(next.CompleteUntil, fieldlink.FromMilliseconds(record.CompleteUntilMs))
 	s.observations[record.Switch] = &next
+}
+
+// DecodeEvents returns earlier, which it does not change, followed by the events of record.
+func DecodeEvents(earlier []switchio.Event, record *statepb.Observation) []switchio.Event {
+	events := slices.Grow(slices.Clip(earlier), len(record.Events))
+	for _, event := range record.Events {
+		events = append(events, switchio.Event{
+			Sequence: event.Sequence, Time: fieldlink.FromMilliseconds(event.TimeMs), Epoch: event.Epoch,
+			LossCounts: [2]uint32{event.FromOutage, event.ToOutage}, Live: [2]bool{event.FromLive, event.ToLive},
+			Closed: event.Closed, Cause: switchio.Cause(event.Cause),
+			Passage: switchio.Direction(event.Passage), HasSag: event.HasSag, TestFailed: event.TestFailed,
+		})
+	}
+	return events
 }
 
 // EncodeObservation rounds each anchor so that its order still holds.

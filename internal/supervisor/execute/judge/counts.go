@@ -25,6 +25,12 @@ type count struct {
 // applyCounts judges the outages of the restriction, and ends them if their counts balance.
 func (x *examination) applyCounts() {
 	result := x.countPassages(zoneView{})
+	// The time bounds widen with age, so only an observation changes a verdict that awaits none.
+	logged := x.next.Restriction.Counted
+	if !x.isRaised && !x.hasNewEvents && logged != cleared && logged != pending && logged != provisional &&
+		!x.awaitsStatus {
+		return
+	}
 	// Current that ended in a zone with silent switches may have ended anywhere in it.
 	if result.verdict > cleared && result.verdict < inZone && result.isBesideSilence {
 		if result.isCutByTrip || x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone {
@@ -41,7 +47,7 @@ func (x *examination) applyCounts() {
 		}
 	}
 	restriction := x.next.Restriction
-	x.reason = result.reason
+	x.reason, x.awaitsStatus = result.reason, false
 	if result.verdict == cleared {
 		if x.Walker.FindSupplyPath(x.Draft.MayBeClosed, x.segment) != nil && len(x.sides) == 0 {
 			x.endOutages(0) // A later supply may already have ended, so no time is proved.
@@ -73,8 +79,6 @@ func (x *examination) keepsVerdict(result count) bool {
 			logged == faulted && result.reason != evidence.Contradiction
 	case x.isRaised || logged == pending || logged == provisional || logged == cleared:
 		return false
-	case !x.hasNewEvents:
-		return true
 	case logged == doubtful:
 		return isLost || result.verdict == pending
 	}
@@ -101,6 +105,7 @@ func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 	}
 	openedAt := x.ToLocalTime(x.next.Restriction.OpenedMs) - 2*time.Millisecond
 	view.reader, view.since, view.until, view.inputs = x.reader, min(openedAt, x.sharedAfter), x.Now, &x.inputs
+	view.raisedMS = x.next.Restriction.RaisedMs
 	view.lostBefore = max(z.EnergizedBy, x.ToLocalTime(x.next.Restriction.RaisedMs))
 	for range 2 {
 		members := view.listMembers(member{segment: x.segment, fuse: grid.None})
@@ -108,7 +113,7 @@ func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 		for index := range z.Terminals {
 			x.assignBaseline(&z.Terminals[index])
 		}
-		since, until := x.boundLosses(&z)
+		since, until := boundLosses(&z)
 		view.since, view.until = min(since, view.since), max(until, x.ToLocalTime(x.next.Restriction.RaisedMs))
 	}
 	return z
@@ -126,7 +131,9 @@ func (x *examination) assignBaseline(t *evidence.Terminal) {
 	}
 	s, restriction := side{&t.Report.Sides[t.Side], grid.SwitchIndex(t.Switch), t.Report}, x.next.Restriction
 	number, isSettled := x.next.SettledOutage, true
-	if grid.SegmentIndex(t.Segment) != x.segment {
+	if grid.SegmentIndex(t.Segment) != x.segment && t.Report.Cabinet != x.Draft.Switch(s.sw).Cabinet {
+		number = s.getLossNumber(0) // No anchor dates a replaced record.
+	} else if grid.SegmentIndex(t.Segment) != x.segment {
 		provedBy := max(findLoggedCabinetTime(x.Term, s.sw, x.next.ProvedMs),
 			boundCabinetTime(x.Term, s.sw, x.next.RepairedMs)+x.Settings.TripTime)
 		if number, isSettled = s.findLastLossBefore(provedBy); !isSettled {
@@ -167,7 +174,7 @@ func (x *examination) countPassages(view zoneView) (result count) {
 func (x *examination) countSection(z *evidence.Zone, section int) count {
 	judgement := z.Assess(int(x.segment), section)
 	result := count{reason: judgement.Reason, trippers: judgement.Trippers}
-	if x.isOnlyShared || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
+	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}
 	if result.reason.GetVerdict() == evidence.Incomplete || judgement.AwaitsReport {
@@ -184,8 +191,8 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		if record := x.Draft.Switch(grid.SwitchIndex(t.Switch)); t.IsSilent && t.ClosedUntil != evidence.Never &&
 			result.reason != evidence.OuterFlagsOnly && result.reason != evidence.Contradiction {
 			result.isBesideSilence = true
-			result.isCutByTrip = result.isCutByTrip || result.reason == evidence.SwitchSilent &&
-				t.SupplyUntil != evidence.Never && record.Inferred != nil && record.Tripped
+			result.isCutByTrip = result.isCutByTrip || t.SupplyUntil != evidence.Never && record.Inferred != nil &&
+				record.Tripped && !hasFlag(z, false)
 		}
 	}
 	switch reason := result.reason; {
@@ -197,6 +204,8 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		result.verdict, result.awaited = inZone, nil
 	case reason.GetVerdict() == evidence.Incomplete && len(result.awaited) > 0:
 		result.verdict = pending
+	case reason == evidence.ReportMissing && hasFlag(z, true) && !hasFlag(z, false):
+		result.verdict = inZone // The reports cannot be matched, but none could show an exit.
 	case x.next.Restriction.Counted != doubtful && (x.isRaised || x.next.Restriction.Counted >= pending) &&
 		x.hasIsolatedUnreported():
 		result.verdict = inZone
@@ -227,6 +236,19 @@ func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
 	default:
 		return false
 	}
+}
+
+// hasFlag reports that a terminal of z has flagged an entry, or else a possible exit, with an unsettled loss.
+func hasFlag(z *evidence.Zone, isEntry bool) bool {
+	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+		if t.Report == nil || t.Report.Sides[t.Side].LossCount <= t.Baseline.LossCount {
+			return false
+		}
+		losses, entry := t.Report.Sides[t.Side].Losses, switchio.Reverse-switchio.Direction(t.Side)
+		return slices.ContainsFunc(losses[len(losses)-1].Passages, func(p evidence.Passage) bool {
+			return p.Direction != switchio.NoPassage && (p.Direction == entry) == isEntry
+		})
+	})
 }
 
 // hasSinglePassage reports that t has had one unsettled loss, and that this came with one passage.

@@ -57,6 +57,7 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		reader: r, segment: segment, next: *r.Draft.Segment(segment), nowMS: term.RoundUpMS(r.Draft.LogTime(r.Now)),
 		sides: r.listSides(segment), lastOutage: j.getOutageNumber(segment), recheckAt: term.NoDeadline,
 		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
+		awaitsStatus: j.awaitsStatus[segment],
 	}
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {

@@ -79,8 +79,30 @@ func (j *Judge) NoteOutage(segment grid.SegmentIndex) {
 	}
 }
 
-// NoteSwitch follows a change of the record or of the silence of sw.
-func (j *Judge) NoteSwitch(sw grid.SwitchIndex) {
+// NoteChange follows a change of the record of sw.
+func (j *Judge) NoteChange(sw grid.SwitchIndex) {
+	for _, segment := range j.readers[sw] {
+		j.hasNewEvents[segment] = true
+	}
+	j.noteInput(sw)
+}
+
+// NoteStatus follows a status of sw that has changed something, or the start of its silence.
+func (j *Judge) NoteStatus(sw grid.SwitchIndex) {
+	if j.Contacts.GetSilentSince(sw) == j.Now && !j.Contacts.IsSilent(sw) {
+		j.NoteChange(sw)
+	} else {
+		j.noteInput(sw)
+	}
+}
+
+// NoteRepair follows the repair report of segment.
+func (j *Judge) NoteRepair(segment grid.SegmentIndex) {
+	j.hasNewEvents[segment] = true
+	j.NoteSegment(segment)
+}
+
+func (j *Judge) noteInput(sw grid.SwitchIndex) {
 	j.due = append(j.due, j.readers[sw]...)
 	for _, side := range j.Model.Switches[sw].Segments {
 		if j.Draft.Segment(side).Restriction != nil || j.getOutageNumber(side) > j.Draft.Segment(side).SettledOutage {
@@ -149,7 +171,13 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 		x.inputs, x.awaited, x.awaitsStatus, x.recheckAt = nil, nil, false, term.NoDeadline
 		delete(j.sharedAfter, x.segment)
 	}
+	earlierInputs := j.inputs[x.segment]
 	j.setInputs(x.segment, x.inputs)
+	defer func() {
+		for _, sw := range earlierInputs {
+			j.releaseReplacedRecord(sw)
+		}
+	}()
 	if delete(j.awaitsStatus, x.segment); x.awaitsStatus {
 		j.awaitsStatus[x.segment] = true
 	}

@@ -24,20 +24,25 @@ type reader struct {
 func (r reader) getReport(sw grid.SwitchIndex) *evidence.Report {
 	report, isKnown := r.reports[sw]
 	if events := r.Draft.Observation(sw).Events; !isKnown && len(events) > 0 {
-		tracker := evidence.NewTracker(r.Settings.SenseTime)
-		for index, event := range events {
-			if index == 0 && len(events) > 1 && event.Sequence == 0 && event.Time == events[1].Time {
-				// The initial state was derived from an event that shows that the cabinet has missed nothing of its trip.
-				event.Time -= 4 * switchio.GetGroupWindow(r.Settings.SenseTime)
-			}
-			tracker.AddEvent(r.Draft.Switch(sw).Cabinet, event)
-		}
-		report = &evidence.Report{Counters: tracker.GetCounters(), FlagResetAt: evidence.Never}
+		report = r.countEvents(r.Draft.Switch(sw).Cabinet, events)
 		report.SampledAt = getCompleteUntil(r.Term, sw)
 		report.SampledAfter, report.ReceivedAt = boundReading(r.Term, sw, report.SampledAt)
 		r.reports[sw] = report
 	}
 	return report
+}
+
+// countEvents returns a report with the counters of events, and no times.
+func (r reader) countEvents(cabinet uint32, events []switchio.Event) *evidence.Report {
+	tracker := evidence.NewTracker(r.Settings.SenseTime)
+	for index, event := range events {
+		if index == 0 && len(events) > 1 && event.Sequence == 0 && event.Time == events[1].Time {
+			// This initial state was derived from a sag, so the cabinet has missed nothing of that trip.
+			event.Time -= 4 * switchio.GetGroupWindow(r.Settings.SenseTime)
+		}
+		tracker.AddEvent(cabinet, event)
+	}
+	return &evidence.Report{Counters: tracker.GetCounters(), FlagResetAt: evidence.Never}
 }
 
 // reportHorizon is for how long after an outage, or after its last event, the record of a switch is read. The bounds of

@@ -45,9 +45,6 @@ func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) 
 			j.reopenOutages(segment, event.LossCounts[side])
 		}
 	}
-	for _, segment := range j.readers[sw] {
-		j.hasNewEvents[segment] = true
-	}
 	if command := j.Draft.Switch(sw).Pending; event.Closed && !previous.Closed && event.Epoch != 0 &&
 		event.Epoch == command.GetEpoch() && !command.Dead {
 		j.recordCommandedSupply(sw, command)
@@ -236,9 +233,6 @@ func (j *Judge) NoteMove(sw grid.SwitchIndex, isClosed, isReported bool) {
 	if !j.UsesCounts {
 		return
 	}
-	for _, segment := range j.readers[sw] {
-		j.hasNewEvents[segment] = true
-	}
 	if isClosed {
 		var fromMS uint64
 		if record := j.Draft.Switch(sw); record.Pending.GetClose() && !record.Unverified {
@@ -257,7 +251,7 @@ func (j *Judge) NoteMove(sw grid.SwitchIndex, isClosed, isReported bool) {
 			j.noteUnsensedSupply(sw, j.Now)
 		}
 	}
-	j.NoteSwitch(sw)
+	j.NoteChange(sw)
 }
 
 func (j *Judge) findFeederSide(sw grid.SwitchIndex) grid.SegmentIndex {

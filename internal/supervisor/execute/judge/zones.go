@@ -1,12 +1,14 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // zoneView presents the network as it may have been at some time between two local times. The logged positions cover
@@ -15,8 +17,9 @@ import (
 type zoneView struct {
 	reader
 	since, until time.Duration
-	// lostBefore follows the start of the latest outage.
+	// lostBefore, a local time, and the log time raisedMS follow the start of the latest outage.
 	lostBefore time.Duration
+	raisedMS   uint64
 	// usesMarks makes an indicator that is marked bad count as absent.
 	usesMarks bool
 	// joinsSilent makes a switch whose controller is silent count as one with none.
@@ -98,7 +101,6 @@ func (v zoneView) listMembers(start member) []member {
 	return members
 }
 
-
 // isUnmovedJoint reports a closed switch that can neither report nor trip, and that has no mark. A closed mark may
 // precede its close.
 func (r reader) isUnmovedJoint(sw grid.SwitchIndex) bool {
@@ -143,6 +145,7 @@ func (v zoneView) buildTerminal(
 		IsProtective: device.IsProtective(), IsSilent: v.Contacts.IsSilent(sw),
 		ClosedUntil: v.getClosedUntil(sw), SupplyUntil: evidence.Never, ProtectionUntil: evidence.Never,
 	}
+	t.Report = cmp.Or(v.getReplacedReport(sw, v.raisedMS), t.Report)
 	if v.wasClosed(sw) {
 		v.assignRoles(&t, sw, far.segment)
 	}
@@ -182,13 +185,12 @@ func (v zoneView) assignRoles(t *evidence.Terminal, sw grid.SwitchIndex, far gri
 
 // boundLosses returns the local times between which the trips of the unsettled losses of z happened, or state.Never for
 // the second if none is reported.
-func (r reader) boundLosses(z *evidence.Zone) (since, until time.Duration) {
+func boundLosses(z *evidence.Zone) (since, until time.Duration) {
 	until = state.Never
 	for index := range z.Terminals {
 		if t := &z.Terminals[index]; t.Report != nil {
 			s := &t.Report.Sides[t.Side]
-			_, lostBefore := boundReading(r.Term, grid.SwitchIndex(t.Switch), s.Losses[len(s.Losses)-1].LostAt)
-			until = max(until, lostBefore)
+			until = max(until, t.Report.ReceivedAt-telemetry.Shorten(t.Report.SampledAt-s.Losses[len(s.Losses)-1].LostAt))
 		}
 	}
 	return z.FindEarliestLoss(), until

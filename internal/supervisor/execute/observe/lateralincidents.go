@@ -69,7 +69,7 @@ func (o *Observer) examinePassages(sw grid.SwitchIndex) {
 	if result.ExaminedSequence != 0 {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ExaminedSequence = result.ExaminedSequence })
 		o.WakeSwitch(sw)
-		o.Judge.NoteSwitch(sw)
+		o.Judge.NoteChange(sw)
 	}
 	for _, passage := range result.Passages {
 		o.openIncident(sw, passage)

@@ -91,7 +91,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 		}
 	}
 	o.noteSourceStatus(sw)
-	o.Judge.NoteSwitch(sw)
+	o.Judge.NoteStatus(sw)
 	for _, side := range o.Model.Switches[sw].Segments {
 		if len(o.Draft.ListIncidentsOfSegment(side)) > 0 {
 			o.changed = append(o.changed, side)
@@ -140,7 +140,7 @@ func (o *Observer) noteChange(sw grid.SwitchIndex) {
 		}
 	}
 	o.WakeSwitch(sw)
-	o.Judge.NoteSwitch(sw)
+	o.Judge.NoteChange(sw)
 	o.compactions.Schedule(sw, o.Now+compactionDelay)
 	if o.Draft.Switch(sw).Inferred.GetUnexamined() {
 		o.compactions.Schedule(sw, o.Now)

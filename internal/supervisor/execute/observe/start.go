@@ -45,7 +45,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	}
 	o.keepOutages(sw)
 	if record.Cabinet != 0 {
-		o.Judge.RecordUnseenClose(sw)
+		o.Judge.RecordReplacement(sw)
 	}
 	delete(o.eventsRequestedAt, sw)
 	var carried state.Findings

@@ -34,7 +34,7 @@ func (o *Observer) mayChangeSupply(segment grid.SegmentIndex) bool {
 func (o *Observer) DeriveRestrictions(segments []grid.SegmentIndex) {
 	if o.UsesCounts {
 		for _, segment := range segments {
-			o.Judge.NoteSegment(segment)
+			o.Judge.NoteRepair(segment)
 		}
 		o.deriveSupply()
 	}

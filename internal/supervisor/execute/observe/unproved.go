@@ -59,5 +59,6 @@ func (o *Observer) markUnverifiedSince(sw grid.SwitchIndex, releasedBefore time.
 func (o *Observer) markVerified(sw grid.SwitchIndex) {
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified, record.UnverifiedUntilMs = false, 0 })
 	o.noteFreedCapacity(sw)
+	o.Judge.NoteChange(sw)
 	o.WakeSwitch(sw)
 }
