@@ -21,14 +21,13 @@ func (r *reference) isContradicted(terminals []Terminal) bool {
 	return s.hasWrongFlag && !s.mayHaveTwoTrips && s.tripCount <= 1
 }
 
-// visitZone looks for a flag of an open switch, and for an exit from a zone with no entry. The other parameters
+// visitZone looks for a flag with no sag, and for an exit from a zone with no entry. The other parameters
 // describe the switch through which the survey has come.
 func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int, mayHaveEntry, hasExit bool) {
 	for index := range terminals {
 		t := &terminals[index]
 		own := r.readTerminal(t, wholeZone)
 		supplierCount += own.supplierCount
-		s.hasWrongFlag = s.hasWrongFlag || own.isFlaggedOpen
 		// A supplier that kept its supply, or that lies behind a fuse, has sensed another trip or none.
 		mayHaveEntry = mayHaveEntry || own.mayBeEntry || len(own.entryAges) > 0 ||
 			own.supplierCount > 0 && (own.loss == nil || len(own.fuses) > 0)
@@ -36,6 +35,7 @@ func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int
 		if own.loss == nil {
 			continue
 		}
+		s.hasWrongFlag = s.hasWrongFlag || own.loss.HasFalseFlag && t.Section == r.section
 		s.mayHaveTwoTrips = s.mayHaveTwoTrips || r.countRecentFlags(own.loss) > 1
 		if own.loss.HasTripped || len(own.tripAges) > 0 {
 			s.tripCount++

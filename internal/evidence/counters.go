@@ -66,6 +66,8 @@ type Loss struct {
 	HasMoved bool
 	// HasSag means that a sag was sensed at LostAt, or within the sensing time before it.
 	HasSag bool
+	// HasFalseFlag means that the indicator flagged a passage with no sag, within one group window before LostAt.
+	HasFalseFlag bool
 }
 
 // Passage is a flag of the indicator, or a trip of the switch itself.
@@ -84,6 +86,8 @@ type Tracker struct {
 	recent []Passage
 	// closedAt and movedAt are the latest times at which the switch was sensed closed, and sensed to move.
 	closedAt, movedAt time.Duration
+	// falseFlagAt is the time of the latest flag with no sag.
+	falseFlagAt time.Duration
 }
 
 // NewTracker returns the Tracker of a switch that senses each change at most senseTime late.
@@ -118,7 +122,7 @@ func (t *Tracker) AddEvent(cabinet uint32, event switchio.Event) {
 }
 
 func (t *Tracker) restartCounters(cabinet uint32, event switchio.Event) {
-	*t = Tracker{window: t.window, closedAt: Never, movedAt: event.Time}
+	*t = Tracker{window: t.window, closedAt: Never, falseFlagAt: Never, movedAt: event.Time}
 	t.counters = Counters{Cabinet: cabinet, FirstSequence: event.Sequence, LastPassageAt: event.Time}
 	for side := range t.counters.Sides {
 		t.counters.Sides[side] = Side{
@@ -135,6 +139,8 @@ func (t *Tracker) countPassages(event switchio.Event) {
 	if event.Passage != switchio.NoPassage && event.HasSag {
 		t.counters.Passages[event.Passage]++
 		t.addPassage(Passage{event.Time, event.Passage})
+	} else if event.Passage != switchio.NoPassage {
+		t.falseFlagAt = event.Time
 	}
 	if !t.last.Closed || event.Closed || event.Cause != switchio.CauseProtection {
 		return
@@ -170,11 +176,12 @@ func (t *Tracker) countVoltageChange(side *Side, isLive bool, event *switchio.Ev
 		return
 	}
 	loss := Loss{
-		SuppliedAt: side.SuppliedAt,
-		LostAt:     now,
-		WasClosed:  now-t.closedAt <= t.window,
-		HasMoved:   now-t.movedAt <= t.window,
-		HasSag:     event.HasSag,
+		SuppliedAt:   side.SuppliedAt,
+		LostAt:       now,
+		WasClosed:    now-t.closedAt <= t.window,
+		HasMoved:     now-t.movedAt <= t.window,
+		HasSag:       event.HasSag,
+		HasFalseFlag: now-t.falseFlagAt <= t.window,
 	}
 	since := min(side.Losses[len(side.Losses)-1].LostAt, now-overlapWindowCount*t.window)
 	for _, p := range t.recent {

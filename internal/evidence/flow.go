@@ -17,7 +17,9 @@ type crossing struct {
 	exitAges        []time.Duration
 	supplyExitCount int
 	// mayBeEntry means that the current of the loss's own trip may have entered here.
-	mayBeEntry             bool
+	mayBeEntry bool
+	// isUndirected means that an undirected flag counts as an entry only since the switch may have supplied.
+	isUndirected           bool
 	hasTripped, isAtSource bool
 }
 
@@ -51,8 +53,17 @@ func (f *flow) add(other *indications, crossings ...crossing) {
 	f.fuses, f.crossings = append(f.fuses, other.fuses...), append(f.crossings, crossings...)
 }
 
-func (f *flow) mayHaveEntry() bool {
-	return slices.ContainsFunc(f.crossings, func(c crossing) bool { return c.mayBeEntry })
+// mayHavePassedThrough reports two entries of which one may be an exit, since the positions leave the supply open.
+func (f *flow) mayHavePassedThrough() bool {
+	for index, exit := range f.crossings {
+		for other, entry := range f.crossings {
+			if other != index && exit.isUndirected && entry.mayBeEntry &&
+				(entry.uncountedAge == Never || len(exit.entryAges) >= len(entry.entryAges)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findUncounted returns the index of a crossing whose entries are unknown, or -1.
@@ -115,7 +126,22 @@ func (f *flow) needsEveryEntry(entry int, maxExitAge, window time.Duration) bool
 			return true
 		}
 	}
-	return maySum && summedCount >= entryCount
+	return maySum && summedCount >= entryCount || f.countLeavingTrips(maxExitAge) >= entryCount+otherEntryCount
+}
+
+// countLeavingTrips returns the fewest trips that the exits up to maxAge need. The trip of an exit's own switch had no
+// other exit.
+func (f *flow) countLeavingTrips(maxAge time.Duration) int {
+	ownTripCount, sharedCount := 0, 0
+	for index := range f.crossings {
+		c := &f.crossings[index]
+		count := countUpTo(c.exitAges, maxAge)
+		if count > 0 && c.hasTripped && !c.mayBeEntry {
+			ownTripCount, count = ownTripCount+1, count-1
+		}
+		sharedCount = max(sharedCount, count)
+	}
+	return ownTripCount + sharedCount
 }
 
 func countUpTo(ages []time.Duration, limit time.Duration) (count int) {

@@ -35,7 +35,7 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return NoReason, nil
 	case own.supplierCount == 0:
 		return Contradiction, nil
-	case r.hasExitWithoutTripBeyond(terminals, &own), r.isBalancedByWitnesses(terminals, own):
+	case r.hasSurplusExit(terminals, &own), r.isBalancedByWitnesses(terminals, own):
 		return NoReason, nil
 	}
 	if len(own.fuses) > 0 {
@@ -56,7 +56,7 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return EntryBesideSilence, nil
 	case outer.gap != NoReason:
 		return outer.gap, nil
-	case outer.hasExit && outer.findUncounted() >= 0:
+	case outer.hasExit && outer.findUncounted() >= 0, outer.mayHavePassedThrough():
 		return EntriesUncounted, nil
 	case r.isContradicted(terminals):
 		return Contradiction, nil
@@ -95,9 +95,9 @@ func (r *reference) hasLossWithoutSag(terminals []Terminal) bool {
 	return false
 }
 
-// hasExitWithoutTripBeyond reports an exit that belongs to the loss's own trip, since all protection beyond it has
-// reported that it stayed closed. sum is the flow through terminals.
-func (r *reference) hasExitWithoutTripBeyond(terminals []Terminal, sum *flow) bool {
+// hasSurplusExit reports more exits through one switch than protection beyond it can have had trips, so that one
+// belongs to the loss's own. sum is the flow through terminals.
+func (r *reference) hasSurplusExit(terminals []Terminal, sum *flow) bool {
 	if !sum.hasExit || sum.supplierCount > 1 {
 		return false
 	}
@@ -105,30 +105,40 @@ func (r *reference) hasExitWithoutTripBeyond(terminals []Terminal, sum *flow) bo
 		own := r.readTerminal(&t, ownSection)
 		if own.gap == IndicatorMissing {
 			far := r.crossSwitch(&t, &own)
-			return far != nil && far.hasExitWithoutTripBeyond(t.ListBeyond(), sum)
+			return far != nil && far.hasSurplusExit(t.ListBeyond(), sum)
 		}
-		return own.hasExit && own.lead == 0 && !r.mayHaveTrippedBeyond(&t)
+		exitCount := min(countUpTo(own.exitAges, r.settings.getWindow()), own.supplyExitCount)
+		return exitCount > 0 && own.lead == 0 && exitCount > r.boundTripCount(&t)
 	})
 }
 
-// mayHaveTrippedBeyond reports that t, or protection on its far side, may have tripped shortly before the loss.
-func (r *reference) mayHaveTrippedBeyond(t *Terminal) bool {
+// unbounded stands for a count that has no upper bound. Sums of it do not overflow.
+const unbounded = 1 << 20
+
+// boundTripCount returns the most trips that t and the protection on its far side can have had shortly before the loss.
+func (r *reference) boundTripCount(t *Terminal) (count int) {
 	if t.ProtectionUntil < r.since {
-		return false
-	}
-	if t.ListBeyond == nil || !t.IsFarZoneUnfused && !planted.IsActive(planted.FuseBeyondIgnored) {
-		return true
+		return 0
 	}
 	own := r.readTerminal(t, ownSection)
 	if t.IsProtective {
 		r.awaitsReport = r.awaitsReport || own.loss != nil && !own.isFinal && !t.IsSilent
-		if !own.isFinal || len(own.tripAges) > 0 || own.recordedAge <= 3*r.settings.getWindow() {
-			return true
+		if !own.isFinal || own.recordedAge <= 3*r.settings.getWindow() {
+			return unbounded
 		}
 	}
-	far := r.crossSwitch(t, &own)
-	return far == nil ||
-		slices.ContainsFunc(t.ListBeyond(), func(next Terminal) bool { return far.mayHaveTrippedBeyond(&next) })
+	if !t.IsFarZoneUnfused && !planted.IsActive(planted.FuseBeyondIgnored) || t.ListBeyond == nil {
+		return unbounded
+	}
+	far, beyond := r.crossSwitch(t, &own), t.ListBeyond()
+	for index := range beyond {
+		if far != nil && len(own.tripAges) == 0 {
+			count += far.boundTripCount(&beyond[index])
+		} else if beyond[index].ProtectionUntil >= r.since {
+			return unbounded
+		}
+	}
+	return count + len(own.tripAges)
 }
 
 // isBalancedByWitnesses completes sum, the flow through terminals, by switches further away. One on the supply path

@@ -73,8 +73,6 @@ type reading struct {
 	isFinal bool
 	// isEntryInferred means that a trip with no flag stands for the entry.
 	isEntryInferred bool
-	// isFlaggedOpen means that the indicator flagged a passage with the loss, although the switch was open.
-	isFlaggedOpen bool
 	// lead is the most by which loss may precede the reference. A person or a fuse may have cut another segment off.
 	lead time.Duration
 	// recordedAge is the age below which loss holds every passage.
@@ -97,7 +95,7 @@ func (r *reference) readTerminal(t *Terminal, s scope) reading {
 	case !mayBeClosed && isFlagged && !own.isFinal && !t.IsSilent:
 		own.gap = ReportMissing // It may have closed so shortly before that it has yet to sense the move.
 	case !mayBeClosed && (!isFlagged || own.wasOpen()):
-		return reading{crossing: crossing{uncountedAge: -Never}, isFlaggedOpen: own.hasEntry || own.hasExit}
+		return reading{crossing: crossing{uncountedAge: -Never}, loss: own.loss, isFinal: own.isFinal}
 	case !mayBeClosed || own.gap == NoReason:
 		own.gap = NoReason
 	case !t.HasIndicator && !t.IsProtective && own.gap != InnerTrip && (own.gap != ReportMissing || t.IsSilent):
@@ -168,7 +166,7 @@ func (r *reference) matchLoss(h history) (index int, gap Reason) {
 		return 0, ReportMissing
 	case index == 1 && h.mayHaveStartedInTrip():
 		return 0, HistoryMissing
-	case !h.boundLoss(index).overlaps(r.bound):
+	case !h.boundLoss(index).overlaps(r.bound) && !r.hasSameNumber(r.index, h, index):
 		return 0, LossesDiffer
 	}
 	return index, NoReason
@@ -200,6 +198,7 @@ func (own *reading) readPassages(h history, index int, maySupply bool) {
 		case p.Direction == entry ||
 			p.Direction == switchio.Undirected && maySupply && !planted.IsActive(planted.UndirectedIsExit):
 			own.entryAges = append(own.entryAges, age)
+			own.isUndirected = own.isUndirected || p.Direction == switchio.Undirected && age <= window
 			own.hasEntry = own.hasEntry || age <= window && (len(own.exitAges) == 0 || !isOrdered)
 		case isRecent:
 			own.exitAges = append(own.exitAges, age+own.lead)
@@ -212,7 +211,8 @@ func (own *reading) readPassages(h history, index int, maySupply bool) {
 	if loss.HasTripped && len(own.tripAges) == 0 && loss.LostAt-previousAt > 2*window {
 		own.tripAges = []time.Duration{window + own.lead}
 	}
-	if maySupply && loss.HasTripped && !own.hasEntry && !own.hasExit {
+	hasTrippedOnExit := len(own.exitAges) > 0 && own.exitAges[0]-own.lead <= 2*window
+	if maySupply && loss.HasTripped && !own.hasEntry && !hasTrippedOnExit {
 		own.entryAges, own.hasEntry, own.isEntryInferred = append(own.entryAges, 0), true, true
 	} else if !maySupply && len(own.entryAges) == 0 {
 		own.countTripsAsExits(own.tripAges, window)

@@ -217,10 +217,14 @@ func (h history) findMatchingLoss(index int, other history) (otherIndex int, ok 
 			return index - own + shared, true
 		}
 	}
-	if h.IsNumbered && other.IsNumbered && h.Segment == other.Segment {
-		return index - h.getLastIndex() + other.getLastIndex() + int(int32(h.LossCount-other.LossCount)), true
-	}
-	return 0, false
+	otherIndex = index - h.getLastIndex() + other.getLastIndex() + int(int32(h.LossCount-other.LossCount))
+	return otherIndex, h.hasSameNumber(index, other, otherIndex)
+}
+
+// hasSameNumber reports that two losses are the same outage of one segment by their numbers.
+func (h history) hasSameNumber(index int, other history, otherIndex int) bool {
+	return h.IsNumbered && other.IsNumbered && h.Segment == other.Segment &&
+		h.LossCount-uint32(h.getLastIndex()-index) == other.LossCount-uint32(other.getLastIndex()-otherIndex)
 }
 
 // findSupply returns the index of the latest supply whose boundSupply matches, or 0.
