@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -168,4 +169,43 @@ func TestTagWaitsForALossOfItsSourceThatIsNotYetReported(t *testing.T) {
 	f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a2"}, "")
 	f.waitUntil(func() bool { return f.getTerm().Draft.Tags()[0].Confirmed })
 	expectEqual(t, "whether a-cb is closed", f.getSwitch("a-cb").Closed, false)
+}
+
+func TestSegmentThatWasTaggedBeforeALossIsNotCalledDeadUntilASwitchOpens(t *testing.T) {
+	f := startFixture(t)
+	f.setFeederMode("a", fenmarkv1.Mode_MODE_DISABLED)
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a2"})
+	f.loseSource("a")
+	f.expectTagSupply("unknown")
+	f.sendWrite(&fenmarkv1.ListOutagesRequest{Buses: []string{"a2"}}, "")
+	outage := f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments[0]
+	expectEqual(t, "the supply of a2", outage.Supply, fenmarkv1.Supply_SUPPLY_UNKNOWN)
+	f.setFeederMode("a", fenmarkv1.Mode_MODE_AUTOMATIC)
+	f.expectTagSupply("dead")
+}
+
+// The source has too many segments for its feeders to be planned together, and room for one feeder.
+func TestReturnedSourceRestoresTheFeederOfTheHighestPriorityFirst(t *testing.T) {
+	const feederCount, lateralCount = 8, 40
+	f := startFixture(t, func(network *grid.Network) {
+		*network = grid.Network{Sources: []grid.SourceRecord{{ID: "a", Bus: "a0", KV: 12.47, RatingKVA: 9000}},
+			Buses: []grid.BusRecord{{ID: "a0"}}}
+		for feeder := range feederCount {
+			id := fmt.Sprint("f", feeder)
+			network.Feeders = append(network.Feeders, grid.FeederRecord{ID: id, Breaker: id + "-cb"})
+			network.Buses = append(network.Buses, grid.BusRecord{ID: id, KW: 1000})
+			network.Switches = append(network.Switches,
+				grid.SwitchRecord{ID: id + "-cb", Kind: "breaker", From: "a0", To: id})
+			for lateral := range lateralCount {
+				bus := fmt.Sprint(id, "-", lateral)
+				network.Buses = append(network.Buses, grid.BusRecord{ID: bus})
+				network.Switches = append(network.Switches, grid.SwitchRecord{ID: bus, Kind: "fuse", From: id, To: bus})
+			}
+		}
+	}, changeBus("f6", func(bus *grid.BusRecord) { bus.KW, bus.Priority = 500, new(2.0) }))
+	f.setAllowance("a", 1100)
+	f.cycleSources("a")
+	f.setClosingStopped(false)
+	f.advanceTime(pickupTime)
+	expectEqual(t, "whether f6 is dead", f.getSegment("f6").Dead, false)
 }

@@ -35,7 +35,8 @@ const (
 	Contradicted
 	// Unobserved: every controller of its zone is silent.
 	Unobserved
-	// JoinedToSource: it counts as dead, no controller of its own reports, and the recorded positions join it to a source.
+	// JoinedToSource: it counts as dead, and the recorded positions join it to a source. No
+	// controller of its own reports, or that source is lost and may return at any time.
 	JoinedToSource
 	// SourceLost: it is the own segment of a lost source, which no switch separates from it.
 	SourceLost
@@ -98,9 +99,13 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 	}
 	isJoined := len(sensed) < len(z.Segments) && slices.ContainsFunc(z.Segments, v.current.IsDead) &&
 		v.walker.FindSupplyPath(v.current.IsClosed, start) != nil
+	mayReturn := v.current.HasLostSource() &&
+		slices.ContainsFunc(v.walker.ListSupplySegments(v.current.IsClosed, start), v.current.IsLostSourceSegment)
 	for _, segment := range z.Segments {
 		answer := Answer{Doubt: common, Switch: grid.None}
 		switch isDead := v.current.IsDead(segment); {
+		case isDead && mayReturn:
+			answer.Doubt = JoinedToSource
 		case slices.Contains(sensed, segment):
 		case isDead && isJoined:
 			answer.Doubt = JoinedToSource

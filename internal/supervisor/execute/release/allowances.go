@@ -19,14 +19,6 @@ func (v admissionView) GetUtilityKW(energized []grid.SegmentIndex) float64 {
 	return kw
 }
 
-// addUtilityLoad follows the admission of a close that energizes segments.
-func (r *Releaser) addUtilityLoad(segments []grid.SegmentIndex) {
-	view := r.NewLoadView(r.Now)
-	for _, segment := range segments {
-		r.UtilityLoad.KW += view.GetKW(segment)
-	}
-}
-
 // SumConnectedKW returns the load that counts against the allowance of source or, with grid.None, of the whole utility.
 func (r *Releaser) SumConnectedKW(source grid.SourceIndex) float64 {
 	if source != grid.None {

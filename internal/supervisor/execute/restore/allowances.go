@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"cmp"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -11,7 +10,7 @@ import (
 )
 
 // Every dead area competes for the allowance of the whole utility. The closes that plans have yet
-// to release reserve their load, and each round serves the areas with the highest priority first.
+// to release reserve their load.
 
 // utilityReservations holds the load of the waiting closes of each plan, and its total.
 type utilityReservations struct {
@@ -43,7 +42,10 @@ func (r *Restorer) refreshReservations() {
 }
 
 // sumPickupKW returns the load that the closes among steps add to term.UtilityLoad.
-func sumPickupKW(v term.LoadView, steps []plan.Step) float64 {
+func sumPickupKW(v term.LoadView, steps []plan.Step) float64 { return v.SumKW(listPickups(v, steps)) }
+
+// listPickups returns the dead segments that the closes among steps energize, and no released close does.
+func listPickups(v term.LoadView, steps []plan.Step) []grid.SegmentIndex {
 	isClosed := func(sw grid.SwitchIndex) bool {
 		return v.Draft.MayBeClosed(sw) && !slices.Contains(steps, plan.Step{Switch: sw})
 	}
@@ -55,7 +57,7 @@ func sumPickupKW(v term.LoadView, steps []plan.Step) float64 {
 			}
 		}
 	}
-	return v.SumDeadKW(isClosed, starts)
+	return v.ListJoinedDead(isClosed, starts)
 }
 
 // sumOwnReservedKW returns what the area's own plans reserve, whose waiting steps are decided anew.
@@ -77,22 +79,6 @@ func (v *planView) buildAllowances() *plan.Allowances {
 			sumPickupKW(v.LoadView, v.steps)
 	}
 	return allowances
-}
-
-// sortByPriority puts first the decisions whose areas hold the load of the highest priority.
-func (r *Restorer) sortByPriority(decisions []*decision) {
-	if !r.Draft.HasUtilityAllowance() {
-		return
-	}
-	priorities := make(map[*decision]float64, len(decisions))
-	for _, d := range decisions {
-		for _, index := range d.area {
-			if segment := &r.Model.Segments[index]; segment.KW > 0 && d.Walker.FindSupplyPath(d.IsClosed, index) != nil {
-				priorities[d] = max(priorities[d], segment.Weight/segment.KW)
-			}
-		}
-	}
-	slices.SortStableFunc(decisions, func(a, b *decision) int { return cmp.Compare(priorities[b], priorities[a]) })
 }
 
 // reserveUtilityLoad reports whether the closes of d still fit after those of the round's earlier decisions.

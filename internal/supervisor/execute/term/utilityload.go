@@ -33,7 +33,7 @@ func (t *Term) RefreshUtilityLoad(maxAge time.Duration) {
 			joined = append(joined, segment)
 		}
 	}
-	load.KW += view.SumDeadKW(t.Draft.MayBeClosed, joined)
+	load.KW += view.SumKW(t.ListJoinedDead(t.Draft.MayBeClosed, joined))
 	t.UtilityLoad = load
 }
 
@@ -42,12 +42,17 @@ func (v LoadView) GetKW(segment grid.SegmentIndex) float64 {
 	return max(0, v.Model.Segments[segment].KW) * v.LoadScale(segment)
 }
 
-// SumDeadKW returns the load of starts, which must be dead, and of the dead segments that closed switches join to them.
-func (v LoadView) SumDeadKW(isClosed func(grid.SwitchIndex) bool, starts []grid.SegmentIndex) (kw float64) {
-	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return v.Draft.IsDead(far) && isClosed(sw)
-	}, starts...).Segments {
+// SumKW totals GetKW.
+func (v LoadView) SumKW(segments []grid.SegmentIndex) (kw float64) {
+	for _, segment := range segments {
 		kw += v.GetKW(segment)
 	}
 	return kw
+}
+
+// ListJoinedDead returns starts, and the dead segments that closed switches join to them.
+func (t *Term) ListJoinedDead(isClosed func(grid.SwitchIndex) bool, starts []grid.SegmentIndex) []grid.SegmentIndex {
+	return t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return t.Draft.IsDead(far) && isClosed(sw)
+	}, starts...).Segments
 }
