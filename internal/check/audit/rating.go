@@ -289,7 +289,7 @@ func (r *replay) checkColdLoadEnd(segment grid.SegmentIndex) {
 // checkLoadChange reports a limit on the island of source that the present load breaks, and that of before did not as badly.
 // It examines only the limits that the load of a feeder with a close affects.
 func (r *replay) checkLoadChange(source grid.SourceIndex, before loadCase, change string) {
-	if r.skipsRatings {
+	if r.skipsRatings || !r.segments[r.model.Sources[source].Segment].live { // Its return has its own check.
 		return
 	}
 	l, found := r.findChangedLimit(source, before)

@@ -106,3 +106,16 @@ func TestLostGridStopsClosing(t *testing.T) {
 	expectBlocked(t, run(62, "", "").audit(t), "a1", "")
 	expectBlocked(t, run(60, resume, "90.1 operator 0").audit(t), "a1", "")
 }
+
+func TestForecastStepOverloadsNoLostSource(t *testing.T) {
+	run := func(script string) story {
+		return story{
+			network:  limitFeederB(3100),
+			settings: `"load": {"profile": [{"at_s": 0, "scale": 1}, {"at_s": 50, "scale": 1.2}]}`,
+			script:   restoration + script + "55 end",
+		}
+	}
+	runPromiseCases(t, Ratings, []promiseCase{
+		{"live", "forecast step", run("")}, {"lost", "", run("40 source_lost t2\n")},
+	})
+}
