@@ -35,6 +35,8 @@ type Case struct {
 	Scenario *scenario.Scenario
 	Options  virtual.Options
 	Shadow   Shadow
+	// ExcusesEarlyMarks applies removeEarlyMarkOverloads.
+	ExcusesEarlyMarks bool
 }
 
 // Outcome is the result of a case.
@@ -69,6 +71,9 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 		failures = append(failures, &Failure{KindLostWrite, result.LostWrite})
 	}
 	summary := audit.Check(c.Model, c.Scenario, result.Records)
+	if c.ExcusesEarlyMarks {
+		result.Counters[earlyMarkCounter] = uint64(c.removeEarlyMarkOverloads(summary, result.Records))
+	}
 	result.Counters["audit.faults"] = uint64(summary.Faults)
 	result.Counters["audit.switch_operations"] = uint64(summary.SwitchOperations)
 	result.Counters["audit.segments_restored"] = uint64(summary.OutageS.Count)

@@ -14,7 +14,7 @@ import (
 // Search is a range of seeds to run.
 type Search struct {
 	// HasDNP3Devices puts the switches of each drawn case behind adapters.
-	HasDNP3Devices bool
+	HasDNP3Devices       bool
 	FirstSeed, SeedCount uint64
 	// Workers is the number of cases that run at once; at least 1.
 	Workers int
@@ -105,7 +105,7 @@ func (s *Search) DrawCase(seed uint64) (*Case, error) {
 		return f.probability
 	})
 	if err == nil {
-		drawn.Shadow = s.Shadow
+		drawn.Shadow, drawn.ExcusesEarlyMarks = s.Shadow, true
 	}
 	if err == nil && s.HasDNP3Devices {
 		drawn.Model, err = drawn.Scenario.ConvertToDNP3(drawn.Model)
