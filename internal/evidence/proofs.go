@@ -28,6 +28,11 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return HistoryMissing, nil
 	}
 	window, own := r.settings.getWindow(), r.sumFlows(terminals, ownSection)
+	isLoop := false
+	if own.supplierCount > 1 && !own.isBalanced(window) {
+		terminals, isLoop = r.narrowSuppliers(terminals)
+		own = r.sumFlows(terminals, ownSection)
+	}
 	switch {
 	case own.supplierCount > 0 && own.isBalanced(window), own.supplierCount <= 1 && r.hasLossWithoutSag(terminals):
 		return NoReason, nil
@@ -56,7 +61,7 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return EntryBesideSilence, nil
 	case outer.gap != NoReason:
 		return outer.gap, nil
-	case outer.hasExit && outer.findUncounted() >= 0, outer.mayHavePassedThrough():
+	case outer.hasExit && outer.findUncounted() >= 0, !isLoop && outer.mayHavePassedThrough():
 		return EntriesUncounted, nil
 	case r.isContradicted(terminals):
 		return Contradiction, nil

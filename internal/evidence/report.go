@@ -198,7 +198,7 @@ func (t *Terminal) SettleAll() Baseline {
 // aligned at a supply that both provably shared, and counted forward from there. Those of one segment may also be
 // aligned at an outage or a later supply.
 func (h history) findMatchingLoss(index int, other history) (otherIndex int, ok bool) {
-	if h.Terminal == other.Terminal {
+	if h.Side == other.Side {
 		return index, true
 	}
 	if planted.IsActive(planted.LatestLossMatches) {
