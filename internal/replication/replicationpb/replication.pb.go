@@ -62,6 +62,9 @@ type Envelope struct {
 	LostEntries []*Position `protobuf:"bytes,36,rep,name=lost_entries,json=lostEntries,proto3" json:"lostEntries,omitempty"`
 	// The sender has stopped for good, since this witness shows that a later cluster has replaced its own.
 	ReplacedBy *Witness `protobuf:"bytes,37,opt,name=replaced_by,json=replacedBy,proto3" json:"replacedBy,omitempty"`
+	// The format of the entries that the sender writes as leader, and the highest that it knows any leader to have used.
+	Format        uint32 `protobuf:"varint,38,opt,name=format,proto3" json:"format,omitempty"`
+	WrittenFormat uint32 `protobuf:"varint,39,opt,name=written_format,json=writtenFormat,proto3" json:"writtenFormat,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -229,6 +232,20 @@ func (x *Envelope) GetReplacedBy() *Witness {
 		return x.ReplacedBy
 	}
 	return nil
+}
+
+func (x *Envelope) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Envelope) GetWrittenFormat() uint32 {
+	if x != nil {
+		return x.WrittenFormat
+	}
+	return 0
 }
 
 // Witness is the committed position that a controller has reported, under its key of key_generation.
@@ -502,6 +519,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Receiving = m.Receiving
 	r.SecuringRound = m.SecuringRound
 	r.ReplacesLog = m.ReplacesLog
+	r.Format = m.Format
+	r.WrittenFormat = m.WrittenFormat
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
@@ -665,6 +684,20 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.WrittenFormat != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.WrittenFormat))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Format != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Format))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ReplacedBy != nil {
 		size, err := m.ReplacedBy.MarshalToSizedBufferVT(dAtA[:i])
@@ -1191,6 +1224,8 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.ReplacedBy.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Format)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.WrittenFormat)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1651,6 +1686,24 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
+			}
+			m.Format = 0
+			m.Format, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenFormat", wireType)
+			}
+			m.WrittenFormat = 0
+			m.WrittenFormat, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
