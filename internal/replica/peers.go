@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/replication"
@@ -18,13 +19,16 @@ const (
 	kindRoutineRelay
 	kindUrgentRelay
 	kindDownlinks
+	// kindSiteRelay is kindRoutineRelay for the receiver and the other replicas of its site.
+	kindSiteRelay
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
 // may delay or drop under overload, and whether those are events and replies.
 func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
 	isUrgent = bytes.HasSuffix(data, []byte{kindUrgentRelay})
-	return isUrgent || bytes.HasSuffix(data, []byte{kindRoutineRelay}), isUrgent
+	return isUrgent || bytes.HasSuffix(data, []byte{kindRoutineRelay}) || bytes.HasSuffix(data, []byte{kindSiteRelay}),
+		isUrgent
 }
 
 // EncodeBusyNotice returns the message that a runtime may send to the other replicas
@@ -44,7 +48,7 @@ func (r *Replica) sendData(mask uint32, data []byte) {
 	switch data[len(data)-1] {
 	case kindUrgentRelay:
 		channel = replication.ChannelUrgentRelay
-	case kindRoutineRelay:
+	case kindRoutineRelay, kindSiteRelay:
 		channel = replication.ChannelRoutineRelay
 	}
 	for to := range r.config.Count {
@@ -64,6 +68,9 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.node.HandleMessage(now, from, data[:last])
 	case data[last] == kindRoutineRelay || data[last] == kindUrgentRelay:
 		r.queueReports(data[:last], from)
+	case data[last] == kindSiteRelay:
+		r.queueReports(data[:last], from)
+		r.sendData(r.getSiteMask(r.config.Index), slices.Concat(data[:last], []byte{kindRoutineRelay}))
 	case data[last] == kindRelayControl:
 		r.relay.handleMessage(from, data[:last])
 	case data[last] == kindHealth:

@@ -120,10 +120,18 @@ func (r *relay) flush() {
 
 // sendBatch sends batch, unless it is empty, to the other replicas, and empties it.
 func (r *relay) sendBatch(batch *fieldlink.ReportBatch, kind byte) {
-	if len(*batch) > 0 {
-		r.sendData(r.getRelayMask(), slices.Concat(*batch, []byte{kind}))
-		*batch = (*batch)[:0]
+	if len(*batch) == 0 {
+		return
 	}
+	mask := r.getRelayMask()
+	if kind == kindRoutineRelay {
+		if forwarders, covered := r.chooseForwarders(); forwarders != 0 {
+			r.sendData(forwarders, slices.Concat(*batch, []byte{kindSiteRelay}))
+			mask &^= covered
+		}
+	}
+	r.sendData(mask, slices.Concat(*batch, []byte{kind}))
+	*batch = (*batch)[:0]
 }
 
 func (r *relay) sendControl() {
