@@ -9,6 +9,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica/relaypb"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -60,7 +61,7 @@ func (h *healthExchange) sendHealth() {
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
 		NeedsWitnesses: h.status.NeedsWitnesses &&
 			(h.isVoteOnly(h.config.Index) || h.fieldCheck.isUnansweredFor(2*healthInterval)),
-		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(), h.describeSecuringObstacle()),
+		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(), h.describeSecuringObstacle(), h.describeUpgrade()),
 		FieldSilent:      h.fieldCheck.isUnansweredFor(fieldSilenceTime),
 		Reachable:        h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
 	}
@@ -70,6 +71,14 @@ func (h *healthExchange) sendHealth() {
 	own.Settings, _ = h.settings[h.config.Index].MarshalVT() // Scalar fields always encode.
 	h.peers[h.config.Index] = own
 	h.sendToPeers(math.MaxUint32, kindHealth, own)
+}
+
+// describeUpgrade returns a problem if another replica has a later format than this one, or "".
+func (h *healthExchange) describeUpgrade() string {
+	if newest := h.node.GetNewestFormat(); newest > state.Format {
+		return fmt.Sprintf("upgrade due: this replica has format %d, and another %d: upgrade it too", state.Format, newest)
+	}
+	return ""
 }
 
 func (h *healthExchange) handleMessage(from int, data []byte) {

@@ -18,6 +18,7 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -112,7 +113,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
 		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
-		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask,
+		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask, Format: state.Format,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock

@@ -19,9 +19,9 @@ func (r *Replica) getRelayMask() uint32 {
 	return mask
 }
 
-// isElectionUnproved runs when this replica begins to lead. A replica that only votes logs nothing about its own
+// isElectionUnproved runs when this replica begins to lead. A replica that defers logs nothing about its own
 // election, so its successor must. Every unproved election follows a skip of terms.
 func (r *Replica) isElectionUnproved() bool {
 	return r.status.UnprovedElection ||
-		r.config.VoteOnlyMask != 0 && r.status.SkipIndex > r.supervisor.Committed.Policy().UnprovedVersion
+		r.node.MayFollowDeferral() && r.status.SkipIndex > r.supervisor.Committed.Policy().UnprovedVersion
 }

@@ -62,6 +62,8 @@ type replica struct {
 	savedAt, saveTime time.Duration
 	// delay is added to each message between this replica and another.
 	delay time.Duration
+	// format applies from its next start.
+	format uint32
 }
 
 func (r *replica) getDeadline() time.Duration {
@@ -168,7 +170,7 @@ func (c *cluster) startReplica(index int) {
 		StartSave:     func(update replication.Update) { r.update, r.savedAt = &update, c.now+r.saveTime },
 		ListWitnesses: func() []uint32 { return []uint32{0} },
 		IsReplaceable: func() bool { return c.isReplaceable },
-		VoteOnlyMask:  c.voteOnlyMask,
+		VoteOnlyMask:  c.voteOnlyMask, Format: r.format,
 		IsWitnessRevoked: func(witness replication.Witness) bool {
 			return c.revokedGeneration != 0 && witness.KeyGeneration == c.revokedGeneration
 		},

@@ -116,6 +116,7 @@ func (n *Node) buildUpdate() Update {
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
 			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips, Irreplaceable: &StoredPosition{n.log.irreplaceable.term, n.log.irreplaceable.index},
 			LostEntries: n.divergence.lostEntries, ReplacedBy: n.recovery.replacedBy,
+			WrittenFormat: n.upgrade.writtenFormat,
 		},
 		SetAside:         n.disk.setAside,
 		Snapshot:         n.disk.snapshot,

@@ -131,6 +131,7 @@ func (n *Node) observeRole(role raft.StateType, leader int) {
 		return
 	}
 	e.lastLeader, e.ledTerm, e.deadline = leader, n.log.term, n.now+heartbeatInterval
+	n.observeOwnElection()
 	n.latency = latencyTracker{pending: []proposal{{n.log.getLast().index, n.now}}}
 	n.peers[leader].vote = grantedVote{term: n.log.term, isProved: n.isProved()}
 	for replica := range n.peers {
@@ -328,6 +329,7 @@ func (n *Node) StepDown() {
 
 // beginLeading runs when a leader has applied the first entry of its term.
 func (n *Node) beginLeading() {
+	n.observeWrittenFormat(n.config.Format)
 	provedCount := 0
 	for replica := range n.peers {
 		if vote := n.peers[replica].vote; vote.term == n.log.term && vote.isProved {

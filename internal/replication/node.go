@@ -59,10 +59,12 @@ type Config struct {
 	RemovedMask uint32
 	// VoteOnlyMask has a bit for each replica that votes and stores the log, but never leads. They are a minority.
 	VoteOnlyMask uint32
-	Store        Store
-	Machine      Machine
-	Seed         uint64       // must differ on every boot
-	Logger       *slog.Logger // nil discards
+	// Format is that of the entries which this replica writes as leader. It reads no later one.
+	Format  uint32
+	Store   Store
+	Machine Machine
+	Seed    uint64       // must differ on every boot
+	Logger  *slog.Logger // nil discards
 	// StartSave begins Store.Save in the background. The caller passes its result to FinishSave,
 	// and no other write starts before that. If StartSave is nil, Flush calls Store.Save itself.
 	StartSave func(Update)
@@ -177,6 +179,7 @@ type Node struct {
 	clockGap    clockGap
 	securing    securingState
 	divergence  divergenceState
+	upgrade     upgradeState
 	restoreSign *restoreSign
 	// conflicts has, for each term, the highest position that contradicted the log.
 	conflicts []position
@@ -243,6 +246,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	for _, lost := range contents.State.LostEntries {
 		n.reportHistoryConflict("store", position{lost.Term, lost.Index})
 	}
+	n.upgrade.writtenFormat = contents.State.WrittenFormat
 	n.chooseIncarnation(0)
 	n.election = election{lastLeader: config.Count - 1, leaderHeardAt: longAgo, termStartedAt: longAgo}
 	n.startRecovery(contents)
@@ -343,7 +347,7 @@ func (n *Node) advance() error {
 		return err
 	}
 	n.forgetLoggedLosses()
-	n.chooseSuccessorOfVoter()
+	n.chooseSuccessorIfDeferring()
 	n.finishTransfer()
 	n.runElectionTimer()
 	n.sendNotices()
@@ -385,7 +389,7 @@ func (n *Node) updateStatus() {
 	wasLeading := s.Leading
 	s.Term, s.Applied, s.AppliedTerm = n.log.term, n.log.applied.index, n.log.applied.term
 	s.TermStartIndex = n.log.termStartIndex
-	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term && !n.isVoteOnly(n.config.Index)
+	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term && !n.isDeferring()
 	s.Recovering = !n.recovery.hasJoined || n.recovery.isLost
 	s.Diverged = n.isDiverged()
 	if n.election.role == raft.StateLeader {

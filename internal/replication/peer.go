@@ -23,7 +23,9 @@ type peer struct {
 	// syncTime is the duration of the replica's writes, as of its last message, at heardAt.
 	syncTime, heardAt time.Duration
 	isVoting          bool
-	clock             clockBound
+	// format is the Config.Format in its last message, or 0.
+	format uint32
+	clock  clockBound
 	// checksClockSince is the since of that replica's bound on the local clock.
 	checksClockSince time.Duration
 	// report is the replica's answer to this boot's probes.

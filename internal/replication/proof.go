@@ -116,6 +116,7 @@ func (n *Node) acceptProof() {
 	for _, p := range []*proof{n.proofs.earliest, n.proofs.latest} {
 		if p != nil && time.Duration(p.Stamp) > n.status.ProvedAt && p.Index <= n.log.applied.index && p.Term <= n.log.applied.term {
 			n.status.ProvedAt, n.proofs.earliest = time.Duration(p.Stamp), nil
+			n.upgrade.deferredSince = 0
 			n.status.SecuredIndex = max(n.status.SecuredIndex, p.SecuredIndex)
 			n.status.ClockCheckedSince, n.status.ClockGapAt = n.getClockCheckedSince(n.status.ProvedAt), n.clockGap.heardAt
 		}

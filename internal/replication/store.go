@@ -41,6 +41,8 @@ type State struct {
 	Irreplaceable *StoredPosition `json:"irreplaceable,omitempty"`
 	// LostEntries has the last irreplaceable entry of each log that was set aside, until the group has logged its loss.
 	LostEntries []StoredPosition `json:"lost_entries,omitempty"`
+	// WrittenFormat is the highest Config.Format with which a replica is known to have led.
+	WrittenFormat uint32 `json:"written_format,omitempty"`
 	// ReplacedBy, if not nil, has shown that a later group commands the field.
 	ReplacedBy *Witness `json:"replaced_by,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.

@@ -22,7 +22,8 @@ func (c candidate) isWitnessedBy(answers map[uint32]position) bool {
 }
 
 func (n *Node) mayCampaign() bool {
-	return n.mayVoteFor(candidate{n.log.getLast(), n.log.skips, n.listWitnesses()})
+	return n.config.Format >= n.upgrade.writtenFormat &&
+		n.mayVoteFor(candidate{n.log.getLast(), n.log.skips, n.listWitnesses()})
 }
 
 // mayVoteFor reports whether c may get this replica's vote. If that depends on more witnesses, it has them polled.

@@ -43,6 +43,8 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		n.stopIfPeerIsReplaced(envelope.ReplacedBy)
 	}
 	sender := &n.peers[from]
+	sender.format = envelope.Format
+	n.observeWrittenFormat(envelope.WrittenFormat)
 	if envelope.Voting && !sender.isVoting {
 		n.observeNewVoter()
 	}
@@ -240,6 +242,7 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 	envelope.DiscardedIndex, envelope.SyncTime, envelope.ClockGap = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now)), n.clockGap.number
 	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
 	envelope.ReplacedBy = n.encodeReplacement()
+	envelope.Format, envelope.WrittenFormat = n.config.Format, n.upgrade.writtenFormat
 	envelope.LostEntries = nil // A broadcast reuses its envelope.
 	for _, lost := range n.divergence.lostEntries {
 		envelope.LostEntries = append(envelope.LostEntries, &replicationpb.Position{Term: lost.Term, Index: lost.Index})
