@@ -39,3 +39,35 @@ in silence. It now answers them. The survivors also tell each removed replica di
 
 With real processes on loopback, five replicas placed 3+2 and 800 controllers, the three were killed during a storm.
 The takeover and the resume took 2.0 s in one run, and restoration went on.
+A test runs both clusters on one plant, each with its own part of the controllers. In 100 seeds they made 259 and 37 closes, and the auditor found no close onto a fault, no reused epoch and no overload.
+
+## Narrow links
+
+A controller sends to one replica, so another site hears nothing by itself, and there was nothing to leave out. What could go was the second copy.
+With 12,000 controllers, each follower takes about 1,090 kbit/s when idle. Two at one site took twice that over one link, and now take 1,270 together. The voter takes 59.
+The log remains the larger cost in a storm, at about 140 kbit for each fault and follower.
+
+## Upgrades
+
+The obvious design has each release write the previous format until all can read the new one. That needs every new feature to work, or to stay off, in the old format,
+and a change of the estimator's records cannot. So the old replicas keep the leadership instead, by the voter's mechanism, and a new release needs no code for it.
+The price is that only running replicas count: one that is down at the switch must be upgraded before it returns. Waiting for it would leave a majority with no leader.
+
+Three real replicas were upgraded in turn to a build with the next format number, during faults and 104 writes. None failed, and the slowest took 272 ms.
+
+## Not built
+
+**Changing the group while it runs.** A replica can be moved by `replace-replica`. Adding or removing one is more than Raft's joint consensus here, because an old disk also restores an old membership:
+
+- After growth from three to five, two old disks are a minority of the new group and a majority of the old. A write that all five held was never witnessed, so those two would elect a leader without it.
+  The entry that begins a change must therefore be saved by the witnesses, even if every replica has it, before the change goes on.
+- After a shrink, the removed replicas and one old disk could be a majority too. Each must store its removal, as a replaced cluster does, or be revoked at a quorum.
+- Each rule of recovery must hold in both halves of the newest membership that any report shows, and a report must carry its membership's index.
+- The manifest's majority must follow the log's membership. `resetProgress` uses simple changes, which etcd's library refuses in a joint state.
+- Controllers, gateways and the envelope's vectors are sized by the number of indexes, so growth first needs a step that raises it with the new indexes removed.
+
+The order would be: extend `spec/secure.pml` with two memberships; store entry types and the membership; make `RemovedMask` follow the log, with the learner as a removed index that gets entries; then the commands.
+
+**A lost backhaul.** Detours already carry sealed datagrams over two hops. A lost uplink needs routes of more hops in the grant, a budget for each radio, and a simulator that routes peers through gateways.
+
+**Soak and storms.** `soak` draws no site loss or takeover, and no pooled p99 compares a storm with a lost site against one without.

@@ -49,9 +49,14 @@ func (c *takeoverCommand) Run(ctx context.Context, console *Console) error {
 		if err := session.takeOver(ctx, survivors, newest); err != nil {
 			return err
 		}
-		fmt.Fprintf(console.Out, "Replicas %v are now the cluster. Give every user a profile with only their addresses, "+
-			"as in %s.\nThe other replicas may still command each switch until its controller answers these. Once they "+
-			"cannot run again, run `fenmark admin finish-takeover`.\n", survivors, session.ProfilePath(cluster.AdminName))
+		fmt.Fprintf(
+			console.Out,
+			"Replicas %v are now the cluster. Give every user a profile with only their addresses, "+
+				"as in %s.\nThe other replicas may still command each switch until its controller answers these. Once they "+
+				"cannot run again, run `fenmark admin finish-takeover`.\n",
+			survivors,
+			session.ProfilePath(cluster.AdminName),
+		)
 		return errors.Join(printLoss(console, newest), session.awaitNewLeader(ctx))
 	})
 }
@@ -85,7 +90,10 @@ func (s *adminSession) findSurvivors(ctx context.Context) (survivors []int, err 
 			"they wait for", survivors)
 	}
 	if !slices.ContainsFunc(survivors, func(index int) bool { return !s.Manifest.Replicas[index].VotesOnly }) {
-		return nil, fmt.Errorf("no takeover: no replica that can lead answers\n%w", errors.Join(listFailures(statuses)...))
+		return nil, fmt.Errorf(
+			"no takeover: no replica that can lead answers\n%w",
+			errors.Join(listFailures(statuses)...),
+		)
 	}
 	return survivors, nil
 }
@@ -209,7 +217,10 @@ func (s *adminSession) awaitNewLeader(ctx context.Context) error {
 		return err
 	}
 	for ; ctx.Err() == nil; time.Sleep(statusPollInterval) {
-		if view := chooseStatusView(getStatuses(ctx, s.api)); view.GetServing() && view.Term > s.Manifest.Takeover.Term {
+		if view := chooseStatusView(
+			getStatuses(ctx, s.api),
+		); view.GetServing() &&
+			view.Term > s.Manifest.Takeover.Term {
 			return nil
 		}
 	}

@@ -71,7 +71,12 @@ func (d *Directory) SignTakeover(survivors []int, state replication.Snapshot, no
 		}
 	}
 	state = replication.AdvanceSnapshot(state, now)
-	d.Manifest.Takeover = &Takeover{Time: now.UTC(), Term: state.Term, Index: state.Index, StateSHA256: HashState(state.Data)}
+	d.Manifest.Takeover = &Takeover{
+		Time:        now.UTC(),
+		Term:        state.Term,
+		Index:       state.Index,
+		StateSHA256: HashState(state.Data),
+	}
 	return d.signSuccessor(nil)
 }
 

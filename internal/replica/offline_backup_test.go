@@ -2,43 +2,22 @@ package replica_test
 
 import (
 	"errors"
-	"log/slog"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 	"fenmark.example/fenmark/internal/supervisor"
 )
 
-// offlineMachine rebuilds the state as `admin offline-backup` does.
-type offlineMachine struct {
-	group      *modelGroup
-	supervisor *supervisor.Supervisor
-}
-
-func (m offlineMachine) Apply(index, _ uint64, data []byte) {
-	_, err := m.supervisor.Apply(0, index, data)
-	m.group.check(err)
-}
-
-func (m offlineMachine) Snapshot() []byte {
-	data, err := m.supervisor.Snapshot()
-	m.group.check(err)
-	return data
-}
-
-func (m offlineMachine) Restore(index uint64, data []byte) error {
-	return m.supervisor.Restore(0, index, data)
-}
-
 // restoreOfflineBackup restores every replica from the store of the replica with the index survivor.
 func (g *modelGroup) restoreOfflineBackup(survivor int) {
-	backup, err := replication.ReadSnapshot(g.stores[survivor], offlineMachine{g, supervisor.New(supervisor.Config{
-		Model: g.initial, Settings: supervisor.DefaultSettings(), Clock: 1, Logger: slog.New(slog.DiscardHandler),
-	}, 0)})
+	log, err := g.stores[survivor].Load()
+	g.check(err)
+	backup, _, err := replica.ReplayLog(g.initial, log)
 	g.check(err)
 	restoredAt := time.UnixMilli(g.now.Milliseconds())
 	backup.Data, err = supervisor.PrepareRestore(backup.Data, (&cluster.Backup{Index: backup.Index}).GetCommittedIndex(), restoredAt)

@@ -62,7 +62,12 @@ func TestHeartbeatsCrossToAnotherSiteOnce(t *testing.T) {
 				cutsPeers, relayCounts)
 		}
 		for index := range groupSize {
-			response := g.callReplica(index, viewer, &fenmarkv1.GetSwitchStatesRequest{Switches: []string{"cb1"}}, accepted)
+			response := g.callReplica(
+				index,
+				viewer,
+				&fenmarkv1.GetSwitchStatesRequest{Switches: []string{"cb1"}},
+				accepted,
+			)
 			if position := response.Message.(*fenmarkv1.GetSwitchStatesResponse).Switches[0].Position; position != fenmarkv1.Position_POSITION_CLOSED {
 				t.Errorf("with cutsPeers %t, replica %d shows cb1 as %v, expected closed", cutsPeers, index, position)
 			}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 	"time"
 )
 
@@ -21,17 +20,6 @@ const (
 // Status.ProvedAt tells how recent that is.
 func (n *Node) TakeSnapshot() Snapshot { return n.log.takeSnapshot() }
 
-// ReadSnapshot builds a backup from a stopped replica's store by replaying it
-// into machine, which must be new. It includes the entries not known to be
-// committed, because the stored commit index lags.
-func ReadSnapshot(store Store, machine Machine) (Snapshot, error) {
-	contents, err := store.Load()
-	if err != nil {
-		return Snapshot{}, fmt.Errorf("load store: %w", err)
-	}
-	return ReplayContents(contents, machine)
-}
-
 // ExportContents returns the whole log of a running replica, for ReplayContents.
 func (n *Node) ExportContents() Contents {
 	return Contents{
@@ -43,7 +31,8 @@ func (n *Node) ExportContents() Contents {
 // ErrEmptyLog reports that there is nothing to replay.
 var ErrEmptyLog = errors.New("store holds no snapshot and no log entry")
 
-// ReplayContents is ReadSnapshot for the contents of a store.
+// ReplayContents builds a backup from a log by replaying it into machine, which must be new.
+// It includes the entries not known to be committed, because the stored commit index lags.
 func ReplayContents(contents Contents, machine Machine) (Snapshot, error) {
 	if contents.Snapshot.Index == 0 && len(contents.Entries) == 0 {
 		return Snapshot{}, ErrEmptyLog

@@ -105,6 +105,7 @@ type cluster struct {
 	isReplaceable   bool // applies to every entry
 	snapshotEntries int
 	voteOnlyMask    uint32 // applies from each replica's next start
+	removedMask     uint32 // applies from each replica's next start, and a removed one never starts
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
 	hasWitnesses, areControllersDown bool
 	witness                          [2]uint64
@@ -160,7 +161,7 @@ func (c *cluster) getCommittedBefore(at time.Duration) uint64 {
 
 func (c *cluster) startReplica(index int) {
 	r := c.replicas[index]
-	if r.node != nil {
+	if r.node != nil || c.removedMask&(1<<index) != 0 {
 		return
 	}
 	r.machine, r.bootedAt, r.pausedUntil = &hashMachine{check: c.checkMachine}, c.now, 0
@@ -171,6 +172,7 @@ func (c *cluster) startReplica(index int) {
 		ListWitnesses: func() []uint32 { return []uint32{0} },
 		IsReplaceable: func() bool { return c.isReplaceable },
 		VoteOnlyMask:  c.voteOnlyMask, Format: r.format,
+		RemovedMask: c.removedMask,
 		IsWitnessRevoked: func(witness replication.Witness) bool {
 			return c.revokedGeneration != 0 && witness.KeyGeneration == c.revokedGeneration
 		},

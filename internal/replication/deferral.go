@@ -36,7 +36,8 @@ func (n *Node) isOlderCandidate(replica int) bool {
 // getCampaignRank returns how many replicas campaign before this one after the silence of the last leader.
 func (n *Node) getCampaignRank() (rank int) {
 	for offset := 1; (n.election.lastLeader+offset)%n.config.Count != n.config.Index; offset++ {
-		if replica := (n.election.lastLeader + offset) % n.config.Count; !n.isVoteOnly(replica) && !n.isRemoved(replica) {
+		if replica := (n.election.lastLeader + offset) % n.config.Count; !n.isVoteOnly(replica) &&
+			!n.isRemoved(replica) {
 			rank++
 		}
 	}

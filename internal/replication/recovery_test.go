@@ -249,9 +249,10 @@ func TestRestoreJumpsPastEarlierGroups(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		c.commitEntries(30, time.Second)
 		backup := c.replicas[order[0]].node.TakeSnapshot()
-		offline, err := replication.ReadSnapshot(c.replicas[order[0]].store, &hashMachine{check: c.checkMachine})
+		contents, _ := c.replicas[order[0]].store.Load()
+		offline, err := replication.ReplayContents(contents, &hashMachine{check: c.checkMachine})
 		if err != nil || offline.Index < backup.Index {
-			failf("ReadSnapshot returned index %d and error %v, expected at least %d", offline.Index, err, backup.Index)
+			failf("ReplayContents returned index %d and error %v, expected at least %d", offline.Index, err, backup.Index)
 		}
 		// The same backup is restored twice. One replica keeps its store from before.
 		for minute := range int64(2) {

@@ -124,3 +124,45 @@ func TestStoppedStoreFromBeforeARestoreDoesNotStopTheRestoredGroup(t *testing.T)
 		c.commitEntries(3, 20*time.Second)
 	})
 }
+
+// Only the leader has the last entries, and it has not committed them.
+func TestSurvivorsResumeFromTheirNewestLog(t *testing.T) {
+	for _, survivorCount := range []int{1, 2} {
+		runStory(t, 5, func(c *cluster, order []int) {
+			c.blockLinks(order[0], true, true)
+			c.proposeEntry()
+			c.runFor(time.Second)
+			leader := c.replicas[order[0]].node
+			newest, err := replication.ReplayContents(
+				leader.ExportContents(),
+				&hashMachine{check: func(*hashMachine) {}},
+			)
+			if err != nil || newest.Index != leader.Status().Applied+1 {
+				failf("the replay has index %d and error %v, expected %d", newest.Index, err, leader.Status().Applied+1)
+			}
+			c.crashAll()
+			c.healLinks()
+			c.areControllersDown, newest = true, replication.AdvanceSnapshot(newest, time.Unix(1_800_000_000, 0))
+			for _, index := range order[survivorCount:] {
+				c.removedMask |= 1 << index
+			}
+			resumeSurvivors := func() {
+				for _, index := range order[:survivorCount] {
+					if err := replication.ResumeFromSnapshot(c.replicas[index].store, 5, newest); err != nil {
+						failf("resume: %v", err)
+					}
+				}
+				c.startAll()
+				c.commitEntries(3, 5*time.Second)
+			}
+			resumeSurvivors()
+			c.runFor(time.Second)
+			if status := c.getStatus(c.findLeader()); status.SecuredIndex < newest.Index+3 {
+				failf("the secured index is %d, expected at least %d", status.SecuredIndex, newest.Index+3)
+			}
+			c.crashAll()
+			c.areControllersDown = false
+			resumeSurvivors() // A repeat keeps the later entries.
+		})
+	}
+}

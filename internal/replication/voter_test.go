@@ -30,7 +30,10 @@ func runSiteLosses(t *testing.T, prepare func(c *cluster, otherSite []int), chec
 			c.commitEntries(5, 5*time.Second)
 			c.runFor(2*time.Second + time.Duration(c.random.Int64N(int64(time.Second))))
 			leader := c.findLeader()
-			others := slices.DeleteFunc(c.random.Perm(5), func(index int) bool { return index == voter || index == leader })
+			others := slices.DeleteFunc(
+				c.random.Perm(5),
+				func(index int) bool { return index == voter || index == leader },
+			)
 			prepare(c, others[1:])
 			c.crashReplica(leader)
 			c.crashReplica(others[0])
@@ -75,7 +78,9 @@ func TestLeaderDoesNotHandOverToTheVoter(t *testing.T) {
 func TestRandomFaultsWithAVoter(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
 		count := 3 + 2*int(seed/2%2)
-		failure := catchViolation(func() { injectRandomFaults(newClusterWithVoter(seed, count, int(seed)%count), seed) })
+		failure := catchViolation(
+			func() { injectRandomFaults(newClusterWithVoter(seed, count, int(seed)%count), seed) },
+		)
 		if failure != "" {
 			t.Errorf("seed %d: %s", seed, failure)
 		}

@@ -38,12 +38,18 @@ func (s adminService) ExportLog(
 		return err
 	}
 	logs := make(chan replication.Contents, 1)
-	if err := s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) { logs <- core.ExportLog() }); err != nil {
+	if err := s.InspectAtOnce(
+		ctx,
+		func(_ time.Duration, core *replica.Replica) { logs <- core.ExportLog() },
+	); err != nil {
 		return err
 	}
 	log := <-logs
 	if log.State.ReplacedBy != nil {
-		return connect.NewError(connect.CodeFailedPrecondition, errors.New("a later cluster has replaced this replica's"))
+		return connect.NewError(
+			connect.CodeFailedPrecondition,
+			errors.New("a later cluster has replaced this replica's"),
+		)
 	}
 	snapshot, lastEntryTime, err := replica.ReplayLog(s.directory.Model, log)
 	if errors.Is(err, replication.ErrEmptyLog) {

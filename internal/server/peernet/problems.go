@@ -47,7 +47,7 @@ func (t *Transport) ListProblems() (problems []Problem) {
 			problems = append(problems, Problem{PeerLinkNarrow, peer,
 				fmt.Sprintf("peer link narrow: replica %d does not get every relayed status, so it shows more "+
 					"positions as unknown", peer),
-				"Give the link between these replicas 80 bit/s for each controller. Restoration goes on meanwhile."})
+				"Give the link between these replicas 100 bit/s for each controller. Restoration goes on meanwhile."})
 		}
 		if slices.ContainsFunc(senders, func(s *sender) bool { return s.isOtherVersion.Load() }) {
 			problems = append(problems, Problem{VersionMismatch, peer,

@@ -36,7 +36,11 @@ func (t *Transport) sendTakeoverNotice(ctx context.Context, index int) error {
 	}
 	_ = plain.SetDeadline(time.Now().Add(handshakeTimeout))
 	connection, takeover := tls.Client(plain, t.buildTLSConfig(client.ServerName(index))), t.replica.Manifest().Takeover
-	body, err := binary.Append(nil, binary.BigEndian, replication.StoredPosition{Term: takeover.Term, Index: takeover.Index})
+	body, err := binary.Append(
+		nil,
+		binary.BigEndian,
+		replication.StoredPosition{Term: takeover.Term, Index: takeover.Index},
+	)
 	writer := bufio.NewWriter(connection)
 	return errors.Join(err, writeFrame(writer, frameTakeover, body), writer.Flush(), connection.Close())
 }

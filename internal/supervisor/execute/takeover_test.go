@@ -1,6 +1,8 @@
 package execute_test
 
 import (
+	"flag"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -8,15 +10,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
+
+var splitSeedCount = flag.Int("split-seeds", 12, "number of seeds of the test with two clusters")
 
 // splitField runs the cluster from before a takeover beside the fixture's, on a radio with no delay.
 type splitField struct {
@@ -159,4 +167,54 @@ func TestControllerThatLosesItsDiskIsUnfencedAgain(t *testing.T) {
 	s.startController(s.model.SwitchByID["ac"])
 	s.advanceTime(5 * time.Second)
 	expectEqual(t, "the list of unfenced switches is ac", slices.Equal(s.listUnfenced(), []string{"ac"}), true)
+}
+
+// Each controller reaches only one of the clusters, and both restore what they can.
+func TestTwoClustersWithSplitFieldsCloseOntoNoFaultAndKeepTheRatings(t *testing.T) {
+	t.Parallel()
+	var earlierCloseCount, laterCloseCount int
+	for seed := range uint64(*splitSeedCount) {
+		generated, err := generate.Network(generate.NetworkOptions{FeederCount: 6, SwitchCount: 48, Seed: seed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f, random := startFixture(
+			t,
+			func(network *grid.Network) { *network = *generated },
+		), rand.New(
+			rand.NewPCG(seed, 0),
+		)
+		var ids []string
+		earlierFeeders := random.Uint64()
+		for _, device := range f.model.Switches {
+			if isEarlier := earlierFeeders>>device.Feeder&1 != 0; isEarlier != (random.IntN(20) == 0) {
+				ids = append(ids, device.ID)
+			}
+		}
+		s := takeOver(f, ids...)
+		for range 4 {
+			feeder := f.model.Feeders[random.IntN(len(f.model.Feeders))].ID
+			f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: feeder + "-b1"})
+			s.runBothClusters(time.Duration(random.IntN(8000)) * time.Millisecond)
+		}
+		s.runBothClusters(settleTime)
+		played := scenario.Default()
+		played.DurationS = f.now.Seconds()
+		records := append(f.records, trace.Record{T: f.now, Type: trace.TypeEnd})
+		for _, violation := range audit.Check(f.model, played, records).Violations {
+			if violation.Promise <= 3 { // The others are about one cluster's times and answers.
+				t.Errorf("seed %d: %v", seed, violation)
+			}
+		}
+		for _, record := range f.records {
+			if record.Position == "closed" && record.Epoch > s.fence.Index {
+				laterCloseCount++
+			} else if record.Position == "closed" {
+				earlierCloseCount++
+			}
+		}
+	}
+	if t.Logf("closes: %d and %d", earlierCloseCount, laterCloseCount); min(earlierCloseCount, laterCloseCount) == 0 {
+		t.Error("a cluster has closed no switch, expected closes by both")
+	}
 }
