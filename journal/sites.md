@@ -40,12 +40,13 @@ in silence. It now answers them. The survivors also tell each removed replica di
 With real processes on loopback, five replicas placed 3+2 and 800 controllers, the three were killed during a storm.
 The takeover and the resume took 2.0 s in one run, and restoration went on.
 A test runs both clusters on one plant, each with its own part of the controllers. In 100 seeds they made 259 and 37 closes, and the auditor found no close onto a fault, no reused epoch and no overload.
+Without the fencing, two of those seeds overloaded a feeder.
 
 ## Narrow links
 
 A controller sends to one replica, so another site hears nothing by itself, and there was nothing to leave out. What could go was the second copy.
 With 12,000 controllers, each follower takes about 1,090 kbit/s when idle. Two at one site took twice that over one link, and now take 1,270 together. The voter takes 59.
-The log remains the larger cost in a storm, at about 140 kbit for each fault and follower.
+The log remains the larger cost in a storm, at about 130 kbit for each fault and follower.
 
 ## Upgrades
 

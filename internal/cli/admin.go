@@ -32,8 +32,8 @@ type adminCommand struct {
 	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`
 	OfflineBackup     offlineBackupCommand     `cmd:"" help:"Save a stopped replica's state to a file, when no majority is left."`
 	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`
-	Takeover          takeoverCommand          `cmd:"" help:"Make the replicas that survive the loss of the majority the cluster."`
-	FinishTakeover    finishTakeoverCommand    `cmd:"" help:"State that the replicas which a takeover removed cannot run again."`
+	Takeover          takeoverCommand          `cmd:"" help:"Make the survivors of a lost majority the cluster."`
+	FinishTakeover    finishTakeoverCommand    `cmd:"" help:"State that the removed replicas cannot run again."`
 }
 
 // clusterFlag is common to the commands that need the certificate authority.

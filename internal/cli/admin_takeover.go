@@ -52,8 +52,8 @@ func (c *takeoverCommand) Run(ctx context.Context, console *Console) error {
 		fmt.Fprintf(
 			console.Out,
 			"Replicas %v are now the cluster. Give every user a profile with only their addresses, "+
-				"as in %s.\nThe other replicas may still command each switch until its controller answers these. Once they "+
-				"cannot run again, run `fenmark admin finish-takeover`.\n",
+				"as in %s.\nThe other replicas may still command each switch until its controller answers these. "+
+				"Once they cannot run again, run `fenmark admin finish-takeover`.\n",
 			survivors,
 			session.ProfilePath(cluster.AdminName),
 		)

@@ -22,7 +22,7 @@ type initCommand struct {
 	Network    string            `required:"" placeholder:"FILE" help:"The network file."`
 	Replica    []string          `placeholder:"HOST:PORT" help:"Each replica's API address. Its peer and field ports are the next two. Default: three replicas, or one for each --site, on free loopback ports."`
 	Site       []string          `placeholder:"NAME" help:"Each replica's site, in order."`
-	Voter      *int              `placeholder:"INDEX" help:"The replica that only votes: it never leads, and holds no field key."`
+	Voter      *int              `placeholder:"INDEX" help:"The replica that only votes, and holds no field key."`
 	Gateway    string            `placeholder:"HOST:PORT" help:"The UDP address of the gateway, or of two with a comma between them."`
 	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The gateway, or the two gateways, of one substation, instead of --gateway."`
 	CloseMS    float64           `name:"close-ms" default:"400" help:"The longest time that a switch takes to close."`

@@ -38,7 +38,8 @@ func (s surveyor) addSiteAlarm() {
 		return
 	}
 	alarm := &fenmarkv1.Alarm{
-		Id: "sites", Priority: medium, Kind: "site_critical", Text: replica.DescribeCriticalSites(cluster.CriticalSites),
+		Id: "sites", Priority: medium, Kind: "site_critical",
+		Text:       replica.DescribeCriticalSites(cluster.CriticalSites),
 		NextAction: advice.Advise("Have an administrator restore the replicas that the health view names."),
 	}
 	if len(cluster.ReachableReplicas) == int(cluster.ReplicaCount) {

@@ -76,7 +76,8 @@ func (h *healthExchange) sendHealth() {
 // describeUpgrade returns a problem if another replica has a later format than this one, or "".
 func (h *healthExchange) describeUpgrade() string {
 	if newest := h.node.GetNewestFormat(); newest > state.Format {
-		return fmt.Sprintf("upgrade due: this replica has format %d, and another %d: upgrade it too", state.Format, newest)
+		return fmt.Sprintf("upgrade due: this replica has format %d, and another %d: upgrade it too",
+			state.Format, newest)
 	}
 	return ""
 }

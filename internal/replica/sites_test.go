@@ -45,9 +45,10 @@ func TestHeartbeatsCrossToAnotherSiteOnce(t *testing.T) {
 		var relayCounts [groupSize]int
 		g.observeOutput = func(from int, output *replica.Output) {
 			for index, message := range output.Messages {
+				isRelay, isUrgent := replica.ClassifyPeerMessage(message.Data)
 				if cutsPeers && from != leader && message.To != leader {
 					output.Messages[index].Data = nil
-				} else if isRelay, isUrgent := replica.ClassifyPeerMessage(message.Data); from == leader && isRelay && !isUrgent {
+				} else if from == leader && isRelay && !isUrgent {
 					relayCounts[message.To]++
 				}
 			}
@@ -68,7 +69,8 @@ func TestHeartbeatsCrossToAnotherSiteOnce(t *testing.T) {
 				&fenmarkv1.GetSwitchStatesRequest{Switches: []string{"cb1"}},
 				accepted,
 			)
-			if position := response.Message.(*fenmarkv1.GetSwitchStatesResponse).Switches[0].Position; position != fenmarkv1.Position_POSITION_CLOSED {
+			position := response.Message.(*fenmarkv1.GetSwitchStatesResponse).Switches[0].Position
+			if position != fenmarkv1.Position_POSITION_CLOSED {
 				t.Errorf("with cutsPeers %t, replica %d shows cb1 as %v, expected closed", cutsPeers, index, position)
 			}
 		}

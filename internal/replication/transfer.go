@@ -13,7 +13,8 @@ import (
 func (n *Node) TransferLeadership(successor int) bool {
 	progress := n.raft.Status().Progress[toRaftID(successor)]
 	if !n.status.Leading || successor == n.config.Index || n.isVoteOnly(successor) ||
-		n.peers[successor].format > n.config.Format || progress.State != tracker.StateReplicate || progress.Next <= n.log.commit {
+		n.peers[successor].format > n.config.Format || progress.State != tracker.StateReplicate ||
+		progress.Next <= n.log.commit {
 		return false
 	}
 	n.election.successor, n.hasInput = toRaftID(successor), true

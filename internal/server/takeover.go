@@ -57,7 +57,8 @@ func (s adminService) ExportLog(
 	} else if err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(cluster.EncodeBackup(snapshot, s.directory, lastEntryTime, false), backupChunkBytes) {
+	backup := cluster.EncodeBackup(snapshot, s.directory, lastEntryTime, false)
+	for chunk := range slices.Chunk(backup, backupChunkBytes) {
 		if err := stream.Send(&fenmarkv1.ExportLogResponse{Chunk: chunk}); err != nil {
 			return err
 		}

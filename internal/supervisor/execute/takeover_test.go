@@ -24,7 +24,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
-var splitSeedCount = flag.Int("split-seeds", 12, "number of seeds of the test with two clusters")
+var splitSeedCount = flag.Int("split-seeds", 60, "number of seeds of the test with two clusters")
 
 // splitField runs the cluster from before a takeover beside the fixture's, on a radio with no delay.
 type splitField struct {
