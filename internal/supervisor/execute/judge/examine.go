@@ -89,7 +89,7 @@ func (x *examination) isOpen() bool { return x.next.Restriction.OpenedMs != 0 }
 // addOutages adds the newly reported losses to the restriction, and the outage for which d stands.
 func (x *examination) addOutages(d doubt) {
 	restriction := x.next.Restriction
-	if d == possibleSupply && (!x.next.Dead || x.Walker.FindSupplyPath(x.Draft.IsClosed, x.segment) != nil) {
+	if d == possibleSupply && (!x.next.Dead || x.Walker.FindSupplyPath(x.isClosedOrClosing, x.segment) != nil) {
 		x.keepsDoubt, d = x.next.Dead, noDoubt
 	}
 	if d == noDoubt && x.lastOutage <= max(x.next.SettledOutage, restriction.LastOutage) {
@@ -105,6 +105,11 @@ func (x *examination) addOutages(d doubt) {
 	if logTime := x.Draft.LogTime(x.energizedBy); d != noDoubt && logTime > 0 {
 		restriction.EnergizedByMs = term.RoundUpMS(logTime)
 	}
+}
+
+// isClosedOrClosing reports a closed switch, or one in contact whose close is under way.
+func (r reader) isClosedOrClosing(sw grid.SwitchIndex) bool {
+	return r.Draft.IsClosed(sw) || r.Draft.Switch(sw).Pending.GetClose() && !r.Contacts.IsSilent(sw)
 }
 
 // isLossBefore reports that the latest reported loss provably precedes a log time.
@@ -154,8 +159,7 @@ func (x *examination) applySupplies() {
 			x.applyProof(testedMS)
 		}
 		if number, provedAt, isFound := x.findLastingSupply(s); isFound {
-			if number+1 >= x.lastOutage && (number >= x.next.SettledOutage || number == x.lastOutage) &&
-				provedAt > x.energizedBy {
+			if number >= x.next.SettledOutage {
 				x.next.UntestedSupplyCount = 0
 			}
 			x.settleOutages(number)
@@ -176,7 +180,7 @@ func (x *examination) applySupplies() {
 		provedAt = min(provedAt, latest)
 	}
 	if len(sensors) > 0 && provedAt != state.Never {
-		if provedAt > x.energizedBy {
+		if x.convertProofTime(provedAt) > x.next.ProvedMs {
 			x.next.UntestedSupplyCount = 0
 		}
 		x.applyProof(x.convertProofTime(provedAt - x.Settings.GetMaxTripTime()))

@@ -273,7 +273,7 @@ func (j *Judge) recordPossibleClose(sw grid.SwitchIndex) {
 		return
 	}
 	for _, segment := range j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return j.Draft.IsClosed(other) && !j.Draft.Laterals.Contains(far)
+		return (j.Draft.IsClosed(other) || j.Draft.Switch(other).Pending.GetClose()) && !j.Draft.Laterals.Contains(far)
 	}, j.Model.Switches[sw].Segments[:]...).Segments {
 		if j.doubts[segment] != noDoubt {
 			j.NoteSegment(segment)
