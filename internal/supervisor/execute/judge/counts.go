@@ -174,6 +174,9 @@ func (x *examination) countPassages(view zoneView) (result count) {
 func (x *examination) countSection(z *evidence.Zone, section int) count {
 	judgement := z.Assess(int(x.segment), section)
 	result := count{reason: judgement.Reason, trippers: judgement.Trippers}
+	if slices.Contains(result.trippers, grid.None) {
+		result.trippers = nil
+	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}
@@ -221,21 +224,54 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	return result
 }
 
-// isProtectedByFuse reports that a fault in the segment would have blown a fuse on its supply path. A lateral incident
-// then restricts it. A fuse that fails to open is the subject of the repair report for the trunk.
+// isProtectedByFuse reports that a fault in the segment would have blown a fuse on its supply path, and that no passage
+// is left over for that. A fuse that fails to open is the subject of the repair report for the trunk.
 func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
-	switch result.reason {
-	case evidence.UnseenTrip:
-		return !slices.ContainsFunc(result.trippers, func(sw int) bool { return x.Model.Switches[sw].Remote }) &&
-			!x.mayHidePassage(z)
-	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
-		isSupplier := func(t evidence.Terminal) bool { return t.SupplyUntil != evidence.Never }
-		return slices.ContainsFunc(z.Terminals, isSupplier) && !slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
-			return isSupplier(t) && (t.Fuse == grid.None || x.Model.Switches[t.Fuse].Remote || !hasSinglePassage(&t))
-		})
-	default:
+	since := z.FindEarliestLoss()
+	suppliers := listSuppliers(z.Terminals)
+	if len(suppliers) != 1 || suppliers[0].Fuse == grid.None || x.Model.Switches[suppliers[0].Fuse].Remote {
 		return false
 	}
+	switch result.reason {
+	case evidence.UnseenTrip:
+		return x.countPassagesSince(&suppliers[0], since) == 0
+	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
+		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
+			t := &suppliers[0]
+			if s := &t.Report.Sides[t.Side]; s.Losses[len(s.Losses)-1].HasTripped && !s.IsLive || t.ListBeyond == nil {
+				return s.Losses[len(s.Losses)-1].HasTripped
+			}
+			suppliers = listSuppliers(t.ListBeyond())
+		}
+	default:
+	}
+	return false
+}
+
+func listSuppliers(terminals []evidence.Terminal) []evidence.Terminal {
+	return slices.DeleteFunc(slices.Clone(terminals),
+		func(t evidence.Terminal) bool { return t.SupplyUntil == evidence.Never })
+}
+
+// countPassagesSince returns the number of passages that t may have flagged since a local time, or -1 if its record
+// does not cover them all.
+func (x *examination) countPassagesSince(t *evidence.Terminal, since time.Duration) (passageCount int) {
+	sw := grid.SwitchIndex(t.Switch)
+	if t.Report == nil || t.IsSilent || !t.HasIndicator || t.Report.Cabinet != x.Draft.Switch(sw).Cabinet ||
+		t.Report.Sides[t.Side].IsLive {
+		return -1
+	}
+	for _, event := range slices.Backward(x.Draft.Observation(sw).Events) {
+		if _, before := boundReading(x.Term, sw, event.Time); before < since {
+			return passageCount
+		} else if event.Sequence == t.Report.FirstSequence {
+			break
+		}
+		if event.Passage != switchio.NoPassage {
+			passageCount++
+		}
+	}
+	return -1
 }
 
 // hasFlag reports that a terminal of z has flagged an entry, or else a possible exit, with an unsettled loss.
@@ -249,17 +285,6 @@ func hasFlag(z *evidence.Zone, isEntry bool) bool {
 			return p.Direction != switchio.NoPassage && (p.Direction == entry) == isEntry
 		})
 	})
-}
-
-// hasSinglePassage reports that t has had one unsettled loss, and that this came with one passage.
-func hasSinglePassage(t *evidence.Terminal) bool {
-	if t.Report == nil {
-		return false
-	}
-	s := &t.Report.Sides[t.Side]
-	flags := slices.DeleteFunc(slices.Clone(s.Losses[len(s.Losses)-1].Passages),
-		func(p evidence.Passage) bool { return p.Direction == switchio.NoPassage })
-	return s.LossCount == t.Baseline.LossCount+1 && len(flags) == 1
 }
 
 // mayHidePassage reports that fault current may have entered z that no lateral incident accounts for yet.
