@@ -85,6 +85,20 @@ func (c comparison) checkBlownFuses() {
 	}
 }
 
+// exemptEarlyMarks returns an exemption for the fuse that f has blown. It applies until the report of that current is
+// due, if the fuse was marked open before: the log then had the lateral as dead while it was live.
+func (m *Monitor) exemptEarlyMarks(f *fault) (exemptions []exemption) {
+	for _, blown := range m.blownFuses {
+		if lateral := &m.segments[m.model.GetSegmentOfBus(f.bus)]; lateral.isDead && lateral.lostAt == blown.at {
+			exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool {
+				return evidence.HasContraryMark(blown.sw, blown.at-1) &&
+					!evidence.IsPassageDue(blown.entry, blown.boundary, blown.at, at)
+			})
+		}
+	}
+	return exemptions
+}
+
 // listPossiblyDead returns, by the leader's indexes, the outages that it lists besides the segments logged as dead.
 func (c comparison) listPossiblyDead() []grid.SegmentIndex {
 	var silent []grid.SwitchIndex

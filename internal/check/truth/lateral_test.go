@@ -51,3 +51,29 @@ func TestLateralOfABlownFuseMustBeListedOnceItsPassageIsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlyOpenMarkExemptsItsLateralOnlyUntilThePassageIsDue(t *testing.T) {
+	const fault = `{"at_s": 5, "type": "fault", "bus": "x"}`
+	const mark = `, {"at_s": 1, "type": "operator", "action": "mark_switch", "switches": ["fuse"], "mode": "open"}`
+	for _, test := range []struct {
+		events   string
+		at       time.Duration
+		expected bool
+	}{{fault + mark, 8 * time.Second, true}, {fault + mark, 25 * time.Second, false}, {fault, 8 * time.Second, false}} {
+		model := buildLateralModel(t)
+		played, err := scenario.Parse("scenario",
+			[]byte(`{"format": "fenmark-scenario/1", "duration_s": 30, "events": [`+test.events+`]}`), model)
+		if err != nil {
+			t.Fatal(err)
+		}
+		monitor := NewMonitor(model)
+		result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Monitor: monitor})
+		if err != nil {
+			t.Fatal(err)
+		}
+		clearing := difference{at: test.at, exemptions: monitor.exemptEarlyMarks(&monitor.faults[0])}
+		if isExempt := clearing.isExempt(audit.NewEvidence(model, played, result.Records)); isExempt != test.expected {
+			t.Errorf("events %s: exempt at %v: %t, expected %t", test.events, test.at, isExempt, test.expected)
+		}
+	}
+}

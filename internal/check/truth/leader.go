@@ -42,7 +42,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		f.handCloses = slices.DeleteFunc(f.handCloses, func(h handClose) bool { return !m.switches[h.sw].isCloseUnlogged })
 		if !f.isGone && !c.isBehindUnrecordedOpenFuse(f.bus) &&
 			c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
-			clearing := difference{at: now, exemptions: c.exemptReplacedFuses(f)}
+			clearing := difference{at: now, exemptions: append(c.exemptReplacedFuses(f), c.exemptEarlyMarks(f)...)}
 			for _, h := range f.handCloses {
 				clearing.exemptions = append(clearing.exemptions, h.exemption)
 			}
