@@ -54,12 +54,12 @@ func (p *Planner) findAllowanceExcess(feeder grid.FeederIndex) (excess allowance
 
 // evaluateFeeder is the verdict of admission on the limits and the allowances that the load of feeder affects.
 func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
-	v := p.evaluateLimits(feeder)
-	if excess, isFound := p.findAllowanceExcess(feeder); isFound && v.isFeasible {
+	if excess, isFound := p.findAllowanceExcess(feeder); isFound { // This needs no load flow.
+		p.work += 2
 		bus := p.model.Sources[p.model.Feeders[feeder].Source].Segment
 		return verdict{isSourceWide: true, isUtilityWide: excess.source == grid.None, segment: bus}
 	}
-	return v
+	return p.evaluateLimits(feeder)
 }
 
 // listPickupFeeders returns the feeders that supply segments of the active regions, and loaded.

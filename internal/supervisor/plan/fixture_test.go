@@ -21,6 +21,8 @@ type testView struct {
 	scales                   []float64
 	interruptedScale         float64
 	outage                   []grid.SegmentIndex
+	// allowancesKW has that of the whole utility under grid.None.
+	allowancesKW map[grid.SourceIndex]float64
 }
 
 func newTestView(model *grid.Model) *testView {
@@ -87,6 +89,11 @@ func (v *testView) collectOutage() {
 // checkLimits solves every source with package powerflow, which shares no code with the planner.
 func (v *testView) checkLimits(solver *powerflow.Solver) error {
 	const slack = 1 + 1e-7
+	for source, allowedKW := range v.allowancesKW {
+		if kw := v.sumKW(source); kw > allowedKW {
+			return fmt.Errorf("%g kW are connected, above the allowance of %g kW", kw, allowedKW)
+		}
+	}
 	for i, source := range v.model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(i), v, powerflow.Options{})
 		if err != nil {
