@@ -50,7 +50,8 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 			}
 		}
 		for _, lost := range response.LostSources {
-			printRow(table, "source "+lost.Source, "", "", "", formatTime(lost.SinceUnixMs), advice.CauseSourceLost, lost.Text)
+			printRow(table, "source "+lost.Source, "", "", "", formatTime(lost.SinceUnixMs),
+				advice.CauseSourceLost, lost.Text)
 			printRow(table, "", "", "", "", "", "", formatNextAction(lost.NextAction))
 		}
 		for _, incident := range response.LateralIncidents {

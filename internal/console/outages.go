@@ -200,7 +200,8 @@ func (s surveyor) countIncidents() {
 		}
 	}
 	for _, source := range s.current.ListLostSources() {
-		incident, summary := s.current.GetSourceLoss(source).Incident, s.getSubstationSummary(s.model.Sources[source].Substation)
+		incident := s.current.GetSourceLoss(source).Incident
+		summary := s.getSubstationSummary(s.model.Sources[source].Substation)
 		countOnce(areaIncident{nil, incident}, &s.overview.IncidentCount)
 		countOnce(areaIncident{summary, incident}, &summary.IncidentCount)
 	}

@@ -40,12 +40,17 @@ func (s surveyor) addSourceAlarms() {
 			Id: "source/" + lost.Source, Priority: high, Kind: advice.CauseSourceLost, Incident: lost.Incident,
 			Customers: int32(bus.Customers), SinceUnixMs: lost.SinceUnixMs, Text: lost.Text, NextAction: lost.NextAction,
 		}).CustomersOut += int32(bus.Customers)
-		s.overview.CustomersOut, s.overview.KwOut = s.overview.CustomersOut+int32(bus.Customers), s.overview.KwOut+bus.KW
+		s.overview.CustomersOut += int32(bus.Customers)
+		s.overview.KwOut += bus.KW
 	}
 	for source := range grid.SourceIndex(len(s.model.Sources)) {
 		if text, action := s.advisor.AdviseOnReturnedSource(source); action != nil {
 			s.addSourceAlarm(source, &fenmarkv1.Alarm{
-				Id: "returned/" + action.Source, Priority: medium, Kind: "source_returned", Text: text, NextAction: action,
+				Id:          "returned/" + action.Source,
+				Priority:    medium,
+				Kind:        "source_returned",
+				Text:        text,
+				NextAction:  action,
 				SinceUnixMs: s.current.GetSourceLoss(source).ReturnedWallMs,
 			})
 		}

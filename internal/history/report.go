@@ -27,7 +27,8 @@ func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*r
 		}
 		for _, source := range current.ListLostSources() {
 			c.SourceLosses = append(c.SourceLosses, report.SourceLoss{
-				Incident: current.GetSourceLoss(source).Incident, Source: current.Model.Sources[source].ID, IsOpen: true,
+				Incident: current.GetSourceLoss(source).Incident, Source: current.Model.Sources[source].ID,
+				IsOpen: true,
 			})
 		}
 	})

@@ -44,7 +44,8 @@ func (a *Advisor) FindSwitchObstacle(sw grid.SwitchIndex) RepairObstacle {
 	}
 	switch {
 	case device.Heads != grid.None && a.current.IsSourceLost(a.model.Feeders[device.Heads].Source):
-		return RepairObstacle{CauseSourceLost, "the return of source", a.model.Sources[a.model.Feeders[device.Heads].Source].ID}
+		source := &a.model.Sources[a.model.Feeders[device.Heads].Source]
+		return RepairObstacle{CauseSourceLost, "the return of source", source.ID}
 	case reason == nil || !device.Remote:
 		return RepairObstacle{}
 	case a.isSilent(sw):

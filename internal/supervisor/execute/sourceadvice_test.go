@@ -31,8 +31,10 @@ func TestOutagesOfALostSourceShareItsIncidentAndNameIt(t *testing.T) {
 	f.expectMatch(f.describeLostSource(), "^Source a is lost / Have the transmission operator")
 	f.sendWrite(&fenmarkv1.ListOutagesRequest{Buses: []string{"a1"}}, "")
 	outage := f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments[0]
-	f.expectMatch(outage.Cause+": "+outage.Detail+" / "+outage.NextAction.Text,
-		"^source_lost: source a is lost, and no neighbour can take it: source c would supply .* / Have the transmission")
+	f.expectMatch(
+		outage.Cause+": "+outage.Detail+" / "+outage.NextAction.Text,
+		"^source_lost: source a is lost, and no neighbour can take it: source c would supply .* / Have the transmission",
+	)
 	returnSource()
 	f.advanceTime(pickupTime)
 	f.expectDead("")

@@ -48,7 +48,11 @@ func (p *Planner) findAllowanceExcess(feeder grid.FeederIndex) (excess allowance
 			return allowanceExcess{source, kw, allowedKW}, true
 		}
 	}
-	excess = allowanceExcess{grid.None, allowances.UtilityKW + float64(p.restoredWatts)/1000, allowances.GetKW(grid.None)}
+	excess = allowanceExcess{
+		grid.None,
+		allowances.UtilityKW + float64(p.restoredWatts)/1000,
+		allowances.GetKW(grid.None),
+	}
 	return excess, excess.kw > excess.allowedKW
 }
 

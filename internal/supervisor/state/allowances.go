@@ -20,7 +20,7 @@ func (s *State) findAllowance(source grid.SourceIndex) (index int, id string, ex
 	return index, id, exists
 }
 
-// GetAllowanceKW returns the load allowance of source or, with grid.None, of the whole utility. Without one, it is +Inf.
+// GetAllowanceKW returns the load allowance of source or, with grid.None, of the whole utility, or +Inf.
 func (s *State) GetAllowanceKW(source grid.SourceIndex) float64 {
 	if index, _, exists := s.findAllowance(source); exists {
 		return s.policy.Allowances[index].Kw

@@ -94,9 +94,9 @@ export const substationView = {
       renderModeSelector(context, summary.mode, { substation: summary.id })),
     renderPanel("Feeders", null, renderPagedList(context.route, "tilePage", feeders, (pageFeeders) =>
       node("div.tiles", null, pageFeeders.map((feeder) => renderTile(feeder, { view: "feeder", feeder: feeder.id }))))),
-    renderPanel("Sources", null, renderTable(["Source", "Load allowance", ""], sources.map(({ id, lost, allowanceKw }) => [
-      [id, " ", lost && renderChip("high", "lost")], formatAllowance(allowanceKw),
-      renderAllowanceControls(context, id, allowanceKw),
+    renderPanel("Sources", null, renderTable(["Source", "Load allowance", ""], sources.map((source) => [
+      [source.id, " ", source.lost && renderChip("high", "lost")], formatAllowance(source.allowanceKw),
+      renderAllowanceControls(context, source.id, source.allowanceKw),
     ]), "", sources.map(({ id }) => id))),
   ],
 };

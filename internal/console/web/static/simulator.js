@@ -52,7 +52,8 @@ export function renderSimulator({ route }) {
     }),
     renderButton("Drop radio", () => injectEvent({ type: "radio_down", substation: getSubstation(), for_s: radioOutageS },
       `The radio of ${getSubstation()} is down for ${radioOutageS} s.`), radioOutageS),
-    renderButton("Cut supply", () => injectEvent({ type: "source_loss", substation: getSubstation(), for_s: sourceLossS },
+    renderButton("Cut supply", () => injectEvent(
+      { type: "source_loss", substation: getSubstation(), for_s: sourceLossS },
       `The sources of ${getSubstation()} are lost for ${sourceLossS} s.`), sourceLossS),
     renderButton("Kill leader", () => injectEvent({ type: "replica_kill", replicas: ["leader"], for_s: restartDelayS },
       `The leader was killed, and restarts in ${restartDelayS} s.`), restartDelayS),
