@@ -101,6 +101,19 @@ func (o *Observer) startSourceLoss(source grid.SourceIndex, breaker grid.SwitchI
 		BeforeMs: term.RoundUpMS(max(0, o.StampLogTime()-age)),
 	}
 	o.updateSourceLoss(source, func(loss *statepb.SourceLoss) { *loss = started })
+	o.cancelSuppliedCloses(source)
+}
+
+// cancelSuppliedCloses withdraws the closes that draw their supply from source. One could otherwise
+// start after a quick return, with no account of the cold load that the loss has caused.
+func (o *Observer) cancelSuppliedCloses(source grid.SourceIndex) {
+	for _, segment := range o.Walker.ListSuppliedSegments(o.Draft.MayBeClosed, o.Model.Sources[source].Segment) {
+		for _, sw := range o.Model.Segments[segment].Switches {
+			if o.Draft.Switch(sw).Pending.GetClose() {
+				o.Contacts.CancelCommand(sw)
+			}
+		}
+	}
 }
 
 func (o *Observer) endSourceLoss(source grid.SourceIndex) {
