@@ -12,7 +12,8 @@ import (
 )
 
 // deriveSupply logs the outages and the restrictions that the changes so far imply. Each can change the other, since a
-// segment with a fault counts as dead until a sensor shows its supply.
+// segment with a fault counts as dead until a sensor shows its supply. No step ends an outage that it has started, so
+// this terminates.
 func (o *Observer) deriveSupply() {
 	for isDue := true; isDue; isDue = len(o.changed) > 0 && o.UsesCounts {
 		o.deriveOutages()
@@ -236,6 +237,8 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 		if o.SetLossTime(segment, o.BoundLossTime(e, segment)); !wasDead {
 			o.markDead(e, segment)
 		}
+	case wasDead && o.Times[segment].AssignedAt == o.Now:
+		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
 	case wasDead:
 		o.markLive(e, segment)
 	default:
