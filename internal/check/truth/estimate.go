@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -13,11 +14,11 @@ import (
 
 // allowsPosition reports that the estimate has the position among the possible ones of sw.
 func (c comparison) allowsPosition(sw grid.SwitchIndex, isClosed bool) bool {
-	position := estimate.Open
+	actual := position.Open
 	if isClosed {
-		position = estimate.Closed
+		actual = position.Closed
 	}
-	return c.leader.NewEstimate().GetPosition(sw)&position != 0
+	return position.Get(c.leader.NewTimeline(), sw)&actual != 0
 }
 
 // isClear reports that the estimate rules out a shown fault in the dead segment.

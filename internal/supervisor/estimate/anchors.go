@@ -16,12 +16,11 @@ func (r loggedAnchorRecords) GetSwitchRecord(sw grid.SwitchIndex) SwitchRecord {
 }
 
 // ListDecisiveAnchors returns the switches around the section of segment that have StatusAnchors, if
-// a verdict or a failed set of the section would differ without the unlogged statuses. Otherwise it returns nil.
+// a verdict of the section would differ without the unlogged statuses. Otherwise it returns nil.
 func (e *Estimate) ListDecisiveAnchors(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
-	logged := e.memory.allocateEstimate(e.model, e.settings, loggedAnchorRecords{e.records})
+	logged := e.memory.allocateEstimate(e.Timeline, e.settings, loggedAnchorRecords{e.records})
 	if !slices.ContainsFunc(e.getMatchedSegment(segment).section, func(member *segmentState) bool {
-		return e.GetVerdict(member.index) != logged.GetVerdict(member.index) || e.NeedsLineTest(member.index) != logged.NeedsLineTest(member.index) ||
-			!slices.EqualFunc(e.ListFailedSets(member.index), logged.ListFailedSets(member.index), haveSameMembers)
+		return e.GetVerdict(member.index) != logged.GetVerdict(member.index) || e.NeedsLineTest(member.index) != logged.NeedsLineTest(member.index)
 	}) {
 		return nil
 	}
@@ -33,8 +32,4 @@ func (e *Estimate) ListDecisiveAnchors(segment grid.SegmentIndex) (switches []gr
 		}
 	}
 	return switches
-}
-
-func haveSameMembers(a, b *FailedSet) bool {
-	return slices.Equal(a.Reached, b.Reached) && slices.Equal(a.Suspects, b.Suspects)
 }

@@ -36,12 +36,10 @@ func (r *Refusal) Error() string {
 // That rule accepts a line test that the model denies. The verdicts do not.
 func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	hasLineTest := e.getSwitch(sw).HasLineTest
-	testsLine := hasLineTest || e.getSwitch(sw).ReportsLineTest
-	var checked []*FailedSet
 	for _, segment := range segments {
 		isOnPath := func(s *switchState) bool {
-			path, _ := e.findPath(segments, segment, grid.None)
-			return slices.Contains(path, s)
+			path, _ := e.Timeline.FindPath(segments, segment, grid.None)
+			return slices.Contains(path, e.Timeline.GetSwitch(s.index))
 		}
 		if verdict := e.getVerdictThrough(segment, isOnPath); verdict != Clear && (!hasLineTest || !verdict.AllowsLineTest()) {
 			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
@@ -49,12 +47,9 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 		if e.isReachedPastBlownFuse(segment, isOnPath) {
 			return &Refusal{Segment: segment, Verdict: InZone, name: e.model.SegmentID(segment)}
 		}
-		for _, set := range e.ListFailedSets(segment) {
-			if set.restricts(segment) && (!testsLine || !set.IsUnanswered && e.HasFailedAlone(segment)) || !slices.Contains(checked, set) && e.mayRepeat(set, segments) {
-				return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
-			}
-			checked = append(checked, set)
-		}
+	}
+	if set, segment := e.FindForbiddingSet(sw, segments); set != nil {
+		return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
 	}
 	return nil
 }
@@ -75,21 +70,5 @@ func (e *Estimate) CheckJoin(segments []grid.SegmentIndex) error {
 
 // NeedsLineTest reports that no switch without a line test may energize segment.
 func (e *Estimate) NeedsLineTest(segment grid.SegmentIndex) bool {
-	return e.getVerdictThrough(segment, func(*switchState) bool { return true }) != Clear || slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool { return set.restricts(segment) })
-}
-
-// findPath returns the switches through which a close onto segments, the adjacent one first, reaches target, if `open` is open.
-func (e *Estimate) findPath(segments []grid.SegmentIndex, target grid.SegmentIndex, open grid.SwitchIndex) (path []*switchState, isReached bool) {
-	parents := map[grid.SegmentIndex]terminal{}
-	reached, _ := e.walkSegments(segments[0], func(t terminal) bool {
-		conducts := t.index != open && slices.Contains(segments, t.getFarSegment()) && t.mayBeClosed()
-		if conducts {
-			parents[t.getFarSegment()] = t
-		}
-		return conducts
-	}, withLaterals)
-	for t, ok := parents[target]; ok; t, ok = parents[t.device.Segments[t.side]] {
-		path = append(path, t.switchState)
-	}
-	return path, containsSegment(reached, target)
+	return e.getVerdictThrough(segment, func(*switchState) bool { return true }) != Clear || e.IsSuspect(segment)
 }

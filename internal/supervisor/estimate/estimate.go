@@ -12,6 +12,8 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/supervisor/linetest"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // Estimate holds the conclusions from one state of the Records. It reads only the records that a question
@@ -23,7 +25,9 @@ type Estimate struct {
 	records  Records
 	switches map[grid.SwitchIndex]*switchState
 	segments map[grid.SegmentIndex]*segmentState
-	tests    map[uint64]*FailedSet
+	*linetest.Sets
+	// Timeline holds the same records.
+	Timeline *timeline.Timeline
 	// hasBadIndicator means that a switch with that mark has been read. unmarked is then the estimate that ignores the marks, once it is needed.
 	hasBadIndicator, ignoresMarks bool
 	unmarked                      *Estimate

@@ -4,6 +4,8 @@ import (
 	"fenmark.example/fenmark/internal/arena"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/supervisor/linetest"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -42,11 +44,14 @@ const (
 
 // NewEstimate returns the Estimate for records. It is valid until Reset.
 func (m *Memory) NewEstimate(model *grid.Model, settings Settings, records Records) *Estimate {
+	l := timeline.New(model, timeline.Settings{
+		SenseTime: settings.SenseTime, MaxTripTime: settings.MaxTripTime, Now: settings.Now, Laterals: settings.Laterals,
+	}, records, &m.scannedEventCount)
 	settings.SenseTime = switchio.GetGroupWindow(settings.SenseTime)
-	return m.allocateEstimate(model, settings, records)
+	return m.allocateEstimate(l, settings, records)
 }
 
-func (m *Memory) allocateEstimate(model *grid.Model, settings Settings, records Records) *Estimate {
+func (m *Memory) allocateEstimate(l *timeline.Timeline, settings Settings, records Records) *Estimate {
 	if m.usedCount++; m.usedCount > len(m.estimates) && m.usedCount <= maxKeptEstimates {
 		m.estimates = append(m.estimates, new(Estimate))
 	}
@@ -61,7 +66,8 @@ func (m *Memory) allocateEstimate(model *grid.Model, settings Settings, records 
 	}
 	clear(e.switches)
 	clear(e.segments)
-	*e = Estimate{memory: m, model: model, settings: settings, records: records, switches: e.switches, segments: e.segments}
+	*e = Estimate{memory: m, model: l.Model, settings: settings, records: records, switches: e.switches, segments: e.segments}
+	e.Timeline, e.Sets = l, linetest.NewSets(l, testFacts{e})
 	return e
 }
 

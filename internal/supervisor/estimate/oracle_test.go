@@ -13,7 +13,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/position"
-	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -329,8 +328,7 @@ func (o *oracle) removeVoidTests(r *records) {
 // inferPositions requires each position that the estimator infers to hold in every history, and records it as the leader does.
 func (o *oracle) inferPositions(g *group, now time.Duration) {
 	for sw := range (g.findMayBeClosed() &^ o.inContact).iterateMembers {
-		settings := timeline.Settings{SenseTime: senseTime, MaxTripTime: 500 * time.Millisecond}
-		inference := position.Infer(timeline.New(o.Model, settings, g.records, new(int)), grid.SwitchIndex(sw))
+		inference := position.Infer(o.newEstimate(g.records).Timeline, grid.SwitchIndex(sw))
 		if inference.Position == position.Unknown {
 			continue
 		}
@@ -352,10 +350,10 @@ func (o *oracle) comparePositions(g *group) {
 		measured |= o.sides[sw]
 	}
 	for sw := range o.Switches {
-		position := e.GetPosition(grid.SwitchIndex(sw))
+		positions := position.Get(e.Timeline, grid.SwitchIndex(sw))
 		if index := slices.IndexFunc(g.histories, func(h history) bool {
 			isClosed := h.closed.hasAny(newBitSet(sw))
-			return isClosed && position == estimate.Open || !isClosed && position == estimate.Closed && o.sides[sw]&^measured == 0
+			return isClosed && positions == position.Open || !isClosed && positions == position.Closed && o.sides[sw]&^measured == 0
 		}); index >= 0 {
 			o.addMismatch("unsound: excludes a position", g, fmt.Sprint("s", sw), &g.histories[index])
 		}

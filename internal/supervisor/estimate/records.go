@@ -23,6 +23,8 @@ type Settings struct {
 	SenseTime time.Duration
 	// Protection clears a fault in MinTripTime to MaxTripTime. Once a supply has outlasted UsualTripTime, a line test may follow.
 	MinTripTime, UsualTripTime, MaxTripTime time.Duration
+	// Now is the present log time.
+	Now time.Duration
 	// Laterals indexes the model.
 	Laterals zone.LateralIndex
 	// UsesCounts means that each verdict is that of SegmentRecord.Restriction.
@@ -50,21 +52,3 @@ type (
 	Sighting     = timeline.Sighting
 	Command      = timeline.Command
 )
-
-// Test is a close that failed its line test, or whose controller has not said whether it did.
-type Test struct {
-	ID uint64
-	// Switch is grid.None once a change of the model has removed it.
-	Switch grid.SwitchIndex
-	// Segments are those that the close was admitted to energize, the adjacent one first.
-	Segments []grid.SegmentIndex
-	// Certain lists segments that it is known to have reached, where the observations that showed this are gone.
-	Certain []grid.SegmentIndex
-	// Passed lists segments that cannot have failed it, since they had supply afterwards with no repair before that.
-	Passed       []grid.SegmentIndex
-	IsUnanswered bool
-	// LaterEpochs are those of opens that were released after it.
-	LaterEpochs []uint64
-	// It happened between the log times ReleasedAt and SettledAt, and was sensed at CabinetTime, unless that is 0.
-	ReleasedAt, SettledAt, CabinetTime time.Duration
-}

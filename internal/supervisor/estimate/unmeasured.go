@@ -6,6 +6,8 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/supervisor/linetest"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -35,7 +37,10 @@ func (e *Estimate) sharesLastingSupply(s *segmentState, moment eventorder.Stamp)
 // and that its only known supply passes a switch that is marked closed. The mark may precede the close, so it ends no test.
 func (e *Estimate) hasFailedTestBehindMark(s *segmentState) bool {
 	return (s.phase == unmeasured || !s.hasSensor()) && slices.ContainsFunc(e.records.ListTests(s.index), func(test Test) bool {
-		return !slices.Contains(test.Passed, s.index) && !e.isRepairedSince(s.index, e.dateTest(test)) &&
+		repairedAt := e.records.GetSegmentRecord(s.index).RepairedAt
+		isRepaired := repairedAt != 0 &&
+			e.Timeline.IsBefore(linetest.DateTest(e.Timeline, test), timeline.NewLogInstant(repairedAt))
+		return !slices.Contains(test.Passed, s.index) && !isRepaired &&
 			!e.containsLiveBeyond([]*segmentState{s}, getLogStamp(test.ReleasedAt))
 	}) && e.hasOnlyMarkedSupplies(s)
 }

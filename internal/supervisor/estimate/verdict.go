@@ -104,7 +104,7 @@ func (e *Estimate) hasClearingIndication(s *segmentState) bool {
 
 func (e *Estimate) getUnmarked() *Estimate {
 	if e.unmarked == nil {
-		e.unmarked = e.memory.allocateEstimate(e.model, e.settings, e.records)
+		e.unmarked = e.memory.allocateEstimate(e.Timeline, e.settings, e.records)
 		e.unmarked.ignoresMarks = true
 	}
 	return e.unmarked

@@ -10,10 +10,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
-// overlapMargin is the least time for which two voltages must have differed to prove a switch open.
-// It keeps a sensor that is somewhat later than specified from proving that of a closed one.
-const overlapMargin = 100 * time.Millisecond
-
 // Inference is what other switches prove about one that cannot report.
 type Inference struct {
 	// Position is Unknown if they prove no change of what is known.
@@ -103,7 +99,8 @@ func isDeadBesideLive(l *timeline.Timeline, t timeline.Terminal) bool {
 	}
 	return slices.ContainsFunc(listSpans(l, t.GetNearSegment(), timeline.IsDeadPhase), func(dead span) bool {
 		return slices.ContainsFunc(listSpans(l, t.GetFarSegment(), timeline.IsLivePhase), func(live span) bool {
-			return l.IsBeforeBy(dead.start, live.end, overlapMargin) && l.IsBeforeBy(live.start, dead.end, overlapMargin) &&
+			return l.IsBeforeBy(dead.start, live.end, timeline.OverlapMargin) &&
+				l.IsBeforeBy(live.start, dead.end, timeline.OverlapMargin) &&
 				!l.MayHaveClosedSince(t.Switch, dead.end) && !l.MayHaveClosedSince(t.Switch, live.end)
 		})
 	})

@@ -1,5 +1,13 @@
 package position
 
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
 // Set is the set of positions that a switch may have.
 type Set uint8
 
@@ -9,3 +17,199 @@ const (
 	Closed
 	Unknown = Open | Closed
 )
+
+func toSet(isClosed bool) Set {
+	if isClosed {
+		return Closed
+	}
+	return Open
+}
+
+// Get returns the positions that sw may have now. A move by hand counts once it has been reported.
+func Get(l *timeline.Timeline, sw grid.SwitchIndex) Set {
+	s := l.GetSwitch(sw)
+	switch {
+	case !s.IsKnownClosed() && s.IsCloseInDoubt():
+		return Unknown
+	case !s.IsKnownClosed():
+		return Open
+	case s.Command != nil && s.Command.CanOpen || s.MayHaveLostCommand || mayHaveOpenedAlone(l, s):
+		return Unknown
+	}
+	return Closed
+}
+
+// GetAt returns the positions that s may have had at moment.
+func GetAt(l *timeline.Timeline, s *timeline.Switch, moment timeline.Moment) Set {
+	positions, isRecorded := findKnownAt(l, s, moment)
+	if positions == Closed && !isRecorded && mayHaveOpenedAlone(l, s) {
+		return Unknown
+	}
+	return positions
+}
+
+// MayBeClosedAt reports whether s may have been closed at moment.
+func MayBeClosedAt(l *timeline.Timeline, s *timeline.Switch, moment timeline.Moment) bool {
+	positions, _ := findKnownAt(l, s, moment)
+	return positions != Open
+}
+
+// findKnownAt is GetAt without the opens by protection or a grant that the record lacks.
+// isRecorded means that it lacks none.
+func findKnownAt(l *timeline.Timeline, s *timeline.Switch, moment timeline.Moment) (positions Set, isRecorded bool) {
+	switch {
+	case s.Sighting != nil && l.IsBefore(timeline.NewLogInstant(s.Sighting.LogTime), moment):
+		positions = toSet(s.Sighting.IsClosed)
+	case l.IsCompleteBeyond(s, moment):
+		return getRecordedAt(l, s, moment), true
+	case s.Sighting != nil && !s.Sighting.HasStayedOpen:
+		return Unknown, false
+	case len(s.Events) == 0:
+		positions = toSet(s.IsClosed)
+	default:
+		positions = getRecordedAt(l, s, moment)
+	}
+	if command := s.Command; command != nil && !l.IsBefore(moment, timeline.NewLogInstant(command.ReleasedAt)) {
+		if command.CanClose {
+			positions |= Closed
+		}
+		if command.CanOpen {
+			positions |= Open
+		}
+	}
+	return positions, false
+}
+
+// getRecordedAt returns the positions of the parts of the record of s in which moment may lie.
+func getRecordedAt(l *timeline.Timeline, s *timeline.Switch, moment timeline.Moment) (positions Set) {
+	for index, event := range slices.Backward(s.Events) {
+		switch {
+		case !s.IsMove(index) && !s.StartsRun(index):
+		case l.IsBefore(l.DateEvent(s, index), moment):
+			return positions | toSet(event.Closed)
+		case s.StartsRun(index) && (index == 0 || !l.IsBefore(moment, l.DateEvent(s, index-1))):
+			return Unknown
+		case !l.IsBefore(moment, l.DateEvent(s, index)):
+			positions |= toSet(event.Closed)
+		}
+	}
+	return Unknown
+}
+
+// mayHaveOpenedAlone reports whether protection or a grant may have opened s since the end of its record.
+func mayHaveOpenedAlone(l *timeline.Timeline, s *timeline.Switch) bool {
+	switch {
+	case s.IsMoving && s.Command == nil || s.MayHaveTripped && !s.Device.Remote:
+		return true
+	case !s.Device.Remote && !s.Device.IsProtective():
+		return false
+	case l.Settings.Laterals.ContainsSwitch(s.Device):
+		return true // Nothing senses it.
+	}
+	return slices.ContainsFunc([]timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}},
+		func(t timeline.Terminal) bool {
+			if !s.Device.Remote {
+				return mayHaveBlown(l, t.GetNearSegment())
+			}
+			return !l.IsSource(t.GetNearSegment()) && (lacksOutage(l, t) || mayIsolate(l, t))
+		})
+}
+
+// listControllers returns the terminals with a controller around the zone of segment.
+func listControllers(l *timeline.Timeline, segment grid.SegmentIndex) (controllers []timeline.Terminal) {
+	zone, _ := l.Walk(segment, func(t timeline.Terminal) bool { return !t.Device.Remote && t.MayBeClosed() })
+	for _, member := range zone {
+		for _, t := range member.Terminals {
+			if t.Device.Remote {
+				controllers = append(controllers, t)
+			}
+		}
+	}
+	return controllers
+}
+
+// lacksOutage reports whether the segment of t may have had an outage whose end the record of t lacks, and whose
+// start it lacks too unless the supply has returned.
+func lacksOutage(l *timeline.Timeline, t timeline.Terminal) bool {
+	s := l.GetSegment(t.GetNearSegment())
+	if t.Sighting != nil && timeline.IsLivePhase(s.Phase) && !t.IsSilent {
+		return false
+	}
+	if t.GetLastPhase() < s.Phase || !s.MayHaveSensor() {
+		return true
+	}
+	loss, isRecorded := l.ReadLoss(t, s.Phase)
+	return timeline.IsDeadPhase(s.Phase) && isRecorded && !loss.IsFinal
+}
+
+// mayHaveBlown reports whether a fuse of the zone of segment may have blown with an outage that no lasting supply has
+// followed. It has not if a single trip began that outage, and the zone's indicators flagged none of its current.
+func mayHaveBlown(l *timeline.Timeline, segment grid.SegmentIndex) bool {
+	controllers := listControllers(l, segment)
+	index := slices.IndexFunc(controllers, func(c timeline.Terminal) bool {
+		return !l.IsSettled(l.GetSegment(c.GetNearSegment()))
+	})
+	if index < 0 {
+		return false
+	}
+	sensed := l.GetSegment(controllers[index].GetNearSegment())
+	lostAt := l.DatePhase(sensed, sensed.Phase)
+	return slices.ContainsFunc(controllers, func(c timeline.Terminal) bool {
+		s := l.GetSegment(c.GetNearSegment())
+		loss, _ := l.ReadLoss(c, s.Phase)
+		return s.Phase > max(l.FindLastingSupply(s), s.FirstPhase)+1 || l.AreApart(l.DatePhase(s, s.Phase), lostAt, 0) ||
+			(c.MayBeClosed() || c.WasEverClosed()) &&
+				(!loss.IsFinal || !c.HasUsableIndicator() || loss.HasTripped || loss.EntryCount+loss.ExitCount > 0)
+	}) || mayHaveTwoFaults(l, segment, lostAt)
+}
+
+// mayHaveTwoFaults reports that a switch which may have been joined to segment has sensed the currents of two faults
+// shortly before lostAt, or has tripped with no flag, so that the indicators cannot count them.
+func mayHaveTwoFaults(l *timeline.Timeline, segment grid.SegmentIndex, lostAt timeline.Moment) bool {
+	joined, _ := l.Walk(segment, func(t timeline.Terminal) bool { return t.MayBeClosed() || t.WasEverClosed() })
+	return slices.ContainsFunc(joined, func(s *timeline.Segment) bool {
+		return slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool {
+			loss, _ := l.ReadLoss(t, s.Phase)
+			return loss.HasTripped && loss.EntryCount+loss.ExitCount == 0 ||
+				l.CountFaultCurrents(t.Switch, lostAt, switchio.PassageWindow) > 1
+		})
+	})
+}
+
+// mayIsolate reports whether the controllers around the zone of t may have placed a fault in it, so that the switch of
+// t opens under its grant. They do not if all have reported the outage, and an exit balances each entry.
+func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
+	if !timeline.IsDeadPhase(t.GetLastPhase()) || hasCommandEndedGrant(l, t) {
+		return false
+	}
+	balance := 0
+	for _, c := range listControllers(l, t.GetNearSegment()) {
+		loss, isRecorded := l.ReadLoss(c, l.GetSegment(c.GetNearSegment()).Phase)
+		switch {
+		case !isRecorded && !c.MayBeClosed() && !c.WasEverClosed():
+		case !isRecorded || loss.FollowsBriefSupply || !loss.IsFinal && c.Device.IsProtective():
+			return true
+		case c.Device.Indicator != grid.IndicatorDirectional && loss.HasSag:
+			return true // The controllers derive its direction from the others'.
+		case loss.HasTripped && loss.EntryCount == 0:
+			balance++ // A trip stands in for an entry that the indicator did not flag.
+		default:
+			balance += loss.EntryCount - min(1, loss.ExitCount)
+		}
+	}
+	return balance > 0
+}
+
+// hasCommandEndedGrant reports a commanded move of the switch of t in its present outage, with no close by hand after it.
+func hasCommandEndedGrant(l *timeline.Timeline, t timeline.Terminal) bool {
+	lossIndex := t.FindPhaseStart(t.GetLastPhase())
+	for index := len(t.Events) - 1; index >= lossIndex && lossIndex >= 0; index-- {
+		switch event := &t.Events[index]; {
+		case event.Closed && event.Cause == switchio.CauseManual:
+			return false
+		case event.Epoch != 0: // A move that was sensed together with the loss may have preceded it.
+			return event.Time-t.Events[lossIndex].Time > l.Window
+		}
+	}
+	return false
+}

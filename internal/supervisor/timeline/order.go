@@ -14,6 +14,10 @@ import (
 // resolution is the most by which a cabinet time is truncated.
 const resolution = time.Millisecond
 
+// OverlapMargin is the least time for which the states of two segments must overlap to prove anything about the switches
+// between them. It keeps a sensor that is somewhat later than specified from giving such a proof.
+const OverlapMargin = 100 * time.Millisecond
+
 // stamp is a reading of the cabinet clock of a switch or, if that is nil, of the log clock.
 type stamp struct {
 	cabinet *Switch
@@ -91,6 +95,18 @@ func (l *Timeline) IsRecordedAround(s *Switch, moment Moment) bool {
 	}
 	first, _, _ := s.FindRun(len(s.Events) - 1)
 	return l.IsBefore(l.DateEvent(s, first), moment)
+}
+
+// BoundAge returns the most real time that has passed since moment, or false if nothing bounds it.
+func (l *Timeline) BoundAge(moment Moment) (age time.Duration, isBounded bool) {
+	for _, from := range moment.after {
+		if s := from.cabinet; s != nil && s.HasAge {
+			if bound := s.Age - boundElapsed(s.CompleteUntil, from.time); !isBounded || bound < age {
+				age, isBounded = bound, true
+			}
+		}
+	}
+	return age, isBounded
 }
 
 func (l *Timeline) hasMinDelay(a, b Moment, minDelay time.Duration) bool {

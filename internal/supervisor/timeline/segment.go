@@ -125,12 +125,20 @@ func (l *Timeline) GetSegment(index grid.SegmentIndex) *Segment {
 		}
 		s.Phase = max(s.Phase, t.GetLastPhase())
 	}
+	if l.segments == nil {
+		l.segments = map[grid.SegmentIndex]*Segment{}
+	}
 	s.FirstPhase, l.segments[index] = max(s.FirstPhase, s.Phase-maxPhaseCount), s
 	return s
 }
 
-// HasSensor reports that one of the segment's switches has not been found silent.
+// HasSensor reports that one of the segment's switches is in contact.
 func (s *Segment) HasSensor() bool {
+	return slices.ContainsFunc(s.Terminals, func(t Terminal) bool { return !t.IsSilent && !t.MayBeSilent })
+}
+
+// MayHaveSensor reports that one of the segment's switches has not been found silent.
+func (s *Segment) MayHaveSensor() bool {
 	return slices.ContainsFunc(s.Terminals, func(t Terminal) bool { return !t.IsSilent })
 }
 
@@ -159,6 +167,11 @@ func (l *Timeline) FindLastingSupply(s *Segment) int {
 	return phase
 }
 
+// IsSettled reports that a lasting supply has followed each outage that the switches of s have recorded.
+func (l *Timeline) IsSettled(s *Segment) bool {
+	return s.FirstPhase == s.Phase && !IsDeadPhase(s.Phase) || l.FindLastingSupply(s) == s.Phase
+}
+
 func (t Terminal) findSupplyLongerThan(duration time.Duration) int {
 	until := t.CompleteUntil
 	for index := len(t.Events) - 1; index >= 0; index-- {
@@ -173,4 +186,50 @@ func (t Terminal) findSupplyLongerThan(duration time.Duration) int {
 		}
 	}
 	return Unmeasured
+}
+
+// WasSuppliedAfter reports that a switch sensed the last supply of a dead segment, and that it ended after logTime.
+func (l *Timeline) WasSuppliedAfter(segment grid.SegmentIndex, logTime time.Duration) bool {
+	s := l.GetSegment(segment)
+	return IsDeadPhase(s.Phase) && slices.ContainsFunc(s.Terminals, func(t Terminal) bool {
+		lost := t.FindPhaseStart(s.Phase)
+		return lost >= 0 && t.FindPhaseStart(s.Phase-1) >= 0 && l.IsBefore(NewLogInstant(logTime), l.DateEvent(t.Switch, lost))
+	})
+}
+
+// IsLastSupplyRecorded reports that one switch has both the start and the end of the last supply of a dead segment.
+func (l *Timeline) IsLastSupplyRecorded(segment grid.SegmentIndex) bool {
+	s := l.GetSegment(segment)
+	return slices.ContainsFunc(s.Terminals, func(t Terminal) bool {
+		return t.FindPhaseStart(s.Phase) >= 0 && t.FindPhaseStart(s.Phase-1) >= 0
+	})
+}
+
+// IterateOutages yields the dead phases of s from FirstPhase, in order.
+func (s *Segment) IterateOutages(yield func(phase int) bool) {
+	for phase := max(s.FirstPhase, 1) | 1; phase <= s.Phase && yield(phase); {
+		phase += 2
+	}
+}
+
+// HasJoinedSupplyAfter reports that segment is unmeasured, and that by the recorded positions of the switches with no
+// controller it has had supply after moment.
+func (l *Timeline) HasJoinedSupplyAfter(segment grid.SegmentIndex, moment Moment) bool {
+	var joints []*Switch
+	joined, hasSource := l.Walk(segment, func(t Terminal) bool {
+		isJoint := !t.Device.Remote && t.IsKnownClosed() && !t.MayHaveTripped &&
+			l.GetSegment(t.GetNearSegment()).Phase == Unmeasured
+		if isJoint {
+			joints = append(joints, t.Switch)
+		}
+		return isJoint
+	})
+	return len(joints) > 0 && (hasSource || slices.ContainsFunc(joined, func(s *Segment) bool {
+		if s.Phase == Unmeasured || s.Phase&^1 < s.FirstPhase {
+			return false
+		}
+		supplyEnd := l.DatePhase(s, s.Phase|1)
+		return l.IsBeforeBy(moment, supplyEnd, OverlapMargin) &&
+			!slices.ContainsFunc(joints, func(joint *Switch) bool { return l.MayHaveClosedSince(joint, supplyEnd) })
+	}))
 }

@@ -98,3 +98,36 @@ func (l *Timeline) MayHaveClosedSince(s *Switch, moment Moment) bool {
 	}
 	return false
 }
+
+// MayHaveJoined reports whether s may have been closed at some time that its record does not cover. A close with no
+// known target does not count: every open switch has one after an unproved election.
+func (l *Timeline) MayHaveJoined(s *Switch) bool {
+	return s.IsLastClosed() || s.Sighting != nil || l.HasJustMoved(s) || s.hasMissedSharedLoss() ||
+		s.IsCloseInDoubt() && (s.Command.Target != grid.None || s.Command.HasLoggedClose || s.Device.HasReclosing())
+}
+
+// hasMissedSharedLoss reports a gap during which both sides lost voltage, or a record that starts with both dead.
+func (s *Switch) hasMissedSharedLoss() bool {
+	for index := 1; index < len(s.Events); index++ {
+		before, after := &s.Events[index-1].LossCounts, &s.Events[index].LossCounts
+		if s.StartsRun(index) && before[grid.From] != after[grid.From] && before[grid.To] != after[grid.To] {
+			return true
+		}
+	}
+	return len(s.Events) > 0 && s.Events[0].Live == [2]bool{}
+}
+
+// WasClosedByHand reports that the record of the switch holds a close by a person, or that a sighting shows it closed.
+func (s *Switch) WasClosedByHand() bool {
+	for index, event := range s.Events {
+		if s.IsMove(index) && event.Closed && event.Epoch == 0 && event.Cause != switchio.CauseReclose {
+			return true
+		}
+	}
+	return s.Sighting != nil && s.Sighting.IsClosed
+}
+
+// WasEverClosed reports that one of the events shows the switch closed.
+func (s *Switch) WasEverClosed() bool {
+	return slices.ContainsFunc(s.Events, func(event switchio.Event) bool { return event.Closed })
+}

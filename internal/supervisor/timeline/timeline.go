@@ -30,7 +30,6 @@ type Timeline struct {
 func New(model *grid.Model, settings Settings, records Records, work *int) *Timeline {
 	return &Timeline{
 		Model: model, Settings: settings, Window: switchio.GetGroupWindow(settings.SenseTime), records: records, work: work,
-		switches: map[grid.SwitchIndex]*Switch{}, segments: map[grid.SegmentIndex]*Segment{},
 	}
 }
 
@@ -39,6 +38,9 @@ func (l *Timeline) GetSwitch(index grid.SwitchIndex) *Switch {
 	s := l.switches[index]
 	if s == nil {
 		s = &Switch{SwitchRecord: l.records.GetSwitchRecord(index), Index: index, Device: &l.Model.Switches[index]}
+		if l.switches == nil {
+			l.switches = map[grid.SwitchIndex]*Switch{}
+		}
 		l.switches[index] = s
 		*l.work += 1 + len(s.Events)
 	}
@@ -63,13 +65,16 @@ func (l *Timeline) Walk(start grid.SegmentIndex, conducts func(Terminal) bool) (
 
 // WalkWithLaterals is Walk for all the switches of each segment.
 func (l *Timeline) WalkWithLaterals(start grid.SegmentIndex, conducts func(Terminal) bool) []*Segment {
-	reached, _ := l.walkTerminals(start, conducts, func(s *Segment) []Terminal {
-		if switches := l.Model.Segments[s.Index].Switches; len(switches) > len(s.Terminals) {
-			return l.listTerminals(s.Index, switches)
-		}
-		return s.Terminals
-	})
+	reached, _ := l.walkTerminals(start, conducts, l.ListAllTerminals)
 	return reached
+}
+
+// ListAllTerminals returns the terminals of s, with those at the switches of ordinary laterals.
+func (l *Timeline) ListAllTerminals(s *Segment) []Terminal {
+	if switches := l.Model.Segments[s.Index].Switches; len(switches) > len(s.Terminals) {
+		return l.listTerminals(s.Index, switches)
+	}
+	return s.Terminals
 }
 
 // maxScannedSegments is the length of a walk from which a map is faster than a search of its result.
@@ -126,4 +131,35 @@ func ListIndexes(segments []*Segment) []grid.SegmentIndex {
 		indexes[i] = s.Index
 	}
 	return indexes
+}
+
+// FindPath returns the switches through which a close onto segments, the adjacent one first, may reach target if the
+// switch `open` is open.
+func (l *Timeline) FindPath(
+	segments []grid.SegmentIndex, target grid.SegmentIndex, open grid.SwitchIndex,
+) (path []*Switch, isReached bool) {
+	parents := map[grid.SegmentIndex]Terminal{}
+	reached := l.WalkWithLaterals(segments[0], func(t Terminal) bool {
+		conducts := t.Index != open && slices.Contains(segments, t.GetFarSegment()) && t.MayBeClosed()
+		if conducts {
+			parents[t.GetFarSegment()] = t
+		}
+		return conducts
+	})
+	for t, ok := parents[target]; ok; t, ok = parents[t.GetNearSegment()] {
+		path = append(path, t.Switch)
+	}
+	return path, ContainsSegment(reached, target)
+}
+
+// HasSwitchAbove reports that isMatch holds for a switch between a segment of an ordinary lateral and its anchor.
+func (l *Timeline) HasSwitchAbove(lateral grid.SegmentIndex, isMatch func(*Switch) bool) bool {
+	return l.Settings.Laterals.HasSwitchAbove(l.Model, lateral, func(sw grid.SwitchIndex) bool {
+		return isMatch(l.GetSwitch(sw))
+	})
+}
+
+// HasOwnOutage reports that a switch of its lateral may have cut a segment off, at a time that nothing recorded.
+func (l *Timeline) HasOwnOutage(lateral grid.SegmentIndex) bool {
+	return l.HasSwitchAbove(lateral, func(s *Switch) bool { return s.Sighting != nil || s.HasBlown })
 }

@@ -8,7 +8,9 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // A hold is a logged fact. The events can add one, but only a release or a supply ends it.
@@ -24,45 +26,42 @@ type originChange struct {
 
 // listOriginChanges compares the log with the estimate for dead segments. Those in renewed have had supply since they were logged as dead. It changes nothing.
 func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.SegmentIndex) (changes []originChange) {
+	if len(dead) == 0 {
+		return nil
+	}
+	finder := newOriginFinder(t, e.Timeline, renewed)
 	unsettled := slices.DeleteFunc(slices.Clone(dead), func(segment grid.SegmentIndex) bool {
 		record := t.Draft.Segment(segment)
 		if t.Draft.Laterals.Contains(segment) {
 			return true
 		}
 		// A release covers one outage, and lost events may hide that a later one followed it.
-		if record.Origin == statepb.Origin_ORIGIN_RELEASED && slices.Contains(renewed, segment) && !e.IsLastSupplyRecorded(segment) {
+		if record.Origin == statepb.Origin_ORIGIN_RELEASED && slices.Contains(renewed, segment) && !finder.IsLastSupplyRecorded(segment) {
 			return false
 		}
 		// A hold from an earlier format has no time.
-		return isOriginSettled(record) && (record.HeldMs == 0 || !e.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
+		return isOriginSettled(record) && (record.HeldMs == 0 || !finder.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
 	})
-	origins := e.ListOrigins(unsettled)
-	misattributed := listMisattributedOutages(t, e, unsettled, origins)
-	for index, origin := range origins {
-		segment := unsettled[index]
-		record := t.Draft.Segment(segment)
+	for _, segment := range unsettled {
+		record, found := t.Draft.Segment(segment), finder.GetOrigin(segment)
 		change, isNewOutage := originChange{segment: segment}, !record.Dead || isOriginSettled(record) || slices.Contains(renewed, segment)
 		if !isNewOutage {
 			change.origin = record.Origin
 		}
-		if origin != estimate.OriginPerson && origin != estimate.OriginTrip && origin != estimate.OriginCommand &&
-			change.origin != statepb.Origin_ORIGIN_SOURCE {
-			change.incident = findCausingLoss(t, e, segment).GetIncident()
-		}
-		// The events that explained an outage may have been dropped since.
+		isExplained := !isNewOutage && record.Origin != statepb.Origin_ORIGIN_UNEXPLAINED
 		switch {
-		case change.incident != 0:
-			change.origin = statepb.Origin_ORIGIN_SOURCE
-		case origin >= estimate.OriginPossiblePerson && !isNewOutage && record.Origin != statepb.Origin_ORIGIN_UNEXPLAINED && isOriginFinal(t, e, segment):
-		case !isNewOutage && slices.Contains(misattributed, segment):
-		case origin == estimate.OriginPerson:
+		case found >= origin.PossiblePerson && isExplained && isOriginFinal(t, finder, segment):
+		case found == origin.Person:
 			change.origin, change.isHeld = statepb.Origin_ORIGIN_UNSPECIFIED, true
-		case origin == estimate.OriginTrip:
+		case found == origin.Trip:
 			change.origin = statepb.Origin_ORIGIN_UNSPECIFIED
-		case origin == estimate.OriginCommand:
+		case found == origin.Command:
 			change.origin = statepb.Origin_ORIGIN_COMMAND
-		case origin == estimate.OriginPossiblePerson && change.origin != statepb.Origin_ORIGIN_COMMAND &&
-			change.origin != statepb.Origin_ORIGIN_SOURCE, origin == estimate.OriginUnreported && isNewOutage:
+		case found == origin.Source:
+			change.origin = statepb.Origin_ORIGIN_SOURCE
+			change.incident = findSourceIncident(t, finder.FindLostSource(segment), record)
+		case found == origin.PossiblePerson && change.origin != statepb.Origin_ORIGIN_COMMAND &&
+			change.origin != statepb.Origin_ORIGIN_SOURCE, found == origin.Unreported && isNewOutage:
 			change.origin = statepb.Origin_ORIGIN_UNEXPLAINED
 		}
 		if change.origin != record.Origin || change.incident != 0 || change.isHeld || record.Held || isNewOutage && change.origin == statepb.Origin_ORIGIN_UNEXPLAINED {
@@ -72,24 +71,31 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 	return changes
 }
 
-// listMisattributedOutages returns those of segments whose element of origins is a trip or a command that followed the logging of their outage
-// as unexplained. Once the events that date an outage are dropped, the estimate can match it with any loss beside it.
-func listMisattributedOutages(t *term.Term, e *estimate.Estimate, segments []grid.SegmentIndex, origins []estimate.Origin) []grid.SegmentIndex {
-	getLogTime := func(segment grid.SegmentIndex) time.Duration { return term.FromMS(t.Draft.Segment(segment).HeldMs) }
-	var explained []grid.SegmentIndex
-	for index, segment := range segments {
-		if (origins[index] == estimate.OriginTrip || origins[index] == estimate.OriginCommand) && t.Draft.IsOutageUnexplained(segment) &&
-			getLogTime(segment) != 0 && !e.WasSuppliedAfter(segment, getLogTime(segment)) {
-			explained = append(explained, segment)
+// newOriginFinder returns the Finder of the draft. The segments in renewed have had supply since they were logged as dead.
+func newOriginFinder(t *term.Term, l *timeline.Timeline, renewed []grid.SegmentIndex) *origin.Finder {
+	return origin.NewFinder(l, func(segment grid.SegmentIndex) time.Duration {
+		if !t.Draft.IsOutageUnexplained(segment) || slices.Contains(renewed, segment) {
+			return 0
 		}
+		return term.FromMS(t.Draft.Segment(segment).HeldMs)
+	})
+}
+
+// findSourceIncident returns the incident of the loss of source with which the outage of record began. It returns 0
+// if record has that incident, or if the loss is not logged.
+func findSourceIncident(t *term.Term, source grid.SourceIndex, record *statepb.Segment) uint64 {
+	loss := t.Draft.GetSourceLoss(source)
+	if loss == nil || loss.Incident == record.Incident ||
+		!t.Draft.IsSourceLost(source) && (!record.Dead || loss.ReturnedWallMs < record.DeadSinceWallMs) {
+		return 0
 	}
-	return e.ListLateExplanations(explained, getLogTime)
+	return loss.Incident
 }
 
 // isOriginFinal reports that events of the start of the outage of segment have been dropped, and that this step logs no person's open around it.
 // Each earlier open was judged with those events, and without them would only seem unordered.
-func isOriginFinal(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	undated := e.ListUndatedSwitches(segment, t.Draft.Segment(segment).Origin == statepb.Origin_ORIGIN_NOT_LOGGED)
+func isOriginFinal(t *term.Term, finder *origin.Finder, segment grid.SegmentIndex) bool {
+	undated := finder.ListUndatedSwitches(segment)
 	return undated != nil && !slices.ContainsFunc(t.MovedSwitches, func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).Held && slices.Contains(undated, sw) })
 }
 

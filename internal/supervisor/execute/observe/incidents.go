@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -17,7 +18,7 @@ import (
 // The segments that lost voltage with it may include some that are still logged as dead from an earlier outage, since a
 // close was picking them up. Their incident applies only if that close may have energized its fault again.
 func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentIndex) uint64 {
-	trip := e.ListTripSegments(segment)
+	trip := newOriginFinder(o.Term, e.Timeline, nil).ListTripSegments(segment)
 	slices.Sort(trip)
 	listJoined := func(conducts func(grid.SwitchIndex) bool) []grid.SegmentIndex {
 		return o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
@@ -81,7 +82,7 @@ func (o *Observer) findIncidentAcrossCloses(members []grid.SegmentIndex, segment
 // reassignIncident follows a trip that ended a supply of segment before that supply was logged.
 func (o *Observer) reassignIncident(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsDead(segment) || o.mayHoldIncidentFault(segment) || !o.wasAssignedBeforeLoss(segment, segment) ||
-		e.ListOrigins([]grid.SegmentIndex{segment})[0] != estimate.OriginTrip {
+		newOriginFinder(o.Term, e.Timeline, nil).GetOrigin(segment) != origin.Trip {
 		return
 	}
 	if incident := o.assignIncident(e, segment); incident != o.Draft.Segment(segment).Incident {

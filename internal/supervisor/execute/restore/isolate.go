@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/position"
 )
 
 // isolateFaults opens the nearest operable switches around every fault in the area, and around every segment
@@ -70,7 +71,7 @@ func (v *planView) findEnclosure(seeds []grid.SegmentIndex) (zone []grid.Segment
 func (v *planView) encloseUnknownSwitches(steps []plan.Step) bool {
 	isUnknown := func(sw grid.SwitchIndex) bool {
 		// The reports of a large area delay some of its controllers until they seem silent.
-		return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && v.estimate.GetPosition(sw) == estimate.Unknown &&
+		return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && position.Get(v.estimate.Timeline, sw) == position.Unknown &&
 			(len(v.area) <= maxEarlySegments || v.isUnreachable(sw))
 	}
 	isClosedAfterSteps := func(sw grid.SwitchIndex) bool {

@@ -16,6 +16,7 @@ import (
 func (t *Term) NewEstimate() *estimate.Estimate {
 	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.GetUsualTripTime(), MaxTripTime: t.Settings.GetMaxTripTime()}
 	settings.Laterals, settings.UsesCounts = t.Draft.Laterals, t.UsesCounts
+	settings.Now = t.Draft.LogTime(t.Now)
 	if t.areEstimatesVoid {
 		t.areEstimatesVoid = false
 		t.estimates.Reset()

@@ -1,0 +1,150 @@
+package lateral
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/position"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
+)
+
+// listOtherTerminals returns one terminal of each switch of zone, apart from the entry of c.
+func listOtherTerminals(
+	c current, zone []*timeline.Segment, listTerminals func(*timeline.Segment) []timeline.Terminal,
+) (terminals []timeline.Terminal) {
+	isListed := map[grid.SwitchIndex]bool{c.entry.Index: true}
+	for _, member := range zone {
+		for _, t := range listTerminals(member) {
+			if !isListed[t.Index] {
+				isListed[t.Index], terminals = true, append(terminals, t)
+			}
+		}
+	}
+	return terminals
+}
+
+// countExplanations counts the exits and the trips at c around the zone that conducts bounds.
+func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool) (count int) {
+	l := x.timeline
+	zone, _ := l.Walk(c.entry.GetNearSegment(), conducts)
+	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
+		if t.Sighting != nil && t.Sighting.HasTripped &&
+			!l.IsBefore(timeline.NewLogInstant(t.Sighting.LogTime), c.moment) && !x.hasSupplyOutlasted(t, c) {
+			count++
+			continue
+		}
+		tripCount, exitCount := 0, 0
+		for index := 1; index < len(t.Events); index++ {
+			if !t.IsTrip(index) && !t.IsPassage(index) || l.AreApart(l.DateEvent(t.Switch, index), c.moment, 0) {
+				continue
+			}
+			if t.IsTrip(index) {
+				tripCount++
+			}
+			if x.isExit(t, index) {
+				exitCount++
+			}
+		}
+		count += max(tripCount, exitCount)
+	}
+	return count
+}
+
+// hasSupplyOutlasted reports that a supply behind the switch of t began before c, and ended only after it.
+func (x Examiner) hasSupplyOutlasted(t timeline.Terminal, c current) bool {
+	l := x.timeline
+	cutOff, hasSource := l.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
+		return other.IsSilent && other.IsKnownClosed() && other.Sighting == nil
+	})
+	return !hasSource && slices.ContainsFunc(cutOff, func(s *timeline.Segment) bool {
+		return timeline.IsDeadPhase(s.Phase) && s.FirstPhase < s.Phase && l.IsBefore(l.DatePhase(s, s.Phase-1), c.moment) &&
+			l.IsBeforeBy(c.moment, l.DatePhase(s, s.Phase), timeline.OverlapMargin)
+	})
+}
+
+// mayBeMarkedAfter reports a switch with no controller whose mark may have followed c.
+func (x Examiner) mayBeMarkedAfter(t timeline.Terminal, c current) bool {
+	return !t.Device.Remote && t.Sighting != nil &&
+		!x.timeline.IsBefore(timeline.NewLogInstant(t.Sighting.LogTime), c.moment)
+}
+
+// listCandidates returns the switches in the zone that conducts bounds which may have cleared c.
+func (x Examiner) listCandidates(c current, conducts func(timeline.Terminal) bool) (candidates []Candidate) {
+	l := x.timeline
+	for _, t := range listOtherTerminals(c, l.WalkWithLaterals(c.entry.GetNearSegment(), conducts), l.ListAllTerminals) {
+		if !x.mayHaveCleared(t, c) {
+			continue
+		}
+		protected := l.WalkWithLaterals(t.GetFarSegment(), func(other timeline.Terminal) bool {
+			return !other.Device.IsProtective() && !x.hasIndicated(other, c) &&
+				!x.hasStayedLiveThrough(other.GetFarSegment(), c) &&
+				(other.MayBeClosed() || position.MayBeClosedAt(l, other.Switch, c.moment))
+		})
+		candidates = append(candidates, Candidate{
+			Switch: t.Index, IsMarked: x.mayBeMarkedAfter(t, c), Segments: timeline.ListIndexes(protected),
+		})
+	}
+	return candidates
+}
+
+// mayHaveCleared reports whether the switch of t may have tripped at c unreported.
+// A fuse that is recorded open may have been replaced.
+func (x Examiner) mayHaveCleared(t timeline.Terminal, c current) bool {
+	l := x.timeline
+	switch {
+	case !t.Device.IsProtective() || t.Device.Remote && !t.MayBeClosed() || l.IsCompleteBeyond(t.Switch, c.moment):
+		return false
+	case l.Settings.Laterals.ContainsSwitch(t.Device):
+		return true
+	}
+	cutOff, hasSource := l.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
+		return other.Switch != t.Switch && other.MayBeClosed()
+	})
+	if hasSource && !t.Device.Remote && (t.IsKnownClosed() || x.mayBeMarkedAfter(t, c)) {
+		return !x.hasStayedLiveThrough(t.GetFarSegment(), c) // The positions form a loop, or have changed since c.
+	}
+	return !hasSource &&
+		!slices.ContainsFunc(cutOff, func(s *timeline.Segment) bool { return x.hasStayedLiveThrough(s.Index, c) })
+}
+
+// markBlownCandidate sets HasBlown for a fuse that is the only candidate, or the only one behind which a controller
+// lost voltage at c.
+func (x Examiner) markBlownCandidate(candidates []Candidate, c current) {
+	var only *Candidate
+	for index := range candidates {
+		if len(candidates) == 1 || x.hasSensedLoss(candidates[index], c) {
+			if only != nil {
+				return
+			}
+			only = &candidates[index]
+		}
+	}
+	if only != nil {
+		only.HasBlown = !x.timeline.Model.Switches[only.Switch].Remote
+	}
+}
+
+func (x Examiner) hasSensedLoss(candidate Candidate, c current) bool {
+	l := x.timeline
+	cutOff, _ := l.Walk(candidate.Segments[0], func(t timeline.Terminal) bool {
+		return t.Index != candidate.Switch && t.IsSilent && l.MayHaveJoined(t.Switch)
+	})
+	return slices.ContainsFunc(cutOff, func(s *timeline.Segment) bool {
+		for phase := range s.IterateOutages {
+			if !l.AreApart(l.DatePhase(s, phase), c.moment, 0) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// hasStayedLiveThrough reports that the records of segment end in a supply that began before c, and outlasted it.
+func (x Examiner) hasStayedLiveThrough(segment grid.SegmentIndex, c current) bool {
+	l := x.timeline
+	if l.IsSource(segment) {
+		return true
+	}
+	s := l.GetSegment(segment)
+	return timeline.IsLivePhase(s.Phase) && l.IsBefore(l.DatePhase(s, s.Phase), c.moment) && l.IsKnownBeyond(s, c.moment)
+}

@@ -1,0 +1,266 @@
+// Package lateral finds the fault current that entered a zone, left it through no controller and cost it no supply.
+// Something inside the zone cleared it. Nothing shows which fuse did, so no position follows: the passage is logged as
+// a lateral incident.
+package lateral
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/origin"
+	"fenmark.example/fenmark/internal/supervisor/position"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Candidate is a switch that cannot report, and that may have cleared the current of a lateral incident.
+type Candidate struct {
+	Switch grid.SwitchIndex
+	// IsMarked means that a person has reported its position since that current.
+	IsMarked bool
+	// HasBlown means that the observations single it out.
+	HasBlown bool
+	// Segments are those whose nearest protection it was. Only ExaminePassages sets them.
+	Segments []grid.SegmentIndex
+}
+
+// Passage is the fault current of one lateral incident.
+type Passage struct {
+	// Sequence is that of its event, and Age the best estimate of the time since then.
+	Sequence uint64
+	Age      time.Duration
+	// Entry is the segment into which it flowed.
+	Entry      grid.SegmentIndex
+	Candidates []Candidate
+}
+
+// Examination is the result of ExaminePassages.
+type Examination struct {
+	Passages []Passage
+	// ExaminedSequence is the new value of that field of the switch's record, or 0 if no incident can depend on it.
+	ExaminedSequence uint64
+	// IsIncomplete means that a passage cannot be examined yet, and Awaited lists the controllers whose reports it lacks.
+	IsIncomplete bool
+	Awaited      []grid.SwitchIndex
+}
+
+// Examiner examines the passages of one Timeline.
+type Examiner struct{ timeline *timeline.Timeline }
+
+// NewExaminer returns the Examiner of l. It is void once l is.
+func NewExaminer(l *timeline.Timeline) Examiner { return Examiner{l} }
+
+// current is fault current into the segment of entry.
+type current struct {
+	entry  timeline.Terminal
+	moment timeline.Moment
+}
+
+// maxBurstGap is the most time between two passages of a switch that are examined together. The clocks of two
+// switches cannot match such passages one by one, so they are counted.
+const maxBurstGap = 500 * time.Millisecond
+
+// ExaminePassages returns the lateral incidents among the unexamined passages of sw.
+// The other controllers have up to reportTime to explain a passage.
+func (x Examiner) ExaminePassages(sw grid.SwitchIndex, reportTime time.Duration) (result Examination) {
+	s := x.timeline.GetSwitch(sw)
+	for _, burst := range listUnexaminedBursts(s) {
+		last := burst[len(burst)-1]
+		if age := s.CompleteUntil - s.Events[last].Time; age <= x.timeline.Window {
+			result.Awaited = []grid.SwitchIndex{sw}
+		} else if s.HasAge && age+s.Age < reportTime {
+			result.Awaited = x.listUnreportedControllers(s, last)
+		}
+		if result.IsIncomplete = len(result.Awaited) > 0; result.IsIncomplete {
+			break
+		}
+		for _, entry := range []timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}} {
+			entries := slices.DeleteFunc(slices.Clone(burst), func(index int) bool { return !x.isEntry(entry, index) })
+			if len(entries) == 0 || x.timeline.IsSource(entry.GetNearSegment()) {
+				continue
+			}
+			result.Passages = append(result.Passages, x.examineBurst(entry, entries)...)
+			if len(result.Passages) > 0 || x.hasUncontrolledSwitch(entry.GetNearSegment()) {
+				result.ExaminedSequence = s.Events[last].Sequence
+			}
+		}
+	}
+	return result
+}
+
+// isEntry reports fault current into the segment of t. An undirected flag has the direction away from the source.
+func (x Examiner) isEntry(t timeline.Terminal, index int) bool {
+	if !t.IsPassage(index) || t.Events[index].Passage != switchio.Undirected {
+		return t.IsEntry(index)
+	}
+	moment := x.timeline.DateEvent(t.Switch, index)
+	_, isFedFromFar := x.timeline.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
+		return other.Switch != t.Switch && position.MayBeClosedAt(x.timeline, other.Switch, moment)
+	})
+	return isFedFromFar
+}
+
+// isExit reports fault current that certainly left the segment of t.
+func (x Examiner) isExit(t timeline.Terminal, index int) bool {
+	return x.isEntry(t.GetOpposite(), index) && !x.isEntry(t, index)
+}
+
+// listUnreportedControllers returns those of the zone that a passage of s entered whose records end before it.
+func (x Examiner) listUnreportedControllers(s *timeline.Switch, index int) (unreported []grid.SwitchIndex) {
+	c := current{timeline.Terminal{Switch: s, Side: grid.To}, x.timeline.DateEvent(s, index)}
+	if !x.isEntry(c.entry, index) {
+		c.entry.Side = grid.From
+	}
+	zone, _ := x.timeline.Walk(c.entry.GetNearSegment(), func(t timeline.Terminal) bool {
+		return t.Switch != s && t.MayBeClosed() && !x.hasIndicated(t, c)
+	})
+	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
+		if t.Device.Remote && !x.timeline.IsCompleteBeyond(t.Switch, c.moment) {
+			unreported = append(unreported, t.Index)
+		}
+	}
+	return unreported
+}
+
+func (x Examiner) hasUncontrolledSwitch(segment grid.SegmentIndex) bool {
+	model := x.timeline.Model
+	return slices.ContainsFunc(model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return !model.Switches[sw].Remote
+	})
+}
+
+func isUnexaminedPassage(s *timeline.Switch, index int) bool {
+	return index > 0 && s.Events[index].Sequence > s.ExaminedSequence && s.IsPassage(index)
+}
+
+// listUnexaminedBursts returns the indexes of the unexamined passages, in groups that maxBurstGap divides.
+func listUnexaminedBursts(s *timeline.Switch) (bursts [][]int) {
+	var previousTime time.Duration
+	for index := range s.Events {
+		if !isUnexaminedPassage(s, index) {
+			continue
+		}
+		if len(bursts) == 0 || s.Events[index].Time-previousTime > maxBurstGap {
+			bursts = append(bursts, nil)
+		}
+		bursts[len(bursts)-1], previousTime = append(bursts[len(bursts)-1], index), s.Events[index].Time
+	}
+	return bursts
+}
+
+// examineBurst returns those of the passages in the events at indexes that neither an exit nor a trip explains.
+func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages []Passage) {
+	l := x.timeline
+	cleared := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		return !l.HasOutlastedEvent(entry, index) && !isSuperseded(entry, index, indexes) && !x.isPassageAtOpen(entry, index)
+	})
+	if len(cleared) == 0 {
+		return nil
+	}
+	first, last := l.DateEvent(entry.Switch, indexes[0]), l.DateEvent(entry.Switch, indexes[len(indexes)-1])
+	c := current{entry, timeline.NewMomentBetween(first, last)}
+	// The zone ends at the next indicators. If it holds no candidate, one of those has missed the current.
+	for _, trustsIndicators := range []bool{true, false} {
+		conducts := func(t timeline.Terminal) bool {
+			return t.Switch != entry.Switch && (!trustsIndicators || !x.hasIndicated(t, c)) &&
+				(t.MayBeClosed() || x.mayBeMarkedAfter(t, c) || t.Device.Remote && position.MayBeClosedAt(l, t.Switch, first))
+		}
+		// A trip beyond a switch that may have been open all along explains nothing.
+		hasConducted := func(t timeline.Terminal) bool {
+			return conducts(t) && (!t.Device.Remote || t.IsKnownClosed() || t.Sighting != nil || t.WasEverClosed())
+		}
+		count := min(len(cleared), len(indexes)-x.countExplanations(c, hasConducted))
+		if count <= 0 {
+			return nil
+		}
+		candidates := x.listCandidates(c, conducts)
+		if len(candidates) == 0 {
+			continue
+		}
+		if count == 1 {
+			x.markBlownCandidate(candidates, c)
+		}
+		for _, index := range cleared[:count] {
+			event := &entry.Events[index]
+			passages = append(passages, Passage{
+				Sequence: event.Sequence, Age: entry.CompleteUntil + entry.ExpectedAge - event.Time,
+				Entry: entry.GetNearSegment(), Candidates: candidates,
+			})
+		}
+		break
+	}
+	return passages
+}
+
+// isSuperseded reports that the passage at index is not the last of indexes before a loss of voltage. Only one caused
+// that loss.
+func isSuperseded(t timeline.Terminal, index int, indexes []int) bool {
+	next := slices.Index(indexes, index) + 1
+	return next < len(indexes) &&
+		!slices.ContainsFunc(t.Events[index:indexes[next]], func(event switchio.Event) bool { return !event.Live[t.Side] })
+}
+
+// hasIndicated reports that the switch of t has a good indicator, and has recorded the time of c.
+func (x Examiner) hasIndicated(t timeline.Terminal, c current) bool {
+	return t.HasUsableIndicator() && x.timeline.IsCompleteBeyond(t.Switch, c.moment)
+}
+
+// isPassageAtOpen reports that event index is fault current into the segment of t, sensed together with the start of
+// its present outage, and that a person or a command began that outage. The current may then have been cleared further
+// out.
+func (x Examiner) isPassageAtOpen(t timeline.Terminal, index int) bool {
+	if t.HasBadIndicator || !timeline.IsDeadPhase(t.GetLastPhase()) {
+		return false
+	}
+	lost := t.FindPhaseStart(t.GetLastPhase())
+	if lost < 0 || (t.Events[lost].Time-t.Events[index].Time).Abs() > 2*x.timeline.Window {
+		return false
+	}
+	finder := origin.NewFinder(x.timeline, func(grid.SegmentIndex) time.Duration { return 0 })
+	found := finder.GetOrigin(t.GetNearSegment())
+	return (found == origin.Person || found == origin.Command) && !finder.HasReportedTrip(t.GetNearSegment())
+}
+
+// hasUnexaminedPassage reports that t holds fault current which may yet prove to be a lateral incident.
+func (x Examiner) hasUnexaminedPassage(t timeline.Terminal) bool {
+	for index := range t.Events {
+		if isUnexaminedPassage(t.Switch, index) && x.timeline.HasOutlastedEvent(t, index) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListExaminers returns the controllers that may flag fault current toward sw, a marked switch of an ordinary lateral.
+// awaited lists those that have yet to show whether any preceded the mark.
+func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.SwitchIndex) {
+	l, s := x.timeline, x.timeline.GetSwitch(sw)
+	zone, _ := l.Walk(l.Settings.Laterals.GetAnchor(s.Device.Segments[grid.From]), func(t timeline.Terminal) bool {
+		return !t.Device.Remote && l.MayHaveJoined(t.Switch)
+	})
+	for _, member := range zone {
+		for _, t := range member.Terminals {
+			if !t.Device.Remote || !l.MayHaveJoined(t.Switch) && !t.WasEverClosed() {
+				continue
+			}
+			all = append(all, t.Index)
+			if !l.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(s.Sighting.LogTime)) || x.hasUnexaminedPassage(t) {
+				awaited = append(awaited, t.Index)
+			}
+		}
+	}
+	return all, awaited
+}
+
+// MayHaveUnseenPassage reports that a controller of the zone of segment may have sensed fault current before logTime
+// that has not been examined.
+func (x Examiner) MayHaveUnseenPassage(segment grid.SegmentIndex, logTime time.Duration) bool {
+	zone, _ := x.timeline.Walk(segment, func(t timeline.Terminal) bool { return !t.Device.Remote && t.MayBeClosed() })
+	return slices.ContainsFunc(zone, func(member *timeline.Segment) bool {
+		return slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
+			return t.Device.Remote && t.MayBeClosed() && (x.hasUnexaminedPassage(t) ||
+				(t.IsSilent || t.MayBeSilent) && !x.timeline.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(logTime)))
+		})
+	})
+}

@@ -1,0 +1,106 @@
+package linetest
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/position"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// findExtent sets Possible, Reached and Awaited.
+func (x *Sets) findExtent(set *FailedSet) {
+	set.positions = map[grid.SwitchIndex]position.Set{set.Switch: position.Open}
+	set.Possible = timeline.ListIndexes(x.timeline.WalkWithLaterals(set.Segments[0], func(t timeline.Terminal) bool {
+		if _, isKnown := set.positions[t.Index]; !isKnown {
+			set.positions[t.Index] = x.getPositionInTest(set, t)
+		}
+		return set.positions[t.Index] != position.Open
+	}))
+	set.Reached = x.listReached(set, nil)
+	for _, segment := range set.Certain { // A change of the model may have cut the set in two.
+		if !slices.Contains(set.Possible, segment) {
+			set.Possible = append(set.Possible, segment)
+		}
+	}
+}
+
+// listReached returns the segments that the test reached if, of the switches whose position is unknown, only those in
+// closed were closed.
+func (x *Sets) listReached(set *FailedSet, closed []*timeline.Switch) []grid.SegmentIndex {
+	return timeline.ListIndexes(x.timeline.WalkWithLaterals(set.Segments[0], func(t timeline.Terminal) bool {
+		positions := set.positions[t.Index]
+		return positions == position.Closed || positions == position.Unknown && slices.Contains(closed, t.Switch)
+	}))
+}
+
+// getPositionInTest returns the positions that the switch of t may have had in the test. Admission had counted every
+// switch that could be closed, so only a close by hand extends a test beyond its admitted segments.
+func (x *Sets) getPositionInTest(set *FailedSet, t timeline.Terminal) position.Set {
+	l, near, far := x.timeline, t.GetNearSegment(), t.GetFarSegment()
+	switch {
+	case l.IsSource(far):
+		return position.Open
+	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, near):
+		return position.Closed
+	case !slices.Contains(set.Segments, far) && slices.Contains(set.Segments, near) && !t.WasClosedByHand():
+		return position.Open
+	}
+	positions := position.GetAt(l, t.Switch, set.moment)
+	switch {
+	case positions != position.Unknown:
+	case x.wasClosedUntilLaterOpen(set, t.Switch) || x.wasClosedAcrossCabinets(t.Switch, set.moment):
+		return position.Closed
+	case !t.IsSilent && !l.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(set.SettledAt)):
+		set.Awaited = append(set.Awaited, t.Index)
+	}
+	return positions
+}
+
+// wasClosedUntilLaterOpen reports that s was closed from before the test of set until an open that was released after it.
+func (x *Sets) wasClosedUntilLaterOpen(set *FailedSet, s *timeline.Switch) bool {
+	closeIndex := -1
+	for index, event := range s.Events {
+		switch {
+		case event.Closed && (closeIndex < 0 || s.StartsRun(index)):
+			closeIndex = index
+		case event.Closed:
+		case closeIndex >= 0 && !s.StartsRun(index) && event.Cause == switchio.CauseCommand &&
+			slices.Contains(set.LaterEpochs, event.Epoch):
+			return x.timeline.IsBefore(x.timeline.DateEvent(s, closeIndex), set.moment)
+		default:
+			closeIndex = -1
+		}
+	}
+	return false
+}
+
+// wasClosedAcrossCabinets reports that an earlier cabinet showed s closed before moment, and that the present one still
+// showed it closed, with no move, after moment. An open in between would need a close by hand that nothing has reported.
+func (x *Sets) wasClosedAcrossCabinets(s *timeline.Switch, moment timeline.Moment) bool {
+	moved := slices.IndexFunc(s.Events, func(event switchio.Event) bool {
+		return !event.Closed || event.Cause != switchio.CauseNone
+	})
+	if s.ClosedSince == 0 || len(s.Events) == 0 || moved == 0 {
+		return false
+	}
+	l, closedUntil := x.timeline, x.timeline.DateRecordEnd(s)
+	if moved > 0 {
+		if s.StartsRun(moved) {
+			moved--
+		}
+		closedUntil = l.DateEvent(s, moved)
+	}
+	return l.IsBefore(timeline.NewLogInstant(s.ClosedSince), moment) && l.IsBefore(moment, closedUntil)
+}
+
+// IsExtentFinal reports that no late report of a switch that was closed by hand can add a segment to set.Possible.
+func (x *Sets) IsExtentFinal(set *FailedSet) bool {
+	return !set.IsUnanswered && !slices.ContainsFunc(set.Possible, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(x.timeline.GetSegment(member).Terminals, func(t timeline.Terminal) bool {
+			return t.Index != set.Switch && set.positions[t.Index] == position.Open && t.WasClosedByHand() &&
+				!x.timeline.IsCompleteBeyond(t.Switch, set.moment)
+		})
+	})
+}

@@ -1,0 +1,111 @@
+package linetest
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// hadNoSupply reports that the supply side of the switch of set was dead for as long as its command could run, so that
+// it tested nothing.
+func (x *Sets) hadNoSupply(set *FailedSet) bool {
+	if set.Switch == grid.None {
+		return false
+	}
+	l, command := x.timeline, timeline.NewLogMoment(set.ReleasedAt, set.SettledAt)
+	s := l.GetSegment(l.Model.Switches[set.Switch].Across(set.Segments[0]))
+	for phase := range s.IterateOutages {
+		if l.IsBefore(l.DatePhase(s, phase), command) && l.IsBefore(command, l.DatePhase(s, phase+1)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasProofSince reports that s has had a lasting supply, or has passed a line test, since the test of set.
+// A supply that had not ended at the release of the test proves s too: the test then did not reach it.
+func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
+	l, start := x.timeline, timeline.NewLogInstant(set.ReleasedAt)
+	if set.ReleasedAt == 0 { // The entry that released it is lost, or it was that of a reclose.
+		start = set.moment
+	}
+	lasting := l.FindLastingSupply(s)
+	if lasting != timeline.Unmeasured && l.IsBefore(start, l.DatePhase(s, lasting+1)) {
+		return true
+	}
+	for phase := (s.Phase - 1) &^ 1; phase > max(lasting, s.FirstPhase); phase -= 2 {
+		if x.beganWithLineTest([]grid.SegmentIndex{s.Index}, phase) {
+			return l.IsBefore(set.moment, l.DatePhase(s, phase+1))
+		}
+	}
+	return false
+}
+
+// beganWithLineTest reports that a commanded close with a line test began a live phase of the last segment of path.
+// The search follows the switches that were closed at that moment, and enters no other segment of path.
+func (x *Sets) beganWithLineTest(path []grid.SegmentIndex, phase int) bool {
+	return slices.ContainsFunc(x.timeline.GetSegment(path[len(path)-1]).Terminals, func(near timeline.Terminal) bool {
+		before, after, isRecorded := x.findPhaseStartWindow(near, phase)
+		far := near.GetOpposite()
+		if !isRecorded || slices.Contains(path, near.GetFarSegment()) || !near.Events[after].Closed ||
+			!timeline.IsLivePhase(far.GetPhase(after)) {
+			return false
+		}
+		var moves []int
+		for index := before + 1; index <= after; index++ {
+			if near.IsMove(index) {
+				moves = append(moves, index)
+			}
+		}
+		if len(moves) == 0 {
+			return far.GetPhase(before) == far.GetPhase(after)-1 && !x.timeline.IsSource(near.GetFarSegment()) &&
+				x.beganWithLineTest(append(path, near.GetFarSegment()), far.GetPhase(after))
+		}
+		// HasLineTest describes the present cabinet, which a gap in the events may separate from the one that closed.
+		_, runEnd, _ := near.FindRun(after)
+		return len(moves) == 1 && near.Events[moves[0]].Epoch != 0 && near.HasLineTest && runEnd == len(near.Events) &&
+			far.GetPhase(before) == far.GetPhase(after)
+	})
+}
+
+// findPhaseStartWindow returns the indexes of the events that hold the state of t just before and just after all that
+// it may have sensed together with the start of phase. isRecorded is false if that window is incomplete, or holds
+// another phase.
+func (x *Sets) findPhaseStartWindow(t timeline.Terminal, phase int) (before, after int, isRecorded bool) {
+	start := t.FindPhaseStart(phase)
+	if start < 0 {
+		return 0, 0, false
+	}
+	first, end, completeUntil := t.FindRun(start)
+	startedAt, window := t.Events[start].Time, x.timeline.Window+time.Millisecond
+	for before = start - 1; before > first && startedAt-t.Events[before].Time <= window; {
+		before--
+	}
+	for after = start; after+1 < end && t.Events[after+1].Time-startedAt <= window; {
+		after++
+	}
+	return before, after, startedAt-t.Events[before].Time > window && completeUntil-startedAt > window &&
+		t.GetPhase(before) == phase-1 && t.GetPhase(after) == phase
+}
+
+// IsLostTestRefuted reports that no line test can have failed on segment between its last lasting supply and the log
+// time lostBefore. Every switch that may have made or conducted such a test must have a gap-free record of that time,
+// with no failed test.
+func IsLostTestRefuted(l *timeline.Timeline, segment grid.SegmentIndex, lostBefore time.Duration) bool {
+	s := l.GetSegment(segment)
+	lasting := l.FindLastingSupply(s)
+	if lasting == timeline.Unmeasured {
+		return false
+	}
+	reached, _ := l.Walk(segment, timeline.Terminal.WasEverClosed)
+	doubt := timeline.NewMomentBetween(l.DatePhase(s, lasting+1), timeline.NewLogInstant(lostBefore))
+	return !slices.ContainsFunc(reached, func(member *timeline.Segment) bool {
+		return slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
+			return !l.IsRecordedAround(t.Switch, doubt) ||
+				slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return event.TestFailed })
+		})
+	})
+}

@@ -1,0 +1,268 @@
+// Package origin tells what began an outage: a trip, a command, a lost source or a person. Automation restores no
+// outage that a person may have begun.
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Origin is what the records show about the start of an outage.
+type Origin uint8
+
+// The origins.
+const (
+	// NoLoss: the records hold no loss of voltage.
+	NoLoss Origin = iota
+	// Unreported: nothing explains the loss, but the events that would are outstanding or lost.
+	Unreported
+	// Trip: fault current, a sag or a trip came with the loss.
+	Trip
+	// Command: an automatic command opened a switch.
+	Command
+	// Source: the loss passed through a closed breaker from its source.
+	Source
+	// PossiblePerson: the records point to a person's open, and do not prove it.
+	PossiblePerson
+	// Person: a person's open began the outage, or cannot be ordered after its start.
+	Person
+)
+
+// Finder derives origins from one Timeline. It collects each outage once.
+type Finder struct {
+	*timeline.Timeline
+	getUnexplainedTime func(grid.SegmentIndex) time.Duration
+	members            map[lossKey]*member
+}
+
+// NewFinder returns the Finder of l. getUnexplainedTime returns the log time at which the present outage of a segment
+// was logged as unexplained, or 0. Nothing later explains it.
+func NewFinder(l *timeline.Timeline, getUnexplainedTime func(grid.SegmentIndex) time.Duration) *Finder {
+	return &Finder{l, getUnexplainedTime, map[lossKey]*member{}}
+}
+
+// GetOrigin returns the origin of the present outage of segment.
+func (f *Finder) GetOrigin(segment grid.SegmentIndex) (first Origin) {
+	for _, m := range f.listPresentMembers(segment) {
+		// A later loss is only possible, so the outage may have begun with either.
+		switch origin := f.judgeMember(m); {
+		case first == NoLoss:
+			first = origin
+		case origin != first && max(origin, first) >= PossiblePerson:
+			first = PossiblePerson
+		}
+	}
+	return first
+}
+
+// ListTripSegments returns the segments that may have lost voltage together with segment, at its latest loss.
+func (f *Finder) ListTripSegments(segment grid.SegmentIndex) (segments []grid.SegmentIndex) {
+	if present := f.listPresentMembers(segment); len(present) > 0 {
+		for _, m := range present[len(present)-1].outage.members {
+			segments = append(segments, m.Index)
+		}
+	}
+	return segments
+}
+
+// FindLostSource returns the source whose loss began the present outage of segment, or grid.None.
+func (f *Finder) FindLostSource(segment grid.SegmentIndex) grid.SourceIndex {
+	if present := f.listPresentMembers(segment); len(present) > 0 {
+		return f.getPart(present[0]).lostSource
+	}
+	return grid.None
+}
+
+// HasReportedTrip reports that a switch has reported its own trip with the start of the present outage of segment.
+func (f *Finder) HasReportedTrip(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(f.listPresentMembers(segment), func(m *member) bool {
+		return containsBorder(m.outage.members, func(b *border) bool { return b.HasTripped })
+	})
+}
+
+// ListUndatedSwitches returns the switches around the segments that may have lost voltage together with segment, if
+// the record of one of them starts after that loss. Otherwise it returns nil.
+func (f *Finder) ListUndatedSwitches(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
+	isUndated := false
+	for _, present := range f.listPresentMembers(segment) {
+		for _, m := range present.outage.members {
+			for _, t := range m.Terminals {
+				switches = append(switches, t.Index)
+				isUndated = isUndated || m.phase != 0 && len(t.Events) > 0 && t.GetPhase(0) >= m.phase
+			}
+		}
+	}
+	if !isUndated {
+		return nil
+	}
+	return switches
+}
+
+// part holds the members of an outage that stay joined without the switches that a person opened at an unknown time.
+type part struct {
+	members []*member
+	// boundary holds the borders that lead to no member of the part.
+	boundary []*border
+
+	hasFaultSign, hasAutomaticOpen, mayHavePersonOpen bool
+	// lostSource is the source from which the loss came, or grid.None.
+	lostSource grid.SourceIndex
+}
+
+func (f *Finder) getPart(start *member) *part {
+	if start.part != nil {
+		return start.part
+	}
+	p := &part{members: []*member{start}, lostSource: grid.None}
+	start.part = p
+	for next := 0; next < len(p.members); next++ {
+		for _, b := range p.members[next].borders {
+			if b.far == nil || b.hasUndatedPersonOpen() {
+				p.boundary = append(p.boundary, b)
+			} else if b.far.part != p {
+				p.members, b.far.part = append(p.members, b.far), p
+			}
+			p.hasFaultSign = p.hasFaultSign || b.HasSag || b.HasTripped
+			p.hasAutomaticOpen = p.hasAutomaticOpen || b.hasAutomaticOpen()
+			if f.IsSource(b.GetFarSegment()) && f.hasSourceLoss(b, start.outage) {
+				p.lostSource = f.Model.Segments[b.GetFarSegment()].Source
+			}
+			p.mayHavePersonOpen = p.mayHavePersonOpen || b.hasPersonOpen() || b.awaitsOperatorOpen()
+		}
+	}
+	p.boundary = slices.DeleteFunc(p.boundary, func(b *border) bool { return b.far != nil && b.far.part == p })
+	return p
+}
+
+// hasSourceLoss reports that the source of the breaker of b lost voltage at the start of o, by the record of b or, if
+// that lacks it, of another breaker.
+func (f *Finder) hasSourceLoss(b *border, o *outage) bool {
+	if !b.isUnmatched() {
+		return b.FarPhase != 0
+	}
+	return slices.ContainsFunc(f.GetSegment(b.GetFarSegment()).Terminals, func(t timeline.Terminal) bool {
+		for index := 1; index < len(t.Events); index++ {
+			if switchio.IsLoss(t.Events, index, int(t.Side)) && !t.StartsRun(index) &&
+				!f.AreApart(f.DateEvent(t.Switch, index), o.moment, 0) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (f *Finder) judgeMember(m *member) Origin {
+	p := f.getPart(m)
+	if p.mayHavePersonOpen {
+		if origin := f.judgePersonOpens(m); origin != NoLoss {
+			return origin
+		}
+	}
+	isHeldManualSwitch := func(t timeline.Terminal) bool { return t.IsHeld && !t.Device.Remote }
+	switch {
+	case len(p.boundary) == 0 && containsTerminal(p.members, isHeldManualSwitch):
+		return Person // A mark that precedes its open leaves the loss with no path to a source.
+	case p.hasAutomaticOpen:
+		return Command
+	case p.lostSource != grid.None && !containsBorder(p.members, func(b *border) bool { return b.HasTripped }):
+		return Source
+	}
+	hasNoSag, isTripExcluded := m.hasNoSag(), f.isTripExcluded(m, p)
+	if p.hasFaultSign && !isTripExcluded {
+		origin := f.judgeSag(m, p)
+		if origin == Trip && hasNoSag && containsBorder(p.members, (*border).mayHaveOpenedUnreported) {
+			return PossiblePerson // An unreported open may have just preceded the trip.
+		}
+		return origin
+	}
+	switch {
+	case len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary, func(b *border) bool { return !b.hasUndatedPersonOpen() }):
+		return Person
+	case !hasNoSag && f.hasCoincidentFaultCurrent(m.outage, p):
+		return Trip
+	case f.isManualOpenProved(m.outage, p):
+		return Person
+	case hasNoSag || isTripExcluded:
+		return PossiblePerson
+	}
+	return Unreported
+}
+
+// hasNoSag reports that a closed switch lost voltage with no sag, so that no fault caused the loss of m.
+// A switch in a loop may sense none.
+func (m *member) hasNoSag() bool {
+	return slices.ContainsFunc(m.borders, (*border).hasLossWithoutSag) && !m.outage.mayHaveLoop()
+}
+
+// isTripExcluded reports that no protective switch can have cut the supply of m, so that any sag came from a fault
+// elsewhere.
+func (f *Finder) isTripExcluded(m *member, p *part) bool {
+	if len(p.boundary) == 0 || slices.ContainsFunc(p.boundary, func(b *border) bool {
+		return b.Device.Remote && (b.Sighting == nil || b.Sighting.IsClosed) || b.far != nil || f.mayExtendBeyond(m.outage, b)
+	}) {
+		return false
+	}
+	mayHaveTripped := func(b *border) bool {
+		hasUndatedTrip := !b.isReported && len(b.Events) > 0 && b.Events[len(b.Events)-1].Cause == switchio.CauseProtection
+		return b.HasTripped || hasUndatedTrip || b.mayHaveTrippedUnreported()
+	}
+	if !containsBorder(p.members, mayHaveTripped) {
+		return true
+	}
+	paths := f.listSupplyPaths(m) // A trip further out cannot explain the loss.
+	return len(paths) > 0 &&
+		!slices.ContainsFunc(paths, func(path []*border) bool { return slices.ContainsFunc(path, mayHaveTripped) })
+}
+
+// mayExtendBeyond reports that the supply may not have been cut at last, a border with no far member: the loss was
+// not followed beyond it, or the records there do not reach back to it.
+func (f *Finder) mayExtendBeyond(o *outage, last *border) bool {
+	if last.hasCutSupply || f.IsSource(last.GetFarSegment()) {
+		return false
+	}
+	far := f.GetSegment(last.GetFarSegment())
+	return !f.MayHaveJoined(last.Switch) || far.Phase == timeline.Unmeasured ||
+		!f.IsBefore(f.DatePhase(far, far.FirstPhase), o.moment)
+}
+
+// listSupplyingTerminals returns the terminals beyond the boundary of p, up to the nearest switches in contact.
+func (f *Finder) listSupplyingTerminals(p *part) (terminals []timeline.Terminal) {
+	for _, b := range p.boundary {
+		beyond, _ := f.Walk(b.GetFarSegment(), func(t timeline.Terminal) bool {
+			return t.Switch != b.Switch && t.IsSilent && t.IsKnownClosed()
+		})
+		for _, s := range beyond {
+			terminals = append(terminals, s.Terminals...)
+		}
+	}
+	return terminals
+}
+
+// hasCoincidentFaultCurrent reports a passage or a trip, in p or on its supplying side, with which a switch of p may
+// have tripped.
+func (f *Finder) hasCoincidentFaultCurrent(o *outage, p *part) bool {
+	hasCurrent := func(t timeline.Terminal) bool { return f.CountFaultCurrents(t.Switch, o.moment, 0) > 0 }
+	return containsBorder(p.members, (*border).mayHaveTrippedUnreported) &&
+		(containsTerminal(p.members, hasCurrent) || slices.ContainsFunc(f.listSupplyingTerminals(p), hasCurrent))
+}
+
+// isManualOpenProved reports that only a person at a switch with no controller explains the loss of p. A live switch
+// reports no sag, and its indicator may miss, so only a closed switch that lost voltage with no sag rules out a fuse.
+func (f *Finder) isManualOpenProved(o *outage, p *part) bool {
+	return (!containsBorder(p.members, (*border).mayHaveTrippedUnreported) ||
+		slices.ContainsFunc(p.members, (*member).hasNoSag)) && f.isCutByManualSwitch(o, p)
+}
+
+// isCutByManualSwitch reports that every controller on both sides has reported past the start of o, so that only a
+// switch with no controller can have cut the supply.
+func (f *Finder) isCutByManualSwitch(o *outage, p *part) bool {
+	return len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary, func(b *border) bool { return b.Device.Remote }) &&
+		!containsBorder(p.members, func(b *border) bool { return b.Device.Remote && b.mayHaveOpenedUnreported() }) &&
+		!slices.ContainsFunc(f.listSupplyingTerminals(p), func(t timeline.Terminal) bool {
+			return t.Device.Remote && t.MayBeClosed() && !f.IsRecordedAround(t.Switch, o.moment)
+		})
+}

@@ -1,0 +1,259 @@
+package origin
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/position"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// outage holds the segments that may have lost voltage at one moment, and the switches that joined them.
+type outage struct {
+	moment  timeline.Moment
+	members []*member
+	byIndex map[grid.SegmentIndex]*member
+}
+
+// member is one segment of an outage.
+type member struct {
+	*timeline.Segment
+	outage *outage
+	// phase is the dead phase that began, or 0 if no switch of the segment has reported the loss.
+	phase int
+	// borders holds the terminals that may have been closed.
+	borders []*border
+	part    *part
+}
+
+// border is what one terminal tells about the loss of its member.
+type border struct {
+	timeline.Terminal
+	timeline.Loss
+	isReported bool
+	// hasCutSupply means that the switch opened at the loss, and that its other side kept its voltage.
+	hasCutSupply bool
+	// far is the member on the other side, or nil.
+	far *member
+}
+
+// mayHaveOpenedUnreported reports a switch that has not reported all that came with the loss.
+func (b *border) mayHaveOpenedUnreported() bool { return !b.IsFinal }
+
+func (b *border) mayHaveTrippedUnreported() bool { return b.Device.IsProtective() && !b.IsFinal }
+
+// hasLossWithoutSag reports that the closed switch lost voltage on both sides with no sag.
+func (b *border) hasLossWithoutSag() bool { return b.FarPhase != 0 && !b.HasSag && b.OpenIndex == 0 }
+
+// isUnmatched reports that the switch cannot tell whether its other side lost voltage too.
+func (b *border) isUnmatched() bool { return b.FarPhase == 0 && b.OpenIndex == 0 && !b.IsFinal }
+
+// startsAfter reports that the record of the switch begins after the loss of m.
+func (b *border) startsAfter(m *member) bool {
+	return m.phase != 0 && len(b.Events) > 0 && b.GetPhase(0) >= m.phase
+}
+
+func containsBorder(members []*member, isMatch func(*border) bool) bool {
+	return slices.ContainsFunc(members, func(m *member) bool { return slices.ContainsFunc(m.borders, isMatch) })
+}
+
+// containsTerminal includes the switches that were open.
+func containsTerminal(members []*member, isMatch func(timeline.Terminal) bool) bool {
+	return slices.ContainsFunc(members, func(m *member) bool { return slices.ContainsFunc(m.Terminals, isMatch) })
+}
+
+// lossKey identifies a loss of voltage that a switch has reported.
+type lossKey struct {
+	segment grid.SegmentIndex
+	phase   int
+}
+
+// getMember returns the member for the dead phase of s, whose outage it collects if no other member has.
+func (f *Finder) getMember(s *timeline.Segment, phase int) *member {
+	if m := f.members[lossKey{s.Index, phase}]; m != nil {
+		return m
+	}
+	o := &outage{moment: f.dateLoss(s, phase), byIndex: map[grid.SegmentIndex]*member{}}
+	f.addMember(o, s, phase)
+	for next := 0; next < len(o.members); next++ {
+		m := o.members[next]
+		for _, t := range m.Terminals {
+			if b := f.readBorder(m, t); b != nil && f.followBorder(o, b) {
+				m.borders = append(m.borders, b)
+			}
+		}
+	}
+	return o.members[0]
+}
+
+// dateLoss returns when a dead phase of s began. If no switch has that event, the log may still bound it.
+func (f *Finder) dateLoss(s *timeline.Segment, phase int) timeline.Moment {
+	moment := f.DatePhase(s, phase)
+	if loggedAt := f.getUnexplainedTime(s.Index); loggedAt != 0 && phase == s.Phase &&
+		!slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool { return t.FindPhaseStart(phase) >= 0 }) {
+		return moment.Intersect(timeline.NewMomentBetween(timeline.Moment{}, timeline.NewLogInstant(loggedAt)))
+	}
+	return moment
+}
+
+func (f *Finder) addMember(o *outage, s *timeline.Segment, phase int) *member {
+	m := &member{Segment: s, outage: o, phase: phase}
+	o.members, o.byIndex[s.Index] = append(o.members, m), m
+	if key := (lossKey{s.Index, phase}); phase != 0 && f.members[key] == nil {
+		f.members[key] = m
+	}
+	return m
+}
+
+// readBorder returns the border of m at t, or nil if that switch was open.
+func (f *Finder) readBorder(m *member, t timeline.Terminal) *border {
+	loss, isReported := f.ReadLoss(t, m.phase)
+	var mayBeClosed bool
+	switch {
+	case isReported:
+		mayBeClosed = loss.WasClosed || !loss.IsFinal && t.IsCloseInDoubt()
+	case t.Sighting == nil && t.Command == nil && (m.phase == 0 || t.GetLastPhase() < m.phase) && !f.HasJustMoved(t.Switch):
+		mayBeClosed = t.IsLastClosed()
+	default:
+		mayBeClosed = position.MayBeClosedAt(f.Timeline, t.Switch, m.outage.moment) && !isOpenThroughoutRecord(t.Switch)
+	}
+	if !mayBeClosed {
+		return nil
+	}
+	hasCutSupply := loss.OpenIndex != 0 && loss.FarPhase == 0 && t.Events[loss.Index].Live[t.Side.Opposite()]
+	return &border{Terminal: t, Loss: loss, isReported: isReported, hasCutSupply: hasCutSupply}
+}
+
+// isOpenThroughoutRecord reports a switch that can have been closed only before the start of its record, and whose
+// open indicates no fault. The outages on its two sides may be unrelated, so the cause of one does not explain the other.
+func isOpenThroughoutRecord(s *timeline.Switch) bool {
+	return s.Sighting == nil && !s.MayBeClosed() && !s.IsHeld &&
+		!slices.ContainsFunc(s.Events, func(event switchio.Event) bool {
+			return event.Closed || event.Cause == switchio.CauseGrant || event.Cause == switchio.CauseProtection
+		})
+}
+
+// followBorder adds the other side of b to o, if it may have lost voltage too. It returns false if that side was dead
+// before, so that the switch was open.
+func (f *Finder) followBorder(o *outage, b *border) (mayBeClosed bool) {
+	if f.IsSource(b.GetFarSegment()) || b.FarPhase == 0 && !b.isUnmatched() {
+		return true
+	}
+	far := f.GetSegment(b.GetFarSegment())
+	if b.FarPhase == 0 && !f.MayHaveJoined(b.Switch) {
+		return true
+	}
+	if b.far = o.byIndex[far.Index]; b.far != nil {
+		return true
+	}
+	phase := b.FarPhase
+	if phase == 0 {
+		phase = f.findSimultaneousPhase(o, b.GetOpposite())
+	}
+	if phase != 0 || !f.IsKnownBeyond(far, o.moment) && !f.precedesOutage(far.Index, o) {
+		b.far = f.addMember(o, far, phase)
+		return true
+	}
+	return b.isReported || !f.wasDeadThrough(far, o.moment)
+}
+
+// precedesOutage reports that the outage of segment was logged as unexplained before o began.
+func (f *Finder) precedesOutage(segment grid.SegmentIndex, o *outage) bool {
+	loggedAt := f.getUnexplainedTime(segment)
+	return loggedAt != 0 && f.IsBefore(timeline.NewLogInstant(loggedAt), o.moment)
+}
+
+// findSimultaneousPhase returns the latest dead phase of the segment of t that may have begun with o, or 0.
+func (f *Finder) findSimultaneousPhase(o *outage, t timeline.Terminal) int {
+	s := f.GetSegment(t.GetNearSegment())
+	for phase := (s.Phase - 1) | 1; phase >= s.FirstPhase && phase > 0; phase -= 2 {
+		if loss, _ := f.ReadLoss(t, phase); loss.IsFinal || loss.FarPhase != 0 {
+			continue // The switch has shown with which loss that one came.
+		}
+		if !f.AreApart(f.dateLoss(s, phase), o.moment, 0) {
+			return phase
+		}
+	}
+	return 0
+}
+
+// wasDeadThrough reports that s was dead at moment, and had been since before any loss that could be sensed with it.
+func (f *Finder) wasDeadThrough(s *timeline.Segment, moment timeline.Moment) bool {
+	for phase := range s.IterateOutages {
+		if f.IsBeforeBy(f.DatePhase(s, phase), moment, 2*f.Window) && f.IsBefore(moment, f.DatePhase(s, phase+1)) {
+			return true
+		}
+	}
+	return false
+}
+
+// listPresentMembers returns the members with which the present outage of segment may have begun: that of its own
+// record first, and then those of later losses nearby that its record may lack.
+func (f *Finder) listPresentMembers(segment grid.SegmentIndex) (present []*member) {
+	s := f.GetSegment(segment)
+	if timeline.IsDeadPhase(s.Phase) {
+		present = append(present, f.getMember(s, s.Phase))
+	}
+	nearby, _ := f.Walk(segment, func(t timeline.Terminal) bool {
+		near := f.GetSegment(t.GetNearSegment())
+		return (near == s || !timeline.IsDeadPhase(near.Phase) || !near.MayHaveSensor()) && f.MayHaveJoined(t.Switch)
+	})
+	for _, other := range nearby[1:] {
+		phase := (other.Phase - 1) | 1
+		if phase < max(other.FirstPhase, f.FindLastingSupply(other), 0) || f.IsKnownBeyond(s, f.DatePhase(other, phase)) {
+			continue
+		}
+		if m := f.getMember(other, phase).outage.byIndex[segment]; m != nil && m.phase == 0 && !slices.Contains(present, m) {
+			present = append(present, m)
+		}
+	}
+	hasEnded := func(m *member) bool { return f.HasJoinedSupplyAfter(segment, m.outage.moment) }
+	if len(present) > 1 && slices.ContainsFunc(present, func(m *member) bool { return !hasEnded(m) }) {
+		return slices.DeleteFunc(present, hasEnded)
+	}
+	return present
+}
+
+// listSupplyPaths returns each chain of borders, from start outward, through which it may have had supply.
+// The last border of a chain is that of the switch that may have cut it.
+func (f *Finder) listSupplyPaths(start *member) (paths [][]*border) {
+	var reportedPaths [][]*border
+	isVisited := map[*member]bool{start: true}
+	var extend func(from *member, path []*border, isReported bool)
+	extend = func(from *member, path []*border, isReported bool) {
+		for _, b := range from.borders {
+			extended := append(slices.Clip(path), b)
+			switch {
+			case isVisited[b.far]:
+			case b.far != nil:
+				isVisited[b.far] = true
+				extend(b.far, extended, isReported && b.FarPhase != 0)
+			case b.hasCutSupply && isReported:
+				reportedPaths = append(reportedPaths, extended)
+			case b.hasCutSupply || b.isUnmatched() || b.FarPhase != 0:
+				paths = append(paths, extended)
+			}
+		}
+	}
+	extend(start, nil, true)
+	// A reported path excludes the others, unless there may be a second supply. Any path may be that one while no
+	// reported trip explains a sag.
+	endsInTrip := func(path []*border) bool { return path[len(path)-1].HasTripped && path[len(path)-1].hasCutSupply }
+	hasSag := slices.ContainsFunc(start.borders, func(b *border) bool { return b.HasSag })
+	if len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) && !start.outage.mayHaveLoop() {
+		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
+	}
+	return append(reportedPaths, paths...)
+}
+
+// mayHaveLoop reports whether o may have had a second supply, which only a close by hand can give it.
+func (o *outage) mayHaveLoop() bool {
+	cutCount := 0
+	return containsBorder(o.members, func(b *border) bool {
+		if b.hasCutSupply {
+			cutCount++
+		}
+		return cutCount > 1 || b.WasClosedByHand() || !b.Device.Remote && b.Device.NormallyOpen && b.IsKnownClosed()
+	})
+}
