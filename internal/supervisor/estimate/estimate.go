@@ -12,7 +12,9 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/supervisor/lateral"
 	"fenmark.example/fenmark/internal/supervisor/linetest"
+	"fenmark.example/fenmark/internal/supervisor/outage"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
@@ -26,6 +28,8 @@ type Estimate struct {
 	switches map[grid.SwitchIndex]*switchState
 	segments map[grid.SegmentIndex]*segmentState
 	*linetest.Sets
+	*outage.View
+	lateral.Examiner
 	// Timeline holds the same records.
 	Timeline *timeline.Timeline
 	// hasBadIndicator means that a switch with that mark has been read. unmarked is then the estimate that ignores the marks, once it is needed.
@@ -76,7 +80,6 @@ type segmentState struct {
 	section []*segmentState
 	// handCloses lists the switches of section with which a person may have closed a loop.
 	handCloses []*switchState
-	supply     supplyState
 }
 
 // unmeasured is the phase of a segment for which no switch has a record.

@@ -39,44 +39,6 @@ func (e *Estimate) hasSwitchAbove(lateral grid.SegmentIndex, isMatch func(*switc
 	})
 }
 
-// passesSupply reports a switch that is known to be closed, and that has not blown since.
-func (s *switchState) passesSupply() bool { return s.isKnownClosed() && !s.HasBlown }
-
-func (e *Estimate) isLateralDead(lateral grid.SegmentIndex) bool {
-	return e.IsDead(e.settings.Laterals.GetAnchor(lateral)) ||
-		e.hasSwitchAbove(lateral, func(s *switchState) bool { return !s.passesSupply() })
-}
-
-// hasOwnOutage reports that a switch of its lateral may have cut a segment off, at a time that nothing recorded.
-func (e *Estimate) hasOwnOutage(lateral grid.SegmentIndex) bool {
-	return e.hasSwitchAbove(lateral, func(s *switchState) bool { return s.Sighting != nil || s.HasBlown })
-}
-
-// mayAwaitClose reports that a switch of its lateral was marked closed after an open. The mark may precede the close.
-func (e *Estimate) mayAwaitClose(lateral grid.SegmentIndex) bool {
-	return e.hasSwitchAbove(lateral, func(s *switchState) bool { return s.Sighting != nil && s.Sighting.LastOpenAt != 0 })
-}
-
-// ListExaminers returns the controllers that may flag fault current toward sw, a marked switch of an ordinary lateral.
-// awaited lists those that have yet to show whether any preceded the mark.
-func (e *Estimate) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.SwitchIndex) {
-	s := e.getSwitch(sw)
-	anchor := e.settings.Laterals.GetAnchor(s.device.Segments[grid.From])
-	zone, _ := e.walk(anchor, func(t terminal) bool { return !t.device.Remote && e.mayJoin(t) })
-	for _, member := range zone {
-		for _, t := range member.terminals {
-			if !t.device.Remote || !e.mayJoin(t) && !slices.ContainsFunc(t.Events, isClosedEvent) {
-				continue
-			}
-			if all = append(all, t.index); !e.isCompleteBeyond(t.switchState, getLogStamp(s.Sighting.LogTime)) ||
-				e.hasUnexaminedPassage(t) {
-				awaited = append(awaited, t.index)
-			}
-		}
-	}
-	return all, awaited
-}
-
 // mayHoldLateralFault reports that segment may hold the fault of a lateral incident, and that a
 // supply through the switches for which isOnPath holds may reach that fault.
 //

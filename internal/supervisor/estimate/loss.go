@@ -397,3 +397,15 @@ func (e *Estimate) mayBeTrip(l *loss) bool {
 	paths := e.listSupplyPaths(l)
 	return len(paths) == 0 || slices.ContainsFunc(paths, func(path []*border) bool { return !path[len(path)-1].hasCutSupply || path[len(path)-1].hasTripped })
 }
+
+// hasInheritedLoss reports that the segment's own records may be out of date.
+func (s *segmentState) hasInheritedLoss() bool {
+	return len(s.losses) > 0 && s.losses[len(s.losses)-1].phase == 0
+}
+
+// containsLiveBeyond reports that the records of one of segments end live, after a moment.
+func (e *Estimate) containsLiveBeyond(segments []*segmentState, moment eventorder.Stamp) bool {
+	return slices.ContainsFunc(segments, func(s *segmentState) bool {
+		return isLivePhase(s.phase) && e.isKnownBeyond(s, moment)
+	})
+}

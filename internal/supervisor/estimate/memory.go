@@ -4,7 +4,9 @@ import (
 	"fenmark.example/fenmark/internal/arena"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/supervisor/lateral"
 	"fenmark.example/fenmark/internal/supervisor/linetest"
+	"fenmark.example/fenmark/internal/supervisor/outage"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -67,7 +69,8 @@ func (m *Memory) allocateEstimate(l *timeline.Timeline, settings Settings, recor
 	clear(e.switches)
 	clear(e.segments)
 	*e = Estimate{memory: m, model: l.Model, settings: settings, records: records, switches: e.switches, segments: e.segments}
-	e.Timeline, e.Sets = l, linetest.NewSets(l, testFacts{e})
+	e.Timeline, e.Sets = l, linetest.NewSets(l, testFacts{facts{e}})
+	e.View, e.Examiner = outage.NewView(l, facts{e}), lateral.NewExaminer(l)
 	return e
 }
 

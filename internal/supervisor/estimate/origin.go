@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -28,87 +27,9 @@ const (
 	OriginPerson
 )
 
-// ListOrigins returns the origin of the present outage of each of segments.
-func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
-	origins, zones := make([]Origin, len(segments)), map[*loss]*lossZone{}
-	for index, segment := range segments {
-		s := e.getMatchedSegment(segment)
-		losses := e.listPresentLosses(s)
-		for _, l := range losses {
-			// A later, inherited loss is only possible, so the outage may have begun with either.
-			if origin, first := e.judgeOrigin(l, e.getLossZone(l, zones)), origins[index]; first == OriginNoLoss {
-				origins[index] = origin
-			} else if origin != first && (max(origin, first) >= OriginPossiblePerson || first == OriginUnreported && e.isStartRecorded(losses[0])) {
-				origins[index] = OriginPossiblePerson
-			}
-		}
-	}
-	return origins
-}
-
-// ListLateExplanations returns those of segments whose present outage only a trip or a command after getLogTime(segment) seems to explain.
-func (e *Estimate) ListLateExplanations(segments []grid.SegmentIndex, getLogTime func(grid.SegmentIndex) time.Duration) (late []grid.SegmentIndex) {
-	zones := map[*loss]*lossZone{}
-	hasCause := func(l *loss) bool {
-		for i := range l.borders {
-			if b := &l.borders[i]; b.hasSag || b.hasTripped || e.hasAutomaticOpen(b) {
-				return true
-			}
-		}
-		return false
-	}
-	for _, segment := range segments {
-		isTimelyCause := func(l *loss) bool {
-			return hasCause(l) && !e.isBefore(getLogStamp(getLogTime(segment)), e.getLossStamp(l))
-		}
-		hasAnyCause, hasTimelyCause := false, false
-		for _, l := range e.listPresentLosses(e.getMatchedSegment(segment)) {
-			members := e.getLossZone(l, zones).members
-			hasAnyCause, hasTimelyCause = hasAnyCause || slices.ContainsFunc(members, hasCause), hasTimelyCause || slices.ContainsFunc(members, isTimelyCause)
-		}
-		if hasAnyCause && !hasTimelyCause {
-			late = append(late, segment)
-		}
-	}
-	return late
-}
-
 // isStartRecorded reports that a switch observed l, and that no finding stands in for dropped events of it.
 func (e *Estimate) isStartRecorded(l *loss) bool {
 	return l.origin != nil && !l.precedesRecord() && !e.isCovered(l)
-}
-
-// ListUndatedSwitches returns the switches around the segments that may have lost voltage together with segment, if
-// the events of that loss have been dropped at one of them since a finding was carried. Otherwise it returns nil.
-// isJudged waives the finding, for an outage that was logged in a format with none.
-func (e *Estimate) ListUndatedSwitches(segment grid.SegmentIndex, isJudged bool) (switches []grid.SwitchIndex) {
-	losses := e.listPresentLosses(e.getMatchedSegment(segment))
-	isDropped := false
-	for _, l := range losses {
-		if !isJudged && !e.isCovered(l) {
-			return nil
-		}
-		trip, _ := e.collectTrip(l)
-		for _, member := range trip {
-			isDropped = isDropped || member.precedesRecord()
-			for _, b := range member.borders {
-				switches = append(switches, b.index)
-			}
-		}
-	}
-	if !isDropped {
-		return nil
-	}
-	return switches
-}
-
-// listPresentLosses returns the losses with which the present outage of s may have begun.
-func (e *Estimate) listPresentLosses(s *segmentState) []*loss {
-	present := slices.DeleteFunc(slices.Clone(s.losses), func(l *loss) bool { return l.phase != 0 && l.phase != s.phase || l.phase == 0 && l.isProved })
-	if len(present) > 1 && countMatches(present, e.hasSupplyFollowed) < len(present) {
-		return slices.DeleteFunc(present, e.hasSupplyFollowed)
-	}
-	return present
 }
 
 // lossZone holds the losses that may be simultaneous, short of the switches that a person opened at an unknown time, and of those that no record shows closed.
@@ -374,17 +295,3 @@ func (e *Estimate) isRecordedAround(s *switchState, moment eventorder.Stamp) boo
 	return e.isBefore(e.getLatestCause(s, s.Events[first].Time), moment)
 }
 
-// WasSuppliedAfter reports that a switch sensed the start of the present outage of segment, and that this followed logTime.
-func (e *Estimate) WasSuppliedAfter(segment grid.SegmentIndex, logTime time.Duration) bool {
-	s := e.getSegment(segment)
-	return isDeadPhase(s.phase) && slices.ContainsFunc(s.terminals, func(t terminal) bool {
-		lost := t.findPhaseStart(s.phase)
-		return lost >= 0 && t.findPhaseStart(s.phase-1) >= 0 && e.isBefore(getLogStamp(logTime), e.getEarliestCause(t.switchState, t.Events[lost].Time))
-	})
-}
-
-// IsLastSupplyRecorded reports that one switch's record has both the start and the end of the supply before the present outage of segment.
-func (e *Estimate) IsLastSupplyRecorded(segment grid.SegmentIndex) bool {
-	s := e.getSegment(segment)
-	return slices.ContainsFunc(s.terminals, func(t terminal) bool { return t.findPhaseStart(s.phase) >= 0 && t.findPhaseStart(s.phase-1) >= 0 })
-}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -59,19 +58,6 @@ func (s *switchState) hasJustMoved(senseTime time.Duration) bool {
 		}
 	}
 	return false
-}
-
-// GetPosition returns the positions that sw may have now. A move by hand counts once it has been reported.
-func (e *Estimate) GetPosition(sw grid.SwitchIndex) Position {
-	s := e.getSwitch(sw)
-	position := toPosition(s.isKnownClosed())
-	if s.Command != nil && s.Command.CanClose {
-		position |= Closed
-	}
-	if position == Closed && e.mayHaveOpened(s) {
-		return Unknown
-	}
-	return position
 }
 
 // mayHaveOpened reports that a command, protection or a grant may have opened a closed switch since the end of its record.

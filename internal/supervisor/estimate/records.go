@@ -39,6 +39,8 @@ type SegmentRecord struct {
 	LostTestBefore time.Duration
 	// Candidates lists the switches that a fault in the segment may have tripped unseen since RepairedAt.
 	Candidates []Candidate
+	// IsLostSource means that it is the bus of a source that supplies nothing.
+	IsLostSource bool
 	// Carried, unless nil, stands in for events that have been dropped.
 	Carried     *CarriedFinding
 	Restriction Restriction

@@ -33,14 +33,3 @@ func (e *Estimate) readRestriction(segment grid.SegmentIndex, isOnPath func(*swi
 	return max(r.Counted, r.Imposed), r.SupplyCount
 }
 
-// getLoggedVerdict returns the verdict that outlasts the events of s.
-func (e *Estimate) getLoggedVerdict(s *segmentState) Verdict {
-	if e.settings.UsesCounts {
-		if verdict := e.GetCarriedVerdict(s.index); verdict != Pending {
-			return verdict
-		}
-	} else if f := e.findStandingFinding(s); f != nil {
-		return f.Verdict
-	}
-	return Clear
-}

@@ -2,12 +2,9 @@ package estimate
 
 import (
 	"slices"
-	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
-	"fenmark.example/fenmark/internal/supervisor/linetest"
-	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -19,12 +16,6 @@ func (t terminal) isUnmovedJoint() bool {
 	return !t.device.IsProtective() && t.Sighting == nil && t.isLastClosed()
 }
 
-// HasLiveJoinedSensors reports that segment is unmeasured, and that unmoved joints connect it to measured segments, all of whose records end live.
-func (e *Estimate) HasLiveJoinedSensors(segment grid.SegmentIndex) bool {
-	sensors := e.listJoinedSensors(e.getSegment(segment), terminal.isUnmovedJoint)
-	return len(sensors) > 0 && !slices.ContainsFunc(sensors, func(sensor *segmentState) bool { return !isLivePhase(sensor.phase) })
-}
-
 // sharesLastingSupply reports that s is unmeasured, and that unmoved joints connect it to measured segments, all of which have had a lasting supply after moment.
 func (e *Estimate) sharesLastingSupply(s *segmentState, moment eventorder.Stamp) bool {
 	sensors := e.listJoinedSensors(s, terminal.isUnmovedJoint)
@@ -33,23 +24,11 @@ func (e *Estimate) sharesLastingSupply(s *segmentState, moment eventorder.Stamp)
 	})
 }
 
-// hasFailedTestBehindMark reports that no switch measures s now, that it has had no repair or recorded supply since a line test that it may have failed,
-// and that its only known supply passes a switch that is marked closed. The mark may precede the close, so it ends no test.
-func (e *Estimate) hasFailedTestBehindMark(s *segmentState) bool {
-	return (s.phase == unmeasured || !s.hasSensor()) && slices.ContainsFunc(e.records.ListTests(s.index), func(test Test) bool {
-		repairedAt := e.records.GetSegmentRecord(s.index).RepairedAt
-		isRepaired := repairedAt != 0 &&
-			e.Timeline.IsBefore(linetest.DateTest(e.Timeline, test), timeline.NewLogInstant(repairedAt))
-		return !slices.Contains(test.Passed, s.index) && !isRepaired &&
-			!e.containsLiveBeyond([]*segmentState{s}, getLogStamp(test.ReleasedAt))
-	}) && e.hasOnlyMarkedSupplies(s)
-}
-
 // IsUnprovedBehindMark reports that no switch measures segment now, that an indicated trip or
 // a lost line test may have left a fault in it, and that only a closed mark supplies it.
 func (e *Estimate) IsUnprovedBehindMark(segment grid.SegmentIndex) bool {
 	s, record := e.getMatchedSegment(segment), e.records.GetSegmentRecord(segment)
-	return (s.phase == unmeasured || !s.hasSensor()) && e.hasOnlyMarkedSupplies(s) && (record.RepairedAt < record.LostTestBefore || e.hasIndicatedTrip(s))
+	return (s.phase == unmeasured || !s.hasSensor()) && e.HasOnlyMarkedSupplies(segment) && (record.RepairedAt < record.LostTestBefore || e.hasIndicatedTrip(s))
 }
 
 // hasIndicatedTrip reports that s is not clear for another reason than an outage that nothing observed, unless a silent controller may have.
@@ -77,28 +56,8 @@ func (e *Estimate) hasSilentIndicator(segment grid.SegmentIndex, moment eventord
 	return slices.ContainsFunc(zone, func(member *segmentState) bool {
 		return slices.ContainsFunc(member.terminals, func(t terminal) bool {
 			return t.device.Remote && conducts(t) &&
-				((t.IsSilent || t.MayBeSilent) && !e.isCompleteBeyond(t.switchState, moment) || e.hasUnexaminedPassage(t))
+				((t.IsSilent || t.MayBeSilent) && !e.isCompleteBeyond(t.switchState, moment) || e.HasUnexaminedPassage(e.Timeline.GetTerminal(t.index, member.index)))
 		})
-	})
-}
-
-// MayHaveFedUnseenFault reports that segment has supply, and that fault current may have passed it before logTime, and not have been examined.
-func (e *Estimate) MayHaveFedUnseenFault(segment grid.SegmentIndex, logTime time.Duration) bool {
-	return !e.IsDead(segment) && e.hasSilentIndicator(segment, getLogStamp(logTime), terminal.mayBeClosed)
-}
-
-// hasOnlyMarkedSupplies reports that every known supply of s passes a switch with no controller that has a sighting.
-func (e *Estimate) hasOnlyMarkedSupplies(s *segmentState) bool {
-	joined, isSupplied := e.findIsland(s.index, func(t terminal) bool { return t.isKnownClosed() && (t.device.Remote || t.Sighting == nil) })
-	if isSupplied {
-		return false
-	}
-	hasClosedMark := slices.ContainsFunc(joined, func(member *segmentState) bool {
-		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return !t.device.Remote && t.Sighting != nil && t.Sighting.IsClosed })
-	})
-	// The record of a silent switch stays live during an outage, and a closed mark removes the loss that would contradict it.
-	return !slices.ContainsFunc(joined[1:], func(member *segmentState) bool {
-		return member.isMeasuredLive() && (member.hasSensor() || !hasClosedMark)
 	})
 }
 
@@ -134,5 +93,15 @@ func (e *Estimate) mayHavePassageAt(s *segmentState, moment eventorder.Stamp) bo
 			return event.Passage != switchio.NoPassage && !e.isBeforeBy(e.getLatestCause(t.switchState, event.Time), moment, e.getOverlapTime()) &&
 				!e.isBeforeBy(moment, e.getEarliestCause(t.switchState, event.Time), e.getOverlapTime())
 		})
+	})
+}
+
+// hasUnsensedFault reports that s has no sensor, and that the indications of an observed trip place a fault in it, or may yet.
+// A finding decides for the trips before it, except those whose late reports may raise it.
+func (e *Estimate) hasUnsensedFault(s *segmentState) bool {
+	f := e.records.GetSegmentRecord(s.index).Carried
+	return !s.hasSensor() && slices.ContainsFunc(e.listOpenLosses(s), func(l *loss) bool {
+		return l.origin != nil && (f == nil || f.Verdict == Unproved && f.CanRise && !e.isCovered(l) || !e.isBefore(e.getLossStamp(l), getLogStamp(f.LogTime))) &&
+			e.judgeLoss(l).verdict >= Doubtful && e.getLossZone(l.origin, map[*loss]*lossZone{}).hasTrip
 	})
 }

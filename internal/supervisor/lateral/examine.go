@@ -222,8 +222,8 @@ func (x Examiner) isPassageAtOpen(t timeline.Terminal, index int) bool {
 	return (found == origin.Person || found == origin.Command) && !finder.HasReportedTrip(t.GetNearSegment())
 }
 
-// hasUnexaminedPassage reports that t holds fault current which may yet prove to be a lateral incident.
-func (x Examiner) hasUnexaminedPassage(t timeline.Terminal) bool {
+// HasUnexaminedPassage reports that t holds fault current which may yet prove to be a lateral incident.
+func (x Examiner) HasUnexaminedPassage(t timeline.Terminal) bool {
 	for index := range t.Events {
 		if isUnexaminedPassage(t.Switch, index) && x.timeline.HasOutlastedEvent(t, index) {
 			return true
@@ -245,7 +245,7 @@ func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.Switch
 				continue
 			}
 			all = append(all, t.Index)
-			if !l.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(s.Sighting.LogTime)) || x.hasUnexaminedPassage(t) {
+			if !l.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(s.Sighting.LogTime)) || x.HasUnexaminedPassage(t) {
 				awaited = append(awaited, t.Index)
 			}
 		}
@@ -259,7 +259,7 @@ func (x Examiner) MayHaveUnseenPassage(segment grid.SegmentIndex, logTime time.D
 	zone, _ := x.timeline.Walk(segment, func(t timeline.Terminal) bool { return !t.Device.Remote && t.MayBeClosed() })
 	return slices.ContainsFunc(zone, func(member *timeline.Segment) bool {
 		return slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
-			return t.Device.Remote && t.MayBeClosed() && (x.hasUnexaminedPassage(t) ||
+			return t.Device.Remote && t.MayBeClosed() && (x.HasUnexaminedPassage(t) ||
 				(t.IsSilent || t.MayBeSilent) && !x.timeline.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(logTime)))
 		})
 	})

@@ -94,9 +94,9 @@ func (v *View) GetDeadTime(segment grid.SegmentIndex) (deadTime time.Duration, i
 	return deadTime, isBounded
 }
 
-// HasHadBriefSupply reports that the last supply of a dead segment ended too soon to prove it healthy, possibly in a
+// HasHadBriefSupplySince reports that the last supply of a dead segment ended too soon to prove it healthy, possibly in a
 // trip, and that this may have followed repairedAt.
-func (v *View) HasHadBriefSupply(segment grid.SegmentIndex, repairedAt time.Duration) bool {
+func (v *View) HasHadBriefSupplySince(segment grid.SegmentIndex, repairedAt time.Duration) bool {
 	l, s := v.timeline, v.timeline.GetSegment(segment)
 	if !timeline.IsDeadPhase(s.Phase) || s.Phase-2 < max(s.FirstPhase, l.FindLastingSupply(s), 0) ||
 		repairedAt != 0 && l.IsBefore(l.DatePhase(s, s.Phase), timeline.NewLogInstant(repairedAt)) {

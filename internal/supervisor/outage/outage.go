@@ -4,6 +4,7 @@ package outage
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
@@ -176,9 +177,9 @@ func (v *View) sharesLastingSupply(s *timeline.Segment, moment timeline.Moment) 
 }
 
 // HasLastingSupplySince reports that the controllers of segment, or those that unmoved manual switches join to it, have
-// shown a supply after moment that has outlasted a trip.
-func (v *View) HasLastingSupplySince(segment grid.SegmentIndex, moment timeline.Moment) bool {
-	l, s := v.timeline, v.timeline.GetSegment(segment)
+// shown a supply after logTime that has outlasted a trip.
+func (v *View) HasLastingSupplySince(segment grid.SegmentIndex, logTime time.Duration) bool {
+	l, s, moment := v.timeline, v.timeline.GetSegment(segment), timeline.NewLogInstant(logTime)
 	lasting := l.FindLastingSupply(s)
 	return lasting != timeline.Unmeasured && l.IsBefore(moment, l.DatePhase(s, lasting+1)) ||
 		v.sharesLastingSupply(s, moment)

@@ -184,9 +184,10 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 	}
 	balance := 0
 	for _, c := range listControllers(l, t.GetNearSegment()) {
-		loss, isRecorded := l.ReadLoss(c, l.GetSegment(c.GetNearSegment()).Phase)
+		phase := l.GetSegment(c.GetNearSegment()).Phase
+		loss, isRecorded := l.ReadLoss(c, phase)
 		switch {
-		case !isRecorded && !c.MayBeClosed() && !c.WasEverClosed():
+		case !isRecorded && !c.MayBeClosed() && !c.WasEverClosed() && len(c.Events) > 0 && c.GetPhase(0) < phase:
 		case !isRecorded || loss.FollowsBriefSupply || !loss.IsFinal && c.Device.IsProtective():
 			return true
 		case c.Device.Indicator != grid.IndicatorDirectional && loss.HasSag:

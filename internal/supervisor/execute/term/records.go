@@ -102,6 +102,7 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 		Carried: decodeFinding(logged.Finding),
 	}
 	record.Restriction = r.describeRestriction(segment)
+	record.IsLostSource = state.HoldsLostSource(logged)
 	for _, candidate := range r.Draft.ListSuspectingCandidates(segment) {
 		record.Candidates = append(record.Candidates, estimate.Candidate{
 			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate),
