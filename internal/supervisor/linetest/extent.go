@@ -12,10 +12,12 @@ import (
 // findExtent sets Possible, Reached and Awaited.
 func (x *Sets) findExtent(set *FailedSet) {
 	set.positions = map[grid.SwitchIndex]position.Set{set.Switch: position.Open}
+	entries := map[grid.SegmentIndex]timeline.Terminal{}
 	set.Possible = timeline.ListIndexes(x.timeline.WalkWithLaterals(set.Segments[0], func(t timeline.Terminal) bool {
 		if _, isKnown := set.positions[t.Index]; !isKnown {
-			set.positions[t.Index] = x.getPositionInTest(set, t)
+			set.positions[t.Index] = x.getPositionInTest(set, t, entries)
 		}
+		entries[t.GetFarSegment()] = t.GetOpposite()
 		return set.positions[t.Index] != position.Open
 	}))
 	set.Reached = x.listReached(set, nil)
@@ -37,7 +39,9 @@ func (x *Sets) listReached(set *FailedSet, closed []*timeline.Switch) []grid.Seg
 
 // getPositionInTest returns the positions that the switch of t may have had in the test. Admission had counted every
 // switch that could be closed, so only a close by hand extends a test beyond its admitted segments.
-func (x *Sets) getPositionInTest(set *FailedSet, t timeline.Terminal) position.Set {
+func (x *Sets) getPositionInTest(
+	set *FailedSet, t timeline.Terminal, entries map[grid.SegmentIndex]timeline.Terminal,
+) position.Set {
 	l, near, far := x.timeline, t.GetNearSegment(), t.GetFarSegment()
 	switch {
 	case l.IsSource(far):
@@ -48,6 +52,9 @@ func (x *Sets) getPositionInTest(set *FailedSet, t timeline.Terminal) position.S
 		return position.Open
 	}
 	positions := position.GetAt(l, t.Switch, set.moment)
+	if positions == position.Unknown && set.CabinetTime != 0 && set.Switch != grid.None && len(t.Events) > 0 {
+		positions = position.GetAt(l, t.Switch, x.dateAt(set, t, entries))
+	}
 	switch {
 	case positions != position.Unknown:
 	case x.wasClosedUntilLaterOpen(set, t.Switch) || x.wasClosedAcrossCabinets(t.Switch, set.moment):
@@ -56,6 +63,16 @@ func (x *Sets) getPositionInTest(set *FailedSet, t timeline.Terminal) position.S
 		set.Awaited = append(set.Awaited, t.Index)
 	}
 	return positions
+}
+
+// dateAt returns the moment of the test with bounds on the clock of t. entries holds the terminal through which the
+// test may have entered each segment after the first.
+func (x *Sets) dateAt(set *FailedSet, t timeline.Terminal, entries map[grid.SegmentIndex]timeline.Terminal) timeline.Moment {
+	if t.GetNearSegment() == set.Segments[0] {
+		return x.timeline.Relate(set.moment, x.timeline.GetTerminal(set.Switch, set.Segments[0]), t)
+	}
+	entry := entries[t.GetNearSegment()]
+	return x.timeline.Relate(x.dateAt(set, entry.GetOpposite(), entries), entry, t)
 }
 
 // wasClosedUntilLaterOpen reports that s was closed from before the test of set until an open that was released after it.

@@ -123,7 +123,9 @@ func mayHaveEnergized(l *timeline.Timeline, t timeline.Terminal) bool {
 	}
 	isTarget := t.Command.Target == grid.None || t.Command.Target == t.GetNearSegment()
 	hadNoSupply := timeline.IsDeadPhase(supply.GetLastPhase()) && !mayHaveReturned(l, supply)
-	return isTarget && !l.IsSource(t.GetNearSegment()) && !hadNoSupply && mayHaveReturned(l, t)
+	// A close with a start interlock completes even if its supply ends first, so it may leave no trace at t.
+	mayCompleteDead := t.Device.Interlock == grid.InterlockStart && !hasStayedLive(l, supply)
+	return isTarget && !l.IsSource(t.GetNearSegment()) && !hadNoSupply && (mayCompleteDead || mayHaveReturned(l, t))
 }
 
 // hasStayedLive reports that the segment of t has had supply from the end of the record of t until the expiry of its

@@ -67,6 +67,29 @@ func (m Moment) Intersect(other Moment) Moment {
 // NewMomentBetween returns a moment that follows first, and precedes last.
 func NewMomentBetween(first, last Moment) Moment { return Moment{first.after, last.before} }
 
+// Relate returns moment with its bounds on the clock of `from` carried to that of `to`, another terminal of the same
+// segment. A change of voltage that both have sensed relates their clocks more closely than any anchor.
+func (l *Timeline) Relate(moment Moment, from, to Terminal) Moment {
+	s := l.GetSegment(from.GetNearSegment())
+	for phase := s.Phase; phase > s.FirstPhase; phase-- {
+		fromIndex, toIndex := from.FindPhaseStart(phase), to.FindPhaseStart(phase)
+		if fromIndex < 0 || toIndex < 0 {
+			continue
+		}
+		carry := func(stamps []stamp, sign time.Duration) (carried []stamp) {
+			for _, bound := range stamps {
+				if elapsed := bound.time - from.Events[fromIndex].Time; bound.cabinet == from.Switch {
+					margin := l.Window + fieldlink.GetMaxDrift(elapsed)
+					carried = append(carried, stamp{to.Switch, to.Events[toIndex].Time + elapsed + sign*margin})
+				}
+			}
+			return carried
+		}
+		return moment.Intersect(Moment{carry(moment.after, -1), carry(moment.before, 1)})
+	}
+	return moment
+}
+
 // IsBefore reports that a provably is not later than b.
 func (l *Timeline) IsBefore(a, b Moment) bool { return l.IsBeforeBy(a, b, 0) }
 
