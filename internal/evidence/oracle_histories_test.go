@@ -45,6 +45,7 @@ var actions = []action{
 	{"empty batteries", (*plant).emptyBatteries},
 	{"source is lost or returns", (*plant).toggleSource},
 	{"open by command", (*plant).openByCommand},
+	{"close the tie by hand", (*plant).closeTie},
 }
 
 // faultActionCount is the number of the first actions that add a fault.
@@ -127,8 +128,21 @@ func (p *plant) openByCommand() bool {
 	return true
 }
 
+// closeTie joins the two sources, if the switches between them are closed.
+func (p *plant) closeTie() bool {
+	if p.isClosed[tie] || p.isSourceLost {
+		return false
+	}
+	p.firstSource, p.hasHadLoop = p.random.IntN(2), true
+	p.moveSwitch(tie, true, switchio.CauseManual, 0)
+	return true
+}
+
 // toggleSource ends or restores the supply of the breaker, with no fault current and no move.
 func (p *plant) toggleSource() bool {
+	if p.isClosed[breaker] && p.isClosed[entry] && p.isClosed[tie] {
+		return false
+	}
 	p.isSourceLost = !p.isSourceLost
 	p.updateSupply(0)
 	return true

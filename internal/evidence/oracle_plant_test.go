@@ -140,8 +140,8 @@ type truth struct {
 	exitSet int
 	// hasCloseTrips means that two trips, or a trip and a close, were within the windows in which sensors may confuse
 	// them.
-	hasCloseTrips                                  bool
-	hasNewCabinet, hasOpenedJoint, hasHadZoneFault bool
+	hasCloseTrips                                              bool
+	hasNewCabinet, hasOpenedJoint, hasHadLoop, hasHadZoneFault bool
 }
 
 type plant struct {
@@ -156,6 +156,7 @@ type plant struct {
 	lastTripAt, wrongAt time.Duration
 	isLatched           [controllerCount]bool
 	isSourceLost        bool
+	firstSource         int
 	// emptyPeriods holds the start and the end of each time that a battery was empty.
 	emptyPeriods [controllerCount][][2]time.Duration
 	quietSince   [controllerCount]time.Duration
@@ -210,11 +211,14 @@ func (p *plant) listPath(segment int) (path []int) {
 func (p *plant) updateSupply(flagged int) {
 	wasLive, oldSupplies := p.isLive, p.supplies
 	p.isLive = [segmentCount]bool{source: !p.isSourceLost, backup: true}
-	for queue := []int{source, backup}; len(queue) > 0; queue = queue[1:] {
-		for sw, sides := range switchSides {
-			far := getFarSegment(sw, queue[0])
-			if slices.Contains(sides[:], queue[0]) && p.isClosed[sw] && p.isLive[queue[0]] && !p.isLive[far] {
-				p.isLive[far], p.supplies[far], queue = true, sw, append(queue, far)
+	// In a loop, the first source supplies all that it reaches.
+	for _, queue := range [][]int{{p.firstSource}, {source + backup - p.firstSource}} {
+		for ; len(queue) > 0 && p.isLive[queue[0]]; queue = queue[1:] {
+			for sw, sides := range switchSides {
+				far := getFarSegment(sw, queue[0])
+				if slices.Contains(sides[:], queue[0]) && p.isClosed[sw] && !p.isLive[far] {
+					p.isLive[far], p.supplies[far], queue = true, sw, append(queue, far)
+				}
 			}
 		}
 	}
@@ -328,7 +332,7 @@ func (p *plant) setTime(now time.Duration) {
 		}
 		for side := 0; side < 2 && p.isClosed[sw]; side++ {
 			p.closedUntil[sw][side] = now
-			if p.isLive[sides[side]] && p.supplies[sides[side]] == sw {
+			if p.isLive[sides[side]] && p.reachesSource(sw, sides[side]) {
 				p.supplyUntil[sw][side] = now
 			}
 			if p.hasProtectionBeyond(sw, sides[side]) {
@@ -336,6 +340,17 @@ func (p *plant) setTime(now time.Duration) {
 			}
 		}
 	}
+}
+
+// reachesSource reports that closed switches join sw, on its far side from segment, to a source.
+func (p *plant) reachesSource(sw, segment int) bool {
+	far := getFarSegment(sw, segment)
+	for next, sides := range switchSides {
+		if next != sw && slices.Contains(sides[:], far) && p.isClosed[next] && p.reachesSource(next, far) {
+			return true
+		}
+	}
+	return isSource(far)
 }
 
 // hasProtectionBeyond reports that sw, or a switch on its far side from segment, is protective.
@@ -364,8 +379,11 @@ func (p *plant) tripProtection(faulted int) {
 			flagged |= 1 << sw
 		}
 	}
+	// A trip that only opens a loop shows nothing.
+	opensLoop := p.reachesSource(tripped, switchSides[tripped][0]) && p.reachesSource(tripped, switchSides[tripped][1])
 	for segment := range segmentCount {
-		if p.hasFault[segment] && p.isLive[segment] && p.findProtection(segment) == tripped && !p.isShown[segment] {
+		if p.hasFault[segment] && p.isLive[segment] && p.findProtection(segment) == tripped && !p.isShown[segment] &&
+			!opensLoop {
 			p.isShown[segment], p.shownAt[segment] = p.showsFault(segment, tripped, flagged, isInterrupted), p.now
 		}
 	}

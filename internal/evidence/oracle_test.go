@@ -228,7 +228,7 @@ func (l *leader) checkPrecision(segment int, reason evidence.Reason) {
 	// With no count of the entries, an exit may be that of a fuse which blew just before.
 	isUncounted := reason == evidence.EntriesUncounted && slices.Contains(l.indicators[:], absent)
 	if s.faultCount <= 1 && l.wrongSwitch == noSwitch && l.failedSwitch == noSwitch && !l.isProtective[joint] &&
-		!slices.Contains(l.indicators[:], latched) && !isUncounted && !s.hasCloseTrips &&
+		!slices.Contains(l.indicators[:], latched) && !isUncounted && !s.hasCloseTrips && !s.hasHadLoop &&
 		(s.faultCount == 0 || !l.isInIndicatedZone(segment, s.lastFault)) {
 		l.check(
 			"one fault leaves the other zones clear with any indicators",

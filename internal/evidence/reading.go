@@ -213,7 +213,9 @@ func (own *reading) readPassages(h history, index int, maySupply bool) {
 	}
 	hasTrippedOnExit := len(own.exitAges) > 0 && own.exitAges[0]-own.lead <= 2*window
 	if maySupply && loss.HasTripped && !own.hasEntry && !hasTrippedOnExit {
-		own.entryAges, own.hasEntry, own.isEntryInferred = append(own.entryAges, 0), true, true
+		if own.hasEntry, own.isEntryInferred = true, true; countUpTo(own.entryAges, 2*window) == 0 {
+			own.entryAges = append(own.entryAges, 0)
+		}
 	} else if !maySupply && len(own.entryAges) == 0 {
 		own.countTripsAsExits(own.tripAges, window)
 	}
