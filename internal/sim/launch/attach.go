@@ -75,6 +75,7 @@ func Attach(ctx context.Context, attachment Attachment, environment Environment)
 func buildConditions(settings cluster.Settings) *scenario.Scenario {
 	s := scenario.Default()
 	s.Switching.CloseMS, s.Switching.SenseMS, s.Switching.TripMS = settings.CloseMS, settings.SenseMS, max(s.Switching.TripMS, settings.TripMS)
+	s.Switching.SourceLossDelayS = settings.SourceLossDelayS
 	s.Radio.CollectorKbitS, s.Load.ColdLoad = settings.CollectorKbitS, scenario.ColdLoad(settings.ColdLoad)
 	return s
 }
