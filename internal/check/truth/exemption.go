@@ -48,6 +48,11 @@ func (m *Monitor) exemptUntilMoveReported(sw grid.SwitchIndex) exemption {
 	}
 }
 
+// exemptUntilReportDue lasts until the controller of sw must have reported a change at time changedAt.
+func exemptUntilReportDue(sw grid.SwitchIndex, changedAt time.Duration) exemption {
+	return func(evidence audit.Evidence, at time.Duration) bool { return !evidence.IsReportDue(sw, changedAt, at) }
+}
+
 // exemptUntilSupplyReported lasts until a report of the latest change of segment's supply is due from one of its controllers. Only contact after since counts.
 func (c comparison) exemptUntilSupplyReported(segment grid.SegmentIndex, since time.Duration) exemption {
 	changedAt, sensors := max(since, c.segments[segment].lostAt, c.segments[segment].restoredAt), c.listSensors(segment)

@@ -133,3 +133,29 @@ func TestCloseOfRemovedTieIsExemptOnlyUntilItsReportIsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestTripThatOpensALoopIsExemptOnlyUntilItsReportIsDue(t *testing.T) {
+	const closeTie = `{"at_s": 1, "type": "manual_switch", "switches": ["tie"], "position": "closed"}`
+	model := buildLateralModel(t, grid.SwitchRecord{ID: "tie", From: "a1", To: "b1", NormallyOpen: true})
+	played, err := scenario.Parse("scenario",
+		[]byte(`{"format": "fenmark-scenario/1", "duration_s": 60, "events": [`+closeTie+`]}`), model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for at, expected := range map[time.Duration]bool{55 * time.Second: false, 25 * time.Second: true} {
+		trip := []trace.Record{
+			{T: at, Type: trace.TypeSwitch, Switch: "cbA", Position: trace.Open, Cause: trace.CauseProtection},
+		}
+		monitor := &doctoredMonitor{NewMonitor(model), trip}
+		result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Monitor: monitor})
+		if err != nil {
+			t.Fatal(err)
+		}
+		evidence := audit.NewEvidence(model, played, trace.Merge(result.Records, trip))
+		if isViolation := slices.ContainsFunc(monitor.differences, func(d difference) bool {
+			return strings.Contains(d.message, `switch "cbA" is open`) && !d.isExempt(evidence)
+		}); isViolation != expected {
+			t.Errorf("the unlogged trip at %v is reported: %t, expected %t", at, isViolation, expected)
+		}
+	}
+}

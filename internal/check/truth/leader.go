@@ -98,6 +98,9 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 		exemptions = append(exemptions, c.exemptUntilMoveReported(sw))
 	}
 	if !actual.isClosed {
+		if actual.cause == trace.CauseProtection && actual.hasOpenedLoop {
+			exemptions = append(exemptions, exemptUntilReportDue(sw, actual.trippedAt))
+		}
 		c.noteJoinedCloses(sw)
 		exemptions = slices.AppendSeq(exemptions, maps.Values(actual.joinedCloses))
 		for _, side := range c.model.Switches[sw].Segments {

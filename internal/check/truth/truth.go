@@ -37,6 +37,8 @@ type switchState struct {
 	cause      trace.Cause
 	closeEpoch uint64
 	trippedAt  time.Duration
+	// hasOpenedLoop means that both sides kept their supply in its latest trip, so that no other switch sensed a loss.
+	hasOpenedLoop bool
 	// isMovedByHand means that no commanded move has followed a move by hand.
 	isMovedByHand bool
 	movedByHandAt time.Duration
@@ -147,6 +149,9 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 			s.closeEpoch, s.isCloseUnlogged = max(s.closeEpoch, record.Epoch), s.cause == trace.CauseManual
 		}
 		m.updateSupply(record.T, record.Cause, tripCloses)
+		if sides := m.model.Switches[sw].Segments; record.Cause == trace.CauseProtection {
+			s.hasOpenedLoop = !m.segments[sides[grid.From]].isDead && !m.segments[sides[grid.To]].isDead
+		}
 		if record.Cause == trace.CauseProtection && !m.model.Switches[sw].Remote {
 			m.recordBlownFuse(sw, record.T)
 		}
