@@ -82,8 +82,10 @@ type GetCredentialsResponse struct {
 	LoggedManifestDigest string `protobuf:"bytes,7,opt,name=logged_manifest_digest,json=loggedManifestDigest,proto3" json:"logged_manifest_digest,omitempty"`
 	// The start of the certificate's validity period.
 	CertificateStartUnixMs int64 `protobuf:"varint,8,opt,name=certificate_start_unix_ms,json=certificateStartUnixMs,proto3" json:"certificate_start_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The indexes of the replicas that vote. It is empty during a change of the group, until that change is secured.
+	SecuredGroup  []int32 `protobuf:"varint,9,rep,packed,name=secured_group,json=securedGroup,proto3" json:"secured_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCredentialsResponse) Reset() {
@@ -170,6 +172,13 @@ func (x *GetCredentialsResponse) GetCertificateStartUnixMs() int64 {
 		return x.CertificateStartUnixMs
 	}
 	return 0
+}
+
+func (x *GetCredentialsResponse) GetSecuredGroup() []int32 {
+	if x != nil {
+		return x.SecuredGroup
+	}
+	return nil
 }
 
 type InstallManifestRequest struct {
@@ -618,7 +627,7 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\x16fenmark/v1/admin.proto\x12\n" +
 	"fenmark.v1\"@\n" +
 	"\x15GetCredentialsRequest\x12'\n" +
-	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\x90\x03\n" +
+	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\xb5\x03\n" +
 	"\x16GetCredentialsResponse\x12)\n" +
 	"\x10manifest_version\x18\x01 \x01(\x04R\x0fmanifestVersion\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12;\n" +
@@ -627,7 +636,8 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\bmanifest\x18\x05 \x01(\fR\bmanifest\x12)\n" +
 	"\x10manifest_secured\x18\x06 \x01(\bR\x0fmanifestSecured\x124\n" +
 	"\x16logged_manifest_digest\x18\a \x01(\tR\x14loggedManifestDigest\x129\n" +
-	"\x19certificate_start_unix_ms\x18\b \x01(\x03R\x16certificateStartUnixMs\"4\n" +
+	"\x19certificate_start_unix_ms\x18\b \x01(\x03R\x16certificateStartUnixMs\x12#\n" +
+	"\rsecured_group\x18\t \x03(\x05R\fsecuredGroup\"4\n" +
 	"\x16InstallManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x19\n" +
 	"\x17InstallManifestResponse\"7\n" +

@@ -1847,8 +1847,10 @@ type ReplicaHealth struct {
 	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
 	// It votes and stores the log, but never leads, and answers no query.
 	VotesOnly bool `protobuf:"varint,8,opt,name=votes_only,json=votesOnly,proto3" json:"votes_only,omitempty"`
-	// A takeover has removed it from the group, so replica_count omits it.
-	Removed       bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
+	// It has been removed from the group, so replica_count omits it.
+	Removed bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
+	// It gets the log, but has no vote, so replica_count and reachable_replicas omit it.
+	Learner       bool `protobuf:"varint,10,opt,name=learner,proto3" json:"learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1942,6 +1944,13 @@ func (x *ReplicaHealth) GetVotesOnly() bool {
 func (x *ReplicaHealth) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *ReplicaHealth) GetLearner() bool {
+	if x != nil {
+		return x.Learner
 	}
 	return false
 }
@@ -2276,7 +2285,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x04held\x18\v \x01(\bR\x04held\x12\x18\n" +
 	"\aunknown\x18\f \x01(\bR\aunknown\x12\x1e\n" +
 	"\vmay_be_live\x18\r \x01(\bR\tmayBeLive\x12*\n" +
-	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\x90\x02\n" +
+	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\xaa\x02\n" +
 	"\rReplicaHealth\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12%\n" +
 	"\x0efield_impaired\x18\x02 \x01(\bR\rfieldImpaired\x12\x17\n" +
@@ -2287,7 +2296,9 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x04site\x18\a \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
 	"votes_only\x18\b \x01(\bR\tvotesOnly\x12\x18\n" +
-	"\aremoved\x18\t \x01(\bR\aremoved\"\xb3\x01\n" +
+	"\aremoved\x18\t \x01(\bR\aremoved\x12\x18\n" +
+	"\alearner\x18\n" +
+	" \x01(\bR\alearner\"\xb3\x01\n" +
 	"\n" +
 	"HistoryGap\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +

@@ -446,6 +446,9 @@ type Report struct {
 	Trusted bool `protobuf:"varint,6,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// This replica knows that it lost data.
 	Lost bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The last membership in the log, as masks of indexes. voters is 0 if the log has none.
+	Voters         uint32 `protobuf:"varint,8,opt,name=voters,proto3" json:"voters,omitempty"`
+	OutgoingVoters uint32 `protobuf:"varint,9,opt,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoingVoters,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -501,6 +504,20 @@ func (x *Report) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *Report) GetVoters() uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return 0
+}
+
+func (x *Report) GetOutgoingVoters() uint32 {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return 0
 }
 
 func (m *Envelope) CloneVT() *Envelope {
@@ -646,6 +663,8 @@ func (m *Report) CloneVT() *Report {
 	r.CommitIndex = m.CommitIndex
 	r.Trusted = m.Trusted
 	r.Lost = m.Lost
+	r.Voters = m.Voters
+	r.OutgoingVoters = m.OutgoingVoters
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1139,6 +1158,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.OutgoingVoters != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OutgoingVoters))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.Voters != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Voters))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Lost {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Lost)
 		i--
@@ -1309,6 +1338,8 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CommitIndex)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Trusted)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Lost)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Voters)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OutgoingVoters)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2165,6 +2196,24 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Lost = bool(v)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
+			}
+			m.Voters = 0
+			m.Voters, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingVoters", wireType)
+			}
+			m.OutgoingVoters = 0
+			m.OutgoingVoters, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
