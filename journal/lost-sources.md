@@ -30,6 +30,8 @@ A substation that lost its supply stayed dead, although its ties could carry mos
 | The same on the ordinary fleet | No stranded load. p50 9.7 s, p99 35.6 s. One plan was shown as applied 2 s late, on a fleet with narrowband radios. |
 | 24 of 30 sources lost for 10 minutes, with three steps of allowances and a leader kill at the resume | No violation or stranded load. |
 | `fuzz --with source-losses,allowances`, 900 seeds | 3 failed: the withdrawn close above, and two outages that stayed unexplained. |
+| The same on 1,500 new seeds, after origins had moved to the timeline | 3 stranded load, one of them with no lost source. None was unsafe. |
+| With fuses, reclosing, batteries and slow radios, 700 seeds | 7 failed. In 3, a closed breaker with an empty battery tripped unseen at the return, and its fault was then tested again or cleared. |
 
 ## What remains
 
