@@ -58,6 +58,9 @@ func New(
 		if err != nil {
 			return nil, err
 		}
+		if least := adapter.GetMinSenseTime(points, 0); senseTime < least {
+			return nil, fmt.Errorf("the sense time is %v, expected at least %v for an adapter", senseTime, least)
+		}
 		c.cabinets[index] = &cabinet{index: index, points: points, device: NewSwitch(points), timerAt: never}
 	}
 	return c, nil
