@@ -33,7 +33,9 @@ var regressionSeedCount = flag.Uint64("regression-seeds", 2, "number of seeds un
 
 // regressionConditions maps the name of a subtest to its change of a case's scenario.
 var regressionConditions = map[string]func(*scenario.Scenario){
-	"ideal":     func(s *scenario.Scenario) { s.Switching.SenseMS, s.Radio.CoherenceMS = 0, 0 },
+	"ideal": func(s *scenario.Scenario) {
+		s.Switching.SenseMS, s.Switching.Devices, s.Radio.CoherenceMS = 0, scenario.DevicesNative, 0
+	},
 	"reference": func(*scenario.Scenario) {},
 }
 
