@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // listOtherTerminals returns one terminal of each switch of zone, apart from the entry of c.
@@ -23,9 +24,10 @@ func listOtherTerminals(
 	return terminals
 }
 
-// countExplanations counts the exits and the trips at c around the zone that conducts bounds.
+// countExplanations counts the exits and the trips at c around the zone that conducts bounds. The current of a trip on
+// the supply side can leave through several switches, so the exits that came with a loss count at one switch only.
 func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool) (count int) {
-	l := x.timeline
+	l, maxSharedCount := x.timeline, 0
 	zone, _ := l.Walk(c.entry.GetNearSegment(), conducts)
 	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
 		if t.Sighting != nil && t.Sighting.HasTripped &&
@@ -33,7 +35,7 @@ func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) 
 			count++
 			continue
 		}
-		tripCount, exitCount := 0, 0
+		tripCount, exitCount, sharedCount := 0, 0, 0
 		for index := 1; index < len(t.Events); index++ {
 			if !t.IsTrip(index) && !t.IsPassage(index) || l.AreApart(l.DateEvent(t.Switch, index), c.moment, 0) {
 				continue
@@ -42,12 +44,28 @@ func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) 
 				tripCount++
 			}
 			if x.isExit(t, index) {
-				exitCount++
+				if exitCount++; x.isLastBeforeLoss(t, index) {
+					sharedCount++
+				}
 			}
 		}
-		count += max(tripCount, exitCount)
+		sharedCount = min(sharedCount, max(exitCount-tripCount, 0))
+		count, maxSharedCount = count+max(tripCount, exitCount)-sharedCount, max(maxSharedCount, sharedCount)
 	}
-	return count
+	return count + maxSharedCount
+}
+
+// isLastBeforeLoss reports that the passage at index came with a loss of voltage at t, and that no other lies between.
+func (x Examiner) isLastBeforeLoss(t timeline.Terminal, index int) bool {
+	for later := index; later < len(t.Events) && t.Events[later].Time-t.Events[index].Time <= x.timeline.Window; later++ {
+		if later > index && t.IsPassage(later) {
+			return false
+		}
+		if switchio.IsLoss(t.Events, later, int(t.Side)) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasSupplyOutlasted reports that a supply behind the switch of t began before c, and ended only after it.
