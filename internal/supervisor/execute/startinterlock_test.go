@@ -45,7 +45,7 @@ func TestStartSwitchOpensOnlyAfterTheLockout(t *testing.T) {
 	f.advanceTime(time.Second)
 	f.sendWrite(buildOpen("a23"), "a reclose may still")
 	f.waitForLockout()
-	f.advanceTime(time.Second / 4)
+	f.advanceTime(settleTime)
 	f.sendWrite(buildOpen("a23"), "")
 	f.advanceTime(settleTime)
 	expectEqual(t, "whether a23 is closed", f.getSwitch("a23").Closed, false)
