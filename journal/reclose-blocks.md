@@ -48,10 +48,6 @@ By cause, most frequent first:
 
 An operator's open in a dead time holds the switch although nothing moves. The audit knows no such hold, and counts its load as stranded.
 
-## What remains
+## Later
 
-- The estimator: items 1 to 4, the events that an empty battery loses, and start interlocks. Until then a deployment refuses those fields and `reclose_s`.
-- Lost sources: opening the breakers after `source_loss_delay_s`, the pickup, the staged return, and load allowances.
-- The automatic probe, momentary events in the reports, and the new equipment in `demo`.
-- The planner does not know which reclosers cannot be blocked. It learns that from a refused close, in a transfer only after the open.
-- The choice between two gateways still assumes a lifetime of 2 s.
+The list above is of that time. [The next entry](local-isolation-on-ordinary-equipment.md) covers indicators, start interlocks, batteries and cold load.

@@ -132,3 +132,21 @@ func TestStartInterlockNeverOpensAfterDenyingThatItMay(t *testing.T) {
 		})
 	}
 }
+
+func TestFaultInALoopIsIsolatedOnlyAfterBothLockouts(t *testing.T) {
+	chain := createChain(t, 4, func(_ int, grant *fieldpb.Grant) { grant.MaxSequenceMs = 30_000 })
+	chain[3].changeReading(func(r *switchio.Reading) { r.Reclose = switchio.RecloseInSequence })
+	chain[0].loseVoltage(switchio.Forward, toSide)
+	chain[1].loseVoltage(switchio.Forward, fromSide, toSide)
+	chain[2].loseVoltage(switchio.Reverse, fromSide, toSide)
+	chain[3].loseVoltage(switchio.Reverse, fromSide)
+	chain[0].senseOpen(switchio.CauseProtection)
+	chain[3].senseOpen(switchio.CauseProtection)
+	exchangeReports(2*time.Second, chain...)
+	chain[1].expectRequestCount(0)
+	chain[2].expectRequestCount(0)
+	chain[3].changeReading(func(r *switchio.Reading) { r.Reclose = switchio.RecloseLockedOut })
+	exchangeReports(time.Second, chain...)
+	chain[1].expectRequestCount(1)
+	chain[2].expectRequestCount(1)
+}

@@ -35,27 +35,35 @@ func (c *Controller) announcesLockout(side int) bool {
 		return false
 	}
 	isCutOff := c.isolation.sides[side].own.isIn && !s.Event.Closed && s.Reclose != switchio.RecloseInSequence
-	return isCutOff || c.hasPeerAnnouncedLockout(1-side) && s.groupLoss(side).WasClosed
+	hasAny, hasAll := c.checkPeerLockouts(1 - side)
+	return isCutOff || hasAny && hasAll && s.groupLoss(side).WasClosed
 }
 
-func (c *Controller) hasPeerAnnouncedLockout(side int) bool {
+// checkPeerLockouts reports whether any peer of side has announced a lockout, and whether all have through which
+// fault current entered. There are two of those if a person has closed a loop.
+func (c *Controller) checkPeerLockouts(side int) (hasAny, hasAll bool) {
 	peers := c.isolation.sides[side].peers
+	hasAll = true
 	for i := range peers {
-		if c.hasEvidence(side, &peers[i]) && peers[i].evidence.isLockedOut {
-			return true
+		if p := &peers[i]; c.hasEvidence(side, p) {
+			hasAny, hasAll = hasAny || p.evidence.isLockedOut, hasAll && (p.evidence.isLockedOut || !p.evidence.isIn)
 		}
 	}
-	return false
+	return hasAny, hasAll
 }
 
 // awaitsLockout reports that a reclose may still end the side's present outage.
 func (c *Controller) awaitsLockout(now time.Duration, side int) bool {
-	return now < c.getSequenceEnd(side) && !c.announcesLockout(side) && !c.hasPeerAnnouncedLockout(side)
+	if now >= c.getSequenceEnd(side) {
+		return false
+	}
+	hasAny, hasAll := c.checkPeerLockouts(side)
+	return !hasAll || !c.announcesLockout(side) && (!hasAny || c.isolation.sides[side].own.isIn)
 }
 
 // needsLockout reports that this controller would isolate the side's segment, or relay, once p announces the lockout.
 func (c *Controller) needsLockout(now time.Duration, side int, p *peer) bool {
-	if !c.awaitsLockout(now, side) || !c.hasEvidence(side, p) {
+	if !c.awaitsLockout(now, side) || !c.hasEvidence(side, p) || p.evidence.isLockedOut {
 		return false
 	}
 	// With no entry among the peers, the indicator of the supplying one has missed.
