@@ -31,6 +31,11 @@ func (r *replay) couldReport(failed intervalSet, t time.Duration) bool {
 	return !failed.contains(r.now) || unite(failed, r.timeline.majority.unreachable).findGapEnd(t, contactTime) <= r.now
 }
 
+// lacksPower reports a switch whose battery is empty at time t, so that only its protection can move it.
+func (r *replay) lacksPower(index grid.SwitchIndex, t time.Duration) bool {
+	return r.timeline.switches[index].batteryEmpty.contains(t)
+}
+
 // couldHaveOpened reports whether a switch that has been closed since time t could have been open instead, with the same voltages.
 func (r *replay) couldHaveOpened(index grid.SwitchIndex, t time.Duration) bool {
 	carriedSupply := func(e *episode) bool { return e.record.T > t && e.isEnergization() && e.crosses(index) }
@@ -51,6 +56,9 @@ func (r *replay) verifyAlternative(a *alternative) bool {
 	affected := slices.Clone(state.episodes)
 	for _, u := range a.unreported {
 		isErased := a.kind == ReplacedCabinet && u.fact == FactLineTestFailed
+		if u.fact != FactTrip && r.lacksPower(u.index, u.t) {
+			return false
+		}
 		if r.isWitness(u.index, u.t) && !isErased || (u.fact != FactLineTestFailed && !r.couldHaveOpened(u.index, u.t)) {
 			return false
 		}

@@ -134,7 +134,8 @@ func (r *replay) narrowTest(a *alternative, tested *tree, t time.Duration) {
 	for _, segment := range tested.segments {
 		switch entry := tested.entries[segment]; {
 		case slices.Contains(path, entry):
-		case r.model.Switches[entry].Remote && r.isSilentSince(entry, openedAt) && r.couldHaveOpened(entry, openedAt):
+		case r.model.Switches[entry].Remote && r.isSilentSince(entry, openedAt) && r.couldHaveOpened(entry, openedAt) &&
+			!r.lacksPower(entry, openedAt):
 			a.unreported = append(a.unreported, unreportedEvent{entry, openedAt, FactOpen})
 		default:
 			r.reorderMove(a, entry, t)

@@ -64,6 +64,10 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"tie that a peer still reaches", "", story{events: relayedTie, script: stuckTieFrom + plannedClose + "5 failure_start 2"}},
 		{"unanswered close at a new cabinet", ReplacedCabinet, story{events: newCabinet, script: unansweredClose + "12.5 failure_start 0"}},
 		{"close that the old cabinet may still have had", ReplacedCabinet, story{events: newCabinet, script: unansweredClose + "11.5 failure_start 0"}},
+		{"new cabinet after an empty battery", "", story{
+			network: equip("tieB", `"battery_s": 1`),
+			script:  unansweredClose + "1 battery_empty tieB\n13 battery_full tieB",
+		}},
 		{"new cabinet after the close had failed", "", story{events: newCabinet, script: unansweredClose + "13.5 failure_start 0"}},
 		{"new cabinet that sensed the loss", "", story{events: newCabinet, script: unansweredClose + "10 failure_start 0"}},
 		{"new cabinet after an answered close", "", story{events: newCabinet, script: unansweredClose + "12.3 close_refused tieB plan=1\n12.5 failure_start 0"}},
