@@ -54,7 +54,7 @@ func (r *replay) finishFaults() {
 	var all, located []time.Duration
 	for _, f := range r.faults {
 		if f.isShown() && len(f.manualMoves) == 0 {
-			r.summary.ShownFaults = append(r.summary.ShownFaults, ShownFault{f.bus, f.start, f.shownAt})
+			r.summary.ShownFaults = append(r.summary.ShownFaults, ShownFault{f.bus, f.start, f.shownAt, f.unshown})
 		}
 		isIsolated := f.isolatedAt != forever
 		end := min(f.isolatedAt, f.endedAt, r.end)

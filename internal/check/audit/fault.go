@@ -36,6 +36,8 @@ type fault struct {
 	// shownAt is the time of the first trip that showed the fault, or forever.
 	shownAt           time.Duration
 	indicatorsCorrect bool // on the whole feeder, at shownAt
+	// unshown is that of ShownFault.
+	unshown intervalSet
 	// boundary holds the switches around the fault's zone at shownAt.
 	boundary []grid.SwitchIndex
 	// unfailed holds the switches of boundary that no failure, mode or tag affects, if the fault belongs to another history.
@@ -205,6 +207,7 @@ func (r *replay) handleRepairReport(segment grid.SegmentIndex, t time.Duration) 
 	for _, f := range state.faults {
 		f.energizationCount = 0
 	}
+	r.noteUnshownFaults(segment)
 	r.notifySegment(segment)
 }
 

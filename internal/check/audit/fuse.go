@@ -91,6 +91,24 @@ func (r *replay) isShownIn(f *fault, v *variant) bool {
 	return !hasFoundFault
 }
 
+// noteUnshownFaults follows a repair report for segment, which may end the showing of a fault in its zone. The report
+// takes effect before its answer, so the period counts from the latest repair there.
+func (r *replay) noteUnshownFaults(segment grid.SegmentIndex) {
+	if !r.hasFuses {
+		return
+	}
+	zone := r.listZone(segment, func(index grid.SwitchIndex) bool { return r.switches[index].closed })
+	repairedAt := -forever
+	for _, member := range zone {
+		repairedAt = max(repairedAt, r.segments[member].repairedAt)
+	}
+	for _, f := range r.listPresentFaults(zone) {
+		if f.isShown() && !f.unshown.contains(r.now) && !r.isShownIn(f, &variant{}) {
+			f.unshown = append(f.unshown, interval{repairedAt, forever})
+		}
+	}
+}
+
 // listIsolatingSwitches returns the switches that must hold grants for the fault to be isolated with no majority.
 // A network with no fuse has grants for single segments only.
 func (r *replay) listIsolatingSwitches(f *fault) []grid.SwitchIndex {

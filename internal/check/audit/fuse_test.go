@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // addLateral returns the replacements that add the segment x, of 1,000 kW, behind the switch fx from trunk.
@@ -73,6 +75,12 @@ func TestFaultBehindFailedFuseStopsBeingShown(t *testing.T) {
 		{"after the next trip", shown, run(found + reported + closing +
 			"30.1 trip cbA\n31 grant sA1\n32 close cbA\n33 close sA1")},
 	})
+	lateral := run(found + reported + closing + "30.1 trip cbA").audit(t).ShownFaults[0]
+	for seconds, expected := range map[float64]bool{10: false, 15: true, 20.05: false, 30: false, 31: true} {
+		if isShown := lateral.IsShownAt(scenario.Seconds(seconds)); isShown != expected {
+			t.Errorf("the fault on %s is shown at %g s: %t, expected %t", lateral.Bus, seconds, isShown, expected)
+		}
+	}
 }
 
 func TestReplacedFuseIsReported(t *testing.T) {

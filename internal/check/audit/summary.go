@@ -132,7 +132,12 @@ type Summary struct {
 type ShownFault struct {
 	Bus            string
 	Start, ShownAt time.Duration
+	// unshown holds the periods in which it had stopped being shown, behind a fuse that failed to open.
+	unshown intervalSet
 }
+
+// IsShownAt reports whether the fault counts as shown at time t.
+func (f ShownFault) IsShownAt(t time.Duration) bool { return t > f.ShownAt && !f.unshown.contains(t) }
 
 // DeadSegment is a healthy segment that has no supply at the end of the run.
 type DeadSegment struct {

@@ -70,6 +70,9 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 		if t.causes = append(t.causes, f); t.cause == nil || f.start < t.cause.start {
 			t.cause = f
 		}
+		if last := len(f.unshown) - 1; last >= 0 {
+			f.unshown[last].end = min(f.unshown[last].end, r.now)
+		}
 		if f.lastTrip = t; !r.model.Switches[t.root].Remote {
 			f.blownAt = r.now
 		}

@@ -218,7 +218,7 @@ func (m *Monitor) Check(summary *audit.Summary, evidence audit.Evidence) error {
 				continue
 			}
 			for _, d := range slices.Backward(f.clearings) {
-				if d.at > shown.ShownAt && !d.isExempt(evidence) {
+				if shown.IsShownAt(d.at) && !d.isExempt(evidence) {
 					return fmt.Errorf("at %.3f s: the estimate clears the fault on bus %q, which was shown at %.3f s", d.at.Seconds(), f.bus, shown.ShownAt.Seconds())
 				}
 			}
