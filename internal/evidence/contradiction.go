@@ -58,3 +58,42 @@ func (r *reference) countRecentFlags(loss *Loss) int {
 		return p.Direction == switchio.NoPassage || loss.LostAt-p.SensedAt > overlapWindowCount*r.settings.getWindow()
 	}))
 }
+
+// isOutlastedBy reports that other has since had a supply for longer than protection usually takes.
+func (r *reference) isOutlastedBy(other history) bool {
+	if other.settings.MaxTripTime = r.settings.UsualTripTime; r.settings.UsualTripTime == 0 {
+		return false
+	}
+	return other.Terminal == r.Terminal && r.index < other.findLastingSupply() || r.isCoveredBy(other)
+}
+
+// isBypassedLater reports a later trip, sensed by other, that would have drawn current through a fault in the zone,
+// and drew none. The zone before the supplier must confirm that, since the supplier's indicator can miss.
+func (r *reference) isBypassedLater(other history, terminals []Terminal) bool {
+	index, isAligned := r.findMatchingLoss(r.index, other)
+	if !isAligned || other.Segment != r.Segment {
+		return false
+	}
+	for index = max(index, 0) + 1; index < len(other.Losses); index++ {
+		later := newReference(other, index)
+		if sum := later.sumFlows(terminals, ownSection); sum.supplierCount == 1 &&
+			slices.ContainsFunc(terminals, func(t Terminal) bool { return later.isBypassedBefore(&t) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBypassedBefore reports that t supplied with no entry at a sag, and that the zone before it has no entry left over.
+func (r *reference) isBypassedBefore(t *Terminal) bool {
+	own := r.readTerminal(t, ownSection)
+	if own.supplierCount == 0 || own.mayBeEntry || own.loss == nil || !own.loss.HasSag || own.loss.HasMoved {
+		return false
+	}
+	far := r.crossSwitch(t, &own)
+	if far == nil {
+		return false
+	}
+	before := far.sumFlows(t.ListBeyond(), ownSection)
+	return before.supplierCount == 1 && before.isBalanced(r.settings.getWindow())
+}

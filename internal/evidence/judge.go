@@ -138,8 +138,10 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 				continue
 			}
 			judgement := loss.judgeLoss(z)
-			if isPlaced := judgement.Reason == EntryLeftOver || judgement.Reason == EntryBesideSilence; isPlaced &&
-				slices.ContainsFunc(histories, loss.isOutlastedBy) {
+			isPlaced := judgement.Reason == EntryLeftOver || judgement.Reason == EntryBesideSilence
+			if isPlaced && slices.ContainsFunc(histories, func(other history) bool {
+				return loss.isOutlastedBy(other) || loss.isBypassedLater(other, z.Terminals)
+			}) {
 				judgement.Reason = Contradiction
 			}
 			result.add(judgement)
@@ -188,14 +190,6 @@ func (z *Zone) showsCommonOutage(section int, histories []history) bool {
 
 func (z *Zone) isSensed(segment int, histories []history) bool {
 	return slices.ContainsFunc(histories, func(h history) bool { return h.Segment == segment && z.showsOutage(h) })
-}
-
-// isOutlastedBy reports that other has since had a supply for longer than protection usually takes.
-func (r *reference) isOutlastedBy(other history) bool {
-	if other.settings.MaxTripTime = r.settings.UsualTripTime; r.settings.UsualTripTime == 0 {
-		return false
-	}
-	return other.Terminal == r.Terminal && r.index < other.findLastingSupply() || r.isCoveredBy(other)
 }
 
 // isCoveredBy reports that other, on the same segment, has settled the loss. The first element of a history is also

@@ -61,7 +61,8 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return EntryBesideSilence, nil
 	case outer.gap != NoReason:
 		return outer.gap, nil
-	case outer.hasExit && outer.findUncounted() >= 0, !isLoop && outer.mayHavePassedThrough():
+	case outer.hasExit && outer.findUncounted() >= 0 && r.hasUnexplainedExit(terminals),
+		!isLoop && outer.mayHavePassedThrough():
 		return EntriesUncounted, nil
 	case r.isContradicted(terminals):
 		return Contradiction, nil
@@ -114,6 +115,17 @@ func (r *reference) hasSurplusExit(terminals []Terminal, sum *flow) bool {
 		}
 		exitCount := min(countUpTo(own.exitAges, r.settings.getWindow()), own.supplyExitCount)
 		return exitCount > 0 && own.lead == 0 && exitCount > r.boundTripCount(&t)
+	})
+}
+
+// hasUnexplainedExit reports an exit that may belong to the loss's own trip, since no reported trip beyond it needs it.
+func (r *reference) hasUnexplainedExit(terminals []Terminal) bool {
+	return slices.ContainsFunc(terminals, func(t Terminal) bool {
+		own := r.readTerminal(&t, wholeZone)
+		if far := r.crossSwitch(&t, &own); own.gap != NoReason && far != nil {
+			return far.hasUnexplainedExit(t.ListBeyond())
+		}
+		return own.hasExit && len(own.exitAges) > countUpTo(r.listTripAges(&t), 3*r.settings.getWindow())
 	})
 }
 
