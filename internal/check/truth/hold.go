@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -36,6 +37,12 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 	if record.Origin == statepb.Origin_ORIGIN_RELEASED {
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeReleased(segment, at) })
 	}
+	// No person has de-energized it, and no command can supply it. Only the mark of its fuse has held it.
+	if actual.isTripped && record.RepairedMs != 0 && !c.isJoinedToController(segment) {
+		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool {
+			return evidence.MayBeReportedRepaired(segment, at)
+		})
+	}
 	if c.leader.UnprovedElection && c.leader.Number != actual.heldTerm {
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayLoseEntries(lostAt, at) })
 	}
@@ -46,6 +53,16 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 	}
 	actual.heldOutage = 0
 	c.failUnlessExempt(exemptions, "the hold of segment %q has ended with no release and no supply", c.model.SegmentID(segment))
+}
+
+// isJoinedToController reports that the recorded positions join segment to a switch with a controller.
+func (c comparison) isJoinedToController(segment grid.SegmentIndex) bool {
+	model := c.leader.Model
+	joined := c.leader.Walker.WalkClosed(c.leader.Draft.IsClosed, c.convertSegment(segment)).Segments
+	return slices.ContainsFunc(joined, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(model.Segments[member].Switches,
+			func(sw grid.SwitchIndex) bool { return model.Switches[sw].Remote })
+	})
 }
 
 // exemptEarlierOutage applies if a hold that is committed now may belong to the previous outage, since the supply between the two is unreported.

@@ -55,7 +55,9 @@ type segmentState struct {
 	outageCount uint32
 	// lostAt and restoredAt are the times of the latest loss and return of supply.
 	lostAt, restoredAt time.Duration
-	endedOutages       []endedOutage
+	// isTripped means that protection caused the latest loss.
+	isTripped    bool
+	endedOutages []endedOutage
 	// mismatchCount counts the consecutive comparisons in which the log contradicted a switch in contact.
 	mismatchCount int
 	// agreedAt is the time of the last comparison in which the log agreed with isDead.
@@ -201,7 +203,7 @@ func (m *Monitor) updateSupply(at time.Duration, cause trace.Cause, tripCloses [
 			if cause == trace.CauseManual { // An open mark may precede its open, so its hold must last.
 				s.suppliedHoldMS = 0
 			}
-			s.lostAt, s.tripCloses = at, tripCloses
+			s.lostAt, s.tripCloses, s.isTripped = at, tripCloses, cause == trace.CauseProtection
 		} else if s.isDead && isLive[i] {
 			s.restoredAt, s.endedOutages = at, append(s.endedOutages, endedOutage{s.lostAt, at})
 			s.endedHoldMS = s.draftHoldMS
