@@ -40,3 +40,13 @@ a blown fuse in a dead zone with no mark, which promise 1 exempts. The monitor n
 Orders, careless crews and allowances need `--practices`. Adding them to the default would have changed the case of most seeds, and with it every recorded failure rate.
 `soak --ordinary` is an option for the same reason. Its run lasts `restore_limit_s` longer, since motor switches may still move when the usual tail ends. Allowing
 a recent move in the final comparison would have been shorter, and would have weakened that check for the default run.
+
+## What the first sweeps showed
+
+Of 2,000 seeds that each had an order and undeclared work, 46 failed. Twelve of those that were replayed passed once the completion of an order counted as a mark,
+and a lateral with an unreported move beside it was exempt. Three overloaded a backup after an open mark that preceded its open. The promises exempt no false mark,
+so the auditor still reports that, and a search counts it as a stated limit.
+
+Three requests to block or excuse more were not granted, since no promise says so: the cold load of a reclose that has not happened, a close below a recloser that cannot be blocked,
+and a lost source that no breaker can report. Two kinds of stranded load may be undecidable, and have no other history yet: a trip with no indicator beside a fuse that could have blown just before,
+and a supply that outlasts `trip_ms` by under 250 ms.
