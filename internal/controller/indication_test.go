@@ -150,3 +150,9 @@ func TestFaultInALoopIsIsolatedOnlyAfterBothLockouts(t *testing.T) {
 	chain[1].expectRequestCount(1)
 	chain[2].expectRequestCount(1)
 }
+
+func TestStartInterlockAwaitsNoEvidenceAboutALossWithNoSag(t *testing.T) {
+	chain := createStartChain(t)
+	tripFeeder(0, chain...)
+	chain[0].expectMayStartOpen(false)
+}

@@ -11,6 +11,7 @@ import (
 // is final for the outage: no later report, grant or boot gives the authority back, unless the switch closes again.
 
 // endUnneededAuthority ends the authority over each dead side that shows no fault, or has not shown one in time.
+// A loss with no sag, as in a transfer, shows none.
 func (c *Controller) endUnneededAuthority(now time.Duration) {
 	if !c.durable.grant.GetHasStartInterlock() {
 		return
@@ -19,7 +20,7 @@ func (c *Controller) endUnneededAuthority(now time.Duration) {
 	for side := range c.isolation.sides {
 		if view := &c.isolation.sides[side]; !s.Event.Live[side] && !view.isAuthorityEnded {
 			sum := c.sumEvidence(side)
-			view.isAuthorityEnded = !c.hasAuthority(now, side) || !sum.mayBeFaulted() ||
+			view.isAuthorityEnded = !c.hasAuthority(now, side) || !sum.mayBeFaulted() || !s.groupLoss(side).HasSag ||
 				sum.isPartial && now-s.events[s.findLoss(side)].Time > fieldlink.StartEvidenceTimeout
 		}
 	}

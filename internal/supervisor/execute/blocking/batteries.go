@@ -26,12 +26,13 @@ func (b *Blocker) followBattery(sw grid.SwitchIndex) {
 	remaining, isDraining := link.GetBatteryRemaining(b.Now)
 	switch isHeld := slices.Contains(b.Draft.Switch(sw).RecloseBlock.GetHolderIds(), batteryHolderID); {
 	case !link.IsHeard():
-	case isHeld && !isDraining && b.IsLogged(sw):
+	case isHeld && (!isDraining || !b.Draft.IsClosed(sw)) && b.IsLogged(sw):
 		b.removeHolder(sw, batteryHolderID)
 	case isHeld || !isDraining || remaining == 0 || !b.reclosesUntested(sw) || !b.Draft.IsClosed(sw):
 	case remaining > batteryLeadTime:
 		b.batteryTimers.Schedule(sw, b.Now+remaining-batteryLeadTime)
-	case !b.IsDeadSwitch(sw) || b.FindAwaitedLockout(b.Model.Switches[sw].Segments[grid.From]) != grid.None:
+	case !b.IsDeadSwitch(sw) || b.Draft.IsReserved(sw) ||
+		b.FindAwaitedLockout(b.Model.Switches[sw].Segments[grid.From]) != grid.None:
 		b.batteryTimers.Schedule(sw, b.Now+lockoutCheckInterval)
 	default:
 		b.addHolder(sw, batteryHolderID)

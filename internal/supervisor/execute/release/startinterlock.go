@@ -54,7 +54,7 @@ func (r *Releaser) mayGrantOpen(e *estimate.Estimate, sw grid.SwitchIndex) bool 
 		startDelay = max(startDelay, r.Contacts.Settings.MaxSequenceTime)
 	}
 	settleDelay := r.GetSettleDelay(sw, device.GetOpenTime(r.Settings.CloseTime))
-	return r.Draft.GetOutageAge(r.Draft.Segment(from)) < telemetry.Lengthen(startDelay+settleDelay)
+	return r.GetTimeSinceSupply(from) < telemetry.Lengthen(startDelay+settleDelay)
 }
 
 // CheckOpen returns why reclosing forbids an open of sw now, or nil.

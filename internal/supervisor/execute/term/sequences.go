@@ -28,19 +28,22 @@ func (s *Settings) GetSequenceTime(device *grid.Switch) (total time.Duration) {
 func (t *Term) HasReclosing() bool { return t.Contacts.Settings.MaxSequenceTime != 0 }
 
 // FindAwaitedLockout returns a switch whose reclosing may still supply the dead segment, or extend its next
-// supply, or grid.None. Automation leaves such a segment alone. Admission does not depend on this.
+// supply, or grid.None. Automation leaves such a segment alone. The admission of a close does not depend on this.
 func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	if !t.HasReclosing() || !t.Draft.IsDead(segment) {
 		return grid.None
 	}
-	age := t.Draft.GetOutageAge(t.Draft.Segment(segment))
-	isRecent := func(sw grid.SwitchIndex) bool { return age < t.Settings.GetSequenceTime(&t.Model.Switches[sw]) }
+	isRecent := func(sw grid.SwitchIndex) bool {
+		return t.GetTimeSinceSupply(segment) < t.Settings.GetSequenceTime(&t.Model.Switches[sw])
+	}
 	isInDeadTime := func(sw grid.SwitchIndex) bool {
 		return t.Draft.MayReclose(sw) && (!t.Contacts.IsSilent(sw) || isRecent(sw))
 	}
 	for _, sw := range t.Walker.FindSupplyPath(t.Draft.MayBeClosed, segment) {
 		record := t.Draft.Switch(sw)
-		hasUnreportedTrip := record.Closed && !t.IsDeadSwitch(sw) && !record.RecloseBlock.GetConfirmed() &&
+		// Only its own report tells that a lost source has returned to a breaker.
+		mayHaveSupply := !t.IsDeadSwitch(sw) || t.Model.Switches[sw].Heads != grid.None && t.Contacts.IsSilent(sw)
+		hasUnreportedTrip := record.Closed && mayHaveSupply && !record.RecloseBlock.GetConfirmed() &&
 			(record.InSequence || t.Links.Link(sw).SampledAfter < t.Times[segment].ChangedBefore)
 		if isInDeadTime(sw) || hasUnreportedTrip && t.Model.Switches[sw].HasReclosing() && isRecent(sw) {
 			return sw
@@ -52,6 +55,28 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 		}
 	}
 	return grid.None
+}
+
+// GetTimeSinceSupply returns for how long the dead segment has had no voltage, as far as the reports show.
+// A supply that ended in a trip may be too brief to end the logged outage.
+func (t *Term) GetTimeSinceSupply(segment grid.SegmentIndex) time.Duration {
+	// The wall clock may have gone back, and ChangedBefore follows later moves too.
+	age := max(t.Draft.GetOutageAge(t.Draft.Segment(segment)), t.Now-t.Times[segment].ChangedBefore)
+	for _, member := range t.FindDeadComponent(segment) {
+		for _, sensor := range t.Draft.Laterals.ListOuterSwitches(t.Model, member) {
+			if !t.IsLogged(sensor) {
+				continue
+			}
+			events, side := t.Draft.Observation(sensor).Events, int(t.Model.Switches[sensor].SideOf(member))
+			for index, event := range slices.Backward(events) {
+				if switchio.IsLoss(events, index, side) {
+					age = min(age, t.Links.Link(sensor).GetClockBound(t.Now)-event.Time)
+					break
+				}
+			}
+		}
+	}
+	return age
 }
 
 // BoundLastShot returns a local time after which sw cannot reclose, or NoDeadline. The proof is the record
