@@ -12,8 +12,10 @@ import (
 
 const (
 	planPollPeriod = 200 * time.Millisecond
-	// fullListPeriod is how often a poll lists all plans, to find lost ones.
-	fullListPeriod = 5 * time.Second
+	// fullListPeriod is how often a poll lists all plans, to find lost ones. A run of days makes only
+	// maxFullListCount such polls, since each lists up to 10,000 plans and a lost plan stays lost.
+	fullListPeriod   = 5 * time.Second
+	maxFullListCount = 2000
 	// maxStaleness is how far behind an answer may be.
 	maxStaleness = 5 * time.Second
 )
@@ -66,7 +68,7 @@ func (d *Driver) handlePlans(sentAt time.Duration, isFull bool, response *fenmar
 		d.observePlan(plan)
 	}
 	if isFull {
-		p.nextFull = d.now + fullListPeriod
+		p.nextFull = d.now + max(fullListPeriod, d.Scenario.Duration()/maxFullListCount)
 		d.findLostPlans(response)
 	}
 }
