@@ -7,6 +7,9 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
+// causeFaulted is the DeadSegment.Cause of a segment that holds, or may hold, a fault.
+const causeFaulted = "faulted"
+
 // followAdvice lists the outages, and carries out once each next action that is a patrol, an inspection of a switch
 // or the release of a hold. It repairs no fault and moves no switch.
 func (d *Driver) followAdvice() {
@@ -28,6 +31,9 @@ func (d *Driver) followAdvice() {
 				if next.NeedsInspection {
 					inspected = append(inspected, next.Switch)
 				}
+			}
+			if segment.Cause == causeFaulted { // A crew that finds no fault has nothing to isolate.
+				patrolled = append(patrolled, segment.Id)
 			}
 		}
 		for _, id := range sortDistinct(inspected) {
