@@ -44,3 +44,14 @@ func TestRecloserIsNotPolledInItsDeadTime(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.expectDead("a2")
 }
+
+func TestFailedShotEndsOnceARecloseHolds(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, changeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1, 3} }))
+	countTests := func() int { return len(f.getTerm().Draft.FailedTestsOf(f.model.GetSegmentOfBus("a3"))) }
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3", ClearsAfter: 2})
+	f.waitUntil(func() bool { return countTests() == 1 })
+	f.advanceTime(settleTime)
+	f.expectDead("")
+	expectEqual(t, "the number of logged tests", countTests(), 0)
+}

@@ -132,7 +132,9 @@ func (o *Observer) hasEventsSince(sw grid.SwitchIndex, command *statepb.Command)
 func (o *Observer) removeVoidTests(e *estimate.Estimate, segment grid.SegmentIndex) {
 	sets := e.ListFailedSets(segment)
 	for index, test := range o.Draft.FailedTestsOf(segment) {
-		if set := sets[index]; set.IsVoid && (set.Switch == grid.None || o.Draft.Switch(set.Switch).Pending.GetEpoch() != test.Epoch) {
+		// The test of a reclose has no command, and so no epoch.
+		if set := sets[index]; set.IsVoid && (set.Switch == grid.None || test.Epoch == 0 && !test.Assumed ||
+			o.Draft.Switch(set.Switch).Pending.GetEpoch() != test.Epoch) {
 			o.removeTest(test)
 			o.recordUnprovedMembers(e, set)
 		}
