@@ -39,8 +39,6 @@ type fuzzCommand struct {
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
 	Shrink      int      `default:"1" help:"Number of seeds to shrink in each class of failure."`
 	Out         string   `default:"fuzz-out" placeholder:"DIR" help:"Directory for the shrunk cases."`
-	Shadow      bool     `help:"Also judge each outage by the count rule, and count where it differs from the estimator."`
-	FailOn      string   `placeholder:"PREFIX" help:"Imply --shadow, and fail each seed that has a counter with this prefix."`
 	Counters    bool     `help:"Print every counter, to show which rare paths were reached."`
 	devicesFlag
 }
@@ -92,7 +90,6 @@ func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
 	search.IsOrdinary = c.Ordinary || slices.ContainsFunc(c.Only, fuzz.IsOrdinaryFeature)
 	search.HasPractices = c.Practices || slices.ContainsFunc(c.Only, fuzz.IsPracticeFeature)
 	search.Required, search.HasDNP3Devices = c.With, c.Devices == scenario.DevicesDNP3
-	search.Shadow = fuzz.Shadow{IsEnabled: c.Shadow || c.FailOn != "", FailOn: c.FailOn}
 	if len(c.Only) > 0 {
 		search.Excluded = slices.DeleteFunc(features, func(name string) bool {
 			return slices.Contains(c.Only, name) || slices.Contains(c.With, name)
@@ -128,11 +125,6 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 	}
 	if c.Practices {
 		replay += " --practices"
-	}
-	if c.FailOn != "" {
-		replay += " --fail-on " + c.FailOn
-	} else if c.Shadow {
-		replay += " --shadow"
 	}
 	if len(c.With) > 0 {
 		replay += " --with " + strings.Join(c.With, ",")

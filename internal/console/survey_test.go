@@ -76,10 +76,12 @@ func TestLiveUnprovedSegmentHasAnAlarmUntilItIsSensedOrRepaired(t *testing.T) {
 	model := generateModel(t, 8)
 	segment := model.Feeders[0].Segments[0]
 	for _, c := range []struct {
-		isSilent, expectsAlarm bool
-		repairedMS             uint64
-	}{{true, true, 1}, {true, false, 2}, {false, false, 1}} {
-		record := &statepb.Segment{Index: int32(segment), RepairedMs: c.repairedMS, Finding: &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, LogTimeMs: 2}}
+		isSilent, expectsAlarm, isRepaired bool
+	}{{true, true, false}, {true, false, true}, {false, false, false}} {
+		record := &statepb.Segment{Index: int32(segment)}
+		if !c.isRepaired {
+			record.Restriction = &statepb.Restriction{Imposed: statepb.Restriction_VERDICT_UNPROVED, ImposedMs: 2}
+		}
 		entry, links := &statepb.Entry{Policy: &statepb.Policy{}, Segments: []*statepb.Segment{record}}, newLinkSurvey(model)
 		for _, sw := range model.Segments[segment].Switches {
 			if c.isSilent {

@@ -65,7 +65,7 @@ func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request Model
 		return nil, nil, refuseUnsafe(advice.Advise("Compare the network with `fenmark admin model diff`, and apply it with the new digest."),
 			"the model in force has digest %s, expected %.32s; review the difference again", response.BaseDigest, expected)
 	}
-	outcome := change.Convert(draft, index, s.Leader.CarryModelFindings)
+	outcome := change.Convert(draft, index, s.Leader)
 	if request.StrandsWitnesses {
 		outcome.Obstacles = append(outcome.Obstacles, "the change removes too many witness controllers, which only every replica together can replace; start the missing replicas first")
 	}

@@ -34,7 +34,6 @@ type Case struct {
 	Model    *grid.Model
 	Scenario *scenario.Scenario
 	Options  virtual.Options
-	Shadow   Shadow
 	// ExcusesEarlyMarks applies removeEarlyMarkOverloads.
 	ExcusesEarlyMarks bool
 }
@@ -61,7 +60,6 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	options.ReplayMonitor = monitor
 	sensed := newSensingLog()
 	options.Monitor, options.ReadingMonitor = monitor, sensed
-	shadowed := c.attachShadow(&options)
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
 		return newOutcome(result, &Failure{KindRunFailed, err.Error()}), ctx.Err()
@@ -84,7 +82,6 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	for _, undecidable := range summary.Undecidable {
 		result.Counters[undecidableCounterPrefix+undecidable.Kind] = 1
 	}
-	failures = append(failures, c.finishShadow(shadowed, summary, result))
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
 	failures = append(failures, listAuditFailures(summary, result.Outages)...)
 	if err := monitor.Check(summary, audit.NewEvidence(c.Model, c.Scenario, result.Records)); err != nil {

@@ -28,8 +28,6 @@ type Search struct {
 	HasPractices bool
 	// Required lists features that are drawn in every case.
 	Required []string
-	// Shadow is that of each case.
-	Shadow Shadow
 	// MaxFailures, unless 0, stops the search early once that many seeds have failed.
 	MaxFailures int
 	// OnProgress, if set, is called after each case, by one goroutine at a time.
@@ -105,7 +103,7 @@ func (s *Search) DrawCase(seed uint64) (*Case, error) {
 		return f.probability
 	})
 	if err == nil {
-		drawn.Shadow, drawn.ExcusesEarlyMarks = s.Shadow, true
+		drawn.ExcusesEarlyMarks = true
 	}
 	if err == nil && s.HasDNP3Devices {
 		drawn.Model, err = drawn.Scenario.ConvertToDNP3(drawn.Model)

@@ -8,7 +8,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/wording"
 )
 
@@ -25,8 +24,7 @@ func (a *Advisor) ExplainLiveUnproved(feeder grid.FeederIndex) (text string, act
 	var segments []grid.SegmentIndex
 	for _, segment := range a.model.Feeders[feeder].Segments {
 		record := a.current.Segment(segment)
-		isUnproved := record.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED &&
-			record.RepairedMs < record.Finding.LogTimeMs || record.Restriction != nil ||
+		isUnproved := record.Restriction != nil ||
 			slices.ContainsFunc(a.current.ListSuspectingCandidates(segment),
 				func(c *state.Candidate) bool { return !state.AwaitsMark(c) })
 		if !record.Dead && isUnproved &&

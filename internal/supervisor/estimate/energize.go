@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // Refusal is the counterexample to a close: a history that agrees with the records, in which Segment holds a fault.
@@ -23,9 +24,15 @@ func (r *Refusal) Error() string {
 	case r.Verdict == Pending:
 		return fmt.Sprintf("segment %s: the indications that would clear it have not arrived", r.name)
 	case r.Verdict != Clear:
-		return fmt.Sprintf("segment %s: the indications cannot rule out a fault in it, and the switch has no line test", r.name)
+		return fmt.Sprintf(
+			"segment %s: the indications cannot rule out a fault in it, and the switch has no line test",
+			r.name,
+		)
 	case r.Set.IsUnanswered:
-		return fmt.Sprintf("segment %s: a line test of these segments may have failed, and its controller is silent", r.name)
+		return fmt.Sprintf(
+			"segment %s: a line test of these segments may have failed, and its controller is silent",
+			r.name,
+		)
 	}
 	return fmt.Sprintf("segment %s: a line test that reached it has failed", r.name)
 }
@@ -35,34 +42,40 @@ func (r *Refusal) Error() string {
 // A switch that reports no line test may not energize any suspect of a failed or unanswered test either.
 // That rule accepts a line test that the model denies. The verdicts do not.
 func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
-	hasLineTest := e.getSwitch(sw).HasLineTest
+	hasLineTest := e.Timeline.GetSwitch(sw).HasLineTest
 	for _, segment := range segments {
-		isOnPath := func(s *switchState) bool {
+		isOnPath := func(s *timeline.Switch) bool {
 			path, _ := e.Timeline.FindPath(segments, segment, grid.None)
-			return slices.Contains(path, e.Timeline.GetSwitch(s.index))
+			return slices.Contains(path, s)
 		}
-		if verdict := e.getVerdictThrough(segment, isOnPath); verdict != Clear && (!hasLineTest || !verdict.AllowsLineTest()) {
-			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
+		if verdict := e.getVerdictThrough(
+			segment,
+			isOnPath,
+		); verdict != Clear &&
+			(!hasLineTest || !verdict.AllowsLineTest()) {
+			return &Refusal{Segment: segment, Verdict: verdict, name: e.Timeline.Model.SegmentID(segment)}
 		}
 		if e.isReachedPastBlownFuse(segment, isOnPath) {
-			return &Refusal{Segment: segment, Verdict: InZone, name: e.model.SegmentID(segment)}
+			return &Refusal{Segment: segment, Verdict: InZone, name: e.Timeline.Model.SegmentID(segment)}
 		}
 	}
 	if set, segment := e.FindForbiddingSet(sw, segments); set != nil {
-		return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
+		return &Refusal{Segment: segment, Set: set, name: e.Timeline.Model.SegmentID(segment)}
 	}
 	return nil
 }
 
 // CheckJoin returns a Refusal if a dead close that joins segments could join a shown fault.
 func (e *Estimate) CheckJoin(segments []grid.SegmentIndex) error {
+	isInLateral := func(s *timeline.Switch) bool { return e.Timeline.Settings.Laterals.ContainsSwitch(s.Device) }
 	for _, segment := range segments {
-		verdict, _ := e.judgeOutages(segment, func(*switchState) bool { return false })
-		if e.mayHoldLateralFault(segment, func(s *switchState) bool { return e.settings.Laterals.ContainsSwitch(s.device) }) {
+		r := e.records.GetSegmentRecord(segment).Restriction
+		verdict := max(r.Counted, r.Imposed)
+		if e.mayHoldLateralFault(segment, isInLateral) {
 			verdict = max(verdict, Unproved)
 		}
 		if verdict != Clear {
-			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
+			return &Refusal{Segment: segment, Verdict: verdict, name: e.Timeline.Model.SegmentID(segment)}
 		}
 	}
 	return nil
@@ -70,5 +83,5 @@ func (e *Estimate) CheckJoin(segments []grid.SegmentIndex) error {
 
 // NeedsLineTest reports that no switch without a line test may energize segment.
 func (e *Estimate) NeedsLineTest(segment grid.SegmentIndex) bool {
-	return e.getVerdictThrough(segment, func(*switchState) bool { return true }) != Clear || e.IsSuspect(segment)
+	return e.getVerdictThrough(segment, includeSwitch) != Clear || e.IsSuspect(segment)
 }

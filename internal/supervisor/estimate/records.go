@@ -4,31 +4,17 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/lateral"
+	"fenmark.example/fenmark/internal/supervisor/linetest"
+	"fenmark.example/fenmark/internal/supervisor/outage"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
-	"fenmark.example/fenmark/internal/zone"
 )
 
-// Records supplies the logged observations. All of its times are log times or, where
-// stated, times on one switch's cabinet clock.
+// Records supplies what the log holds about the segments. All of its times are log times.
 type Records interface {
-	GetSwitchRecord(grid.SwitchIndex) SwitchRecord
 	GetSegmentRecord(grid.SegmentIndex) SegmentRecord
 	// ListTests returns the failed and the unanswered line tests that may have reached the segment.
 	ListTests(grid.SegmentIndex) []Test
-}
-
-// Settings describes the equipment.
-type Settings struct {
-	// SenseTime is the longest that a switch takes to sense a change.
-	SenseTime time.Duration
-	// Protection clears a fault in MinTripTime to MaxTripTime. Once a supply has outlasted UsualTripTime, a line test may follow.
-	MinTripTime, UsualTripTime, MaxTripTime time.Duration
-	// Now is the present log time.
-	Now time.Duration
-	// Laterals indexes the model.
-	Laterals zone.LateralIndex
-	// UsesCounts means that each verdict is that of SegmentRecord.Restriction.
-	UsesCounts bool
 }
 
 // SegmentRecord is what is known about one segment, apart from its switches' events.
@@ -41,16 +27,35 @@ type SegmentRecord struct {
 	Candidates []Candidate
 	// IsLostSource means that it is the bus of a source that supplies nothing.
 	IsLostSource bool
-	// Carried, unless nil, stands in for events that have been dropped.
-	Carried     *CarriedFinding
-	Restriction Restriction
+	Restriction  Restriction
 }
 
-// The records of the switches are those of package timeline.
+func (r *SegmentRecord) hasLostTest() bool { return r.RepairedAt < r.LostTestBefore }
+
+// Restriction is the logged verdict of a segment.
+type Restriction struct {
+	// Counted comes from the count rule, and Imposed from any other cause.
+	Counted, Imposed Verdict
+	// Trippers, unless empty, lists switches of which one has been open since before RaisedAt if Counted has a cause.
+	Trippers []int32
+	RaisedAt time.Duration
+	// Awaited lists the switches in contact whose next status may change Counted.
+	Awaited []grid.SwitchIndex
+	// SupplyCount is how many supplies with no line test may have energized a fault.
+	SupplyCount int
+}
+
+// The types of the packages whose answers an Estimate includes.
 type (
-	Anchor       = timeline.Anchor
-	Observation  = timeline.Observation
-	SwitchRecord = timeline.SwitchRecord
-	Sighting     = timeline.Sighting
-	Command      = timeline.Command
+	Anchor         = timeline.Anchor
+	Observation    = timeline.Observation
+	SwitchRecord   = timeline.SwitchRecord
+	Sighting       = timeline.Sighting
+	Command        = timeline.Command
+	Test           = linetest.Test
+	FailedSet      = linetest.FailedSet
+	Outage         = outage.Outage
+	Candidate      = lateral.Candidate
+	LateralPassage = lateral.Passage
+	Examination    = lateral.Examination
 )

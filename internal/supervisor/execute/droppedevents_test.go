@@ -8,8 +8,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/runfile/scenario"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -156,21 +154,6 @@ func TestRestoreReadsTheRetainedEventsOfNewCabinets(t *testing.T) {
 		f.closeSwitch("a12", "place a fault")
 		f.expectTripsAndFailedTests(1, 0)
 	}
-}
-
-func TestLateReportLocatesAFaultUnderAFrozenFinding(t *testing.T) {
-	f := startFixture(t)
-	f.setClosingStopped(true)
-	restoreRadio := f.cutRadio("a12")
-	f.playFault("a2")
-	f.getTerm().Draft.UpdateSegment(f.model.GetSegmentOfBus("a2"), func(record *statepb.Segment) {
-		record.Finding = &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, FirstOutage: 1, LastOutage: 1, LogTimeMs: term.RoundUpMS(f.getTerm().StampLogTime())}
-	})
-	f.advanceTime(time.Second)
-	expectEqual(t, "the verdict before the report", f.getVerdict("a2"), estimate.Unproved)
-	restoreRadio()
-	f.advanceTime(settleTime)
-	expectEqual(t, "the verdict after the report", f.getVerdict("a2"), estimate.Faulted)
 }
 
 // No controller witnesses the lost entries. The fixture has one replica, so the test logs the unproved election itself.

@@ -133,7 +133,6 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.reviewer.NoteCurrent(sw)
 	}
 	for _, sw := range l.Contacts.ListDeadSided() {
-		l.observer.ScheduleAnchorChecks(sw)
 		l.observer.Judge.NoteHeartbeat(sw)
 	}
 	l.finishCommands()
@@ -183,9 +182,5 @@ func (l *Leader) FindExplanation(segment grid.SegmentIndex, validAt time.Duratio
 	return l.restorer.FindExplanation(segment, validAt)
 }
 
-// CarryModelFindings is CarryFindings for a change of the model, which also drops the events around live segments.
-func (l *Leader) CarryModelFindings(seeds []grid.SegmentIndex) state.Findings {
-	findings := l.CarryFindings(seeds)
-	findings.PendingPassages = l.observer.ListPendingPassages()
-	return findings
-}
+// ListPendingPassages returns the switches whose events may yet show a lateral incident.
+func (l *Leader) ListPendingPassages() []grid.SwitchIndex { return l.observer.ListPendingPassages() }

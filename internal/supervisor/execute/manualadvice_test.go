@@ -12,7 +12,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 )
 
@@ -49,8 +48,6 @@ func TestAdvisedCloseByHandReliesOnNoLineTest(t *testing.T) {
 	f := startFixture(t, removeController("ab"), removeController("ac"), changeSwitch("a34", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
 	f.cutRadio("a34")
 	f.advanceTime(500 * time.Millisecond)
-	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
-	f.advanceTime(300 * time.Millisecond)
 	f.playFault("a2")
 	f.expectMatch(f.getNextAction("a4").Text, "^Do NOT close ab by hand: segment a.: .* cannot rule out a fault")
 }
@@ -109,6 +106,8 @@ func TestMarkAfterACloseByHandHasItsTrueEffects(t *testing.T) {
 
 func TestAdvisedPatrolLetsACloseByHandPass(t *testing.T) {
 	f := startFixture(t, addLateral("a2", "x"), removeController("s-x"))
+	f.cutRadio("a12") // Its indicator would prove that no fault current has reached x.
+	f.advanceTime(settleTime)
 	f.moveByHand("s-x", "open")
 	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "x"}, "")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -54,7 +53,5 @@ func TestTransferByHandDuringARadioOutageLeavesTheLateralClear(t *testing.T) {
 	p.checkError(p.playSteps("wait - 10s", "open a2-a4 3s", "close a4-b2 3s"))
 	restoreRadio()
 	p.advanceTime(time.Minute)
-	knownbug.ExpectFailure(t, "late-open-mark-in-radio-outage-strands-load", func() error {
-		return p.checkRestoredAfterFault("b1", "b2")
-	})
+	p.checkError(p.checkRestoredAfterFault("b1", "b2"))
 }

@@ -27,16 +27,20 @@ type conversion struct {
 	hasNewController bool
 	// mayGainController marks the switches of next that may newly be the device of a removed controller.
 	mayGainController map[grid.SwitchIndex]bool
-	// findings and tests replace those of current, by segment of base and by id.
-	findings map[grid.SegmentIndex]*statepb.Finding
-	tests    map[uint64]*statepb.FailedTest
+	// tests replaces the failed tests of current, by id.
+	tests map[uint64]*statepb.FailedTest
 }
 
-// FindingCarrier returns what the events around seeds, which are segments of Base, show.
-type FindingCarrier func(seeds []grid.SegmentIndex) state.Findings
+// EventReader answers from the events that a change of the model may drop. Its indexes are those of Base.
+type EventReader interface {
+	// ListTestExtents returns the failed tests around seeds, each with the extent that the events give it.
+	ListTestExtents(seeds []grid.SegmentIndex) []*statepb.FailedTest
+	// ListPendingPassages returns the switches whose events may yet show a lateral incident.
+	ListPendingPassages() []grid.SwitchIndex
+}
 
 // Convert translates current, whose model must be Base, for the log entry at index.
-func (change *Change) Convert(current *state.State, index uint64, carryFindings FindingCarrier) Outcome {
+func (change *Change) Convert(current *state.State, index uint64, events EventReader) Outcome {
 	snapshot := current.Snapshot()
 	c := &conversion{Change: change, base: change.Base.Model, next: change.Next.Model, current: current, index: index}
 	c.Entry = &statepb.Entry{
@@ -45,7 +49,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest, ExpiredKeys: snapshot.ExpiredKeys,
 	}
 	c.mayGainController, c.Obstacles = map[grid.SwitchIndex]bool{}, slices.Clone(change.ambiguities)
-	c.collectFindings(carryFindings)
+	c.readEvents(events)
 	c.convertSwitches()
 	c.checkAllowances()
 	if c.findObstacles(); len(c.Obstacles) > 0 {
@@ -78,8 +82,9 @@ func (c *conversion) addNote(format string, arguments ...any) {
 	c.Notes = append(c.Notes, fmt.Sprintf(format, arguments...))
 }
 
-// collectFindings takes the verdicts on the changed feeders and beyond their ties, since their events may mean something else in the next model.
-func (c *conversion) collectFindings(carryFindings FindingCarrier) {
+// readEvents reads the changed feeders, and the segments beyond their ties, since their events may mean something else
+// in the next model.
+func (c *conversion) readEvents(events EventReader) {
 	var seeds []grid.SegmentIndex
 	for segment := range grid.SegmentIndex(len(c.base.Segments)) {
 		// The events around a restored segment still bear on the dead ones of the same trip.
@@ -89,32 +94,14 @@ func (c *conversion) collectFindings(carryFindings FindingCarrier) {
 			seeds = append(seeds, segment)
 		}
 	}
-	findings := carryFindings(seeds)
-	c.findings, c.tests = map[grid.SegmentIndex]*statepb.Finding{}, map[uint64]*statepb.FailedTest{}
 	dropsEvents := slices.Contains(c.isReshaped, true)
-	var latestMS uint64
-	for _, f := range findings.Segments {
-		latestMS = max(latestMS, f.Finding.GetLogTimeMs())
-	}
-	for _, f := range findings.Segments {
-		if c.findings[f.Segment] = f.Finding; f.Finding == nil || !dropsEvents {
-			continue
-		}
-		if verdict := f.Finding.Verdict; f.AwaitsReports {
-			c.addObstacle("the reports on the outage of segment %q are still arriving; try again in a few seconds", c.base.SegmentID(f.Segment))
-		} else if f.Finding.CanRise && verdict != statepb.Finding_VERDICT_CLEAR && verdict != statepb.Finding_VERDICT_FAULTED && c.current.IsDead(f.Segment) {
-			c.addObstacle("segment %q may hold a fault, and a switch around it is silent or has no controller; report its repair first, or restore any failed radio", c.base.SegmentID(f.Segment))
-		}
-		f.Finding.CanClear, f.Finding.CanRise = false, false // The remaining events alone could revise it.
-		// A segment may newly inherit a neighbour's loss, which its finding covers only if that is no older than the neighbour's.
-		f.Finding.LogTimeMs = latestMS
-	}
-	for _, sw := range findings.PendingPassages {
+	for _, sw := range events.ListPendingPassages() {
 		if dropsEvents && c.isSwitchAffected(int32(sw)) {
 			c.addObstacle("fault current has just passed switch %q, and its reports are still arriving; try again in a few seconds", c.base.Switches[sw].ID)
 		}
 	}
-	for _, test := range findings.Tests {
+	c.tests = map[uint64]*statepb.FailedTest{}
+	for _, test := range events.ListTestExtents(seeds) {
 		c.tests[test.Id] = test
 	}
 }

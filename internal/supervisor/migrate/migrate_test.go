@@ -69,7 +69,7 @@ func convertWithIdentities(
 	base := migrate.Version{Model: current.Model, Record: current.ModelRecord()}
 	change, err := migrate.PrepareWithIdentities(base, next, nil, 0, identities)
 	check(t, err)
-	outcome := change.Convert(current, entryIndex, func([]grid.SegmentIndex) state.Findings { return state.Findings{} })
+	outcome := change.Convert(current, entryIndex, noEvents{})
 	if outcome.Entry == nil {
 		return nil, outcome
 	}
@@ -168,14 +168,14 @@ func TestSplitCarriesRestrictionsToEverySuccessor(t *testing.T) {
 		n.Switches = append(n.Switches, grid.SwitchRecord{ID: "sx", From: "b2", To: "x1"}, grid.SwitchRecord{ID: "sy", From: "x1", To: "y1", Remote: new(false)})
 	}
 	next, _ := convert(t, buildState(t, &statepb.Entry{
-		Segments:    []*statepb.Segment{{Index: segmentB, Dead: true, Held: true, Condition: statepb.Condition_CONDITION_SUSPECT, Finding: &statepb.Finding{Verdict: statepb.Finding_VERDICT_FAULTED}}},
+		Segments:    []*statepb.Segment{{Index: segmentB, Dead: true, Held: true, Condition: statepb.Condition_CONDITION_SUSPECT, Restriction: &statepb.Restriction{Counted: statepb.Restriction_VERDICT_FAULTED}}},
 		Tags:        []*statepb.Tag{{Id: 4, Bus: busB1, Switch: grid.None, Holder: "ana", Confirmed: true}},
 		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}}},
 	}), splitSegmentB, addLateral, reverseOrder)
 	for _, busID := range []string{"b1", "b2", "x1", "y1"} {
 		segment := getSegment(next, busID)
 		record := next.Segment(segment)
-		if !record.Dead || !record.Held || record.Finding.GetVerdict() != statepb.Finding_VERDICT_FAULTED || !next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
+		if !record.Dead || !record.Held || record.Restriction.GetImposed() != statepb.Restriction_VERDICT_FAULTED || !next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
 			t.Errorf("the segment of %s has %+v, expected it dead, held, faulted, tagged and in the failed test", busID, record)
 		}
 	}
@@ -200,10 +200,11 @@ func TestRenamedSegmentKeepsItsFault(t *testing.T) {
 func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	next, _ := convert(t, buildState(t, &statepb.Entry{
 		Segments: []*statepb.Segment{
-			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8, Incident: 2, Finding: &statepb.Finding{LogTimeMs: 4},
+			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8, Incident: 2, ProvedMs: 4,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.2, UntilMs: 50}, {Factor: 1.1, UntilMs: 90}}},
 			{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, MeasuredFactor: 1.3,
-				Finding:   &statepb.Finding{Verdict: statepb.Finding_VERDICT_DOUBTFUL, SupplyCount: 2, CanClear: true, LogTimeMs: 6},
+				Restriction: &statepb.Restriction{Counted: statepb.Restriction_VERDICT_DOUBTFUL, RaisedMs: 6},
+UntestedSupplyCount: 2,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}}},
 		},
 		Tags:  []*statepb.Tag{{Id: 4, Bus: busC1, Switch: grid.None}},
@@ -212,7 +213,8 @@ func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	merged := getSegment(next, "b1")
 	expectEqual(t, "the merged segment", next.Segment(merged), &statepb.Segment{
 		Index: int32(merged), Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1,
-		Finding:        &statepb.Finding{Verdict: statepb.Finding_VERDICT_DOUBTFUL, FirstOutage: 1, LastOutage: 1, SupplyCount: 2, LogTimeMs: 6},
+		Restriction: &statepb.Restriction{Imposed: statepb.Restriction_VERDICT_DOUBTFUL, ImposedMs: 6},
+UntestedSupplyCount: 2, ProvedMs: 4,
 		MeasuredFactor: 1.3, ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}, {Factor: 1.1, UntilMs: 90}},
 	})
 	expectEqual(t, "it is tagged", next.IsSegmentTagged(merged), true)
@@ -341,3 +343,10 @@ func TestInheritedAdvisoryAndSupplyOnlyBothApply(t *testing.T) {
 	}), func(n *grid.Network) { n.Sources[1].Substation = "moved" })
 	expectEqual(t, "the mode", next.FeederMode(1), state.Disabled)
 }
+
+// noEvents is the EventReader of a state that holds no event.
+type noEvents struct{}
+
+func (noEvents) ListTestExtents([]grid.SegmentIndex) []*statepb.FailedTest { return nil }
+
+func (noEvents) ListPendingPassages() []grid.SwitchIndex { return nil }

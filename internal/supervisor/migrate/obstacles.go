@@ -86,7 +86,7 @@ func (c *conversion) mayRejoinSides(device *grid.Switch) bool {
 
 func (c *conversion) checkDeadSegment(segment grid.SegmentIndex) {
 	record, tests := c.current.Segment(segment), c.current.FailedTestsOf(segment)
-	isSuspect := getSeverity(record.Condition) > getSeverity(statepb.Condition_CONDITION_NONE) || c.getFinding(segment).GetVerdict() >= statepb.Finding_VERDICT_DOUBTFUL ||
+	isSuspect := getSeverity(record.Condition) > getSeverity(statepb.Condition_CONDITION_NONE) ||
 		getVerdict(record.Restriction) >= statepb.Restriction_VERDICT_DOUBTFUL
 	c.checkRestriction(segment)
 	if len(c.successors[segment]) == 0 && (isSuspect || len(tests) > 0 && record.Condition != statepb.Condition_CONDITION_REPAIRED) {

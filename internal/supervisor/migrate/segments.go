@@ -26,7 +26,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		return &statepb.Segment{Index: int32(segment)}
 	}
 	merged := c.current.Segment(predecessors[0]).CloneVT()
-	merged.Index, merged.Finding = int32(segment), c.convertTrippers(c.getFinding(predecessors[0]))
+	merged.Index = int32(segment)
 	for _, predecessor := range predecessors[1:] {
 		other := c.current.Segment(predecessor)
 		if getSeverity(other.Condition) > getSeverity(merged.Condition) {
@@ -68,7 +68,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 	if merged.LowLoad != nil {
 		merged.LowLoad.Scale *= c.getNominalLoadRatio(predecessors)
 	}
-	if merged.Finding = c.mergeFindings(predecessors, merged); getSeverity(merged.Condition) >= getSeverity(statepb.Condition_CONDITION_SUSPECT) {
+	if getSeverity(merged.Condition) >= getSeverity(statepb.Condition_CONDITION_SUSPECT) {
 		c.addNote("segment %q counts as faulted until its repair is reported", c.next.SegmentID(segment))
 	}
 	return merged
@@ -89,59 +89,12 @@ func (c *conversion) getNominalLoadRatio(predecessors []grid.SegmentIndex) float
 	return earlierKVA / laterKVA
 }
 
-func (c *conversion) getFinding(earlier grid.SegmentIndex) *statepb.Finding {
-	if finding, isCarried := c.findings[earlier]; isCarried {
-		return finding
-	}
-	return c.current.Segment(earlier).Finding
-}
-
-// convertTrippers returns finding with the indexes of the next model. If one of its switches is removed, the verdict holds for every supply.
-func (c *conversion) convertTrippers(finding *statepb.Finding) *statepb.Finding {
-	finding = finding.CloneVT()
-	for index, sw := range finding.GetTrippers() {
-		if finding.Trippers[index] = int32(c.switches[sw]); c.switches[sw] == grid.None {
-			finding.Trippers = nil
-			break
-		}
-	}
-	return finding
-}
-
 // getLatestOutage returns the number of a segment's present outage or, if it is live, of its last.
 func getLatestOutage(record *statepb.Segment) uint32 {
 	if record.Dead {
 		return record.OutageCount + 1
 	}
 	return record.OutageCount
-}
-
-// mergeFindings returns the finding of a reshaped segment. No event reaches back to its outage, so none can clear it.
-func (c *conversion) mergeFindings(predecessors []grid.SegmentIndex, record *statepb.Segment) *statepb.Finding {
-	if !record.Dead || c.current.Policy().HasRestrictions {
-		return c.findRetainedFinding(predecessors)
-	}
-	merged := &statepb.Finding{FirstOutage: getLatestOutage(record), LastOutage: getLatestOutage(record)}
-	for _, predecessor := range predecessors {
-		finding := c.getFinding(predecessor)
-		if finding == nil { // No loss of voltage explains its outage.
-			finding = &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, CanRise: true, LogTimeMs: c.Entry.LogTimeMs + 1}
-		}
-		merged.Verdict, merged.SupplyCount = max(merged.Verdict, finding.Verdict), max(merged.SupplyCount, finding.SupplyCount)
-		merged.CanRise, merged.LogTimeMs = merged.CanRise || finding.CanRise, max(merged.LogTimeMs, finding.LogTimeMs)
-	}
-	return merged
-}
-
-// findRetainedFinding returns the latest unrepaired finding that a closed mark has left on one of the live predecessors, or nil.
-func (c *conversion) findRetainedFinding(predecessors []grid.SegmentIndex) (latest *statepb.Finding) {
-	for _, predecessor := range predecessors {
-		if f := c.getFinding(predecessor); f.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && f.LastOutage == 0 && !f.HasNoTrip &&
-			f.LogTimeMs > max(latest.GetLogTimeMs(), c.current.Segment(predecessor).RepairedMs) {
-			latest = &statepb.Finding{Verdict: f.Verdict, LogTimeMs: f.LogTimeMs}
-		}
-	}
-	return latest
 }
 
 // mergeColdLoads keeps the multipliers that no other exceeds in both factor and duration.

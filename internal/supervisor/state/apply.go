@@ -11,7 +11,7 @@ import (
 )
 
 // Format is the version of the entry and snapshot encoding.
-const Format = 4
+const Format = 5
 
 // Decode parses a log entry or a snapshot.
 func Decode(data []byte) (*statepb.Entry, error) {
@@ -25,8 +25,10 @@ func Decode(data []byte) (*statepb.Entry, error) {
 	if entry.Format == 2 {
 		upgradeFormat2Entry(entry)
 	}
-	if entry.Format == 3 {
-		upgradeFormat3Entry(entry)
+	// Formats 4 and 5 add fields that restrict switching, so a release that would ignore them must refuse the entry. The
+	// first leader of format 5 converts the findings of the earlier formats to restrictions.
+	if entry.Format == 3 || entry.Format == 4 {
+		entry.Format = Format
 	}
 	if entry.Format != Format {
 		return nil, fmt.Errorf("supervisor state has format %d; this release reads formats 1 to %d", entry.Format, Format)

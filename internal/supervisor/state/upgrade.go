@@ -56,11 +56,6 @@ func upgradeFormat2Entry(entry *statepb.Entry) {
 	}
 }
 
-// upgradeFormat3Entry converts an entry or a snapshot of format 3. Format 4 adds records and fields that restrict
-// switching, so a release that would ignore them must refuse it.
-func upgradeFormat3Entry(entry *statepb.Entry) {
-	entry.Format = Format
-}
 
 // resolveOrigin replaces ORIGIN_NOT_LOGGED in the next record of a segment by an earlier release of the same outage.
 func (s *State) resolveOrigin(record statepb.Segment) statepb.Segment {

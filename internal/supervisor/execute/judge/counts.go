@@ -27,15 +27,15 @@ func (x *examination) applyCounts() {
 	result := x.countPassages(zoneView{})
 	// The time bounds widen with age, so only an observation changes a verdict that awaits none.
 	logged := x.next.Restriction.Counted
-	if !x.isRaised && !x.hasNewEvents && logged != cleared && logged != pending && logged != provisional &&
-		!x.awaitsStatus {
+	isFinal := !x.isRaised && !x.hasNewEvents && !x.awaitsStatus && logged != cleared && logged != pending &&
+		logged != provisional
+	if isFinal && !x.hasNewMarks {
 		return
 	}
 	// Current that ended in a zone with silent switches may have ended anywhere in it.
-	if result.verdict > cleared && result.verdict < inZone && result.isBesideSilence {
-		if result.isCutByTrip || x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone {
-			result = count{verdict: inZone, reason: evidence.EntryBesideSilence}
-		}
+	if result.verdict > cleared && result.verdict < inZone &&
+		(result.isCutByTrip || result.isBesideSilence && x.isInSilentZoneWithEntry()) {
+		result = count{verdict: inZone, reason: evidence.EntryBesideSilence}
 	}
 	// A mark lowers no verdict. A suspect that it adds holds a fault only if an indicator is wrong.
 	if slices.ContainsFunc(x.inputs, func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }) &&
@@ -45,6 +45,10 @@ func (x *examination) applyCounts() {
 		} else if marked.verdict == pending {
 			result = marked
 		}
+	}
+	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared && !x.isRaised &&
+		slices.ContainsFunc(x.inputs, x.startsAfterOutage) {
+		return
 	}
 	restriction := x.next.Restriction
 	x.reason, x.awaitsStatus = result.reason, false
@@ -67,6 +71,18 @@ func (x *examination) applyCounts() {
 	for _, sw := range result.trippers {
 		restriction.Trippers = append(restriction.Trippers, int32(sw))
 	}
+}
+
+// isInSilentZoneWithEntry reports that fault current entered the zone that the silent switches join to the segment,
+// that it did not leave, and that no fault was located in that zone while they were in contact.
+func (x *examination) isInSilentZoneWithEntry() bool {
+	joined := x.Walker.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		return !(zoneView{reader: x.reader, joinsSilent: true}).isBoundary(sw) &&
+			(x.Draft.IsClosed(sw) || x.Draft.Switch(sw).ClosedUntilMs >= x.next.Restriction.OpenedMs)
+	}, x.segment).Segments
+	return !slices.ContainsFunc(joined, func(member grid.SegmentIndex) bool {
+		return member != x.segment && x.Draft.Segment(member).Restriction.GetCounted() == faulted
+	}) && x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone
 }
 
 // keepsVerdict reports that result differs from the logged verdict only since evidence has been lost.
@@ -180,7 +196,8 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}
-	if result.reason.GetVerdict() == evidence.Incomplete || judgement.AwaitsReport {
+	if result.reason.GetVerdict() == evidence.Incomplete || judgement.AwaitsReport ||
+		result.reason == evidence.Contradiction {
 		result.awaited = x.listAwaited()
 	}
 	if result.reason == evidence.OutageUnreported && len(result.awaited) == 0 {
@@ -207,11 +224,13 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		result.verdict, result.awaited = inZone, nil
 	case reason.GetVerdict() == evidence.Incomplete && len(result.awaited) > 0:
 		result.verdict = pending
-	case reason == evidence.ReportMissing && hasFlag(z, true) && !hasFlag(z, false):
+	case reason == evidence.ReportMissing && hasFlag(z, true) && !hasFlag(z, false) && hasEveryLoss(z):
 		result.verdict = inZone // The reports cannot be matched, but none could show an exit.
 	case x.next.Restriction.Counted != doubtful && (x.isRaised || x.next.Restriction.Counted >= pending) &&
 		x.hasIsolatedUnreported():
 		result.verdict = inZone
+	case reason == evidence.Contradiction && len(result.awaited) > 0 && x.next.Restriction.Counted != doubtful:
+		result.verdict = pending
 	case reason == evidence.Contradiction:
 		result.verdict = doubtful
 	case reason == evidence.SwitchSilent && x.awaitsSilence(z):
@@ -227,25 +246,56 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 // isProtectedByFuse reports that a fault in the segment would have blown a fuse on its supply path, and that no passage
 // is left over for that. A fuse that fails to open is the subject of the repair report for the trunk.
 func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
-	since := z.FindEarliestLoss()
+	since := min(
+		z.FindEarliestLoss(),
+		x.ToLocalTime(x.next.Restriction.OpenedMs)-x.Settings.GetMaxTripTime()-time.Second,
+	)
 	suppliers := listSuppliers(z.Terminals)
 	if len(suppliers) != 1 || suppliers[0].Fuse == grid.None || x.Model.Switches[suppliers[0].Fuse].Remote {
 		return false
 	}
 	switch result.reason {
 	case evidence.UnseenTrip:
-		return x.countPassagesSince(&suppliers[0], since) == 0
+		if hasFlag(z, false) || x.countPassagesSince(&suppliers[0], since) != 0 {
+			return false
+		}
+		// An indicator can miss, so no switch up to the one that tripped may have flagged a second passage.
+		for t := &suppliers[0]; !hasTripped(t) && !isLiveBeyond(t) && t.ListBeyond != nil; t = &suppliers[0] {
+			if suppliers = listSuppliers(t.ListBeyond()); len(suppliers) != 1 {
+				break
+			}
+			if t = &suppliers[0]; t.IsSilent || !t.HasIndicator {
+				continue
+			}
+			if passageCount := x.countPassagesSince(t, since); passageCount < 0 || passageCount > 1 {
+				return false
+			}
+		}
+		return true
 	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
 		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
 			t := &suppliers[0]
-			if s := &t.Report.Sides[t.Side]; s.Losses[len(s.Losses)-1].HasTripped && !s.IsLive || t.ListBeyond == nil {
-				return s.Losses[len(s.Losses)-1].HasTripped
+			if hasTripped(t) || t.ListBeyond == nil {
+				return hasTripped(t)
 			}
 			suppliers = listSuppliers(t.ListBeyond())
 		}
 	default:
 	}
 	return false
+}
+
+// hasTripped reports that t has tripped with the latest loss of its side.
+func hasTripped(t *evidence.Terminal) bool {
+	if t.Report == nil {
+		return false
+	}
+	losses := t.Report.Sides[t.Side].Losses
+	return losses[len(losses)-1].HasTripped
+}
+
+func isLiveBeyond(t *evidence.Terminal) bool {
+	return t.Report != nil && !t.IsSilent && t.Report.Sides[1-t.Side].IsLive
 }
 
 func listSuppliers(terminals []evidence.Terminal) []evidence.Terminal {
@@ -284,6 +334,13 @@ func hasFlag(z *evidence.Zone, isEntry bool) bool {
 		return slices.ContainsFunc(losses[len(losses)-1].Passages, func(p evidence.Passage) bool {
 			return p.Direction != switchio.NoPassage && (p.Direction == entry) == isEntry
 		})
+	})
+}
+
+// hasEveryLoss reports that each terminal of z that may have been closed holds the event of its latest loss.
+func hasEveryLoss(z *evidence.Zone) bool {
+	return !slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+		return t.ClosedUntil != evidence.Never && (t.Report == nil || len(t.Report.Sides[t.Side].Losses) < 2)
 	})
 }
 

@@ -40,8 +40,8 @@ type examination struct {
 	// followed the local time sharedAfter.
 	isOnlyShared bool
 	sharedAfter  time.Duration
-	// hasNewEvents means that an input has gained an event or a mark since the last examination.
-	hasNewEvents bool
+	// hasNewEvents means that an input has gained an event since the last examination, and hasNewMarks a mark.
+	hasNewEvents, hasNewMarks bool
 
 	reason  evidence.Reason
 	inputs  []grid.SwitchIndex
@@ -57,7 +57,7 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		reader: r, segment: segment, next: *r.Draft.Segment(segment), nowMS: term.RoundUpMS(r.Draft.LogTime(r.Now)),
 		sides: r.listSides(segment), lastOutage: j.getOutageNumber(segment), recheckAt: term.NoDeadline,
 		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
-		awaitsStatus: j.awaitsStatus[segment],
+		awaitsStatus: j.awaitsStatus[segment], hasNewMarks: j.hasNewMarks[segment],
 	}
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {

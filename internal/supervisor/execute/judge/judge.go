@@ -36,7 +36,8 @@ type Judge struct {
 	// awaitsStatus holds the segments whose verdict a status with no event can change.
 	awaitsStatus map[grid.SegmentIndex]bool
 	// hasNewEvents holds the restricted segments of which an input has gained an event since their examination.
-	hasNewEvents map[grid.SegmentIndex]bool
+	// hasNewMarks is the same for the marks of indicators.
+	hasNewEvents, hasNewMarks map[grid.SegmentIndex]bool
 }
 
 // doubt is why a segment needs a new proof. A higher one includes the lower.
@@ -59,12 +60,13 @@ func New(t *term.Term) *Judge {
 		inputs: map[grid.SegmentIndex][]grid.SwitchIndex{}, readers: map[grid.SwitchIndex][]grid.SegmentIndex{},
 		sharedAfter:  map[grid.SegmentIndex]time.Duration{},
 		awaitsStatus: map[grid.SegmentIndex]bool{}, hasNewEvents: map[grid.SegmentIndex]bool{},
+		hasNewMarks: map[grid.SegmentIndex]bool{},
 	}
 }
 
 // NoteSegment has segment examined in the next Step.
 func (j *Judge) NoteSegment(segment grid.SegmentIndex) {
-	if j.UsesCounts && j.Model.Segments[segment].Source == grid.None {
+	if j.Model.Segments[segment].Source == grid.None {
 		j.due = append(j.due, segment)
 	}
 }
@@ -72,7 +74,7 @@ func (j *Judge) NoteSegment(segment grid.SegmentIndex) {
 // NoteOutage follows the logging of segment as dead. An ordinary lateral shares the outages of its anchor, through
 // which its every supply passes, and so needs no restriction for them.
 func (j *Judge) NoteOutage(segment grid.SegmentIndex) {
-	if j.UsesCounts && !j.Draft.Laterals.Contains(segment) {
+	if !j.Draft.Laterals.Contains(segment) {
 		j.doubts[segment] = newOutage
 		j.NoteSegment(segment)
 		j.noteUnansweredCloses(segment)
@@ -164,6 +166,7 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 // recordExamination logs x, and reports whether it has changed the verdict.
 func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	logged := *j.Draft.Segment(x.segment)
+	delete(j.hasNewMarks, x.segment)
 	if delete(j.hasNewEvents, x.segment); !x.keepsDoubt {
 		delete(j.doubts, x.segment)
 	}
@@ -246,14 +249,14 @@ func (j *Judge) Impose(segment grid.SegmentIndex, verdict statepb.Restriction_Ve
 func (j *Judge) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
 	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
 	for _, segment := range slices.Clone(j.readers[sw]) {
-		j.hasNewEvents[segment] = true
+		j.hasNewMarks[segment] = true
 		j.NoteSegment(segment)
 		if counted := j.Draft.Segment(segment).Restriction.GetCounted(); !isBad && counted == doubtful {
 			j.Impose(segment, counted)
 		}
 	}
 	for _, side := range j.Model.Switches[sw].Segments {
-		if isBad && j.Draft.IsDead(side) {
+		if isBad && j.Draft.IsDead(side) && j.Draft.Segment(side).Restriction.GetCounted() < inZone {
 			j.reopenOutages(side, j.Draft.Segment(side).OutageCount)
 		}
 	}

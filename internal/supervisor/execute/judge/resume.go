@@ -14,9 +14,6 @@ import (
 // Resume derives from the log what the previous leader kept outside it: the inputs of each restriction, and the
 // supplies that no proof has followed.
 func (j *Judge) Resume() {
-	if !j.UsesCounts {
-		return
-	}
 	if !j.Draft.Policy().HasRestrictions {
 		j.convertFindings()
 	}
@@ -84,8 +81,12 @@ func (j *Judge) convertFindings() {
 	j.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.HasRestrictions = true })
 	for sw := range grid.SwitchIndex(len(j.Model.Switches)) {
 		record := j.Draft.Switch(sw)
-		wasClosed := slices.ContainsFunc(j.Draft.Observation(sw).Events, func(e switchio.Event) bool { return e.Closed })
-		if !record.Closed && (wasClosed || record.Tripped || record.Inferred != nil || !j.Model.Switches[sw].NormallyOpen) {
+		wasClosed := slices.ContainsFunc(
+			j.Draft.Observation(sw).Events,
+			func(e switchio.Event) bool { return e.Closed },
+		)
+		if !record.Closed &&
+			(wasClosed || record.Tripped || record.Inferred != nil || !j.Model.Switches[sw].NormallyOpen) {
 			j.recordPossibleClose(sw)
 		}
 	}

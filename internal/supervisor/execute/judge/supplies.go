@@ -16,9 +16,6 @@ import (
 
 // NoteEvent follows the logging of event, which comes after previous in the record of sw.
 func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) {
-	if !j.UsesCounts {
-		return
-	}
 	sides := j.listSuppliedSides(sw, previous, event)
 	if event.Sequence != previous.Sequence+1 {
 		j.RecordUnseenClose(sw)
@@ -65,7 +62,8 @@ func (j *Judge) shareLoss(segment grid.SegmentIndex, number uint32, lostAfter ti
 		if earlier, isKnown := j.sharedAfter[member]; !isKnown || lostAfter < earlier {
 			j.sharedAfter[member] = lostAfter
 		}
-		if j.hasNewEvents[member] = true; !j.Draft.IsDead(member) || j.Draft.Segment(member).Restriction.GetOpenedMs() == 0 {
+		if j.hasNewEvents[member] = true; !j.Draft.IsDead(member) ||
+			j.Draft.Segment(member).Restriction.GetOpenedMs() == 0 {
 			j.doubts[member] = max(j.doubts[member], sharedLoss)
 		}
 		j.NoteSegment(member)
@@ -123,7 +121,7 @@ func isTrip(previous, event *switchio.Event) bool {
 
 // NoteUnseenClose notes that sw, if it is in doubt, may have closed with no report.
 func (j *Judge) NoteUnseenClose(sw grid.SwitchIndex) {
-	if !j.UsesCounts || !j.mayHaveClosedUnseen(sw) {
+	if !j.mayHaveClosedUnseen(sw) {
 		return
 	}
 	closedBy := j.Now
@@ -136,12 +134,13 @@ func (j *Judge) NoteUnseenClose(sw grid.SwitchIndex) {
 // mayHaveClosedUnseen reports a switch that is logged as open, and that a command or its reclosing may have closed.
 func (j *Judge) mayHaveClosedUnseen(sw grid.SwitchIndex) bool {
 	record := j.Draft.Switch(sw)
-	return !record.Closed && (record.Pending.GetClose() || record.InSequence || record.Unverified && !j.IsLogProvedComplete())
+	return !record.Closed &&
+		(record.Pending.GetClose() || record.InSequence || record.Unverified && !j.IsLogProvedComplete())
 }
 
 // RecordUnseenClose precedes the end of the doubt about sw, if nothing shows that it has stayed open.
 func (j *Judge) RecordUnseenClose(sw grid.SwitchIndex) {
-	if j.UsesCounts && j.mayHaveClosedUnseen(sw) {
+	if j.mayHaveClosedUnseen(sw) {
 		j.NoteUnseenClose(sw)
 		j.recordPossibleClose(sw)
 	}
@@ -230,9 +229,6 @@ func (j *Judge) recordCommandedSupply(sw grid.SwitchIndex, command *statepb.Comm
 
 // NoteMove precedes the logging of a move of sw. isReported means that the switch itself has reported it.
 func (j *Judge) NoteMove(sw grid.SwitchIndex, isClosed, isReported bool) {
-	if !j.UsesCounts {
-		return
-	}
 	if isClosed {
 		var fromMS uint64
 		if record := j.Draft.Switch(sw); record.Pending.GetClose() && !record.Unverified {
@@ -264,9 +260,6 @@ func (j *Judge) findFeederSide(sw grid.SwitchIndex) grid.SegmentIndex {
 
 // recordPossibleClose logs that sw may have been closed until now. The supplies that it may have passed have ended.
 func (j *Judge) recordPossibleClose(sw grid.SwitchIndex) {
-	if !j.UsesCounts {
-		return
-	}
 	nowMS := term.RoundUpMS(j.StampLogTime())
 	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ClosedUntilMs = nowMS })
 	if len(j.doubts) == 0 {

@@ -51,16 +51,13 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	case hasLiveMark && o.Draft.IsClosed(sw) && o.needsClosedMark(e, sw):
 		o.compactions.Schedule(sw, o.Now+compactionDelay)
 	case hasLiveMark:
-		findings := o.CarryFindings(o.listLoopDependents(e, sw))
-		o.putFindings(findings)
-		defer o.restoreChangedVerdicts(o.carryNearbyFindings(sw))
-		defer o.freezeFindings(findings)
+		o.putChangedTests(o.ListTestExtents(sides[:]))
 		o.dropSighting(sw)
 	case !o.IsLogged(sw) || o.Contacts.IsSilent(sw):
 	case e.IsMisaligned(sw):
 		o.startRecord(sw)
 	case !hasDeadSide && eventCount > 1 || eventCount > lossLead+lossTail+recentEventCount/2:
-		if o.awaitsReports(e, sw) {
+		if o.Judge.IsInput(sw) {
 			o.compactions.Schedule(sw, o.Now+compactionDelay)
 		} else {
 			o.dropEvents([]grid.SwitchIndex{sw}, 1)
@@ -73,33 +70,21 @@ func (o *Observer) dropSighting(sw grid.SwitchIndex) {
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred, record.SightingDroppedMs = nil, nowMS })
 }
 
-// compactOverflows shortens every record with more than maxEventCount events. That cannot wait for a
-// later step, whose estimates would cost more, so all of them share one comparison of the verdicts.
+// compactOverflows shortens every record with more than maxEventCount events.
 func (o *Observer) compactOverflows() {
 	if o.overflows.GetDeadline() > o.Now {
 		return
 	}
-	e := o.NewEstimate()
 	var switches []grid.SwitchIndex
 	o.overflows.RunDue(o.Now, nil, func(sw grid.SwitchIndex) {
 		o.compactions.Schedule(sw, o.Now+compactionDelay)
-		if eventCount := len(o.Draft.Observation(sw).Events); eventCount > 2*maxEventCount || eventCount > maxEventCount && !o.awaitsReports(e, sw) {
+		if eventCount := len(o.Draft.Observation(sw).Events); eventCount > 2*maxEventCount || eventCount > maxEventCount && !o.Judge.IsInput(sw) {
 			switches = append(switches, sw)
 		}
 	})
 	if len(switches) > 0 {
 		o.dropEvents(switches, recentEventCount)
 	}
-}
-
-// awaitsReports reports a pending verdict that may rest on the events of sw.
-func (o *Observer) awaitsReports(e *estimate.Estimate, sw grid.SwitchIndex) bool {
-	if o.UsesCounts {
-		return o.Judge.IsInput(sw)
-	}
-	return slices.ContainsFunc(e.ListDependentSegments(o.Model.Switches[sw].Segments[:]), func(segment grid.SegmentIndex) bool {
-		return e.GetCarriedVerdict(segment) == estimate.Pending
-	})
 }
 
 // listSides returns both sides of each of switches, with duplicates.
@@ -121,29 +106,12 @@ func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bo
 	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsSensedLive)
 }
 
-// listLoopDependents returns the segments for whose trips a closed mark of sw is the sign of a possible loop: its section, and the neighbours of that.
-func (o *Observer) listLoopDependents(e *estimate.Estimate, sw grid.SwitchIndex) []grid.SegmentIndex {
-	return o.listAdjacentSegments(e.ListDependentSegments(o.Model.Switches[sw].Segments[:]))
-}
-
-// listAdjacentSegments returns both sides of every switch around members, with duplicates.
-func (o *Observer) listAdjacentSegments(members []grid.SegmentIndex) (segments []grid.SegmentIndex) {
-	for _, member := range members {
-		segments = append(segments, o.listSides(o.Draft.Laterals.ListOuterSwitches(o.Model, member))...)
-	}
-	return segments
-}
-
-// dropEvents calls shortenRecord for each of switches, and logs the findings that keep the verdicts.
+// dropEvents calls shortenRecord for each of switches, and logs the extents of the failed tests around them.
 func (o *Observer) dropEvents(switches []grid.SwitchIndex, keptCount int) {
-	findings := o.CarryFindings(o.listSides(switches))
-	o.putFindings(findings)
-	nearby := o.carryNearbyFindings(switches...)
+	o.putChangedTests(o.ListTestExtents(o.listSides(switches)))
 	for _, sw := range switches {
 		o.shortenRecord(sw, keptCount)
 	}
-	o.freezeFindings(findings)
-	o.restoreChangedVerdicts(nearby)
 }
 
 // shortenRecord keeps the latest keptCount events of sw, and those around the start of a present outage.

@@ -63,7 +63,6 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 	if len(o.Draft.Observation(sw).Events) > maxEventCount {
 		o.overflows.Schedule(sw, o.Now)
 	}
-	o.unfreezeFindings(sw, added)
 	o.watchForSilentTrip(sw, added)
 	o.noteChange(sw)
 }

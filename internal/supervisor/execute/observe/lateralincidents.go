@@ -288,7 +288,7 @@ func (o *Observer) listClearedWith(e *estimate.Estimate, segment grid.SegmentInd
 	return o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &o.Model.Switches[sw]
 		return !device.Remote && !zone.IsFuse(device) && o.Draft.IsClosed(sw) && o.Draft.Switch(sw).Inferred == nil &&
-			o.Draft.IsDead(far) && !e.IsMeasured(far) && e.GetCarriedVerdict(far) == estimate.Clear
+			o.Draft.IsDead(far) && !e.IsMeasured(far) && e.GetLoggedVerdict(far) == estimate.Clear
 	}, segment).Segments
 }
 
@@ -300,7 +300,7 @@ func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 		incident := logged.CloneVT()
 		candidate := state.FindCandidate(incident, sw)
 		for _, segment := range o.listSuspects(incident, candidate) {
-			if e := o.NewEstimate(); hasOpened && !e.IsMeasured(segment) && e.GetCarriedVerdict(segment) == estimate.Clear {
+			if e := o.NewEstimate(); hasOpened && !e.IsMeasured(segment) && e.GetLoggedVerdict(segment) == estimate.Clear {
 				o.markUnsensedUnproved(segment)
 			}
 		}

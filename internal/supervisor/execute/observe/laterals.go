@@ -18,8 +18,7 @@ import (
 func isLateralDead(t *term.Term, segment grid.SegmentIndex) bool {
 	supply, record := t.Draft.Laterals.GetSupplySwitch(segment), t.Draft.Segment(segment)
 	return t.Draft.IsDead(t.Model.Switches[supply].Across(segment)) || !t.Draft.IsClosed(supply) ||
-		t.Draft.HasBlown(supply) || record.Restriction.GetImposed() >= statepb.Restriction_VERDICT_IN_ZONE ||
-		record.Finding.GetVerdict() >= statepb.Finding_VERDICT_IN_ZONE && record.RepairedMs < record.Finding.LogTimeMs
+		t.Draft.HasBlown(supply) || record.Restriction.GetImposed() >= statepb.Restriction_VERDICT_IN_ZONE
 }
 
 // recordLaterals brings the records of the ordinary laterals of anchor up to date with its own.
@@ -86,8 +85,8 @@ func (o *Observer) endLateralOutage(segment, anchor grid.SegmentIndex) {
 	o.endOutage(segment, func(record *statepb.Segment) {
 		record.ColdLoads = o.mergeColdLoads(record.ColdLoads, o.Draft.Segment(anchor).ColdLoads)
 		record.Held, record.HeldMs, record.Origin = false, 0, statepb.Origin_ORIGIN_UNSPECIFIED
-		if !hasMark { // A closed mark may precede its close, so it ends no finding.
-			record.Finding, record.Restriction = nil, nil
+		if !hasMark { // A closed mark may precede its close, so it ends no restriction.
+			record.Restriction = nil
 		}
 	})
 	if len(o.Draft.FailedTestsOf(segment)) > 0 {

@@ -18,8 +18,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		return
 	}
 	if !isLateral {
-		// A segment with no switch of its own shares its neighbour's events only while sw joins them.
-		o.carrySettledFindings(sw)
+		o.recordExtentsBeforeMark(sw)
 	}
 	var dropped []grid.SegmentIndex
 	if !isClosed && previous.Closed {
@@ -33,7 +32,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		sighting.LastOpenMs = previous.Inferred.GetLogTimeMs()
 	}
 	if isClosed && !previous.Closed && !isLateral {
-		o.extendFindings(sw)
+		o.extendRestrictions(sw)
 	}
 	if isClosed != previous.Closed || !isClosed && previous.Inferred != nil {
 		o.setPosition(sw, isClosed, switchio.CauseManual)

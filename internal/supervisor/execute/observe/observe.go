@@ -51,8 +51,6 @@ type Observer struct {
 	passages term.Timers[grid.SwitchIndex]
 	// unconfirmed holds the segments that count as live although their own switches have not shown that.
 	unconfirmed term.Timers[grid.SegmentIndex]
-	// anchorChecks holds the dead segments whose verdicts may depend on the anchors of an unlogged status.
-	anchorChecks term.Timers[grid.SegmentIndex]
 	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
 	// by then. An anchor bounds the cabinet clock only at later log times, so the first one serves the reports between them.
 	unanchored map[grid.SwitchIndex][]moment
@@ -113,7 +111,6 @@ func (o *Observer) Step() []Outcome {
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.passages.RunDue(o.Now, nil, o.examinePassages)
-	o.anchorChecks.RunDue(o.Now, o.StartEstimateBudget(), o.recordDecisiveAnchors)
 	compactionCount, hasBudget := 0, o.StartEstimateBudget()
 	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep && hasBudget() }, o.compactEvents)
 	o.compactOverflows()
@@ -128,7 +125,7 @@ func (o *Observer) NextDeadline() time.Duration {
 	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 || o.Judge.NextDeadline() <= o.Now {
 		return o.Now
 	}
-	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline(), o.anchorChecks.GetDeadline(),
+	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline(),
 		o.dueSources.GetDeadline(), o.Judge.NextDeadline())
 }
 

@@ -6,7 +6,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -48,17 +47,11 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.Judge.RecordReplacement(sw)
 	}
 	delete(o.eventsRequestedAt, sw)
-	var carried state.Findings
-	var nearby, settled []state.SegmentFinding
 	var finalSets []*estimate.FailedSet
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++
 		finalSets = o.listFinalFailedSets(sw)
-		carried = o.carryPastRecord(sw)
-		nearby = slices.DeleteFunc(o.carryNearbyFindings(sw), isPending)
-		// carryPastRecord has removed the ended findings of the sides. A second removal would undo restoreSettledOutages.
-		nearby = slices.DeleteFunc(nearby, func(f state.SegmentFinding) bool { return f.Finding == nil && slices.Contains(sides[:], f.Segment) })
-		settled = o.carrySettledOutages(sw)
+		o.recordExtentsBeforeRestart(sw)
 	}
 	start, observation := events[0], estimate.Observation{CompleteUntil: status.Time}
 	// Format 1 logged the position and no cabinet. Its grants also opened switches to sectionalize, which locates no fault.
@@ -83,9 +76,6 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	})
 	o.recordDroppedColdLoads(sw, &start)
 	o.exonerateUnreachedSegments(finalSets)
-	o.restoreSettledOutages(settled)
-	o.freezeFindings(carried)
-	o.restoreChangedVerdicts(nearby)
 	hasMoved := start.Closed != o.Draft.IsClosed(sw)
 	if hasMoved {
 		o.recordMove(sw, &start)
@@ -96,40 +86,6 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	o.recordEvents(sw, link)
 }
 
-// listFinalFailedSets returns the ID and Possible of each failed set beside sw whose extent is final. It changes nothing.
-func (o *Observer) listFinalFailedSets(sw grid.SwitchIndex) (sets []*estimate.FailedSet) {
-	e := o.NewEstimate()
-	for _, segment := range o.Model.Switches[sw].Segments {
-		for _, set := range e.ListFailedSets(segment) {
-			if e.IsExtentFinal(set) {
-				sets = append(sets, &estimate.FailedSet{Test: estimate.Test{ID: set.ID}, Possible: slices.Clone(set.Possible)})
-			}
-		}
-	}
-	return sets
-}
-
-// exonerateUnreachedSegments follows the replacement of a record, whose clock may have ordered a test against a close by hand.
-// A segment that only the loss of that order adds to one of finalSets is logged as unable to have failed the test.
-func (o *Observer) exonerateUnreachedSegments(finalSets []*estimate.FailedSet) {
-	for _, final := range finalSets {
-		tests := o.Draft.FailedTestsOf(final.Possible[0])
-		index := slices.IndexFunc(tests, func(test *statepb.FailedTest) bool { return test.Id == final.ID })
-		if index < 0 {
-			continue
-		}
-		test := tests[index].CloneVT()
-		for _, member := range o.NewEstimate().ListFailedSets(final.Possible[0])[index].Possible {
-			if !slices.Contains(final.Possible, member) && !slices.Contains(test.Passed, int32(member)) {
-				test.Passed = append(test.Passed, int32(member))
-			}
-		}
-		if len(test.Passed) > len(tests[index].Passed) {
-			o.Draft.PutFailedTest(test)
-		}
-	}
-}
-
 // recordDroppedColdLoads logs the cold load of each outage that ended before start, the first event of the new record of sw, and that no other record holds.
 func (o *Observer) recordDroppedColdLoads(sw grid.SwitchIndex, start *switchio.Event) {
 	for side, segment := range o.Model.Switches[sw].Segments {
@@ -138,27 +94,6 @@ func (o *Observer) recordDroppedColdLoads(sw grid.SwitchIndex, start *switchio.E
 			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, false)
 		}
 	}
-}
-
-// carrySettledOutages returns a clear finding for each side of sw that has none, and whose outages a lasting supply has ended. It changes nothing.
-func (o *Observer) carrySettledOutages(sw grid.SwitchIndex) (findings []state.SegmentFinding) {
-	if o.UsesCounts {
-		return nil
-	}
-	e := o.NewEstimate()
-	for _, segment := range o.Model.Switches[sw].Segments {
-		if record := o.Draft.Segment(segment); record.OutageCount > 0 && record.Finding == nil && e.IsSettled(segment) && e.IsMeasuredLive(segment) {
-			findings = append(findings, state.SegmentFinding{Segment: segment, Finding: &statepb.Finding{
-				Verdict: statepb.Finding_VERDICT_CLEAR, FirstOutage: record.OutageCount + 1, LastOutage: record.OutageCount, LogTimeMs: term.RoundUpMS(o.Draft.LogTime(o.Now)),
-			}})
-		}
-	}
-	return findings
-}
-
-// restoreSettledOutages logs the results of carrySettledOutages for the segments whose lasting supply only the replaced record proved.
-func (o *Observer) restoreSettledOutages(findings []state.SegmentFinding) {
-	o.putFindings(state.Findings{Segments: slices.DeleteFunc(findings, func(f state.SegmentFinding) bool { return o.NewEstimate().IsSettled(f.Segment) })})
 }
 
 // findClosedSince returns a log time from which the record of sw shows it closed. It returns 0 if there is none, or if a command may have closed sw after the end of that record.

@@ -15,7 +15,7 @@ import (
 // segment with a fault counts as dead until a sensor shows its supply. No step ends an outage that it has started, so
 // this terminates.
 func (o *Observer) deriveSupply() {
-	for isDue := true; isDue; isDue = len(o.changed) > 0 && o.UsesCounts {
+	for isDue := true; isDue; isDue = len(o.changed) > 0 {
 		o.deriveOutages()
 		for _, segment := range o.Judge.Step() {
 			if o.Draft.Laterals.Contains(segment) || o.mayChangeSupply(segment) {
@@ -33,12 +33,10 @@ func (o *Observer) mayChangeSupply(segment grid.SegmentIndex) bool {
 
 // DeriveRestrictions follows a repair report.
 func (o *Observer) DeriveRestrictions(segments []grid.SegmentIndex) {
-	if o.UsesCounts {
-		for _, segment := range segments {
-			o.Judge.NoteRepair(segment)
-		}
-		o.deriveSupply()
+	for _, segment := range segments {
+		o.Judge.NoteRepair(segment)
 	}
+	o.deriveSupply()
 }
 
 // deriveOutages logs which of the changed segments, and of those joined to them, are dead.
@@ -99,7 +97,7 @@ type sectionSupply struct {
 	lossTimes []time.Duration
 	// unconfirmed lists the live segments for which a heartbeat, which is no event, may yet show that the supply has not reached them.
 	unconfirmed []grid.SegmentIndex
-	// unrefuted lists the segments for which needsFaultFinding holds.
+	// unrefuted lists the segments for which needsImposedFault holds.
 	unrefuted []grid.SegmentIndex
 	// supplied lists the segments whose hold ends.
 	supplied []grid.SegmentIndex
@@ -115,7 +113,7 @@ func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIn
 		if len(e.ListOutages(segment, t.Draft.Segment(segment).OutageCount)) > 0 {
 			s.ended = append(s.ended, segment)
 		}
-		if needsFaultFinding(t, e, segment) {
+		if needsImposedFault(t, e, segment) {
 			s.unrefuted = append(s.unrefuted, segment)
 		}
 		if len(t.Draft.ListIncidentsOfSegment(segment)) > 0 &&
@@ -215,20 +213,15 @@ func hasUnrefutedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentI
 	return t.Draft.HoldsKnownFault(segment) && !e.HasReportedSupply(segment)
 }
 
-// needsFaultFinding reports that the verdict of an unrefuted fault, against which every close is checked, needs a finding to keep it.
-func needsFaultFinding(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+// needsImposedFault reports an unrefuted fault whose verdict, against which every close is checked, must be imposed.
+func needsImposedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
 	if !hasUnrefutedFault(t, e, segment) || t.Draft.HasBlownItsFuse(segment) || t.Draft.Laterals.Contains(segment) {
 		return false
 	}
-	if verdict := e.GetVerdict(segment); verdict < estimate.InZone {
-		// Late reports may clear a dead segment. A mark may put its zone in doubt, which must allow no line test.
-		return !e.IsDead(segment) || !e.IsMeasured(segment) && verdict != estimate.Clear && verdict.AllowsLineTest()
-	}
-	// An inferred supply lowers the verdict once it has lasted. No event announces that, so its start counts.
-	return !t.UsesCounts && !e.IsSensed(segment) && !e.HasLocatedFinding(segment) &&
-		slices.ContainsFunc(t.Walker.WalkClosed(t.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
-			return t.Draft.IsDead(member) && !e.IsDead(member)
-		})
+	// Late reports may clear a dead segment. A mark may put its zone in doubt, which must allow no line test.
+	verdict := e.GetVerdict(segment)
+	return verdict < estimate.InZone &&
+		(!e.IsDead(segment) || !e.IsMeasured(segment) && verdict != estimate.Clear && verdict.AllowsLineTest())
 }
 
 func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
@@ -286,10 +279,8 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 		o.recordAssumedSupply(segment)
 	}
 	// A closed mark may precede its close, so the next outage needs the line test that this one did.
-	var unproved *statepb.Finding
-	if o.Judge.NoteSegment(segment); !o.UsesCounts && e.IsUnprovedBehindMark(segment) {
-		unproved = o.newUnprovedFinding(e, segment)
-	} else if record := o.Draft.Segment(segment); record.RepairedMs < record.LostTestBeforeMs && e.IsUnprovedBehindMark(segment) {
+	o.Judge.NoteSegment(segment)
+	if record := o.Draft.Segment(segment); record.RepairedMs < record.LostTestBeforeMs && e.IsUnprovedBehindMark(segment) {
 		o.Judge.Impose(segment, statepb.Restriction_VERDICT_UNPROVED)
 	}
 	o.endOutage(segment, func(record *statepb.Segment) {
@@ -297,10 +288,6 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED
 		} else {
 			record.HeldMs, record.Origin = 0, statepb.Origin_ORIGIN_UNSPECIFIED
-		}
-		// The supply may yet end in a trip, so the estimator decides when a numbered finding ends.
-		if unproved != nil || e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
-			record.Finding = unproved
 		}
 	})
 	o.removeVoidTests(e, segment)

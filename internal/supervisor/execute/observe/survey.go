@@ -24,7 +24,7 @@ type Survey struct {
 	outdated []grid.SegmentIndex
 	// untested lists the segments whose assumed lost line test the records refute.
 	untested []grid.SegmentIndex
-	// unrefuted lists the segments for which needsFaultFinding holds.
+	// unrefuted lists the segments for which needsImposedFault holds.
 	unrefuted []grid.SegmentIndex
 	// extendsTest means that one of the tests of outdated has a suspect under which it is not logged.
 	extendsTest bool
@@ -63,7 +63,7 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 	for _, segment := range area {
 		if t.FindAwaitedLockout(segment) != grid.None {
 			survey.AwaitingLockout = append(survey.AwaitingLockout, segment) // Its fault may be temporary.
-		} else if needsFaultFinding(t, e, segment) {
+		} else if needsImposedFault(t, e, segment) {
 			survey.unrefuted = append(survey.unrefuted, segment)
 		} else if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
 			survey.conditions = append(survey.conditions, conditionChange{segment, condition})
@@ -119,7 +119,7 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 	switch {
 	case e.HasFailedAlone(segment):
 		return statepb.Condition_CONDITION_FAULTED
-	case verdict >= estimate.InZone && (record.Finding != nil || t.UsesCounts) && record.Condition == statepb.Condition_CONDITION_FAULTED:
+	case verdict >= estimate.InZone && record.Condition == statepb.Condition_CONDITION_FAULTED:
 		return record.Condition
 	case verdict >= estimate.InZone || record.Unpatrolled || t.Draft.HasBlownItsFuse(segment):
 		return statepb.Condition_CONDITION_SUSPECT
@@ -151,7 +151,6 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 		o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) { record.Condition = change.condition })
 		o.Logger.Debug("segment condition changed", "segment", o.Model.SegmentID(change.segment), "condition", change.condition)
 		if change.condition == statepb.Condition_CONDITION_SUSPECT {
-			o.carryMarkedFault(change.segment)
 			o.markLateralsUnproved(change.segment)
 		}
 	}

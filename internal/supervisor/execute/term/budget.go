@@ -6,10 +6,11 @@ package term
 // maxEstimateWork is a few milliseconds of work.
 const maxEstimateWork = 400_000
 
-// GetEstimateWork returns the sum of estimate.Memory.GetWork over all workers. None may be running.
+// GetEstimateWork returns the number of events and anchors that the timelines of all workers have read.
+// None may be running.
 func (t *Term) GetEstimateWork() (work int) {
 	for _, tools := range t.WorkerTools {
-		work += tools.estimates.GetWork() + tools.timelineWork
+		work += tools.timelineWork
 	}
 	return work
 }

@@ -11,20 +11,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
-// NewEstimate returns the estimate for the draft and the newest statuses. It is void once either
-// changes, and its memory is reused in the next step.
-func (t *Term) NewEstimate() *estimate.Estimate {
-	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.GetUsualTripTime(), MaxTripTime: t.Settings.GetMaxTripTime()}
-	settings.Laterals, settings.UsesCounts = t.Draft.Laterals, t.UsesCounts
-	settings.Now = t.Draft.LogTime(t.Now)
-	if t.areEstimatesVoid {
-		t.areEstimatesVoid = false
-		t.estimates.Reset()
-		clear(t.convertedTests)
-	}
-	return t.estimates.NewEstimate(t.Model, settings, records{t})
-}
-
 // records presents the draft to the estimator. A status adds only the time up to which a record is complete.
 type records struct{ *Term }
 
@@ -51,7 +37,6 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 			record.ExpectedAge = max(r.Now-link.ReceivedAt, r.Now-link.SampledAfter-fieldlink.GetMaxDrift(link.SampledAfter-link.DatedFrom))
 		}
 	} else if link.Replaced.Cabinet == logged.Cabinet && link.Replaced.Sequence == logged.Sequence {
-		// The verdicts must stand until the findings that replace this record are logged.
 		record.CompleteUntil = max(record.CompleteUntil, link.Replaced.Time)
 	}
 	if sighting := logged.Inferred; sighting != nil {
@@ -99,7 +84,6 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 	logged := r.Draft.Segment(segment)
 	record := estimate.SegmentRecord{
 		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs),
-		Carried: decodeFinding(logged.Finding),
 	}
 	record.Restriction = r.describeRestriction(segment)
 	record.IsLostSource = state.HoldsLostSource(logged)

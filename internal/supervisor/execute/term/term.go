@@ -84,9 +84,8 @@ type Tools struct {
 	Solver    *powerflow.Solver
 
 	timelineWork   int
-	estimates      estimate.Memory
 	convertedTests map[*statepb.FailedTest]estimate.Test
-	// areEstimatesVoid means that those two are from an earlier step.
+	// areEstimatesVoid means that convertedTests is from an earlier step.
 	areEstimatesVoid bool
 }
 
@@ -121,8 +120,6 @@ type Term struct {
 
 	// AwaitedReports holds, for a restricted segment, the switches in contact whose next status may change its verdict.
 	AwaitedReports map[grid.SegmentIndex][]grid.SwitchIndex
-	// UsesCounts is the result of usesCounts.
-	UsesCounts bool
 
 	forecast forecastCache
 	// loadSamples holds the last measurement of each feeder in this term.
@@ -158,7 +155,7 @@ func New(config Config, now time.Duration) *Term {
 		loadSamples: make([]loadSample, len(model.Feeders)), branchSamples: make([]loadSample, len(model.Segments)),
 		Agenda: Agenda{DueAreas: NewDenseTimers[grid.SegmentIndex](len(model.Segments)), areas: make([]areaPace, len(model.Segments))},
 	}
-	t.AwaitedReports, t.UsesCounts = map[grid.SegmentIndex][]grid.SwitchIndex{}, usesCounts(model)
+	t.AwaitedReports = map[grid.SegmentIndex][]grid.SwitchIndex{}
 	// Records round their times up, and those of this term must be later. An election takes longer than that.
 	t.Draft.Begin(now, time.UnixMilli(t.Draft.WallMS()), t.Draft.Version)
 	t.Draft.AdvanceLogTime(t.Draft.LogTime(now) + 2*time.Millisecond)

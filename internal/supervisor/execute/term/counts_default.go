@@ -1,5 +1,0 @@
-//go:build !counts
-
-package term
-
-const forcesCounts = false
