@@ -1,8 +1,7 @@
 // Package evidence judges, from the counters of a zone's boundary switches, whether a trip has shown a fault in it.
 //
-// A Tracker folds one cabinet's events into Counters. Judge compares the losses of voltage that no proof has settled,
-// and JudgeLaterals the passages that cost no supply. Every function is pure, and what the reports do not prove is
-// never Clear.
+// A Tracker folds one cabinet's events into Counters. Zone.Assess judges the losses of voltage that no proof has settled.
+// It is pure, and what the reports do not prove is never Clear.
 package evidence
 
 import (
@@ -24,18 +23,11 @@ const MaxPassageCount = 6
 // overlapWindowCount is the age, in group windows before a loss, of the oldest passage that a judgement counts.
 const overlapWindowCount = 7
 
-// PassageCounts is indexed by switchio.Direction. Each count wraps at 2^32.
-type PassageCounts [switchio.Undirected + 1]uint32
-
 // Counters is what one cabinet has sensed. Its times are on that cabinet's clock.
 type Counters struct {
-	// Cabinet and FirstSequence identify the gap-free run of events that Passages and TripCount cover.
+	// Cabinet and FirstSequence identify the gap-free run of events that the counters cover.
 	Cabinet       uint32
 	FirstSequence uint64
-	Passages      PassageCounts
-	TripCount     uint32
-	// LastPassageAt is the time of the latest passage or trip, or else of the first event.
-	LastPassageAt time.Duration
 	// Sides is indexed like switchio.Event.Live.
 	Sides [2]Side
 }
@@ -123,7 +115,7 @@ func (t *Tracker) AddEvent(cabinet uint32, event switchio.Event) {
 
 func (t *Tracker) restartCounters(cabinet uint32, event switchio.Event) {
 	*t = Tracker{window: t.window, closedAt: Never, falseFlagAt: Never, movedAt: event.Time}
-	t.counters = Counters{Cabinet: cabinet, FirstSequence: event.Sequence, LastPassageAt: event.Time}
+	t.counters = Counters{Cabinet: cabinet, FirstSequence: event.Sequence}
 	for side := range t.counters.Sides {
 		t.counters.Sides[side] = Side{
 			event.Live[side],
@@ -137,7 +129,6 @@ func (t *Tracker) restartCounters(cabinet uint32, event switchio.Event) {
 func (t *Tracker) countPassages(event switchio.Event) {
 	// A flag with no sag comes from a defective indicator.
 	if event.Passage != switchio.NoPassage && event.HasSag {
-		t.counters.Passages[event.Passage]++
 		t.addPassage(Passage{event.Time, event.Passage})
 	} else if event.Passage != switchio.NoPassage {
 		t.falseFlagAt = event.Time
@@ -145,13 +136,11 @@ func (t *Tracker) countPassages(event switchio.Event) {
 	if !t.last.Closed || event.Closed || event.Cause != switchio.CauseProtection {
 		return
 	}
-	t.counters.TripCount++
 	t.addPassage(Passage{SensedAt: event.Time})
 	t.updateRecentLosses(event.Time, func(loss *Loss) { loss.HasTripped = true })
 }
 
 func (t *Tracker) addPassage(p Passage) {
-	t.counters.LastPassageAt = p.SensedAt
 	t.recent = append(t.recent[max(len(t.recent)-MaxPassageCount+1, 0):], p)
 }
 

@@ -33,7 +33,7 @@ func (c *cabinet) judge() evidence.Reason {
 	z := evidence.Zone{Settings: settings, Terminals: []evidence.Terminal{
 		{Side: 1, Report: report, HasIndicator: true, ClosedUntil: now, SupplyUntil: now},
 	}}
-	return z.Judge(0, 0)
+	return z.Assess(0, 0).Reason
 }
 
 func TestFlagWithoutSagIsNoPassage(t *testing.T) {
@@ -50,7 +50,8 @@ func TestReplayedEventCountsOnce(t *testing.T) {
 	c := startCabinet()
 	c.addEvent(time.Minute, true, switchio.Forward, true)
 	c.AddEvent(1, c.event)
-	if count := c.GetCounters().Passages[switchio.Forward]; count != 1 {
+	c.addEvent(0, false, switchio.NoPassage, true)
+	if count := len(c.GetCounters().Sides[1].Losses[1].Passages); count != 1 {
 		t.Errorf("the passage count is %d, expected 1", count)
 	}
 }

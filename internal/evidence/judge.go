@@ -106,13 +106,9 @@ type Judgement struct {
 	AwaitsReport bool
 }
 
-// Judge returns the reason of Assess.
-func (z *Zone) Judge(segment, section int) Reason { return z.Assess(segment, section).Reason }
-
 // Assess returns the highest reason among the unsettled losses of segment, which must be dead and belong to the zone.
 // If no terminal of segment reports, the others of its section stand in, which assumes that the switches between them
-// are closed as recorded. A section with no terminal cannot be judged: it takes the verdict of the segment before its
-// fuse, and the result of JudgeLaterals.
+// are closed as recorded. A section with no terminal cannot be judged.
 func (z *Zone) Assess(segment, section int) (result Judgement) {
 	var histories []history
 	for index := range z.Terminals {

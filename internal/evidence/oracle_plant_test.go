@@ -3,7 +3,6 @@ package evidence_test
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -129,15 +128,11 @@ type truth struct {
 	provedAt, energizedAt [segmentCount]time.Duration
 	// The three are indexed by switch and side.
 	closedUntil, supplyUntil, protectionUntil [controllerCount][2]time.Duration
-	// lateralTrips holds the time of each trip whose current entered the zone and did not leave it.
-	lateralTrips []time.Duration
 	// shownAt is indexed by segment, and openUntil, the latest time at which it was open, by switch.
 	shownAt               [segmentCount]time.Duration
 	openUntil             [switchCount]time.Duration
 	isEmpty               [controllerCount]bool
 	faultCount, lastFault int
-	// exitSet has a bit for each switch through which current has left the zone.
-	exitSet int
 	// hasCloseTrips means that two trips, or a trip and a close, were within the windows in which sensors may confuse
 	// them.
 	hasCloseTrips                                              bool
@@ -386,12 +381,6 @@ func (p *plant) tripProtection(faulted int) {
 			!opensLoop {
 			p.isShown[segment], p.shownAt[segment] = p.showsFault(segment, tripped, flagged, isInterrupted), p.now
 		}
-	}
-	const zoneSet = 1<<entry | 1<<branch | 1<<tie | 1<<exit
-	if passedSet := flagged & zoneSet; bits.OnesCount(uint(passedSet)) > 1 {
-		p.exitSet |= passedSet &^ (1 << p.supplies[trunk])
-	} else if passedSet != 0 {
-		p.lateralTrips = append(p.lateralTrips, p.now)
 	}
 	p.hasCloseTrips, p.lastTripAt = p.hasCloseTrips || p.now-p.lastTripAt <= 7*senseTime, p.now
 	p.moveSwitch(tripped, false, switchio.CauseProtection, flagged)

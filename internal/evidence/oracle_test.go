@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,7 +33,6 @@ type leader struct {
 	sampledAt, silentFrom [controllerCount]time.Duration
 	reports               [controllerCount]*evidence.Report
 	baselines             [segmentCount][controllerCount]evidence.Baseline
-	lateralBaselines      [controllerCount]evidence.LateralBaseline
 	// isPrompt means that every report is current, and that the positions are known exactly.
 	isPrompt bool
 	// judged lists the segments that the history judges.
@@ -128,8 +126,8 @@ func (l *leader) listTerminals(segment, skipped int) (terminals []evidence.Termi
 			Switch: sw, Fuse: joint, IsAtSource: isSource(far),
 			IsFarZoneUnfused: getZone(far) != trunk && (far != downstream || !l.hasFarFuse),
 			Side:             side, Segment: sides[side], FarSegment: far, Section: l.getSection(sides[side]),
-			Report:          l.reports[sw],
-			LateralBaseline: l.lateralBaselines[sw], HasIndicator: l.indicators[sw] != absent,
+			Report:       l.reports[sw],
+			HasIndicator: l.indicators[sw] != absent,
 			IsProtective: l.isProtective[sw], IsLatched: l.indicators[sw] == latched,
 			ClosedUntil: l.state.closedUntil[sw][side], SupplyUntil: l.state.supplyUntil[sw][side],
 			IsSilent:        l.isSilent(sw),
@@ -148,9 +146,6 @@ func (l *leader) listTerminals(segment, skipped int) (terminals []evidence.Termi
 
 func (l *leader) isSilent(sw int) bool { return l.silentFrom[sw] < l.state.now || l.state.isEmpty[sw] }
 
-// zoneSwitches has the order of listTerminals.
-var zoneSwitches = []int{entry, branch, tie, exit}
-
 // judgeSegments applies the proofs that are due, and compares each judgement with the plant.
 func (l *leader) judgeSegments() {
 	for _, segment := range l.judged {
@@ -163,9 +158,6 @@ func (l *leader) judgeSegments() {
 			t.Baseline = l.baselines[segment][t.Switch]
 			t.Baseline = t.SettleBefore(l.state.provedAt[segment], settings)
 			l.baselines[segment][t.Switch] = t.Baseline
-		}
-		if segment == trunk {
-			l.checkLaterals(&z)
 		}
 		if l.state.isLive[segment] {
 			continue
@@ -247,38 +239,6 @@ func (l *leader) isInIndicatedZone(segment, other int) bool {
 	}), other)
 }
 
-// checkLaterals requires the counts between two baselines to show whether a trip's current ended in the zone.
-func (l *leader) checkLaterals(z *evidence.Zone) {
-	result := z.JudgeLaterals()
-	reason, next := result.Reason, result.Baselines
-	if next == nil {
-		return
-	}
-	from, until := l.lateralBaselines[entry].TakenAt, next[0].TakenAt
-	endedCount := 0
-	for _, at := range l.state.lateralTrips {
-		if from < at && at <= until {
-			endedCount++
-		}
-	}
-	if l.wrongSwitch == noSwitch && endedCount > 0 {
-		isCovered := reason.GetVerdict() == evidence.Suspect || result.LeftOverCount >= endedCount
-		l.check("current that ended in the zone is not balanced", trunk, isCovered, reason)
-	}
-	if l.wrongSwitch == noSwitch && l.indicators == [controllerCount]indicator{} && !l.state.hasHadZoneFault {
-		l.check("correct counts of a healthy zone do not contradict", trunk, reason != evidence.Contradiction, reason)
-	}
-	isUncounted := func(kind indicator) bool { return kind == undirected || kind == latched }
-	if l.wrongSwitch == noSwitch && l.isPrompt && !l.state.hasHadZoneFault &&
-		!slices.ContainsFunc(l.indicators[:], isUncounted) &&
-		bits.OnesCount(uint(l.state.exitSet)) <= 1 {
-		l.check("a healthy zone has no lateral incident", trunk, reason != evidence.EntryLeftOver, reason)
-	}
-	for index, baseline := range next {
-		l.lateralBaselines[zoneSwitches[index]] = baseline
-	}
-}
-
 func (t *tally) runHistory(sequence []int, layout int, random *rand.Rand) {
 	e := drawEquipment(layout, random)
 	p, states := playHistory(sequence, e, random)
@@ -325,7 +285,7 @@ func (t *tally) runRound(round, stepCount int) {
 }
 
 func TestOracleConfirmsEachProof(t *testing.T) {
-	const minCheckCount, propertyCount = 100, 10
+	const minCheckCount, propertyCount = 100, 7
 	result := newTally()
 	for round := *firstRound; round < *firstRound+*roundCount; round++ {
 		for stepCount := 1; stepCount <= *maxStepCount; stepCount++ {

@@ -12,19 +12,16 @@ func TestOracleCatchesPlantedBugs(t *testing.T) {
 	const maxRoundCount = 5
 	defer planted.Activate("")
 	for _, bug := range []planted.Bug{
-		planted.ExitsSummed, planted.LoneExitProves, planted.EqualWindows, planted.LatestLossMatches,
+		planted.LoneExitProves, planted.EqualWindows, planted.LatestLossMatches,
 		planted.OldOutageProves, planted.SilenceIsEvidence, planted.OuterFlagsProve,
 		planted.InnerTripIgnored, planted.UndirectedIsExit, planted.LatchIgnored, planted.NewCabinetProves,
-		planted.UnevenBaseline, planted.ShortSupplyProves, planted.RemoteSupplyProves, planted.ProofCoversLaterLoss,
+		planted.ShortSupplyProves, planted.RemoteSupplyProves, planted.ProofCoversLaterLoss,
 		planted.MovedSwitchSensesSag, planted.FuseBeyondIgnored,
 		planted.WitnessBeforeFuse, planted.InheritedBalanceProves, planted.SectionalizerProtects,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			planted.Activate(bug)
 			result, property := newTally(), "a shown fault is never clear"
-			if bug == planted.UnevenBaseline || bug == planted.ExitsSummed {
-				property = "current that ended in the zone is not balanced"
-			}
 			if bug == planted.InheritedBalanceProves {
 				property = "a shown fault lies behind a tripper"
 			}

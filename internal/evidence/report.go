@@ -73,8 +73,6 @@ type Terminal struct {
 	// Report is nil if the switch has never reported.
 	Report   *Report
 	Baseline Baseline
-	// LateralBaseline is the result of the last JudgeLaterals that gave one.
-	LateralBaseline LateralBaseline
 	// HasIndicator and IsProtective are those of the model.
 	HasIndicator, IsProtective bool
 	// IsSilent means that the controller has exceeded its silence timeout, so its report is not merely late.
@@ -186,7 +184,7 @@ func (t *Terminal) SettleBefore(provedAt time.Duration, settings Settings) Basel
 	return t.Baseline
 }
 
-// SettleAll returns the baseline of t after Judge has found its own segment Clear with the same Report.
+// SettleAll returns the baseline of t after Assess has found its own segment Clear with the same Report.
 func (t *Terminal) SettleAll() Baseline {
 	if t.Report == nil {
 		return t.Baseline

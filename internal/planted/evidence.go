@@ -3,7 +3,6 @@ package planted
 // The deliberate defects in the proofs of package evidence.
 const (
 	// In the proof by balanced counts.
-	ExitsSummed       Bug = "exits-summed"
 	LoneExitProves    Bug = "lone-exit-proves"
 	EqualWindows      Bug = "equal-windows"
 	LatestLossMatches Bug = "latest-loss-matches"
@@ -14,7 +13,6 @@ const (
 	UndirectedIsExit  Bug = "undirected-is-exit"
 	LatchIgnored      Bug = "latch-ignored"
 	NewCabinetProves  Bug = "new-cabinet-proves"
-	UnevenBaseline    Bug = "uneven-baseline"
 	// In the proofs by a sag, and by switches beyond the zone.
 	MovedSwitchSensesSag   Bug = "moved-switch-senses-sag"
 	FuseBeyondIgnored      Bug = "fuse-beyond-ignored"
