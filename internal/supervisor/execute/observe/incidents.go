@@ -18,6 +18,10 @@ import (
 // The segments that lost voltage with it may include some that are still logged as dead from an earlier outage, since a
 // close was picking them up. Their incident applies only if that close may have energized its fault again.
 func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentIndex) uint64 {
+	if incident := o.findSequenceIncident(segment); incident != 0 {
+		o.Times[segment].AssignedAt = o.Now
+		return incident
+	}
 	trip := newOriginFinder(o.Term, e.Timeline, nil).ListTripSegments(segment)
 	slices.Sort(trip)
 	listJoined := func(conducts func(grid.SwitchIndex) bool) []grid.SegmentIndex {

@@ -13,6 +13,7 @@ import (
 // recordSequence logs whether sw is in a reclosing sequence. Every sequence begins with an event, so a status that
 // lacks a logged event is ignored. Any other can only be wrong by showing a sequence that has ended.
 func (o *Observer) recordSequence(sw grid.SwitchIndex, status *fieldlink.Status) {
+	defer o.noteDeadTime(sw)
 	record, isInSequence := o.Draft.Switch(sw), status.Equipment.Reclose == switchio.RecloseInSequence
 	if isInSequence == record.InSequence || !o.IsLogged(sw) && !isInSequence ||
 		status.Cabinet == record.Cabinet && status.Sequence < record.Sequence ||

@@ -13,6 +13,14 @@ import (
 // sequenceMargin covers the tolerance of a device's timers.
 const sequenceMargin = time.Second
 
+// Shot dates the last reclose of a switch, for the incidents of its sequence.
+type Shot struct {
+	// IsInDeadTime is that of its last status.
+	IsInDeadTime bool
+	// Until ReportedBefore, a newly reported loss behind it may be due to that reclose.
+	ReportedBefore time.Duration
+}
+
 // GetSequenceTime bounds the time from a trip of device until its lockout, if no reclose holds.
 func (s *Settings) GetSequenceTime(device *grid.Switch) (total time.Duration) {
 	if !device.HasReclosing() {

@@ -115,6 +115,8 @@ type Term struct {
 	Wall       time.Time
 	// Times holds local time bounds for each segment.
 	Times []SegmentTimes
+	// Shots holds the last reclose of each switch that recloses.
+	Shots map[grid.SwitchIndex]Shot
 	// UtilityLoad is as of the last RefreshUtilityLoad.
 	UtilityLoad UtilityLoad
 
@@ -155,6 +157,7 @@ func New(config Config, now time.Duration) *Term {
 		loadSamples: make([]loadSample, len(model.Feeders)), branchSamples: make([]loadSample, len(model.Segments)),
 		Agenda: Agenda{DueAreas: NewDenseTimers[grid.SegmentIndex](len(model.Segments)), areas: make([]areaPace, len(model.Segments))},
 	}
+	t.Shots = map[grid.SwitchIndex]Shot{}
 	t.AwaitedReports = map[grid.SegmentIndex][]grid.SwitchIndex{}
 	// Records round their times up, and those of this term must be later. An election takes longer than that.
 	t.Draft.Begin(now, time.UnixMilli(t.Draft.WallMS()), t.Draft.Version)

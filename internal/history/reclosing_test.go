@@ -1,0 +1,45 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+)
+
+// playSequence plays a fault on f2, with the fields faultFields, behind a breaker with three dead times.
+func playSequence(t *testing.T, hasLineTest bool, faultFields string) (f fixture, incidentCount int, maifi float64) {
+	network := strings.Replace(twoFeedersText, `"id": "fb",`,
+		fmt.Sprintf(`"id": "fb", "reclose_s": [0.5, 2, 5], "line_test": %t,`, hasLineTest), 1)
+	f, built := playEvents(t, network, `{"at_s": 1, "type": "fault", "bus": "f2"`+faultFields+`}`)
+	if len(built.Rows) != 3 {
+		t.Errorf("with line_test %t and %q, the rows are %+v, expected one for each segment of f",
+			hasLineTest, faultFields, built.Rows)
+	}
+	return f, len(built.Incidents), built.MAIFI
+}
+
+func TestTemporaryFaultIsOneMomentaryEvent(t *testing.T) {
+	const expectedMAIFI = 6.0 / 21
+	for _, hasLineTest := range []bool{false, true} {
+		for tripCount := 1; tripCount <= 3; tripCount++ {
+			f, incidentCount, maifi := playSequence(t, hasLineTest, fmt.Sprintf(`, "clears_after": %d`, tripCount))
+			if incidentCount != 1 || math.Abs(maifi-expectedMAIFI) > 1e-9 || !f.hasText("", "fb reclosed") {
+				t.Errorf("with line_test %t and clears_after %d: %d incidents, MAIFI %g and the events %q; "+
+					"expected 1, %g and a reclose", hasLineTest, tripCount, incidentCount, maifi, f.listTexts(""), expectedMAIFI)
+			}
+			for _, fragment := range []string{"plan", "fault", "locked out", "without a command"} {
+				check(t, f.checkTextAbsent(fragment))
+			}
+		}
+	}
+}
+
+func TestPermanentFaultIsOneIncident(t *testing.T) {
+	for _, hasLineTest := range []bool{false, true} {
+		if f, incidentCount, _ := playSequence(t, hasLineTest, ""); incidentCount != 1 || !f.hasText("", "fb locked out") {
+			t.Errorf("with line_test %t: %d incidents and the events %q, expected 1 and a lockout",
+				hasLineTest, incidentCount, f.listTexts(""))
+		}
+	}
+}
