@@ -43,3 +43,10 @@ func TestPermanentFaultIsOneIncident(t *testing.T) {
 		}
 	}
 }
+
+func TestLiveLineTagIsNotAuditedAsADoNotEnergizeTag(t *testing.T) {
+	f, _ := playEvents(t, twoFeedersText, `{"at_s": 1, "type": "tag", "bus": "f2", "kind": "live_line"}`)
+	if !f.hasText("", "placed live-line tag") {
+		t.Errorf("the events are %q, expected the placing of a live-line tag", f.listTexts(""))
+	}
+}

@@ -21,7 +21,7 @@ const maxRequestBytes = 2000
 type writeArguments struct {
 	workArguments
 	Bus, Switch, Feeder, Substation string
-	Source                          string
+	Source, Kind                    string
 	KW                              *float64
 	ID                              uint64 `json:"id,string"`
 	Position, Mode, Decision, Mark  string
@@ -98,6 +98,9 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 	case "PlaceTag":
 		if arguments.Bus == "" {
 			return fmt.Sprintf("placed do-not-operate tag %d on %s", receipt.Id, equipment)
+		}
+		if arguments.Kind == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE.String() {
+			return fmt.Sprintf("placed live-line tag %d on %s", receipt.Id, equipment)
 		}
 		return fmt.Sprintf("placed do-not-energize tag %d on %s", receipt.Id, equipment)
 	case "ReleaseTag":
