@@ -72,7 +72,7 @@ func (t *Term) GetTimeSinceSupply(segment grid.SegmentIndex) time.Duration {
 	age := max(t.Draft.GetOutageAge(t.Draft.Segment(segment)), t.Now-t.Times[segment].ChangedBefore)
 	for _, member := range t.FindDeadComponent(segment) {
 		for _, sensor := range t.Draft.Laterals.ListOuterSwitches(t.Model, member) {
-			if !t.IsLogged(sensor) {
+			if t.Links.Link(sensor).Status.Cabinet != t.Draft.Switch(sensor).Cabinet {
 				continue
 			}
 			events, side := t.Draft.Observation(sensor).Events, int(t.Model.Switches[sensor].SideOf(member))
