@@ -22,7 +22,11 @@ func createChain(t *testing.T, count int, change func(index int, grant *fieldpb.
 			}
 			address := chain[peerIndex].address
 			peer := &fieldpb.Peer{Address: uint32(address), WrappedKey: wrapper.WrapPeerKey(f.address, address)}
-			return &fieldpb.GrantSide{Segment: uint32(max(index, peerIndex)), Isolate: true, Peers: []*fieldpb.Peer{peer}}
+			return &fieldpb.GrantSide{
+				Segment: uint32(max(index, peerIndex)),
+				Isolate: true,
+				Peers:   []*fieldpb.Peer{peer},
+			}
 		}
 		grant := &fieldpb.Grant{Version: 1, From: buildSide(index - 1), To: buildSide(index + 1)}
 		change(index, grant)
@@ -66,7 +70,10 @@ func TestEveryMixOfIndicatorsOpensExactlyTheFaultedZone(t *testing.T) {
 				last++
 			}
 			for index := 1; index < switchCount; index++ {
-				if opens, expected := len(chain[index].requests) > 0, first <= index && index <= last; opens != expected {
+				if opens, expected := len(
+					chain[index].requests,
+				) > 0, first <= index &&
+					index <= last; opens != expected {
 					t.Fatalf("indicators %s, fault after switch %d: switch %d opens is %t, expected %t",
 						indicators, faulted, index, opens, expected)
 				}

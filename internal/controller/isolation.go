@@ -123,8 +123,8 @@ func (c *Controller) resetIsolation(now time.Duration) {
 		hasSamePeers := slices.EqualFunc(previous.peers, view.peers, func(a, b peer) bool { return a.address == b.address })
 		c.isolation.sides[side].isZoneChanged = !c.sensor.Event.Live[side] &&
 			(previous.isZoneChanged || previous.segment != 0 && view.segment != 0 && !hasSamePeers)
-		c.isolation.sides[side].isAuthorityEnded = !c.sensor.Event.Live[side] && c.durable.grant.GetHasStartInterlock() &&
-			(previous.isAuthorityEnded || !previous.mayIsolate)
+		c.isolation.sides[side].isAuthorityEnded = c.durable.grant.GetHasStartInterlock() &&
+			!c.sensor.Event.Live[side] && (previous.isAuthorityEnded || !previous.mayIsolate)
 	}
 	for side := range c.isolation.sides {
 		c.isolation.sides[side].own = c.computeIndication(side)
@@ -203,7 +203,8 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 		deadFor := min(report.DeadFor, 2*authorityWindow)
 		p.evidence = &evidence{
 			indication: indication{
-				isIn: report.PassageIn, balance: int(report.PassageBalance), undirectedCount: int(report.UndirectedCount),
+				isIn: report.PassageIn, balance: int(report.PassageBalance),
+				undirectedCount: int(report.UndirectedCount),
 			},
 			lostBy: now - deadFor + fieldlink.GetMaxDrift(deadFor), isLockedOut: report.IsLockedOut,
 		}

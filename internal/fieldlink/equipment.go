@@ -37,6 +37,8 @@ func (e Equipment) packFields() uint64 {
 func (d *decoder) readEquipment() (e Equipment) {
 	packed := d.readUvarint()
 	e.Reclose = switchio.RecloseState(d.checkLimit(packed%(1<<recloseBits), uint64(switchio.RecloseLockedOut)))
-	e.BatteryEmptyAt = FromMilliseconds(unpackBits(packed>>recloseBits, &e.RecloseBlocked, &e.OnBattery, &e.MayStartOpen))
+	e.BatteryEmptyAt = FromMilliseconds(
+		unpackBits(packed>>recloseBits, &e.RecloseBlocked, &e.OnBattery, &e.MayStartOpen),
+	)
 	return e
 }

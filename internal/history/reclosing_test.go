@@ -37,7 +37,12 @@ func TestTemporaryFaultIsOneMomentaryEvent(t *testing.T) {
 
 func TestPermanentFaultIsOneIncident(t *testing.T) {
 	for _, hasLineTest := range []bool{false, true} {
-		if f, incidentCount, _ := playSequence(t, hasLineTest, ""); incidentCount != 1 || !f.hasText("", "fb locked out") {
+		if f, incidentCount, _ := playSequence(
+			t,
+			hasLineTest,
+			"",
+		); incidentCount != 1 ||
+			!f.hasText("", "fb locked out") {
 			t.Errorf("with line_test %t: %d incidents and the events %q, expected 1 and a lockout",
 				hasLineTest, incidentCount, f.listTexts(""))
 		}

@@ -22,7 +22,10 @@ func startProbingFixture(t *testing.T, changes ...func(*grid.Network)) *fixture 
 func TestAutomaticProbeRestoresAVanishedFaultFromItsNormalSupply(t *testing.T) {
 	addLateral := func(network *grid.Network) {
 		network.Buses = append(network.Buses, grid.BusRecord{ID: "lateral", KW: 10})
-		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "fuse", Kind: "fuse", From: "a3", To: "lateral"})
+		network.Switches = append(
+			network.Switches,
+			grid.SwitchRecord{ID: "fuse", Kind: "fuse", From: "a3", To: "lateral"},
+		)
 	}
 	for _, changes := range [][]func(*grid.Network){nil, {addLateral}} {
 		f := startProbingFixture(t, changes...)

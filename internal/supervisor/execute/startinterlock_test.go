@@ -56,7 +56,9 @@ func TestLockoutIsRelayedThroughEveryKindOfIndicator(t *testing.T) {
 		setIndicator := func(record *grid.SwitchRecord) { record.Indicator = indicator }
 		f := startFixture(t, addReclosing("a-cb"), changeSwitch("a12", setIndicator), changeSwitch("a23", setIndicator))
 		if f.isReplicaBusy = true; indicator == "directional" { // The miss makes a2 look faulted too.
-			f.beginEvent(scenario.Event{Type: scenario.IndicatorFail, Switches: []string{"a23"}, Mode: scenario.ModeMiss})
+			f.beginEvent(
+				scenario.Event{Type: scenario.IndicatorFail, Switches: []string{"a23"}, Mode: scenario.ModeMiss},
+			)
 		}
 		f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
 		f.waitForLockout()
