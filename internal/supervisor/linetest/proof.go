@@ -25,11 +25,26 @@ func (x *Sets) hadNoSupply(set *FailedSet) bool {
 	return false
 }
 
-// hasProofSince reports that s has had a lasting supply, or has passed a line test, since the test of set.
-// A supply that had not ended at the release of the test proves s too: the test then did not reach it.
+// hasProofSince is hasOwnProofSince for s or, if nothing measures it, for the segments whose voltage it has. A fault
+// on an ordinary lateral would have failed their test, or blown its fuse.
 func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
+	l := x.timeline
+	if l.HasSwitchAbove(s.Index, func(above *timeline.Switch) bool {
+		return above.Sighting != nil || above.MayHaveTripped || !above.IsKnownClosed()
+	}) {
+		return false
+	}
+	hasOwnProof := func(sensor *timeline.Segment) bool { return x.hasOwnProofSince(sensor, set) }
+	s = l.GetSegment(l.Settings.Laterals.GetAnchor(s.Index))
+	return hasOwnProof(s) || l.AreJoinedSensors(s, hasOwnProof)
+}
+
+// hasOwnProofSince reports that s has had a lasting supply, or has passed a line test, since the test of set.
+// A supply that had not ended at the release of the test proves s too: the test then did not reach it.
+func (x *Sets) hasOwnProofSince(s *timeline.Segment, set *FailedSet) bool {
 	l, start := x.timeline, timeline.NewLogInstant(set.ReleasedAt)
-	if set.ReleasedAt == 0 { // The entry that released it is lost, or it was that of a reclose.
+	// No entry dates the start of a reclose, or of a close whose entry is lost.
+	if set.ReleasedAt == 0 || set.IsUnanswered && set.Switch != grid.None && l.Model.Switches[set.Switch].HasReclosing() {
 		start = set.moment
 	}
 	lasting := l.FindLastingSupply(s)

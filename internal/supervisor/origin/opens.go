@@ -35,7 +35,7 @@ func (b *border) hasAutomaticOpen() bool {
 
 // hasUndatedPersonOpen reports a switch that a person has opened, and that has not reported whether that was at the loss.
 func (b *border) hasUndatedPersonOpen() bool {
-	return b.IsHeld && b.mayHaveOpenedUnreported() && b.OpenIndex == 0 && !b.IsCloseInDoubt()
+	return b.IsHeld && b.mayHaveOpenedUnreported() && b.OpenIndex == 0 && !b.IsCloseInDoubt() && !b.wasClosedInOutage
 }
 
 // awaitsOperatorOpen reports a switch that may have carried out an operator's open at the loss.

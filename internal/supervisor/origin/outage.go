@@ -34,6 +34,8 @@ type border struct {
 	isReported bool
 	// hasCutSupply means that the switch opened at the loss, and that its other side kept its voltage.
 	hasCutSupply bool
+	// wasClosedInOutage means that the record lacks the loss, and shows the switch closed in the outage that it began.
+	wasClosedInOutage bool
 	// far is the member on the other side, or nil.
 	far *member
 }
@@ -48,11 +50,6 @@ func (b *border) hasLossWithoutSag() bool { return b.FarPhase != 0 && !b.HasSag 
 
 // isUnmatched reports that the switch cannot tell whether its other side lost voltage too.
 func (b *border) isUnmatched() bool { return b.FarPhase == 0 && b.OpenIndex == 0 && !b.IsFinal }
-
-// startsAfter reports that the record of the switch begins after the loss of m.
-func (b *border) startsAfter(m *member) bool {
-	return m.phase != 0 && len(b.Events) > 0 && b.GetPhase(0) >= m.phase
-}
 
 func containsBorder(members []*member, isMatch func(*border) bool) bool {
 	return slices.ContainsFunc(members, func(m *member) bool { return slices.ContainsFunc(m.borders, isMatch) })
@@ -122,7 +119,11 @@ func (f *Finder) readBorder(m *member, t timeline.Terminal) *border {
 		return nil
 	}
 	hasCutSupply := loss.OpenIndex != 0 && loss.FarPhase == 0 && t.Events[loss.Index].Live[t.Side.Opposite()]
-	return &border{Terminal: t, Loss: loss, isReported: isReported, hasCutSupply: hasCutSupply}
+	b := &border{Terminal: t, Loss: loss, isReported: isReported, hasCutSupply: hasCutSupply}
+	for index := 0; index < len(t.Events) && !isReported && m.phase != 0; index++ {
+		b.wasClosedInOutage = b.wasClosedInOutage || t.Events[index].Closed && t.GetPhase(index) == m.phase
+	}
+	return b
 }
 
 // isOpenThroughoutRecord reports a switch that can have been closed only before the start of its record, and whose

@@ -136,32 +136,13 @@ func (v *View) IsConfirmedLive(segment grid.SegmentIndex) bool {
 func (v *View) HasReportedSupply(segment grid.SegmentIndex) bool {
 	isSensedLive := func(sensor *timeline.Segment) bool { return v.IsSensedLive(sensor.Index) }
 	s := v.timeline.GetSegment(segment)
-	return (isSensedLive(s) || slices.ContainsFunc(v.listJoinedSensors(s), isSensedLive)) && !v.facts.IsLocated(segment)
-}
-
-// listJoinedSensors returns, if s is unmeasured, the nearest measured segments that unmoved manual switches join to it.
-// It has their voltage, unless an open is unmarked. The caller must reinstate what that has ended if a mark follows.
-func (v *View) listJoinedSensors(s *timeline.Segment) []*timeline.Segment {
-	if s.Phase != timeline.Unmeasured {
-		return nil
-	}
-	joined, _ := v.timeline.Walk(s.Index, func(t timeline.Terminal) bool {
-		return !t.Device.Remote && !t.Device.IsProtective() && t.Sighting == nil && t.IsLastClosed() &&
-			v.timeline.GetSegment(t.GetNearSegment()).Phase == timeline.Unmeasured
-	})
-	return slices.DeleteFunc(joined, func(other *timeline.Segment) bool { return other.Phase == timeline.Unmeasured })
-}
-
-// areJoinedSensors reports that s has joined sensors, and that isMatch holds for all of them.
-func (v *View) areJoinedSensors(s *timeline.Segment, isMatch func(*timeline.Segment) bool) bool {
-	sensors := v.listJoinedSensors(s)
-	return len(sensors) > 0 && !slices.ContainsFunc(sensors, func(sensor *timeline.Segment) bool { return !isMatch(sensor) })
+	return (isSensedLive(s) || slices.ContainsFunc(v.timeline.ListJoinedSensors(s), isSensedLive)) && !v.facts.IsLocated(segment)
 }
 
 // HasLiveJoinedSensors reports that segment is unmeasured, and that unmoved manual switches join it to measured
 // segments, all of whose records end live.
 func (v *View) HasLiveJoinedSensors(segment grid.SegmentIndex) bool {
-	return v.areJoinedSensors(v.timeline.GetSegment(segment), func(sensor *timeline.Segment) bool {
+	return v.timeline.AreJoinedSensors(v.timeline.GetSegment(segment), func(sensor *timeline.Segment) bool {
 		return timeline.IsLivePhase(sensor.Phase)
 	})
 }
@@ -169,7 +150,7 @@ func (v *View) HasLiveJoinedSensors(segment grid.SegmentIndex) bool {
 // sharesLastingSupply reports that all the joined sensors of s have had a lasting supply after moment.
 func (v *View) sharesLastingSupply(s *timeline.Segment, moment timeline.Moment) bool {
 	l := v.timeline
-	return v.areJoinedSensors(s, func(sensor *timeline.Segment) bool {
+	return v.timeline.AreJoinedSensors(s, func(sensor *timeline.Segment) bool {
 		lasting := l.FindLastingSupply(sensor)
 		return lasting != timeline.Unmeasured &&
 			l.IsBeforeBy(moment, l.DatePhase(sensor, lasting+1), l.Settings.MaxTripTime+l.Window)

@@ -211,25 +211,3 @@ func (s *Segment) IterateOutages(yield func(phase int) bool) {
 		phase += 2
 	}
 }
-
-// HasJoinedSupplyAfter reports that segment is unmeasured, and that by the recorded positions of the switches with no
-// controller it has had supply after moment.
-func (l *Timeline) HasJoinedSupplyAfter(segment grid.SegmentIndex, moment Moment) bool {
-	var joints []*Switch
-	joined, hasSource := l.Walk(segment, func(t Terminal) bool {
-		isJoint := !t.Device.Remote && t.IsKnownClosed() && !t.MayHaveTripped &&
-			l.GetSegment(t.GetNearSegment()).Phase == Unmeasured
-		if isJoint {
-			joints = append(joints, t.Switch)
-		}
-		return isJoint
-	})
-	return len(joints) > 0 && (hasSource || slices.ContainsFunc(joined, func(s *Segment) bool {
-		if s.Phase == Unmeasured || s.Phase&^1 < s.FirstPhase {
-			return false
-		}
-		supplyEnd := l.DatePhase(s, s.Phase|1)
-		return l.IsBeforeBy(moment, supplyEnd, OverlapMargin) &&
-			!slices.ContainsFunc(joints, func(joint *Switch) bool { return l.MayHaveClosedSince(joint, supplyEnd) })
-	}))
-}

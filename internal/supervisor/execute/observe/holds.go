@@ -85,8 +85,8 @@ func newOriginFinder(t *term.Term, l *timeline.Timeline, renewed []grid.SegmentI
 // if record has that incident, or if the loss is not logged.
 func findSourceIncident(t *term.Term, source grid.SourceIndex, record *statepb.Segment) uint64 {
 	loss := t.Draft.GetSourceLoss(source)
-	if loss == nil || loss.Incident == record.Incident ||
-		!t.Draft.IsSourceLost(source) && (!record.Dead || loss.ReturnedWallMs < record.DeadSinceWallMs) {
+	if loss == nil || loss.Incident == record.Incident || !t.Draft.IsSourceLost(source) &&
+		(!record.Dead || record.Origin == statepb.Origin_ORIGIN_SOURCE || loss.ReturnedWallMs < record.DeadSinceWallMs) {
 		return 0
 	}
 	return loss.Incident

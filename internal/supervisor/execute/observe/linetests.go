@@ -9,8 +9,10 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -68,15 +70,15 @@ func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) 
 		if event.Live[grid.To] {
 			target = o.Model.Switches[sw].Segments[grid.From]
 		}
-		e, wasClosed := o.NewEstimate(), func(event switchio.Event) bool { return event.Closed }
-		around := o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-			if isReclose { // The outage of a segment that it reached may be reported later.
-				return other != sw &&
-					(o.Draft.MayBeClosed(other) || slices.ContainsFunc(o.Draft.Observation(other).Events, wasClosed))
-			}
-			return o.Draft.IsDead(far) || o.Model.Segments[far].Source == grid.None && len(e.ListOutages(far, 0)) > 0
-		}, target).Segments
-		command = &statepb.Command{Epoch: event.Epoch, Energizes: state.ConvertIndexes[int32](around)}
+		command = &statepb.Command{Epoch: event.Epoch}
+		if isReclose {
+			command.Energizes = o.listShotSegments(sw, target, o.NewTimeline(), event.Time)
+		} else {
+			e := o.NewEstimate()
+			command.Energizes = state.ConvertIndexes[int32](o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool {
+				return o.Draft.IsDead(far) || o.Model.Segments[far].Source == grid.None && len(e.ListOutages(far, 0)) > 0
+			}, target).Segments)
+		}
 	}
 	if test == nil {
 		test = o.newTest(sw, command)
@@ -97,6 +99,51 @@ func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
 		test := o.newTest(sw, command)
 		test.Assumed, test.Command = true, &statepb.Command{Epoch: command.Epoch, Cabinet: command.Cabinet, Boot: command.Boot, TimeMs: command.TimeMs}
 		test.Command.LifetimeExtensionMs = command.LifetimeExtensionMs
+		o.putTest(test)
+	}
+}
+
+// listShotSegments returns the segments that a reclose of sw onto target, at or after its cabinet time since, may
+// have reached. Their outages may be reported later.
+func (o *Observer) listShotSegments(
+	sw grid.SwitchIndex, target grid.SegmentIndex, l *timeline.Timeline, since time.Duration,
+) []int32 {
+	shots := timeline.NewMomentBetween(l.DateChange(l.GetSwitch(sw), since), timeline.Moment{})
+	return state.ConvertIndexes[int32](timeline.ListIndexes(l.WalkWithLaterals(target, func(t timeline.Terminal) bool {
+		return t.Index != sw && (t.MayBeClosed() || t.WasEverClosed() && position.MayBeClosedAt(l, t.Switch, shots))
+	})))
+}
+
+// mayFailShotsUnreported reports a silent switch that tests the line before each reclose.
+func (o *Observer) mayFailShotsUnreported(sw grid.SwitchIndex) bool {
+	record := o.Draft.Switch(sw)
+	return o.Model.Switches[sw].HasReclosing() && o.Contacts.IsSilent(sw) && o.MayTestLine(sw) &&
+		(record.Closed || record.InSequence) && !record.RecloseBlock.GetConfirmed()
+}
+
+// assumeFailedShots logs that the recloses of the silent switch sw may have failed their line tests, if one of its
+// sides has lost supply, and the other has kept it for a dead time.
+func (o *Observer) assumeFailedShots(sw grid.SwitchIndex) {
+	device := &o.Model.Switches[sw]
+	if !o.mayFailShotsUnreported(sw) || slices.ContainsFunc(o.listTestsBy(sw), (*statepb.FailedTest).GetAssumed) {
+		return
+	}
+	for _, target := range device.Segments {
+		supply, firstShot := device.Across(target), o.Times[target].LostAfter+device.ListDeadTimes()[0]
+		if !o.Draft.IsDead(target) || o.Draft.LacksVoltage(supply) && o.Times[supply].LostAfter <= firstShot ||
+			o.Draft.Segment(target).Condition == statepb.Condition_CONDITION_REPAIRED {
+			continue
+		}
+		recordEnd := o.Draft.Observation(sw).CompleteUntil
+		test := o.newTest(sw, &statepb.Command{
+			Energizes: o.listShotSegments(sw, target, o.NewTimeline(), recordEnd),
+			SettledMs: term.RoundUpMS(o.StampLogTime() + o.Settings.GetSequenceTime(device)),
+		})
+		if o.Times[target].LostAfter != state.Never {
+			test.ReleasedMs = uint64(max(0, o.Draft.LogTime(min(firstShot, o.Now))).Milliseconds())
+		}
+		test.Assumed = true
+		test.Command = &statepb.Command{Cabinet: o.Draft.Switch(sw).Cabinet, TimeMs: uint64(recordEnd.Milliseconds())}
 		o.putTest(test)
 	}
 }

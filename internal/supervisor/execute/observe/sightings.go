@@ -44,6 +44,7 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
 	record, settledAt, isSilent := o.Draft.Switch(sw), o.GetSettledTime(sw), o.Contacts.IsSilent(sw)
 	if isSilent {
 		o.assumeFailedTest(sw)
+		o.assumeFailedShots(sw)
 		if record.Pending.GetClose() {
 			o.Judge.NoteUnseenClose(sw)
 		}
@@ -78,9 +79,13 @@ func (o *Observer) getProofTime(sw grid.SwitchIndex) time.Duration {
 	return inferenceWindow + 2*o.Contacts.GetHeartbeatTimeout(sw) + o.Settings.GetSequenceTime(&o.Model.Switches[sw])
 }
 
-// watchPendingSwitches has the silent switches around segment examined again, if their commands have no result.
+// watchPendingSwitches has the silent switches around segment examined again, if their commands or their
+// recloses have no result.
 func (o *Observer) watchPendingSwitches(segment grid.SegmentIndex) {
 	for _, sw := range o.Draft.Laterals.ListOuterSwitches(o.Model, segment) {
+		if o.mayFailShotsUnreported(sw) {
+			o.inferences.Schedule(sw, o.Now)
+		}
 		if o.Draft.Switch(sw).Pending != nil && o.Contacts.IsSilent(sw) {
 			o.inferUntil[sw] = o.Now + o.getProofTime(sw)
 			o.inferences.Schedule(sw, o.Now+inferenceInterval)
