@@ -75,7 +75,8 @@ func (x Examiner) hasSupplyOutlasted(t timeline.Terminal, c current) bool {
 		return other.IsSilent && other.IsKnownClosed() && other.Sighting == nil
 	})
 	return !hasSource && slices.ContainsFunc(cutOff, func(s *timeline.Segment) bool {
-		return timeline.IsDeadPhase(s.Phase) && s.FirstPhase < s.Phase && l.IsBefore(l.DatePhase(s, s.Phase-1), c.moment) &&
+		return timeline.IsDeadPhase(s.Phase) && s.FirstPhase < s.Phase &&
+			l.IsBefore(l.DatePhase(s, s.Phase-1), c.moment) &&
 			l.IsBeforeBy(c.moment, l.DatePhase(s, s.Phase), timeline.OverlapMargin)
 	})
 }
@@ -164,5 +165,6 @@ func (x Examiner) hasStayedLiveThrough(segment grid.SegmentIndex, c current) boo
 		return true
 	}
 	s := l.GetSegment(segment)
-	return timeline.IsLivePhase(s.Phase) && l.IsBefore(l.DatePhase(s, s.Phase), c.moment) && l.IsKnownBeyond(s, c.moment)
+	return timeline.IsLivePhase(s.Phase) && l.IsBefore(l.DatePhase(s, s.Phase), c.moment) &&
+		l.IsKnownBeyond(s, c.moment)
 }

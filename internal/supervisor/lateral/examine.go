@@ -153,7 +153,8 @@ func listUnexaminedBursts(s *timeline.Switch) (bursts [][]int) {
 func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages []Passage) {
 	l := x.timeline
 	cleared := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
-		return !l.HasOutlastedEvent(entry, index) && !isSuperseded(entry, index, indexes) && !x.isPassageAtOpen(entry, index)
+		return !l.HasOutlastedEvent(entry, index) && !isSuperseded(entry, index, indexes) &&
+			!x.isPassageAtOpen(entry, index)
 	})
 	if len(cleared) == 0 {
 		return nil
@@ -198,7 +199,10 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 func isSuperseded(t timeline.Terminal, index int, indexes []int) bool {
 	next := slices.Index(indexes, index) + 1
 	return next < len(indexes) &&
-		!slices.ContainsFunc(t.Events[index:indexes[next]], func(event switchio.Event) bool { return !event.Live[t.Side] })
+		!slices.ContainsFunc(
+			t.Events[index:indexes[next]],
+			func(event switchio.Event) bool { return !event.Live[t.Side] },
+		)
 }
 
 // hasIndicated reports that the switch of t has a good indicator, and has recorded the time of c.

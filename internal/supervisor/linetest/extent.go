@@ -48,7 +48,8 @@ func (x *Sets) getPositionInTest(
 		return position.Open
 	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, near):
 		return position.Closed
-	case !slices.Contains(set.Segments, far) && slices.Contains(set.Segments, near) && !t.WasClosedByHand():
+	case !slices.Contains(set.Segments, far) && slices.Contains(set.Segments, near) && !t.WasClosedByHand() &&
+		!t.IsUnsettled:
 		return position.Open
 	}
 	positions := position.GetAt(l, t.Switch, set.moment)
@@ -67,7 +68,11 @@ func (x *Sets) getPositionInTest(
 
 // dateAt returns the moment of the test with bounds on the clock of t. entries holds the terminal through which the
 // test may have entered each segment after the first.
-func (x *Sets) dateAt(set *FailedSet, t timeline.Terminal, entries map[grid.SegmentIndex]timeline.Terminal) timeline.Moment {
+func (x *Sets) dateAt(
+	set *FailedSet,
+	t timeline.Terminal,
+	entries map[grid.SegmentIndex]timeline.Terminal,
+) timeline.Moment {
 	if t.GetNearSegment() == set.Segments[0] {
 		return x.timeline.Relate(set.moment, x.timeline.GetTerminal(set.Switch, set.Segments[0]), t)
 	}

@@ -44,7 +44,8 @@ func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
 func (x *Sets) hasOwnProofSince(s *timeline.Segment, set *FailedSet) bool {
 	l, start := x.timeline, timeline.NewLogInstant(set.ReleasedAt)
 	// No entry dates the start of a reclose, or of a close whose entry is lost.
-	if set.ReleasedAt == 0 || set.IsUnanswered && set.Switch != grid.None && l.Model.Switches[set.Switch].HasReclosing() {
+	if set.ReleasedAt == 0 ||
+		set.IsUnanswered && set.Switch != grid.None && l.Model.Switches[set.Switch].HasReclosing() {
 		start = set.moment
 	}
 	lasting := l.FindLastingSupply(s)

@@ -53,7 +53,8 @@ func (x *Sets) getFailedSet(test Test) *FailedSet {
 		// A repair that raced the test may have preceded the fault.
 		case repairedAt != 0 && l.IsBefore(set.moment, timeline.NewLogInstant(repairedAt)):
 			set.repaired = append(set.repaired, segment)
-			set.hasLateralRepair = set.hasLateralRepair || l.Settings.Laterals.Contains(segment) && !l.HasOwnOutage(segment)
+			set.hasLateralRepair = set.hasLateralRepair ||
+				l.Settings.Laterals.Contains(segment) && !l.HasOwnOutage(segment)
 		case x.hasProofSince(l.GetSegment(segment), set):
 			set.Exonerated = append(set.Exonerated, segment)
 		case !x.facts.IsConfirmedLive(segment):

@@ -202,12 +202,14 @@ func (m *member) hasNoSag() bool {
 // elsewhere.
 func (f *Finder) isTripExcluded(m *member, p *part) bool {
 	if len(p.boundary) == 0 || slices.ContainsFunc(p.boundary, func(b *border) bool {
-		return b.Device.Remote && (b.Sighting == nil || b.Sighting.IsClosed) || b.far != nil || f.mayExtendBeyond(m.outage, b)
+		return b.Device.Remote && (b.Sighting == nil || b.Sighting.IsClosed) || b.far != nil ||
+			f.mayExtendBeyond(m.outage, b)
 	}) {
 		return false
 	}
 	mayHaveTripped := func(b *border) bool {
-		hasUndatedTrip := !b.isReported && len(b.Events) > 0 && b.Events[len(b.Events)-1].Cause == switchio.CauseProtection
+		hasUndatedTrip := !b.isReported && len(b.Events) > 0 &&
+			b.Events[len(b.Events)-1].Cause == switchio.CauseProtection
 		return b.HasTripped || hasUndatedTrip || b.mayHaveTrippedUnreported()
 	}
 	if !containsBorder(p.members, mayHaveTripped) {

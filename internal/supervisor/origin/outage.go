@@ -202,10 +202,12 @@ func (f *Finder) listPresentMembers(segment grid.SegmentIndex) (present []*membe
 	})
 	for _, other := range nearby[1:] {
 		phase := (other.Phase - 1) | 1
-		if phase < max(other.FirstPhase, f.FindLastingSupply(other), 0) || f.IsKnownBeyond(s, f.DatePhase(other, phase)) {
+		if phase < max(other.FirstPhase, f.FindLastingSupply(other), 0) ||
+			f.IsKnownBeyond(s, f.DatePhase(other, phase)) {
 			continue
 		}
-		if m := f.getMember(other, phase).outage.byIndex[segment]; m != nil && m.phase == 0 && !slices.Contains(present, m) {
+		if m := f.getMember(other, phase).outage.byIndex[segment]; m != nil && m.phase == 0 &&
+			!slices.Contains(present, m) {
 			present = append(present, m)
 		}
 	}
@@ -242,7 +244,8 @@ func (f *Finder) listSupplyPaths(start *member) (paths [][]*border) {
 	// reported trip explains a sag.
 	endsInTrip := func(path []*border) bool { return path[len(path)-1].HasTripped && path[len(path)-1].hasCutSupply }
 	hasSag := slices.ContainsFunc(start.borders, func(b *border) bool { return b.HasSag })
-	if len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) && !start.outage.mayHaveLoop() {
+	if len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) &&
+		!start.outage.mayHaveLoop() {
 		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
 	}
 	return append(reportedPaths, paths...)

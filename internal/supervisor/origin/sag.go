@@ -160,10 +160,11 @@ func (f *Finder) traceCurrent(moment timeline.Moment, chain supplyChain, index i
 func (f *Finder) hasLossWithSag(segment grid.SegmentIndex, moment timeline.Moment) bool {
 	s := f.GetSegment(segment)
 	for phase := range s.IterateOutages {
-		if !f.AreApart(f.DatePhase(s, phase), moment, 0) && slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool {
-			loss, _ := f.ReadLoss(t, phase)
-			return loss.WasClosed && loss.HasSag
-		}) {
+		if !f.AreApart(f.DatePhase(s, phase), moment, 0) &&
+			slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool {
+				loss, _ := f.ReadLoss(t, phase)
+				return loss.WasClosed && loss.HasSag
+			}) {
 			return true
 		}
 	}
@@ -189,7 +190,10 @@ func (f *Finder) checkOtherFault(moment timeline.Moment, chains []supplyChain) (
 		for _, breaker := range f.GetSegment(f.Model.Sources[source].Segment).Terminals {
 			supplied, _ := f.Walk(breaker.GetFarSegment(), timeline.Terminal.MayBeClosed)
 			hasFault = hasFault ||
-				slices.ContainsFunc(supplied, func(s *timeline.Segment) bool { return slices.ContainsFunc(s.Terminals, hasCurrent) })
+				slices.ContainsFunc(
+					supplied,
+					func(s *timeline.Segment) bool { return slices.ContainsFunc(s.Terminals, hasCurrent) },
+				)
 			mayHaveFault = mayHaveFault || isOther(breaker) && breaker.Device.Remote &&
 				(breaker.MayBeClosed() || !breaker.IsSilent || breaker.Sighting != nil) &&
 				!f.IsRecordedAround(breaker.Switch, moment)

@@ -62,7 +62,11 @@ func estimatePhaseAge(s *timeline.Segment, phase int) time.Duration {
 	for _, t := range s.Terminals {
 		if start := t.FindPhaseStart(phase); start >= 0 {
 			age := t.CompleteUntil - t.Events[start].Time
-			if minAge = max(minAge, age-fieldlink.GetMaxDrift(age)); t.HasAge && (maxAge == 0 || age+t.ExpectedAge < maxAge) {
+			if minAge = max(
+				minAge,
+				age-fieldlink.GetMaxDrift(age),
+			); t.HasAge &&
+				(maxAge == 0 || age+t.ExpectedAge < maxAge) {
 				maxAge = age + t.ExpectedAge
 			}
 		}

@@ -76,7 +76,8 @@ func (v *View) addMissedLoss(m *member, missed *loss) {
 // explains that.
 func (v *View) findSightedCut(m *member) *loss {
 	l := v.timeline
-	if timeline.IsDeadPhase(m.Phase) || slices.ContainsFunc(m.missed, func(other *loss) bool { return !other.isSettled }) {
+	if timeline.IsDeadPhase(m.Phase) ||
+		slices.ContainsFunc(m.missed, func(other *loss) bool { return !other.isSettled }) {
 		return nil
 	}
 	for _, t := range m.Terminals {

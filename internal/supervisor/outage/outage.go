@@ -104,7 +104,8 @@ func (v *View) IsSettled(segment grid.SegmentIndex) bool {
 
 // IsMeasured reports that some switch of segment has a record.
 func (v *View) IsMeasured(segment grid.SegmentIndex) bool {
-	return !v.timeline.Settings.Laterals.Contains(segment) && v.timeline.GetSegment(segment).Phase != timeline.Unmeasured
+	return !v.timeline.Settings.Laterals.Contains(segment) &&
+		v.timeline.GetSegment(segment).Phase != timeline.Unmeasured
 }
 
 // IsMeasuredLive reports that the switches of segment show it live, and that nothing suggests a later loss.
@@ -136,7 +137,8 @@ func (v *View) IsConfirmedLive(segment grid.SegmentIndex) bool {
 func (v *View) HasReportedSupply(segment grid.SegmentIndex) bool {
 	isSensedLive := func(sensor *timeline.Segment) bool { return v.IsSensedLive(sensor.Index) }
 	s := v.timeline.GetSegment(segment)
-	return (isSensedLive(s) || slices.ContainsFunc(v.timeline.ListJoinedSensors(s), isSensedLive)) && !v.facts.IsLocated(segment)
+	return (isSensedLive(s) || slices.ContainsFunc(v.timeline.ListJoinedSensors(s), isSensedLive)) &&
+		!v.facts.IsLocated(segment)
 }
 
 // HasLiveJoinedSensors reports that segment is unmeasured, and that unmoved manual switches join it to measured

@@ -39,7 +39,8 @@ func (v *View) spreadSupply(section []*member) {
 			}
 			// Behind a suspect the supply is unproved, so it ends no fault or failed test.
 			mayPass := !isBehindSuspect ||
-				far.Phase == timeline.Unmeasured && !v.facts.HasOpenTest(far.Index) && !v.facts.MayBeSuspected(far.Index)
+				far.Phase == timeline.Unmeasured && !v.facts.HasOpenTest(far.Index) &&
+					!v.facts.MayBeSuspected(far.Index)
 			switch {
 			case mayPass && !v.keepsFault(far, t, witness) && v.receivesSupply(far, t, witness):
 				far.isLive, fronts = true, append(fronts, front{far, witness, isBehindSuspect})
@@ -99,7 +100,8 @@ func (v *View) receivesSupply(far *member, t timeline.Terminal, witness *member)
 	l := v.timeline
 	hasReturned := witness != nil && witness.FirstPhase < witness.Phase
 	isDead := timeline.IsDeadPhase(far.Phase)
-	if !isDead && (!hasReturned || !slices.ContainsFunc(far.missed, func(missed *loss) bool { return !missed.isSettled })) {
+	if !isDead &&
+		(!hasReturned || !slices.ContainsFunc(far.missed, func(missed *loss) bool { return !missed.isSettled })) {
 		return true
 	}
 	// A silent switch may have opened, and the segment's own report will tell.

@@ -161,7 +161,8 @@ func checkSupply(l *timeline.Timeline, t timeline.Terminal) (isSupply, isOnlySup
 			continue
 		}
 		supply := span{l.DatePhase(live, live.Phase), l.DatePhase(live, live.Phase+1)}
-		if l.MayHaveClosedSince(t.Switch, supply.end) || !l.IsBeforeBy(supply.start, supply.end, l.Settings.MaxTripTime) {
+		if l.MayHaveClosedSince(t.Switch, supply.end) ||
+			!l.IsBeforeBy(supply.start, supply.end, l.Settings.MaxTripTime) {
 			continue
 		}
 		if isEnclosed, isOnly := checkEnclosure(l, island, t.Switch, supply); isEnclosed {

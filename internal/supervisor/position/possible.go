@@ -29,7 +29,7 @@ func toSet(isClosed bool) Set {
 func Get(l *timeline.Timeline, sw grid.SwitchIndex) Set {
 	s := l.GetSwitch(sw)
 	switch {
-	case !s.IsKnownClosed() && s.IsCloseInDoubt():
+	case s.IsUnsettled || !s.IsKnownClosed() && s.IsCloseInDoubt():
 		return Unknown
 	case !s.IsKnownClosed():
 		return Open
@@ -42,7 +42,7 @@ func Get(l *timeline.Timeline, sw grid.SwitchIndex) Set {
 // GetAt returns the positions that s may have had at moment.
 func GetAt(l *timeline.Timeline, s *timeline.Switch, moment timeline.Moment) Set {
 	positions, isRecorded := findKnownAt(l, s, moment)
-	if positions == Closed && !isRecorded && mayHaveOpenedAlone(l, s) {
+	if s.IsUnsettled || positions == Closed && !isRecorded && mayHaveOpenedAlone(l, s) {
 		return Unknown
 	}
 	return positions
@@ -157,7 +157,8 @@ func mayHaveBlown(l *timeline.Timeline, segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(controllers, func(c timeline.Terminal) bool {
 		s := l.GetSegment(c.GetNearSegment())
 		loss, _ := l.ReadLoss(c, s.Phase)
-		return s.Phase > max(l.FindLastingSupply(s), s.FirstPhase)+1 || l.AreApart(l.DatePhase(s, s.Phase), lostAt, 0) ||
+		return s.Phase > max(l.FindLastingSupply(s), s.FirstPhase)+1 ||
+			l.AreApart(l.DatePhase(s, s.Phase), lostAt, 0) ||
 			(c.MayBeClosed() || c.WasEverClosed()) &&
 				(!loss.IsFinal || !c.HasUsableIndicator() || loss.HasTripped || loss.EntryCount+loss.ExitCount > 0)
 	}) || mayHaveTwoFaults(l, segment, lostAt)

@@ -22,7 +22,8 @@ func hasOnlyTrip(l *timeline.Timeline, s *timeline.Switch) bool {
 		for _, member := range upstream {
 			for _, entry := range member.Terminals {
 				for index := 1; index < len(entry.Events) && entry.Switch != s; index++ {
-					if isLiveEntry(l, entry, index) && isOnlyProtection(l, entry, supply, l.DateEvent(entry.Switch, index)) {
+					if isLiveEntry(l, entry, index) &&
+						isOnlyProtection(l, entry, supply, l.DateEvent(entry.Switch, index)) {
 						return true
 					}
 				}

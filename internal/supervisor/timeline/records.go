@@ -64,6 +64,8 @@ type SwitchRecord struct {
 	// ClosedSince, unless 0, is a time from which the record of an earlier cabinet showed the switch closed.
 	// No command has closed it between the two records.
 	ClosedSince time.Duration
+	// IsUnsettled means that a crew may move it under an open switching order, with no report.
+	IsUnsettled bool
 	// IsMoving means that the mechanism was in motion at CompleteUntil.
 	IsMoving bool
 	// IsSilent means that the controller does not answer now. IsUnreachable means that it has

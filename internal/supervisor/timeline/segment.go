@@ -193,7 +193,8 @@ func (l *Timeline) WasSuppliedAfter(segment grid.SegmentIndex, logTime time.Dura
 	s := l.GetSegment(segment)
 	return IsDeadPhase(s.Phase) && slices.ContainsFunc(s.Terminals, func(t Terminal) bool {
 		lost := t.FindPhaseStart(s.Phase)
-		return lost >= 0 && t.FindPhaseStart(s.Phase-1) >= 0 && l.IsBefore(NewLogInstant(logTime), l.DateEvent(t.Switch, lost))
+		return lost >= 0 && t.FindPhaseStart(s.Phase-1) >= 0 &&
+			l.IsBefore(NewLogInstant(logTime), l.DateEvent(t.Switch, lost))
 	})
 }
 

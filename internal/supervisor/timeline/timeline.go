@@ -29,7 +29,11 @@ type Timeline struct {
 // New returns the Timeline of records. It adds to work the number of events and anchors that it reads.
 func New(model *grid.Model, settings Settings, records Records, work *int) *Timeline {
 	return &Timeline{
-		Model: model, Settings: settings, Window: switchio.GetGroupWindow(settings.SenseTime), records: records, work: work,
+		Model:    model,
+		Settings: settings,
+		Window:   switchio.GetGroupWindow(settings.SenseTime),
+		records:  records,
+		work:     work,
 	}
 }
 

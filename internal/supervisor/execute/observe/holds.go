@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // A hold is a logged fact. The events can add one, but only a release or a supply ends it.
@@ -223,7 +224,9 @@ func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentInde
 	if !hasSensor(segment) {
 		isBehindCandidate := false
 		joined := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-			if t.Draft.IsClosed(sw) && t.Draft.IsProtectedByCandidate(t.Model.Switches[sw].Across(far), sw) {
+			mayHaveBlown := zone.IsFuse(&t.Model.Switches[sw]) &&
+				e.MayHaveUnseenPassage(far, term.FromMS(t.Draft.Segment(segment).HeldMs))
+			if t.Draft.IsClosed(sw) && (mayHaveBlown || t.Draft.IsProtectedByCandidate(t.Model.Switches[sw].Across(far), sw)) {
 				isBehindCandidate = true
 				return false
 			}

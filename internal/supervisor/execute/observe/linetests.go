@@ -110,7 +110,8 @@ func (o *Observer) listShotSegments(
 ) []int32 {
 	shots := timeline.NewMomentBetween(l.DateChange(l.GetSwitch(sw), since), timeline.Moment{})
 	return state.ConvertIndexes[int32](timeline.ListIndexes(l.WalkWithLaterals(target, func(t timeline.Terminal) bool {
-		return t.Index != sw && (t.MayBeClosed() || t.WasEverClosed() && position.MayBeClosedAt(l, t.Switch, shots))
+		hasOpened := t.WasEverClosed() || t.Sighting != nil
+		return t.Index != sw && (t.MayBeClosed() || hasOpened && position.MayBeClosedAt(l, t.Switch, shots))
 	})))
 }
 
