@@ -38,7 +38,7 @@ type Restorer struct {
 	backloggedSince, backloggedUntil time.Duration
 	// reviews plans areas again in which nothing has happened. Under a backlog, the due areas come first.
 	// It holds one queue for each level.
-	reviews    [maxReviewLevel + 1][]review
+	reviews    [lastReviewLevel][]review
 	marks      []segmentMark // by segment
 	roundCount uint64
 	// competitors lists, for each source, dead segments that have a use for its capacity.
@@ -187,7 +187,11 @@ func (r *Restorer) applyDecision(d *decision) {
 	if !slices.ContainsFunc(d.area, d.mayChangeByItself) {
 		return
 	}
-	if r.scheduleReview(d.area, reviewLevel); wakeAt < r.Now+reviewInterval<<reviewLevel {
+	reviewAt := term.NoDeadline
+	if reviewLevel < lastReviewLevel {
+		reviewAt = r.scheduleReview(d.area, reviewLevel)
+	}
+	if wakeAt < reviewAt {
 		for _, segment := range d.area { // Any of them may be restored before then.
 			r.DueAreas.Schedule(segment, wakeAt)
 		}

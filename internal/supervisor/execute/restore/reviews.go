@@ -15,9 +15,10 @@ const (
 	// reviewInterval is the interval at level 0. Each further level doubles it.
 	reviewInterval = 2 * time.Second
 	// maxSuppliedReviewLevel applies beside a live segment, where changes outside the area can permit a close.
-	// Any other area needs a change at one of its own switches, which wakes it.
 	maxSuppliedReviewLevel = 3
-	maxReviewLevel         = 7
+	// Any other area needs a change at one of its own switches, which wakes it. So its reviews end at lastReviewLevel,
+	// whose interval would be term.RestBackoff.
+	lastReviewLevel = 7
 )
 
 // review is an area as it was last planned. Each member counts by itself, since any may be restored or planned again meanwhile.
@@ -30,7 +31,7 @@ type review struct {
 
 // getReviewLevel returns how often reviewInterval is doubled for the area of d.
 func (d *decision) getReviewLevel() (level int) {
-	backoff, maxLevel := d.GetBackoff(d.area), maxReviewLevel
+	backoff, maxLevel := d.GetBackoff(d.area), lastReviewLevel
 	if slices.ContainsFunc(d.area, d.bordersSupply) {
 		maxLevel = maxSuppliedReviewLevel
 	}
@@ -62,8 +63,11 @@ func (r *Restorer) sendPolls(d *decision, reviewLevel int) time.Duration {
 	return d.answersDueAt
 }
 
-func (r *Restorer) scheduleReview(area []grid.SegmentIndex, level int) {
-	r.reviews[level] = append(r.reviews[level], review{r.Now + reviewInterval<<level, r.marks[area[0]].round, area})
+// scheduleReview returns when the review is due.
+func (r *Restorer) scheduleReview(area []grid.SegmentIndex, level int) time.Duration {
+	dueAt := r.Now + reviewInterval<<level
+	r.reviews[level] = append(r.reviews[level], review{dueAt, r.marks[area[0]].round, area})
+	return dueAt
 }
 
 // findFirstReview returns the review whose first segment is due next, or nil.

@@ -67,10 +67,13 @@ func (t *Term) WakeSwitch(sw grid.SwitchIndex) {
 	t.WakePlanOfSwitch(sw)
 }
 
-// RecheckSwitch is WakeSwitch for a status that repeats the previous one. It does not reset GetBackoff.
+// RecheckSwitch is WakeSwitch for a status that repeats the previous one. It does not reset GetBackoff,
+// and it leaves an area at RestBackoff alone.
 func (t *Term) RecheckSwitch(sw grid.SwitchIndex) {
 	for _, segment := range t.Model.Switches[sw].Segments {
-		t.markStale(segment)
+		if t.GetBackoff([]grid.SegmentIndex{segment}) < RestBackoff {
+			t.markStale(segment)
+		}
 	}
 	t.WakePlanOfSwitch(sw)
 }
@@ -79,6 +82,8 @@ func (t *Term) RecheckSwitch(sw grid.SwitchIndex) {
 const (
 	backoffDelay   = 20 * time.Second
 	backoffDivisor = 5
+	// RestBackoff is the backoff from which only a change, or a live neighbour, has an area examined.
+	RestBackoff = 256 * time.Second
 )
 
 // GetBackoff returns how long periodic work on area may wait, from the last WakeSegment for any of its segments.
