@@ -24,9 +24,10 @@ func (f facts) IsLocated(segment grid.SegmentIndex) bool {
 	return f.e.GetLoggedVerdict(segment) >= InZone
 }
 
+// IsSuspected lets a doubt prolong an outage, and never start one. That outage would make the verdict Pending.
 func (f facts) IsSuspected(segment grid.SegmentIndex) bool {
 	verdict := f.e.GetLoggedVerdict(segment)
-	return verdict >= Doubtful && verdict != Pending
+	return verdict >= InZone || verdict == Doubtful && f.e.records.GetSegmentRecord(segment).IsDead
 }
 
 func (f facts) MayBeSuspected(segment grid.SegmentIndex) bool {

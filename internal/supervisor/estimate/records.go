@@ -25,6 +25,8 @@ type SegmentRecord struct {
 	LostTestBefore time.Duration
 	// Candidates lists the switches that a fault in the segment may have tripped unseen since RepairedAt.
 	Candidates []Candidate
+	// IsDead means that it is logged as dead.
+	IsDead bool
 	// IsLostSource means that it is the bus of a source that supplies nothing.
 	IsLostSource bool
 	Restriction  Restriction

@@ -226,8 +226,8 @@ func (x Examiner) isPassageAtOpen(t timeline.Terminal, index int) bool {
 	return (found == origin.Person || found == origin.Command) && !finder.HasReportedTrip(t.GetNearSegment())
 }
 
-// HasUnexaminedPassage reports that t holds fault current which may yet prove to be a lateral incident.
-func (x Examiner) HasUnexaminedPassage(t timeline.Terminal) bool {
+// hasUnexaminedPassage reports that t holds fault current which may yet prove to be a lateral incident.
+func (x Examiner) hasUnexaminedPassage(t timeline.Terminal) bool {
 	for index := range t.Events {
 		if isUnexaminedPassage(t.Switch, index) && x.timeline.HasOutlastedEvent(t, index) {
 			return true
@@ -249,7 +249,7 @@ func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.Switch
 				continue
 			}
 			all = append(all, t.Index)
-			if !l.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(s.Sighting.LogTime)) || x.HasUnexaminedPassage(t) {
+			if !l.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(s.Sighting.LogTime)) || x.hasUnexaminedPassage(t) {
 				awaited = append(awaited, t.Index)
 			}
 		}
@@ -257,14 +257,29 @@ func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.Switch
 	return all, awaited
 }
 
-// MayHaveUnseenPassage reports that a controller of the zone of segment may have sensed fault current before logTime
-// that has not been examined.
+// MayHaveUnseenPassage reports that a controller of the zone of segment holds an unexamined passage, or is silent and
+// may have sensed one before logTime.
 func (x Examiner) MayHaveUnseenPassage(segment grid.SegmentIndex, logTime time.Duration) bool {
+	return x.containsController(segment, func(t timeline.Terminal) bool {
+		return x.hasUnexaminedPassage(t) ||
+			(t.IsSilent || t.MayBeSilent) && !x.timeline.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(logTime))
+	})
+}
+
+// IsExaminedUntil reports that every controller of the zone of segment has reported up to logTime, and holds no
+// unexamined passage.
+func (x Examiner) IsExaminedUntil(segment grid.SegmentIndex, logTime time.Duration) bool {
+	return !x.containsController(segment, func(t timeline.Terminal) bool {
+		return x.hasUnexaminedPassage(t) || !x.timeline.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(logTime))
+	})
+}
+
+// containsController reports that isMatch holds for a controller of the zone of segment whose switch may be closed.
+func (x Examiner) containsController(segment grid.SegmentIndex, isMatch func(timeline.Terminal) bool) bool {
 	zone, _ := x.timeline.Walk(segment, func(t timeline.Terminal) bool { return !t.Device.Remote && t.MayBeClosed() })
 	return slices.ContainsFunc(zone, func(member *timeline.Segment) bool {
 		return slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
-			return t.Device.Remote && t.MayBeClosed() && (x.HasUnexaminedPassage(t) ||
-				(t.IsSilent || t.MayBeSilent) && !x.timeline.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(logTime)))
+			return t.Device.Remote && t.MayBeClosed() && isMatch(t)
 		})
 	})
 }

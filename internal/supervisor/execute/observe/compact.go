@@ -43,7 +43,7 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	if o.Now < changedBefore+compactionDelay || slices.ContainsFunc(sides[:], func(segment grid.SegmentIndex) bool {
 		return !o.Draft.IsDead(segment) && (len(o.Draft.FailedTestsOf(segment)) > 0 || !e.IsSettled(segment))
 	}) {
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		o.postponeCompaction(sw, changedBefore)
 		return
 	}
 	hasDeadSide := slices.ContainsFunc(sides[:], o.Draft.IsDead)
@@ -58,10 +58,17 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 		o.startRecord(sw)
 	case !hasDeadSide && eventCount > 1 || eventCount > lossLead+lossTail+recentEventCount/2:
 		if o.Judge.IsInput(sw) {
-			o.compactions.Schedule(sw, o.Now+compactionDelay)
+			o.postponeCompaction(sw, changedBefore)
 		} else {
 			o.dropEvents([]grid.SwitchIndex{sw}, 1)
 		}
+	}
+}
+
+// postponeCompaction has sw examined again. After recheckWindow only a mark is, since events can stay until the next.
+func (o *Observer) postponeCompaction(sw grid.SwitchIndex, changedBefore time.Duration) {
+	if o.Now < changedBefore+recheckWindow || !o.Model.Switches[sw].Remote && o.Draft.Switch(sw).Inferred != nil {
+		o.compactions.Schedule(sw, o.Now+compactionDelay)
 	}
 }
 

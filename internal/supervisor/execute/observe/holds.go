@@ -224,9 +224,8 @@ func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentInde
 	if !hasSensor(segment) {
 		isBehindCandidate := false
 		joined := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-			mayHaveBlown := zone.IsFuse(&t.Model.Switches[sw]) &&
-				e.MayHaveUnseenPassage(far, term.FromMS(t.Draft.Segment(segment).HeldMs))
-			if t.Draft.IsClosed(sw) && (mayHaveBlown || t.Draft.IsProtectedByCandidate(t.Model.Switches[sw].Across(far), sw)) {
+			if t.Draft.IsClosed(sw) && (t.Draft.IsProtectedByCandidate(t.Model.Switches[sw].Across(far), sw) ||
+				zone.IsFuse(&t.Model.Switches[sw]) && !e.IsExaminedUntil(far, term.FromMS(t.Draft.Segment(segment).HeldMs))) {
 				isBehindCandidate = true
 				return false
 			}

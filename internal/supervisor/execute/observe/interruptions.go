@@ -86,7 +86,7 @@ func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segmen
 	}
 	isReporting := func(sw grid.SwitchIndex) bool { return o.Model.Switches[sw].Remote && !o.Contacts.IsSilent(sw) }
 	if closedCount > 0 && record.Dead && slices.ContainsFunc(o.Model.Segments[segment].Switches, isReporting) {
-		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval) // A heartbeat, which is no event, can decide.
+		o.awaitConfirmation(segment) // A heartbeat, which is no event, can decide.
 	}
 	if count := uint32(closedCount + openCount); count != record.UnconfirmedOutageCount || isSettling != record.Settling || startMS != state.GetOutageStartMS(record) {
 		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {

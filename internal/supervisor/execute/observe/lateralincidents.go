@@ -262,7 +262,7 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 			continue
 		}
 		if !hasSupply(int32(segment)) {
-			o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
+			o.awaitConfirmation(segment)
 			continue
 		}
 		for _, candidate := range incident.Candidates {

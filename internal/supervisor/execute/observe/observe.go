@@ -48,9 +48,8 @@ type Observer struct {
 	// eventsRequestedAt is when the omitted events of a new cabinet were first requested.
 	eventsRequestedAt map[grid.SwitchIndex]time.Duration
 	// passages holds the switches that fault current has passed and left live.
-	passages term.Timers[grid.SwitchIndex]
-	// unconfirmed holds the segments that count as live although their own switches have not shown that.
-	unconfirmed term.Timers[grid.SegmentIndex]
+	passages    term.Timers[grid.SwitchIndex]
+	unconfirmed unconfirmedSupplies
 	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
 	// by then. An anchor bounds the cabinet clock only at later log times, so the first one serves the reports between them.
 	unanchored map[grid.SwitchIndex][]moment
@@ -95,6 +94,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 			o.changed = append(o.changed, side)
 		}
 		o.watchPendingSwitches(side)
+		o.resumeRechecks(sw, side)
 	}
 	if record := o.Draft.Switch(sw); record.Pending != nil || record.Unverified {
 		o.inferences.Schedule(sw, o.Now)
@@ -107,8 +107,8 @@ func (o *Observer) Step() []Outcome {
 	o.examineInherited(inheritedCountPerStep)
 	o.revokeLostTests()
 	o.dueSources.RunDue(o.Now, nil, o.reviewSource)
-	o.unconfirmed.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
 	o.deriveSupply()
+	o.recheckUnconfirmed()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.passages.RunDue(o.Now, nil, o.examinePassages)
 	compactionCount, hasBudget := 0, o.StartEstimateBudget()
@@ -125,7 +125,7 @@ func (o *Observer) NextDeadline() time.Duration {
 	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 || o.Judge.NextDeadline() <= o.Now {
 		return o.Now
 	}
-	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline(),
+	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.rechecks.GetDeadline(),
 		o.dueSources.GetDeadline(), o.Judge.NextDeadline())
 }
 

@@ -130,7 +130,7 @@ func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIn
 		switch dead, wasDead := isDead(t, e, segment), t.Draft.IsDead(segment); {
 		case dead && wasDead:
 			s.stillDead, s.lossTimes = append(s.stillDead, segment), append(s.lossTimes, t.BoundLossTime(e, segment))
-		case dead || wasDead || hasLiveTest(t, segment) || slices.Contains(s.supplied, segment):
+		case dead || wasDead || len(t.Draft.FailedTestsOf(segment)) > 0 || slices.Contains(s.supplied, segment):
 			s.changed = append(s.changed, segment)
 		}
 	}
@@ -145,13 +145,6 @@ func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIn
 	}
 	s.origins = listOriginChanges(t, e, dead, s.ended)
 	return s
-}
-
-// hasLiveTest reports a failed test of segment none of whose segments is dead. The survey of a dead area examines any other.
-func hasLiveTest(t *term.Term, segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(t.Draft.FailedTestsOf(segment), func(test *statepb.FailedTest) bool {
-		return !slices.ContainsFunc(test.Segments, func(member int32) bool { return t.Draft.IsDead(grid.SegmentIndex(member)) })
-	})
 }
 
 func hasVoidTest(e *estimate.Estimate, segment grid.SegmentIndex) bool {
@@ -169,7 +162,7 @@ func (o *Observer) recordSection(s *sectionSupply) {
 		}
 	}
 	for _, segment := range s.unconfirmed {
-		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
+		o.awaitConfirmation(segment)
 	}
 	for _, segment := range s.changed {
 		if o.recordSupply(s.estimate, segment); slices.Contains(s.supplied, segment) && isHoldSuspended(o.Draft.Segment(segment)) {
@@ -231,7 +224,7 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 			o.markDead(e, segment)
 		}
 	case wasDead && o.Times[segment].AssignedAt == o.Now:
-		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
+		o.awaitConfirmation(segment)
 	case wasDead:
 		o.markLive(e, segment)
 	default:

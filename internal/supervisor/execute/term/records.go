@@ -23,7 +23,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
-	record.ExaminedSequence = logged.ExaminedSequence
+	record.ExaminedSequence, record.IsUnsettled = logged.ExaminedSequence, r.Draft.IsUnsettled(sw)
 	record.MayHaveTripped, record.HasBlown = r.Draft.MayHaveTripped(sw), r.Draft.HasBlown(sw)
 	record.MayBeSilent = r.Contacts.MayBeSilent(sw)
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
@@ -86,7 +86,7 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs),
 	}
 	record.Restriction = r.describeRestriction(segment)
-	record.IsLostSource = state.HoldsLostSource(logged)
+	record.IsDead, record.IsLostSource = logged.Dead, state.HoldsLostSource(logged)
 	for _, candidate := range r.Draft.ListSuspectingCandidates(segment) {
 		record.Candidates = append(record.Candidates, estimate.Candidate{
 			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate),
