@@ -60,7 +60,7 @@ func (x *Sets) hasOwnProofSince(s *timeline.Segment, set *FailedSet) bool {
 	return false
 }
 
-// beganWithLineTest reports that a commanded close with a line test began a live phase of the last segment of path.
+// beganWithLineTest reports that a command or a reclose with a line test began a live phase of the last segment of path.
 // The search follows the switches that were closed at that moment, and enters no other segment of path.
 func (x *Sets) beganWithLineTest(path []grid.SegmentIndex, phase int) bool {
 	return slices.ContainsFunc(x.timeline.GetSegment(path[len(path)-1]).Terminals, func(near timeline.Terminal) bool {
@@ -82,7 +82,8 @@ func (x *Sets) beganWithLineTest(path []grid.SegmentIndex, phase int) bool {
 		}
 		// HasLineTest describes the present cabinet, which a gap in the events may separate from the one that closed.
 		_, runEnd, _ := near.FindRun(after)
-		return len(moves) == 1 && near.Events[moves[0]].Epoch != 0 && near.HasLineTest && runEnd == len(near.Events) &&
+		isTested := near.Events[moves[0]].Epoch != 0 || near.Events[moves[0]].Cause == switchio.CauseReclose
+		return len(moves) == 1 && isTested && near.HasLineTest && runEnd == len(near.Events) &&
 			far.GetPhase(before) == far.GetPhase(after)
 	})
 }

@@ -48,6 +48,8 @@ func (l *Timeline) ReadLoss(t Terminal, phase int) (loss Loss, isRecorded bool) 
 	}
 	if group.FarIndex >= 0 {
 		loss.FarPhase = t.GetOpposite().GetPhase(first + group.FarIndex)
+	} else if start := &t.Events[0]; lostAt-start.Time <= l.Window && start.Closed && !start.Live[t.Side.Opposite()] {
+		loss.FarPhase = t.GetOpposite().GetPhase(0) // The record begins between the two readings.
 	}
 	for other := first + 1; other < end; other++ {
 		event := &t.Events[other]
