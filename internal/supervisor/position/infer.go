@@ -125,6 +125,9 @@ func mayHaveEnergized(l *timeline.Timeline, t timeline.Terminal) bool {
 	hadNoSupply := timeline.IsDeadPhase(supply.GetLastPhase()) && !mayHaveReturned(l, supply)
 	// A close with a start interlock completes even if its supply ends first, so it may leave no trace at t.
 	mayCompleteDead := t.Device.Interlock == grid.InterlockStart && !hasStayedLive(l, supply)
+	if mayCompleteDead && hadNoSupply {
+		hadNoSupply = l.IsBefore(l.DatePhaseAt(supply, supply.GetLastPhase()), timeline.NewLogInstant(t.Command.ReleasedAt))
+	}
 	return isTarget && !l.IsSource(t.GetNearSegment()) && !hadNoSupply && (mayCompleteDead || mayHaveReturned(l, t))
 }
 

@@ -122,17 +122,16 @@ func (o *Observer) mayFailShotsUnreported(sw grid.SwitchIndex) bool {
 		(record.Closed || record.InSequence) && !record.RecloseBlock.GetConfirmed()
 }
 
-// assumeFailedShots logs that the recloses of the silent switch sw may have failed their line tests, if one of its
-// sides has lost supply, and the other has kept it for a dead time.
+// assumeFailedShots logs that the recloses of the silent switch sw may have failed their line tests, if
+// mayHaveFailedShot holds for one of its sides.
 func (o *Observer) assumeFailedShots(sw grid.SwitchIndex) {
 	device := &o.Model.Switches[sw]
 	if !o.mayFailShotsUnreported(sw) || slices.ContainsFunc(o.listTestsBy(sw), (*statepb.FailedTest).GetAssumed) {
 		return
 	}
 	for _, target := range device.Segments {
-		supply, firstShot := device.Across(target), o.Times[target].LostAfter+device.ListDeadTimes()[0]
-		if !o.Draft.IsDead(target) || o.Draft.LacksVoltage(supply) && o.Times[supply].LostAfter <= firstShot ||
-			o.Draft.Segment(target).Condition == statepb.Condition_CONDITION_REPAIRED {
+		firstShot := o.Times[target].LostAfter + device.ListDeadTimes()[0]
+		if !o.mayHaveFailedShot(sw, target, firstShot) {
 			continue
 		}
 		recordEnd := o.Draft.Observation(sw).CompleteUntil
@@ -147,6 +146,29 @@ func (o *Observer) assumeFailedShots(sw grid.SwitchIndex) {
 		test.Command = &statepb.Command{Cabinet: o.Draft.Switch(sw).Cabinet, TimeMs: uint64(recordEnd.Milliseconds())}
 		o.putTest(test)
 	}
+}
+
+// mayHaveFailedShot reports whether the other side of sw may have had supply at the local time firstShot or later,
+// while target has had neither supply nor a repair.
+func (o *Observer) mayHaveFailedShot(sw grid.SwitchIndex, target grid.SegmentIndex, firstShot time.Duration) bool {
+	supply := o.Model.Switches[sw].Across(target)
+	switch {
+	case !o.Draft.IsDead(target) || o.Draft.Segment(target).Condition == statepb.Condition_CONDITION_REPAIRED:
+		return false
+	case !o.Draft.LacksVoltage(supply):
+		return true
+	}
+	l := o.NewTimeline()
+	reachesSource := func(side grid.SegmentIndex) bool {
+		_, hasSource := l.Walk(side, func(t timeline.Terminal) bool { return t.Index != sw && t.MayBeClosed() })
+		return hasSource
+	}
+	if l.IsSource(supply) || reachesSource(target) {
+		return false
+	}
+	// The supply side may have been live unseen, if the target has had a loss that the switch has not reported.
+	return o.Times[supply].LostAfter > firstShot ||
+		!l.IsCurrent(sw, target) && !l.GetSegment(supply).MayHaveSensor() && reachesSource(supply)
 }
 
 // resolveUnansweredTests removes the failures assumed for sw that its events have not confirmed by the end of their commands.
