@@ -126,7 +126,10 @@ func mayHaveEnergized(l *timeline.Timeline, t timeline.Terminal) bool {
 	// A close with a start interlock completes even if its supply ends first, so it may leave no trace at t.
 	mayCompleteDead := t.Device.Interlock == grid.InterlockStart && !hasStayedLive(l, supply)
 	if mayCompleteDead && hadNoSupply {
-		hadNoSupply = l.IsBefore(l.DatePhaseAt(supply, supply.GetLastPhase()), timeline.NewLogInstant(t.Command.ReleasedAt))
+		hadNoSupply = l.IsBefore(
+			l.DatePhaseAt(supply, supply.GetLastPhase()),
+			timeline.NewLogInstant(t.Command.ReleasedAt),
+		)
 	}
 	return isTarget && !l.IsSource(t.GetNearSegment()) && !hadNoSupply && (mayCompleteDead || mayHaveReturned(l, t))
 }

@@ -42,7 +42,8 @@ func Get(l *timeline.Timeline, sw grid.SwitchIndex) Set {
 // GetAt returns the positions that s may have had at moment.
 func GetAt(l *timeline.Timeline, s *timeline.Switch, moment timeline.Moment) Set {
 	positions, isRecorded := findKnownAt(l, s, moment)
-	if s.IsUnsettled || positions == Closed && !isRecorded && mayHaveOpenedAlone(l, s) {
+	if s.IsUnsettled && !l.IsBefore(moment, timeline.NewLogInstant(s.OrderedAt)) ||
+		positions == Closed && !isRecorded && mayHaveOpenedAlone(l, s) {
 		return Unknown
 	}
 	return positions

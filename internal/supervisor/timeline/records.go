@@ -64,8 +64,9 @@ type SwitchRecord struct {
 	// ClosedSince, unless 0, is a time from which the record of an earlier cabinet showed the switch closed.
 	// No command has closed it between the two records.
 	ClosedSince time.Duration
-	// IsUnsettled means that a crew may move it under an open switching order, with no report.
+	// IsUnsettled means that a crew may have moved it with no report, under a switching order opened at OrderedAt.
 	IsUnsettled bool
+	OrderedAt   time.Duration
 	// IsMoving means that the mechanism was in motion at CompleteUntil.
 	IsMoving bool
 	// IsSilent means that the controller does not answer now. IsUnreachable means that it has

@@ -37,15 +37,20 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 			return true
 		}
 		// A release covers one outage, and lost events may hide that a later one followed it.
-		if record.Origin == statepb.Origin_ORIGIN_RELEASED && slices.Contains(renewed, segment) && !finder.IsLastSupplyRecorded(segment) {
+		if record.Origin == statepb.Origin_ORIGIN_RELEASED && slices.Contains(renewed, segment) &&
+			!finder.IsLastSupplyRecorded(segment) {
 			return false
 		}
 		// A hold from an earlier format has no time.
-		return isOriginSettled(record) && (record.HeldMs == 0 || !finder.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
+		return isOriginSettled(record) &&
+			(record.HeldMs == 0 || !finder.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
 	})
 	for _, segment := range unsettled {
 		record, found := t.Draft.Segment(segment), finder.GetOrigin(segment)
-		change, isNewOutage := originChange{segment: segment}, !record.Dead || isOriginSettled(record) || slices.Contains(renewed, segment)
+		change, isNewOutage := originChange{
+			segment: segment,
+		}, !record.Dead || isOriginSettled(record) ||
+			slices.Contains(renewed, segment)
 		if !isNewOutage {
 			change.origin = record.Origin
 		}
@@ -65,7 +70,8 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 			change.origin != statepb.Origin_ORIGIN_SOURCE, found == origin.Unreported && isNewOutage:
 			change.origin = statepb.Origin_ORIGIN_UNEXPLAINED
 		}
-		if change.origin != record.Origin || change.incident != 0 || change.isHeld || record.Held || isNewOutage && change.origin == statepb.Origin_ORIGIN_UNEXPLAINED {
+		if change.origin != record.Origin || change.incident != 0 || change.isHeld || record.Held ||
+			isNewOutage && change.origin == statepb.Origin_ORIGIN_UNEXPLAINED {
 			changes = append(changes, change)
 		}
 	}
@@ -97,7 +103,11 @@ func findSourceIncident(t *term.Term, source grid.SourceIndex, record *statepb.S
 // Each earlier open was judged with those events, and without them would only seem unordered.
 func isOriginFinal(t *term.Term, finder *origin.Finder, segment grid.SegmentIndex) bool {
 	undated := finder.ListUndatedSwitches(segment)
-	return undated != nil && !slices.ContainsFunc(t.MovedSwitches, func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).Held && slices.Contains(undated, sw) })
+	return undated != nil &&
+		!slices.ContainsFunc(
+			t.MovedSwitches,
+			func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).Held && slices.Contains(undated, sw) },
+		)
 }
 
 // isOriginSettled reports a hold or its release. No event of the same outage changes either.
@@ -111,7 +121,15 @@ func isHoldSuspended(record *statepb.Segment) bool {
 
 func (o *Observer) recordOrigins(changes []originChange) {
 	for _, change := range changes {
-		o.Logger.Debug("outage origin changed", "segment", o.Model.SegmentID(change.segment), "origin", change.origin, "held", change.isHeld)
+		o.Logger.Debug(
+			"outage origin changed",
+			"segment",
+			o.Model.SegmentID(change.segment),
+			"origin",
+			change.origin,
+			"held",
+			change.isHeld,
+		)
 		if o.Draft.Segment(change.segment).Held && !change.isHeld {
 			o.releaseAfterBriefSupply(change.segment)
 		}
@@ -154,7 +172,8 @@ func (o *Observer) putOrigin(change originChange) {
 	}
 	o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) {
 		record.Incident = cmp.Or(change.incident, record.Incident)
-		if record.Origin, record.Held, record.HeldMs = change.origin, change.isHeld, 0; isOriginSettled(record) || record.Origin == statepb.Origin_ORIGIN_UNEXPLAINED {
+		if record.Origin, record.Held, record.HeldMs = change.origin, change.isHeld, 0; isOriginSettled(record) ||
+			record.Origin == statepb.Origin_ORIGIN_UNEXPLAINED {
 			record.HeldMs = term.RoundUpMS(o.StampLogTime())
 		}
 	})
@@ -180,7 +199,10 @@ func (o *Observer) holdPossiblyDeadSegment(segment grid.SegmentIndex) {
 
 // holdUnexplainedOutages follows an open mark of sw. It holds the segments with an unexplained outage that closed switches join to either side.
 func (o *Observer) holdUnexplainedOutages(sw grid.SwitchIndex) {
-	sides := slices.DeleteFunc(slices.Clone(o.Model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool { return !o.Draft.NeedsRelease(side) })
+	sides := slices.DeleteFunc(
+		slices.Clone(o.Model.Switches[sw].Segments[:]),
+		func(side grid.SegmentIndex) bool { return !o.Draft.NeedsRelease(side) },
+	)
 	joined := o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return o.Draft.IsClosed(other) && o.Draft.NeedsRelease(far)
 	}, sides...).Segments
@@ -219,7 +241,10 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 // No supply is proved through a switch that may have tripped.
 func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
 	hasSensor := func(member grid.SegmentIndex) bool {
-		return slices.ContainsFunc(t.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote })
+		return slices.ContainsFunc(
+			t.Model.Segments[member].Switches,
+			func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote },
+		)
 	}
 	if !hasSensor(segment) {
 		isBehindCandidate := false
@@ -229,22 +254,30 @@ func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentInde
 				isBehindCandidate = true
 				return false
 			}
-			return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) && (t.Draft.Segment(far).Held || isHoldSuspended(t.Draft.Segment(far)))
+			return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) &&
+				(t.Draft.Segment(far).Held || isHoldSuspended(t.Draft.Segment(far)))
 		}, segment).Segments
 		sensed := slices.DeleteFunc(joined, func(member grid.SegmentIndex) bool { return !hasSensor(member) })
 		return len(sensed) == 0 && !isBehindCandidate ||
-			slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
+			slices.ContainsFunc(
+				sensed,
+				func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) },
+			)
 	}
 	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
-	return e.IsMeasuredLive(segment) && (hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > heldAt
-	}))
+	return e.IsMeasuredLive(segment) &&
+		(hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > heldAt
+		}))
 }
 
 // endSuspendedHold follows the return of supply to a held segment, which only a person can cause. A switch that an operator
 // opened under load becomes an ordinary open point once both sides are live. One that was opened by hand stays held, since a crew may be at it.
 func (o *Observer) endSuspendedHold(segment grid.SegmentIndex) {
-	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Origin, record.HeldMs = statepb.Origin_ORIGIN_UNSPECIFIED, 0 })
+	o.Draft.UpdateSegment(
+		segment,
+		func(record *statepb.Segment) { record.Origin, record.HeldMs = statepb.Origin_ORIGIN_UNSPECIFIED, 0 },
+	)
 	for _, sw := range o.Model.Segments[segment].Switches {
 		if o.isReleasedBySupply(sw, segment) {
 			o.ReleaseSwitch(sw)

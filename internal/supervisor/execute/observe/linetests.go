@@ -45,7 +45,15 @@ func (o *Observer) newTest(sw grid.SwitchIndex, command *statepb.Command) *state
 }
 
 func (o *Observer) putTest(test *statepb.FailedTest) {
-	o.Logger.Debug("failed test logged", "id", test.Id, "switch", o.Model.Switches[test.Switch].ID, "assumed", test.Assumed)
+	o.Logger.Debug(
+		"failed test logged",
+		"id",
+		test.Id,
+		"switch",
+		o.Model.Switches[test.Switch].ID,
+		"assumed",
+		test.Assumed,
+	)
 	o.Draft.PutFailedTest(test)
 	o.WakeSegments(test.Segments)
 }
@@ -75,9 +83,12 @@ func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) 
 			command.Energizes = o.listShotSegments(sw, target, o.NewTimeline(), event.Time)
 		} else {
 			e := o.NewEstimate()
-			command.Energizes = state.ConvertIndexes[int32](o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool {
-				return o.Draft.IsDead(far) || o.Model.Segments[far].Source == grid.None && len(e.ListOutages(far, 0)) > 0
-			}, target).Segments)
+			command.Energizes = state.ConvertIndexes[int32](
+				o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool {
+					return o.Draft.IsDead(far) ||
+						o.Model.Segments[far].Source == grid.None && len(e.ListOutages(far, 0)) > 0
+				}, target).Segments,
+			)
 		}
 	}
 	if test == nil {
@@ -97,7 +108,12 @@ func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
 	if command := o.Draft.Switch(sw).Pending; command.GetClose() && !command.Dead && o.MayTestLine(sw) &&
 		o.Draft.IsDead(grid.SegmentIndex(command.Energizes[0])) && o.findTest(sw, command.Epoch) == nil {
 		test := o.newTest(sw, command)
-		test.Assumed, test.Command = true, &statepb.Command{Epoch: command.Epoch, Cabinet: command.Cabinet, Boot: command.Boot, TimeMs: command.TimeMs}
+		test.Assumed, test.Command = true, &statepb.Command{
+			Epoch:   command.Epoch,
+			Cabinet: command.Cabinet,
+			Boot:    command.Boot,
+			TimeMs:  command.TimeMs,
+		}
 		test.Command.LifetimeExtensionMs = command.LifetimeExtensionMs
 		o.putTest(test)
 	}
@@ -225,7 +241,11 @@ func (o *Observer) recordUnprovedMembers(e *estimate.Estimate, set *estimate.Fai
 
 // hasUnloggedSuspect reports that a close by hand may have extended the test of set to a suspect under which it is not logged.
 func hasUnloggedSuspect(set *estimate.FailedSet) bool {
-	return !set.IsVoid && slices.ContainsFunc(set.Suspects, func(suspect grid.SegmentIndex) bool { return !slices.Contains(set.Segments, suspect) })
+	return !set.IsVoid &&
+		slices.ContainsFunc(
+			set.Suspects,
+			func(suspect grid.SegmentIndex) bool { return !slices.Contains(set.Segments, suspect) },
+		)
 }
 
 // extendTests logs each test of segment under all that it may have reached, since a close finds only the tests of its own segments.

@@ -102,7 +102,10 @@ func (o *Observer) pollSensors(sensors []grid.SwitchIndex) {
 // recordSighting logs the position that the neighbours of sw have proved, which ends its command.
 // An operator's open that expired before the outage does not explain it. It may have opened a loop, so it stays pending until sw reports.
 func (o *Observer) recordSighting(sw grid.SwitchIndex, inference position.Inference) {
-	if expired := o.Draft.Switch(sw).Pending; inference.IsAfterCommand && expired.GetByOperator() && !o.Draft.IsReserved(sw) {
+	if expired := o.Draft.Switch(
+		sw,
+	).Pending; inference.IsAfterCommand && expired.GetByOperator() &&
+		!o.Draft.IsReserved(sw) {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = nil })
 		defer o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = expired })
 	}
@@ -133,13 +136,22 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference position.Infere
 		o.setPosition(sw, isClosed, cause)
 	}
 	command := previous.Pending
-	o.putSighting(sw, &statepb.Sighting{StayedOpen: inference.HasStayedOpen, ByCommand: !isClosed && command != nil && !command.Close && !command.OnlyIfDead})
+	o.putSighting(
+		sw,
+		&statepb.Sighting{
+			StayedOpen: inference.HasStayedOpen,
+			ByCommand:  !isClosed && command != nil && !command.Close && !command.OnlyIfDead,
+		},
+	)
 	if command.GetClose() {
 		o.Counters["in_doubt_close_resolved"]++
 	}
 	// If a close by hand could explain the supply too, the step waits for the switch's own report.
 	if command != nil && (!isClosed || inference.IsOnlySupply) {
-		o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, IsReached: isClosed || !command.Close, IsInferred: true})
+		o.outcomes = append(
+			o.outcomes,
+			Outcome{Switch: sw, Command: command, IsReached: isClosed || !command.Close, IsInferred: true},
+		)
 	}
 }
 

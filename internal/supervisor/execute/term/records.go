@@ -23,7 +23,10 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
-	record.ExaminedSequence, record.IsUnsettled = logged.ExaminedSequence, r.Draft.IsUnsettled(sw)
+	record.ExaminedSequence = logged.ExaminedSequence
+	if record.IsUnsettled = r.Draft.IsUnsettled(sw); record.IsUnsettled {
+		record.OrderedAt = FromMS(r.Draft.FindSwitchOrder(sw).OpenedMs)
+	}
 	record.MayHaveTripped, record.HasBlown = r.Draft.MayHaveTripped(sw), r.Draft.HasBlown(sw)
 	record.MayBeSilent = r.Contacts.MayBeSilent(sw)
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
