@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // The dead segments are compared every supplyCheckInterval. The log may differ maxMismatchCount times
@@ -202,8 +203,17 @@ func (c comparison) allowsAnyClose(segment grid.SegmentIndex, hasLogged bool) bo
 		func(s grid.SegmentIndex) bool { return !draft.IsDead(s) }) {
 		return false
 	}
-	// Every supply of an ordinary lateral passes its anchor.
-	return c.isClear(segment) && c.isClear(draft.Laterals.GetAnchor(segment))
+	return c.isClear(segment) && c.isClear(draft.Laterals.GetAnchor(segment)) && !c.hasRestrictedTrunk(segment)
+}
+
+// hasRestrictedTrunk reports that segment, by the leader's index, lies behind a fuse as seen from a restricted segment
+// with a controller in its recorded zone. Every close that energizes the one then counts the other.
+func (c comparison) hasRestrictedTrunk(segment grid.SegmentIndex) bool {
+	z := zone.Find(c.leader.Model, c.leader.Draft.IsClosed, segment)
+	return slices.ContainsFunc(z.Boundary, func(terminal zone.Terminal) bool {
+		layout := z.BuildLayout(z.GetSegment(terminal))
+		return slices.Contains(layout.ListFusedSegments(), segment) && !c.isClear(z.GetSegment(terminal))
+	})
 }
 
 // checkSupply requires the log to agree with the plant on whether a segment is dead, once a switch has reported that or its report is due.
