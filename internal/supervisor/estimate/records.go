@@ -29,6 +29,8 @@ type SegmentRecord struct {
 	IsDead bool
 	// IsLostSource means that it is the bus of a source that supplies nothing.
 	IsLostSource bool
+	// IsUnpatrolled means that it lies behind a fuse, and that the report for its trunk has found no fault.
+	IsUnpatrolled bool
 	Restriction  Restriction
 }
 

@@ -74,6 +74,9 @@ func (e *Estimate) ListMissingReports(segment grid.SegmentIndex) []grid.SwitchIn
 // fault that needs such a trip to have been shown is no obstacle.
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath pathFilter) Verdict {
 	record := e.records.GetSegmentRecord(segment)
+	if record.IsUnpatrolled {
+		return Faulted
+	}
 	r := record.Restriction
 	if len(r.Trippers) > 0 && r.Counted <= Provisional && !slices.ContainsFunc(r.Trippers, func(sw int32) bool {
 		s := e.Timeline.GetSwitch(grid.SwitchIndex(sw))

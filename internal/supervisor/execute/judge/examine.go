@@ -40,6 +40,8 @@ type examination struct {
 	// followed the local time sharedAfter.
 	isOnlyShared bool
 	sharedAfter  time.Duration
+	// isSettledUnjudged means that a repair report has settled an outage which was not logged at that report.
+	isSettledUnjudged bool
 	// hasNewEvents means that an input has gained an event since the last examination, and hasNewMarks a mark.
 	hasNewEvents, hasNewMarks bool
 
@@ -227,7 +229,10 @@ func (x *examination) applyRepair() {
 			x.next.Condition == statepb.Condition_CONDITION_REPAIRED && x.next.RepairedMs > x.next.ProvedMs {
 			x.next.UntestedSupplyCount = 0
 		}
+		settled := x.next.SettledOutage
 		x.settleBefore(x.next.RepairedMs, x.Settings.TripTime)
+		x.isSettledUnjudged = x.next.SettledOutage > settled && !x.next.FaultFound &&
+			x.next.Condition != statepb.Condition_CONDITION_REPAIRED
 		x.applyProof(x.next.RepairedMs)
 	}
 }

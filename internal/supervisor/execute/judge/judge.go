@@ -160,6 +160,11 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 			changed = append(changed, segments[index])
 		}
 	}
+	for index := range results {
+		if results[index].isSettledUnjudged {
+			changed = append(changed, j.suspectUnreportedLaterals(segments[index])...)
+		}
+	}
 	return changed
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -99,22 +100,37 @@ func (o *Observer) listPossiblySupplied(sw grid.SwitchIndex) []grid.SegmentIndex
 	})
 }
 
-// suspectFusedSegments precedes the open mark of a fuse. If a fault was located on one side, the fuse may have failed
-// to clear it on the other. That side is about to leave the zone, whose restriction has covered it.
-func (o *Observer) suspectFusedSegments(fuse grid.SwitchIndex) {
-	device := &o.Model.Switches[fuse]
+// suspectFusedSegments precedes the open mark of sw. A fault that was located on one side may lie behind a fuse that
+// failed to open, or that a breaker saved. Such segments on the other side are about to leave the zone, whose
+// restriction has covered them.
+func (o *Observer) suspectFusedSegments(sw grid.SwitchIndex) {
+	device, e := &o.Model.Switches[sw], o.NewEstimate()
+	isOtherClosed := func(other grid.SwitchIndex) bool { return other != sw && o.Draft.IsClosed(other) }
+	var suspects []grid.SegmentIndex
 	for _, side := range device.Segments {
-		far := device.Across(side)
-		if !zone.IsFuse(device) || !o.Draft.HoldsKnownFault(side) || !o.Draft.IsDead(far) || o.Draft.MayHaveTripped(fuse) ||
-			len(o.Draft.ListIncidentsOfSegment(side)) > 0 || o.Draft.Laterals.Contains(side) {
+		if !o.Draft.IsDead(side) || o.Draft.MayHaveTripped(sw) {
 			continue
 		}
-		beyond := zone.Find(o.Model, func(sw grid.SwitchIndex) bool { return sw != fuse && o.Draft.IsClosed(sw) }, far)
-		for _, segment := range beyond.Segments {
-			if o.Draft.IsDead(segment) && o.Draft.Segment(segment).Incident == o.Draft.Segment(side).Incident &&
-				o.Draft.Segment(segment).Condition != statepb.Condition_CONDITION_REPAIRED {
-				o.markUnsensedUnproved(segment)
+		whole, beyond := zone.Find(o.Model, o.Draft.IsClosed, side), zone.Find(o.Model, isOtherClosed, device.Across(side))
+		for _, trunk := range whole.Segments {
+			verdict := e.GetLoggedVerdict(trunk)
+			isLocated := verdict >= estimate.InZone || o.Draft.HoldsKnownFault(trunk)
+			if beyond.Contains(trunk) || verdict == estimate.Clear && !isLocated || o.Draft.Laterals.Contains(trunk) ||
+				len(o.Draft.ListIncidentsOfSegment(trunk)) > 0 {
+				continue
+			}
+			layout := whole.BuildLayout(trunk)
+			for _, segment := range layout.ListFusedSegments() {
+				// An ordinary lateral has no verdict of its own, so it shares every doubt about its anchor.
+				if record := o.Draft.Segment(segment); (isLocated || o.Draft.Laterals.GetAnchor(segment) == trunk) &&
+					beyond.Contains(segment) && record.Dead && record.Incident == o.Draft.Segment(trunk).Incident &&
+					record.Condition != statepb.Condition_CONDITION_REPAIRED {
+					suspects = append(suspects, segment)
+				}
 			}
 		}
+	}
+	for _, segment := range suspects {
+		o.markUnsensedUnproved(segment)
 	}
 }

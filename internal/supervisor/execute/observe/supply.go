@@ -200,7 +200,7 @@ func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool 
 // hasUnrefutedFault reports that segment is logged with a fault, and that no controller has reported its supply.
 // A supply that is only inferred ends no fault: a closed mark may precede its close, and a silent switch may have opened.
 func hasUnrefutedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	if t.Draft.Segment(segment).Unpatrolled && e.GetVerdict(segment) < estimate.InZone {
+	if t.Draft.Segment(segment).Unpatrolled && e.GetLoggedVerdict(segment) < estimate.InZone {
 		return false // A fault there would show in the supply of the trunk.
 	}
 	return t.Draft.HoldsKnownFault(segment) && !e.HasReportedSupply(segment)

@@ -121,7 +121,7 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 		return statepb.Condition_CONDITION_FAULTED
 	case verdict >= estimate.InZone && record.Condition == statepb.Condition_CONDITION_FAULTED:
 		return record.Condition
-	case verdict >= estimate.InZone || record.Unpatrolled || t.Draft.HasBlownItsFuse(segment):
+	case verdict >= estimate.InZone || t.Draft.HasBlownItsFuse(segment):
 		return statepb.Condition_CONDITION_SUSPECT
 	case verdict == estimate.Pending:
 		return record.Condition

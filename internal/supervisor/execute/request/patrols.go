@@ -6,6 +6,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/zone"
 )
@@ -43,14 +44,31 @@ func (h *Handler) ListUnpatrolled(segments []grid.SegmentIndex, hasFoundFault bo
 		if !isTrunk || hasFoundFault && z.Contains(segments[0]) || slices.ContainsFunc(z.Segments, h.isFaultFound) {
 			continue
 		}
+		cutOff := h.listCutOffBefore(z.Joints, segment)
 		for _, lateral := range layout.ListFusedSegments() {
-			if h.Draft.IsDead(lateral) && !h.isReportedInOutage(lateral) && !slices.Contains(segments, lateral) {
+			if h.Draft.IsDead(lateral) && !h.isReportedInOutage(lateral) && !slices.Contains(segments, lateral) &&
+				!slices.Contains(cutOff, lateral) {
 				laterals = append(laterals, lateral)
 			}
 		}
 	}
 	slices.Sort(laterals)
 	return slices.Compact(laterals)
+}
+
+// listCutOffBefore returns the segments behind those of joints that are known to have blown before the outage of trunk.
+// No fault there can have caused it.
+func (h *Handler) listCutOffBefore(joints []grid.SwitchIndex, trunk grid.SegmentIndex) (cutOff []grid.SegmentIndex) {
+	isJoint := func(sw grid.SwitchIndex) bool { return slices.Contains(joints, sw) }
+	for _, sw := range joints {
+		for _, incident := range h.Draft.ListIncidentsOfSwitch(sw) {
+			if candidate := state.FindCandidate(incident, sw); candidate.State == state.CandidateBlown &&
+				h.ToLocalTime(incident.BeforeMs) < h.Times[trunk].LostAfter {
+				cutOff = append(cutOff, h.Draft.ListSegmentsBehind(h.Walker, candidate, isJoint)...)
+			}
+		}
+	}
+	return cutOff
 }
 
 // isReportedInOutage reports a dead segment whose repair report is not known to precede its outage.

@@ -141,7 +141,7 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 		return causeReclosing, recloser
 	case s.verdict == estimate.InZone:
 		return causeZone, silent
-	case s.holdsFault || errors.Is(obstacle, release.ErrUnpatrolled):
+	case s.holdsFault:
 		return causeFaulted, grid.None
 	case errors.Is(obstacle, release.ErrSilentHeld):
 		return causeInDoubt, release.FindSilentHeldSwitch(v.Term, segment)

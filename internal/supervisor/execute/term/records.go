@@ -90,6 +90,7 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 	}
 	record.Restriction = r.describeRestriction(segment)
 	record.IsDead, record.IsLostSource = logged.Dead, state.HoldsLostSource(logged)
+	record.IsUnpatrolled = logged.Unpatrolled
 	for _, candidate := range r.Draft.ListSuspectingCandidates(segment) {
 		record.Candidates = append(record.Candidates, estimate.Candidate{
 			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate),
