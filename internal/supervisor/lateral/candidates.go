@@ -2,6 +2,7 @@ package lateral
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/position"
@@ -104,6 +105,15 @@ func (x Examiner) listCandidates(c current, conducts func(timeline.Terminal) boo
 		})
 	}
 	return candidates
+}
+
+// ListUnindicatedCandidates returns the switches that may have cleared fault current which entered at breaker between
+// two log times, and which passed no indicator.
+func (x Examiner) ListUnindicatedCandidates(breaker timeline.Terminal, after, before time.Duration) []Candidate {
+	c := current{breaker, timeline.NewLogMoment(after, before)}
+	return x.listCandidates(c, func(t timeline.Terminal) bool {
+		return t.Switch != breaker.Switch && !t.HasUsableIndicator() && (t.MayBeClosed() || x.mayBeMarkedAfter(t, c))
+	})
 }
 
 // mayHaveCleared reports whether the switch of t may have tripped at c unreported.

@@ -149,6 +149,19 @@ func listUnexaminedBursts(s *timeline.Switch) (bursts [][]int) {
 	return bursts
 }
 
+// searchExtent is how far from its entry the switch that cleared a passage is sought. Each later one applies only if
+// the earlier ones hold no candidate.
+type searchExtent uint8
+
+const (
+	// indicatedZone ends at the next indicators, and at the switches that are recorded open.
+	indicatedZone searchExtent = iota
+	// beyondMissedIndicator assumes that an indicator has missed the current.
+	beyondMissedIndicator
+	// beyondUnmarkedClose assumes that a crew has closed a switch with no controller, and has not marked it.
+	beyondUnmarkedClose
+)
+
 // examineBurst returns those of the passages in the events at indexes that neither an exit nor a trip explains.
 func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages []Passage) {
 	l := x.timeline
@@ -161,11 +174,11 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 	}
 	first, last := l.DateEvent(entry.Switch, indexes[0]), l.DateEvent(entry.Switch, indexes[len(indexes)-1])
 	c := current{entry, timeline.NewMomentBetween(first, last)}
-	// The zone ends at the next indicators. If it holds no candidate, one of those has missed the current.
-	for _, trustsIndicators := range []bool{true, false} {
+	for _, extent := range []searchExtent{indicatedZone, beyondMissedIndicator, beyondUnmarkedClose} {
 		conducts := func(t timeline.Terminal) bool {
-			return t.Switch != entry.Switch && (!trustsIndicators || !x.hasIndicated(t, c)) &&
-				(t.MayBeClosed() || x.mayBeMarkedAfter(t, c) || t.Device.Remote && position.MayBeClosedAt(l, t.Switch, first))
+			return t.Switch != entry.Switch && (extent == beyondMissedIndicator || !x.hasIndicated(t, c)) &&
+				(t.MayBeClosed() || x.mayBeMarkedAfter(t, c) || !t.Device.Remote && extent == beyondUnmarkedClose ||
+					t.Device.Remote && position.MayBeClosedAt(l, t.Switch, first))
 		}
 		// A trip beyond a switch that may have been open all along explains nothing.
 		hasConducted := func(t timeline.Terminal) bool {
@@ -237,15 +250,18 @@ func (x Examiner) hasUnexaminedPassage(t timeline.Terminal) bool {
 }
 
 // ListExaminers returns the controllers that may flag fault current toward sw, a marked switch of an ordinary lateral.
-// awaited lists those that have yet to show whether any preceded the mark.
-func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.SwitchIndex) {
+// awaited lists those that have yet to show whether any preceded the mark. isUnindicated means that such current may
+// have passed no indicator at all.
+func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.SwitchIndex, isUnindicated bool) {
 	l, s := x.timeline, x.timeline.GetSwitch(sw)
-	zone, _ := l.Walk(l.Settings.Laterals.GetAnchor(s.Device.Segments[grid.From]), func(t timeline.Terminal) bool {
-		return !t.Device.Remote && l.MayHaveJoined(t.Switch)
+	mayHaveConducted := func(t timeline.Terminal) bool { return l.MayHaveJoined(t.Switch) || t.WasEverClosed() }
+	anchor := l.Settings.Laterals.GetAnchor(s.Device.Segments[grid.From])
+	zone, isUnindicated := l.Walk(anchor, func(t timeline.Terminal) bool {
+		return !t.HasUsableIndicator() && mayHaveConducted(t)
 	})
 	for _, member := range zone {
 		for _, t := range member.Terminals {
-			if !t.Device.Remote || !l.MayHaveJoined(t.Switch) && !t.WasEverClosed() {
+			if !t.HasUsableIndicator() || !mayHaveConducted(t) {
 				continue
 			}
 			all = append(all, t.Index)
@@ -254,7 +270,7 @@ func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.Switch
 			}
 		}
 	}
-	return all, awaited
+	return all, awaited, isUnindicated
 }
 
 // MayHaveUnseenPassage reports that a controller of the zone of segment holds an unexamined passage, or is silent and

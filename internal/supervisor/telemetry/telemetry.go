@@ -58,6 +58,14 @@ type Link struct {
 	Replaced CabinetEnd
 	// CurrentDrop is that of the last passage which was the only event between two statuses, or zero.
 	CurrentDrop CurrentDrop
+	// BeforeSag is from the status before the last one that flagged a sag, for a breaker with no indicator.
+	BeforeSag CurrentSample
+}
+
+// CurrentSample is the current of a status that was sampled after the local time SampledAfter.
+type CurrentSample struct {
+	SampledAfter time.Duration
+	CurrentA     uint32
 }
 
 // CurrentDrop holds the currents of the statuses before and after the passage in the event with Sequence.
@@ -275,6 +283,11 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 	changes := report.FindChanges(&link.Status) &^ (fieldlink.GroupWitness | fieldlink.GroupLeader)
 	if changes == fieldlink.GroupCurrent && t.model.Switches[sw].Heads == grid.None {
 		changes = 0
+	}
+	if device := &t.model.Switches[sw]; report.Flags.Has(fieldlink.FlagSag) && link.IsHeard() &&
+		device.Heads != grid.None && device.Indicator == grid.IndicatorNone {
+		link.BeforeSag = CurrentSample{link.SampledAfter, link.Status.CurrentA}
+		link.ChangeCount++
 	}
 	if len(report.Events) > 0 && link.addEvents(report.Events) || changes != 0 {
 		link.ChangeCount++

@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/zone"
 )
 
@@ -72,21 +73,24 @@ func (o *Observer) examinePassages(sw grid.SwitchIndex) {
 		o.Judge.NoteChange(sw)
 	}
 	for _, passage := range result.Passages {
-		o.openIncident(sw, passage)
+		o.openIncident(sw, passage, o.Links.Link(sw).CurrentDrop)
 	}
 }
 
-func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPassage) {
+func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPassage, drop telemetry.CurrentDrop) {
 	incident := &statepb.LateralIncident{
 		Id: o.Draft.AllocateID(), BeforeMs: o.boundPassageTime(sw, passage),
 		WallMs: o.Draft.WallMS() - passage.Age.Milliseconds(),
 	}
-	if kw, isMeasured := o.measureLoadDrop(sw, passage, o.Draft.HasBlown); isMeasured {
+	if kw, isMeasured := o.measureLoadDrop(sw, passage, drop, o.Draft.HasBlown); isMeasured {
 		incident.LoadDropKw = &kw
-		incident.MinLoadDropKw, _ = o.measureLoadDrop(sw, passage, o.Draft.MayHaveTripped)
+		incident.MinLoadDropKw, _ = o.measureLoadDrop(sw, passage, drop, o.Draft.MayHaveTripped)
 	}
 	for _, found := range passage.Candidates {
-		candidate := &state.Candidate{Switch: int32(found.Switch), Segments: state.ConvertIndexes[int32](found.Segments)}
+		candidate := &state.Candidate{
+			Switch:   int32(found.Switch),
+			Segments: state.ConvertIndexes[int32](found.Segments),
+		}
 		candidate.Kw = o.sumNominalKW(o.Draft.ListSegmentsBehind(o.Walker, candidate,
 			func(grid.SwitchIndex) bool { return true }))
 		incident.Candidates = append(incident.Candidates, candidate)
@@ -134,9 +138,11 @@ func (o *Observer) boundPassageTime(sw grid.SwitchIndex, passage estimate.Latera
 // measureLoadDrop converts the drop in the current of sw at passage to nominal load, if the fuses of isBlown were open
 // before it.
 func (o *Observer) measureLoadDrop(
-	sw grid.SwitchIndex, passage estimate.LateralPassage, isBlown func(grid.SwitchIndex) bool,
+	sw grid.SwitchIndex,
+	passage estimate.LateralPassage,
+	drop telemetry.CurrentDrop,
+	isBlown func(grid.SwitchIndex) bool,
 ) (kw float64, isMeasured bool) {
-	drop := o.Links.Link(sw).CurrentDrop
 	if drop.Sequence != passage.Sequence || drop.BeforeA == 0 {
 		return 0, false
 	}
@@ -193,7 +199,8 @@ func (o *Observer) putIncident(incident *statepb.LateralIncident) {
 func (o *Observer) recordDisconnectedSuspects(incident *statepb.LateralIncident, candidate *state.Candidate) {
 	suspects, sides := o.listSuspects(incident, candidate), o.Model.Switches[candidate.Switch].Segments
 	joined := o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return o.Draft.IsClosed(sw) && !o.Model.Switches[sw].Remote && o.Draft.Switch(sw).Inferred.GetLastOpenMs() == 0 &&
+		return o.Draft.IsClosed(sw) && !o.Model.Switches[sw].Remote &&
+			o.Draft.Switch(sw).Inferred.GetLastOpenMs() == 0 &&
 			slices.Contains(candidate.Segments, int32(far))
 	}, slices.DeleteFunc(slices.Clone(sides[:]), func(side grid.SegmentIndex) bool {
 		return !slices.Contains(candidate.Segments, int32(side))
@@ -300,7 +307,8 @@ func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 		incident := logged.CloneVT()
 		candidate := state.FindCandidate(incident, sw)
 		for _, segment := range o.listSuspects(incident, candidate) {
-			if e := o.NewEstimate(); hasOpened && !e.IsMeasured(segment) && e.GetLoggedVerdict(segment) == estimate.Clear {
+			if e := o.NewEstimate(); hasOpened && !e.IsMeasured(segment) &&
+				e.GetLoggedVerdict(segment) == estimate.Clear {
 				o.markUnsensedUnproved(segment)
 			}
 		}

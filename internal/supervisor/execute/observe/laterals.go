@@ -73,7 +73,11 @@ func (o *Observer) hasMarkAbove(segment grid.SegmentIndex) bool {
 // A hold of the anchor covers it, so it needs none of its own.
 func (o *Observer) isConnectedLateral(segment grid.SegmentIndex) bool {
 	return o.Draft.Laterals.Contains(segment) &&
-		!o.Draft.Laterals.HasSwitchAbove(o.Model, segment, func(sw grid.SwitchIndex) bool { return !o.Draft.IsClosed(sw) })
+		!o.Draft.Laterals.HasSwitchAbove(
+			o.Model,
+			segment,
+			func(sw grid.SwitchIndex) bool { return !o.Draft.IsClosed(sw) },
+		)
 }
 
 // endLateralOutage logs the supply of a segment of an ordinary lateral. Nothing dates an outage of its own.
@@ -142,7 +146,7 @@ func (o *Observer) reviewLateralMark(sw grid.SwitchIndex) {
 }
 
 func (o *Observer) examineLateralMark(sw grid.SwitchIndex) {
-	examiners, awaited := o.NewEstimate().ListExaminers(sw)
+	examiners, awaited, isUnindicated := o.NewEstimate().ListExaminers(sw)
 	if len(awaited) > 0 {
 		delay := 5 * inferenceInterval
 		for _, examiner := range slices.DeleteFunc(awaited, o.Contacts.IsSilent) {
@@ -157,6 +161,9 @@ func (o *Observer) examineLateralMark(sw grid.SwitchIndex) {
 		if o.IsLogged(examiner) {
 			o.putObservation(examiner, estimate.Observation{CompleteUntil: o.Links.Link(examiner).Status.Time}, false)
 		}
+	}
+	if isUnindicated {
+		o.suspectUnindicatedLateral(sw)
 	}
 	examined := o.Draft.Switch(sw).Inferred.CloneVT()
 	examined.Unexamined = false

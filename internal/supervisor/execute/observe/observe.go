@@ -50,6 +50,9 @@ type Observer struct {
 	// passages holds the switches that fault current has passed and left live.
 	passages    term.Timers[grid.SwitchIndex]
 	unconfirmed unconfirmedSupplies
+	// sags holds the breakers whose sag awaits its examination, and lastSags the latest such sag of each.
+	sags     term.Timers[grid.SwitchIndex]
+	lastSags map[grid.SwitchIndex]sag
 	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
 	// by then. An anchor bounds the cabinet clock only at later log times, so the first one serves the reports between them.
 	unanchored map[grid.SwitchIndex][]moment
@@ -69,7 +72,7 @@ type Observer struct {
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
 	return &Observer{
-		Judge: judge.New(t),
+		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{},
 		Term:  t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
 		loggedOutages: map[grid.SegmentIndex][]outageStart{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
@@ -83,6 +86,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 		o.recordEvents(sw, link)
 		o.recordSequence(sw, &link.Status)
 		o.recordSourceLoss(sw)
+		o.noteSag(sw, link)
 		if o.IsLogged(sw) {
 			o.recordState(sw, link)
 		}
@@ -111,6 +115,7 @@ func (o *Observer) Step() []Outcome {
 	o.recheckUnconfirmed()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.passages.RunDue(o.Now, nil, o.examinePassages)
+	o.sags.RunDue(o.Now, nil, o.examineSag)
 	compactionCount, hasBudget := 0, o.StartEstimateBudget()
 	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep && hasBudget() }, o.compactEvents)
 	o.compactOverflows()
@@ -126,7 +131,7 @@ func (o *Observer) NextDeadline() time.Duration {
 		return o.Now
 	}
 	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.rechecks.GetDeadline(),
-		o.dueSources.GetDeadline(), o.Judge.NextDeadline())
+		o.dueSources.GetDeadline(), o.sags.GetDeadline(), o.Judge.NextDeadline())
 }
 
 // noteChange follows new observations of sw.
