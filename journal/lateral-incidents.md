@@ -34,10 +34,8 @@ the regression case `fuse-behind-missed-indicator-that-opens`.
   A drop of over four times the found lateral's load now opens a second incident. The factor allows for a lateral on one phase and for cold load, and the drop is bounded
   from below, with every earlier candidate taken as open. Below that factor, the limit stays.
 - A fault that begins and is repaired in an outage of the trunk, but is reported only after it, ends the search unless the report gives its time. With no time, it equals the ordinary report.
-- `open-mark-of-other-fuse-blocks-trunk`: a fuse that is marked open in an incident and closed with no report keeps its zone dead at the next outage.
 - `open-mark-before-late-report-leaves-suspect`: an open mark makes a suspect of a segment beyond a silent controller, and the controller's later report does not clear it.
-- `inspected-fuse-blocks-untested-pickup`: while the blown fuse is still sought, a candidate's closed mark makes its zone need a line test. An early mark is the same request.
-- `failed-test-suspects-blown-lateral`: a failed line test suspects a lateral whose fuse has blown and has no mark, so its zone waits for that lateral's repair.
+- A closed mark of a candidate can block its trunk: see [the faults behind fuses](bugs/faults-behind-fuses.md).
 - An incident with several candidates is not in the repair queue, since nothing is known to be dead.
 
 **What cumulative counters must keep.** They replace the source of verdicts, and not the restrictions: incidents, unexamined marks, failed tests and holds stay logged

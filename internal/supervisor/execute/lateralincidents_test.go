@@ -246,3 +246,51 @@ func TestPossibleTripsOfFormat3BecomeOneIncident(t *testing.T) {
 	f.advanceTime(compactionTime)
 	expectEqual(t, "the number of incidents", len(f.getTerm().Draft.ListLateralIncidents()), 1)
 }
+
+func TestFoundFaultOnTrunkAllowsAnotherTestOfItsLaterals(t *testing.T) {
+	f := startFixture(t, addThreeLaterals, changeSwitch("a-cb", func(record *grid.SwitchRecord) {
+		record.RecloseS = []float64{0.5}
+	}))
+	removeFault := f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+	f.advanceTime(10 * time.Second)
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "")
+	f.advanceTime(settleTime)
+	removeFault()
+	f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "a2")
+	f.advanceTime(settleTime)
+	f.expectDead("")
+}
+
+// The laterals x and y have equal loads, so that the readings and the marks are the same for a fault in either. If it is
+// in y, the closed mark has come early, and a pickup of the trunk would reach that fault.
+func TestClosedMarkOfCandidateBlocksPickupInBothHistories(t *testing.T) {
+	for _, hasOpenMark := range []bool{false, true} {
+		for _, faulted := range []string{"x", "y"} {
+			t.Run(fmt.Sprintf("fault in %s, open mark %t", faulted, hasOpenMark), func(t *testing.T) {
+				changes := []func(*grid.Network){addFusedLateral("a4", "x"), addFusedLateral("a4", "y")}
+				if !hasOpenMark { // A line test suffices for a lateral that nobody has found open.
+					changes = append(changes, removeLineTests)
+				}
+				f := startFixture(t, changes...)
+				f.playFault(faulted)
+				if hasOpenMark {
+					f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+				}
+				f.advanceTime(10 * time.Second)
+				f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+				f.setClosingStopped(true)
+				f.playFault("a3")
+				f.moveByHand("s-y", scenario.PositionClosed)
+				f.setClosingStopped(false)
+				f.advanceTime(settleTime)
+				f.expectTripsAndFailedTests(2, 0)
+				f.expectDead("a3 a4 x y")
+				if faulted == "x" {
+					f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND, "y")
+					f.advanceTime(settleTime)
+					expectEqual(t, "whether a4 is dead after the report for y", f.getSegment("a4").Dead, false)
+				}
+			})
+		}
+	}
+}

@@ -118,10 +118,12 @@ func (x *Sets) IsSuspect(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(x.ListFailedSets(segment), func(set *FailedSet) bool { return set.Restricts(segment) })
 }
 
-// HasFailedAlone reports that segment is suspect in a failed test that reached only its zone.
+// HasFailedAlone reports that segment is suspect in a failed test that reached only its zone. After a repair that may
+// explain the test, an ordinary lateral needs only another test.
 func (x *Sets) HasFailedAlone(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(x.ListFailedSets(segment), func(set *FailedSet) bool {
-		if set.IsUnanswered || !set.isSuspect(segment) {
+		if set.IsUnanswered || !set.isSuspect(segment) ||
+			x.timeline.Settings.Laterals.Contains(segment) && !set.IsRepeatable() {
 			return false
 		}
 		zone := x.timeline.WalkWithLaterals(segment, func(t timeline.Terminal) bool {
