@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -44,6 +45,14 @@ type Violation struct {
 	Message  string   `json:"message"`
 	// Label is UntestedSuspect or empty.
 	Label string `json:"label,omitempty"`
+}
+
+// IsDelayOrRefusal reports that only a time limit was missed, or that too many queries were refused. Every other
+// violation is one of safety.
+func (v Violation) IsDelayOrRefusal() bool {
+	return v.Kind == TimeLimit ||
+		v.Kind == AppliedMeansDone && strings.Contains(v.Message, "not seen as applied within") ||
+		v.Kind == FreshOrRefused && strings.Contains(v.Message, "outside failure transitions")
 }
 
 // String implements fmt.Stringer.

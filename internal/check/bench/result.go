@@ -68,9 +68,9 @@ func (r *Run) AnalyzeTrace() (*Result, *audit.Summary) {
 	return result, summary
 }
 
-// listSafetyViolations returns the violations of every promise but that on time.
+// listSafetyViolations omits the delays and the refusals.
 func listSafetyViolations(violations []audit.Violation) []audit.Violation {
-	return slices.DeleteFunc(slices.Clone(violations), func(v audit.Violation) bool { return v.Kind == audit.TimeLimit })
+	return slices.DeleteFunc(slices.Clone(violations), audit.Violation.IsDelayOrRefusal)
 }
 
 func (r *Run) collectSamples(result *Result, summary *audit.Summary) {

@@ -45,9 +45,7 @@ func (f *Failure) getSeverity() severity {
 	switch kind := audit.Kind(f.Kind); {
 	case kind == audit.UntestedSuspect:
 		return severityUntestedSuspect
-	case kind == audit.TimeLimit, kind == KindStranded, kind == KindOscillation,
-		kind == audit.AppliedMeansDone && strings.Contains(f.Message, "not seen as applied within"),
-		kind == audit.FreshOrRefused && strings.Contains(f.Message, "outside failure transitions"):
+	case kind == KindStranded, kind == KindOscillation, audit.Violation{Kind: kind, Message: f.Message}.IsDelayOrRefusal():
 		return severityAvailability
 	case kind == KindSilentOverload, kind == KindUnconfirmed:
 		return severityUnreported
