@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
@@ -52,6 +53,22 @@ func TestFailedShotEndsOnceARecloseHolds(t *testing.T) {
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3", ClearsAfter: 2})
 	f.waitUntil(func() bool { return countTests() == 1 })
 	f.advanceTime(settleTime)
+	f.expectDead("")
+	expectEqual(t, "the number of logged tests", countTests(), 0)
+}
+
+func TestFailedShotEndsBesideAFuseThatWasJustReplaced(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, addLateralOfKindFuse("a3", "x"),
+		changeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1, 3} }))
+	countTests := func() int { return len(f.getTerm().Draft.FailedTestsOf(f.model.GetSegmentOfBus("x"))) }
+	f.moveByHand("s-x", scenario.PositionOpen)
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.moveByHand("s-x", scenario.PositionClosed)
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3", ClearsAfter: 2})
+	f.waitUntil(func() bool { return countTests() == 1 })
+	f.advanceTime(time.Minute)
 	f.expectDead("")
 	expectEqual(t, "the number of logged tests", countTests(), 0)
 }

@@ -6,8 +6,10 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/linetest"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // Nothing senses an ordinary lateral, so its records follow from those of its anchor and its switches, with no
@@ -130,9 +132,14 @@ func (o *Observer) mergeColdLoads(own, added []*statepb.ColdLoad) []*statepb.Col
 // It drops a closed mark on which no restriction rests.
 func (o *Observer) reviewLateralMark(sw grid.SwitchIndex) {
 	sides, sighting := o.Model.Switches[sw].Segments[:], o.Draft.Switch(sw).Inferred
+	// A test that followed the mark reached the lateral only if the switch had closed, so a later supply reaches it too.
+	mayPrecedeMark := func(set *linetest.FailedSet) bool {
+		l := o.NewTimeline()
+		return !l.IsBefore(timeline.NewLogInstant(term.FromMS(sighting.LogTimeMs)), linetest.DateTest(l, set.Test))
+	}
 	isRestricted := func(segment grid.SegmentIndex) bool {
-		return o.Draft.Laterals.Contains(segment) &&
-			len(o.Draft.FailedTestsOf(segment))+len(o.Draft.ListSuspectingCandidates(segment)) > 0
+		return o.Draft.Laterals.Contains(segment) && (len(o.Draft.ListSuspectingCandidates(segment)) > 0 ||
+			slices.ContainsFunc(o.NewEstimate().ListFailedSets(segment), mayPrecedeMark))
 	}
 	switch {
 	case sighting.GetUnexamined():
@@ -142,6 +149,9 @@ func (o *Observer) reviewLateralMark(sw grid.SwitchIndex) {
 		o.compactions.Schedule(sw, o.Now+compactionDelay)
 	default:
 		o.dropSighting(sw)
+		for _, side := range sides {
+			o.removeVoidTests(o.NewEstimate(), side)
+		}
 	}
 }
 
