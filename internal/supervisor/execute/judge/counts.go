@@ -193,6 +193,9 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	if slices.Contains(result.trippers, grid.None) {
 		result.trippers = nil
 	}
+	if result.reason == evidence.NoReason && x.lacksWitness(z) {
+		result.reason = evidence.HistoryMissing
+	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}
@@ -243,6 +246,21 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	return result
 }
 
+// lacksWitness reports that the only switches of the dead segment that have reported since its last possible supply
+// may have started after that supply, and hold no loss.
+func (x *examination) lacksWitness(z *evidence.Zone) (isLacking bool) {
+	for _, t := range z.Terminals {
+		if t.Report == nil || grid.SegmentIndex(t.Segment) != x.segment || t.Report.SampledAfter <= z.EnergizedBy {
+			continue
+		}
+		if t.Baseline.Cabinet != 0 || len(t.Report.Sides[t.Side].Losses) > 1 || t.Report.Sides[t.Side].IsLive {
+			return false
+		}
+		isLacking = x.next.Dead
+	}
+	return isLacking
+}
+
 // isProtectedByFuse reports that a fault in the segment would have blown a fuse on its supply path, and that no passage
 // is left over for that. A fuse that fails to open is the subject of the repair report for the trunk.
 func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
@@ -276,7 +294,7 @@ func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
 		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
 			t := &suppliers[0]
 			if hasTripped(t) || t.ListBeyond == nil {
-				return hasTripped(t)
+				return hasTripped(t) && !x.Model.Switches[t.Switch].FuseSaving
 			}
 			suppliers = listSuppliers(t.ListBeyond())
 		}

@@ -30,9 +30,9 @@ func (j *Judge) Resume() {
 
 // resumeSupplies spreads the latest supply that the record of sw shows. A proof that was logged after that sign stands.
 func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
-	logged, record := j.Draft.Observation(sw), j.Draft.Switch(sw)
-	if sighting := record.Inferred; sighting != nil && record.Closed &&
-		!j.Draft.Laterals.ContainsSwitch(&j.Model.Switches[sw]) {
+	logged, record, device := j.Draft.Observation(sw), j.Draft.Switch(sw), &j.Model.Switches[sw]
+	if sighting := record.Inferred; sighting != nil && record.Closed && !j.Draft.Laterals.ContainsSwitch(device) &&
+		(record.ClosedUntilMs != 0 || device.NormallyOpen) {
 		j.resumeSupply(sw, j.Model.Switches[sw].Segments[:], sighting.LogTimeMs)
 	}
 	for index := len(logged.Events) - 1; index > 0; index-- {

@@ -146,6 +146,17 @@ func (j *Judge) RecordUnseenClose(sw grid.SwitchIndex) {
 	}
 }
 
+// NoteUnseenTrip precedes the logging of an open that the record of sw lacks, and that may be a trip. A side that was
+// dead already may have had the supply that ended in it, as when a source returns while batteries are empty.
+func (j *Judge) NoteUnseenTrip(sw grid.SwitchIndex) {
+	for _, side := range j.Model.Switches[sw].Segments {
+		if record := j.Draft.Segment(side); record.Dead && j.Model.Segments[side].Source == grid.None &&
+			!j.Draft.Laterals.Contains(side) && record.Restriction.GetOpenedMs() == 0 {
+			j.spreadSupply(sw, []grid.SegmentIndex{side}, j.ToLocalTime(record.ProvedMs), j.Now, false)
+		}
+	}
+}
+
 // noteUnansweredCloses follows a trip of segment. A close beside it that is under way may have caused that trip.
 func (j *Judge) noteUnansweredCloses(segment grid.SegmentIndex) {
 	for _, sw := range j.Draft.Laterals.ListOuterSwitches(j.Model, segment) {
@@ -240,6 +251,10 @@ func (j *Judge) NoteMove(sw grid.SwitchIndex, isClosed, isReported bool) {
 			j.noteUnsensedSupply(sw, j.Now)
 		}
 	} else {
+		if device := &j.Model.Switches[sw]; !isReported && device.Remote && device.IsProtective() &&
+			j.Walker.FindSupplyPath(j.Draft.IsClosed, j.findFeederSide(sw)) != nil {
+			j.NoteUnseenTrip(sw)
+		}
 		j.recordPossibleClose(sw)
 		// It may have passed on the supply of a switch in doubt.
 		if !isReported && slices.ContainsFunc(j.Walker.FindSupplyPath(j.Draft.MayBeClosed, j.findFeederSide(sw)),

@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -44,6 +45,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	}
 	o.keepOutages(sw)
 	if record.Cabinet != 0 {
+		o.recordUnseenTrip(sw, &events[0])
 		o.Judge.RecordReplacement(sw)
 	}
 	delete(o.eventsRequestedAt, sw)
@@ -84,6 +86,33 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.noteChange(sw)
 	}
 	o.recordEvents(sw, link)
+}
+
+// recordUnseenTrip precedes the replacement of the record of sw by one that begins with start. If it tripped between
+// the two, its reclosing may also have failed a line test.
+func (o *Observer) recordUnseenTrip(sw grid.SwitchIndex, start *switchio.Event) {
+	logged, device := o.Draft.Observation(sw).Events, &o.Model.Switches[sw]
+	if len(logged) == 0 || !logged[len(logged)-1].Closed || start.Closed || !device.IsProtective() ||
+		start.Cause != switchio.CauseProtection && start.Cause != switchio.CauseNone {
+		return
+	}
+	o.Judge.NoteUnseenTrip(sw)
+	record := o.Draft.Switch(sw)
+	if !device.HasReclosing() || !o.MayTestLine(sw) || record.Pending != nil && !record.Pending.Close {
+		return
+	}
+	for side, segment := range device.Segments {
+		if start.Live[side] || !start.Live[1-side] || !o.Draft.IsDead(segment) {
+			continue
+		}
+		isJoined := func(other grid.SwitchIndex) bool { return other != sw && o.Draft.IsClosed(other) }
+		nowMS := term.RoundUpMS(o.StampLogTime())
+		o.putTest(&statepb.FailedTest{
+			Id: o.Draft.AllocateID(), Switch: int32(sw), Assumed: true, ReleasedMs: nowMS, SettledMs: nowMS,
+			Segments: state.ConvertIndexes[int32](o.Walker.WalkClosed(isJoined, segment).Segments),
+			Command:  &statepb.Command{Cabinet: record.Cabinet, Boot: record.Boot},
+		})
+	}
 }
 
 // recordDroppedColdLoads logs the cold load of each outage that ended before start, the first event of the new record of sw, and that no other record holds.
