@@ -36,7 +36,8 @@ const (
 func (r *Releaser) finishPlan(active *statepb.Plan) {
 	finished := active.CloneVT()
 	markReached(finished, func(step *statepb.Step) bool {
-		return r.Draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close || r.findPlannedMove(step, math.MaxUint64) != nil
+		sw := grid.SwitchIndex(step.Switch)
+		return r.Draft.IsClosed(sw) == step.Close && !r.Draft.MayReclose(sw) || r.findPlannedMove(step, math.MaxUint64) != nil
 	})
 	if finished.State != statepb.PlanState_PLAN_STATE_APPLIED {
 		finished.State, finished.FailedMs = statepb.PlanState_PLAN_STATE_FAILED, max(1, term.RoundUpMS(r.Draft.LogTime(r.Now)))
@@ -74,11 +75,23 @@ func (r *Releaser) findPlannedMove(step *statepb.Step, endVersion uint64) *switc
 	}
 	events := r.Draft.Observation(grid.SwitchIndex(step.Switch)).Events
 	for index := 1; index < len(events) && events[index].Epoch < endVersion; index++ {
-		if event := &events[index]; event.Sequence > step.AfterSequence && event.Closed == step.Close && events[index-1].Closed != step.Close {
+		if event := &events[index]; event.Sequence > step.AfterSequence && event.Closed == step.Close && events[index-1].Closed != step.Close &&
+			!r.isDeadTime(grid.SwitchIndex(step.Switch), events[index:]) {
 			return event
 		}
 	}
 	return nil
+}
+
+// isDeadTime reports that events, the last of sw, begin with a trip that a reclose has undone, or still may.
+func (r *Releaser) isDeadTime(sw grid.SwitchIndex, events []switchio.Event) bool {
+	if events[0].Cause != switchio.CauseProtection {
+		return false
+	}
+	if index := slices.IndexFunc(events, func(event switchio.Event) bool { return event.Closed }); index >= 0 {
+		return events[index].Cause == switchio.CauseReclose
+	}
+	return r.Draft.MayReclose(sw)
 }
 
 // replacedRecord is what the draft held of a switch before the first events of a new cabinet.
