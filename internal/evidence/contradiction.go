@@ -18,7 +18,7 @@ type survey struct {
 func (r *reference) isContradicted(terminals []Terminal) bool {
 	var s survey
 	s.visitZone(r, terminals, 0, true, false)
-	return s.hasWrongFlag && !s.mayHaveTwoTrips && s.tripCount <= 1
+	return s.hasWrongFlag && !s.mayHaveTwoTrips && s.tripCount <= 1 && !r.isExhausted()
 }
 
 // visitZone looks for a flag with no sag, and for an exit from a zone with no entry. The other parameters

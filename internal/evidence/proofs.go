@@ -34,6 +34,8 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		own = r.sumFlows(terminals, ownSection)
 	}
 	switch {
+	case r.hasTrippedWithoutExit(terminals, &own):
+		return EntryLeftOver, nil
 	case own.supplierCount > 0 && own.isBalanced(window), own.supplierCount <= 1 && r.hasLossWithoutSag(terminals):
 		return NoReason, nil
 	case own.supplierCount == 0 && isEnclosed && r.isBalancedForAnySupply(terminals):
@@ -116,6 +118,14 @@ func (r *reference) hasSurplusExit(terminals []Terminal, sum *flow) bool {
 		exitCount := min(countUpTo(own.exitAges, r.settings.getWindow()), own.supplyExitCount)
 		return exitCount > 0 && own.lead == 0 && exitCount > r.boundTripCount(&t)
 	})
+}
+
+// hasTrippedWithoutExit reports that the only supplier has tripped, and that reported trips beyond the zone need every
+// exit. That holds also if a latched flag has counted the entries as one. sum is the flow through terminals.
+func (r *reference) hasTrippedWithoutExit(terminals []Terminal, sum *flow) bool {
+	hasTripped := slices.ContainsFunc(sum.crossings, func(c crossing) bool { return c.mayBeEntry && c.hasTripped })
+	return hasTripped && sum.supplierCount == 1 && sum.hasExit && sum.gap == NoReason && !sum.hasOwnExit &&
+		sum.isBalanced(r.settings.getWindow()) && !r.hasUnexplainedExit(terminals)
 }
 
 // hasUnexplainedExit reports an exit that may belong to the loss's own trip, since no reported trip beyond it needs it.
@@ -245,7 +255,7 @@ func (r *reference) traceSupplies(terminals []Terminal, isBoundary, isOuterBalan
 			return nil, false
 		default:
 			far := r.crossSwitch(t, &own)
-			if far == nil && own.isFinal && own.loss.HasMoved && own.gap == NoReason {
+			if far == nil && own.isFinal && own.loss.HasMoved && own.gap == NoReason && !r.isExhausted() {
 				continue // Its own open cut the supply.
 			} else if far == nil {
 				return nil, false

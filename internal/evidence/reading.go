@@ -25,8 +25,15 @@ type inquiry struct {
 	// since precedes each trip whose passage a switch may count with the loss.
 	since time.Duration
 	// awaitsReport means that a proof has lacked the report of a switch that is not silent.
-	awaitsReport bool
+	awaitsReport  bool
+	crossingCount int
 }
+
+// maxCrossingCount bounds the switches that the proofs for one loss may cross. The number of paths is exponential where
+// many ties may be closed, as after an election that proves nothing.
+const maxCrossingCount = 256
+
+func (i *inquiry) isExhausted() bool { return i.crossingCount > maxCrossingCount }
 
 func newReference(h history, index int) *reference {
 	bound := h.boundLoss(index)
@@ -36,9 +43,9 @@ func newReference(h history, index int) *reference {
 
 // crossSwitch returns the reference for the far side of t, of which own is the reading. A switch that has reported
 // matches the losses of its two sides on one clock. Counts cannot, since a recloser gives one side more losses.
-// The result is nil if nothing lies beyond t, or if t has not reported that loss on its far side.
+// The result is nil if nothing lies beyond t, if t has not reported that loss on its far side, or past maxCrossingCount.
 func (r *reference) crossSwitch(t *Terminal, own *reading) *reference {
-	if t.ListBeyond == nil {
+	if r.crossingCount++; t.ListBeyond == nil || r.isExhausted() {
 		return nil
 	} else if own.loss == nil {
 		return r

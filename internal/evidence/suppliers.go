@@ -22,9 +22,12 @@ func (r *reference) traceSource(t *Terminal) (isPossible, isCertain bool) {
 	if own.supplierCount == 0 {
 		return false, false
 	}
-	wasClosed, far := own.loss != nil && (own.loss.WasClosed || len(own.tripAges) > 0), r.crossSwitch(t, &own)
+	if own.loss == nil {
+		return true, false // The search stays within the reported outage.
+	}
+	wasClosed, far := own.loss.WasClosed || len(own.tripAges) > 0, r.crossSwitch(t, &own)
 	if far == nil {
-		return true, wasClosed && own.isFinal
+		return true, wasClosed && own.isFinal && !r.isExhausted()
 	}
 	beyond := t.ListBeyond()
 	for index := range beyond {

@@ -1,0 +1,62 @@
+package evidence_test
+
+import (
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// buildTerminal returns the terminal on side of a closed switch that has lost voltage with one forward passage.
+func buildTerminal(side int, hasTripped bool) evidence.Terminal {
+	c := startCabinet()
+	if hasTripped {
+		c.event.Closed, c.event.Cause = false, switchio.CauseProtection
+	}
+	c.addEvent(time.Minute, false, switchio.Forward, true)
+	now := c.event.Time + time.Second
+	return evidence.Terminal{
+		Side:            side,
+		HasIndicator:    true,
+		IsProtective:    hasTripped,
+		ClosedUntil:     now,
+		SupplyUntil:     now,
+		ProtectionUntil: now,
+		Report: &evidence.Report{
+			Counters:     c.GetCounters(),
+			SampledAt:    now,
+			SampledAfter: now,
+			ReceivedAt:   now,
+		},
+	}
+}
+
+func TestTwoTripsWithOneEntryLocateTheZoneBetween(t *testing.T) {
+	exit := buildTerminal(0, true)
+	exit.SupplyUntil, exit.ListBeyond = evidence.Never, func() []evidence.Terminal { return nil }
+	z := evidence.Zone{Settings: settings, Terminals: []evidence.Terminal{buildTerminal(1, true), exit}}
+	if actual := z.Assess(0, 0).Reason; actual != evidence.EntryLeftOver {
+		t.Errorf("the reason is %v, expected %v", actual, evidence.EntryLeftOver)
+	}
+}
+
+func TestSearchOfAMeshIsBounded(t *testing.T) {
+	const maxCallCount = 1000
+	for name, template := range map[string]evidence.Terminal{
+		"reported": buildTerminal(1, false),
+		"silent":   {IsSilent: true, HasIndicator: true, ClosedUntil: time.Hour, SupplyUntil: time.Hour},
+	} {
+		callCount := 0
+		template.ListBeyond = func() []evidence.Terminal {
+			if callCount++; callCount > maxCallCount {
+				t.Fatalf("with %s switches, ListBeyond was called more than %d times", name, maxCallCount)
+			}
+			return []evidence.Terminal{template, template}
+		}
+		z := evidence.Zone{Settings: settings, Terminals: []evidence.Terminal{buildTerminal(1, false), template}}
+		if actual := z.Assess(0, 0).Reason; actual == evidence.NoReason {
+			t.Errorf("with %s switches, the reason is %v, expected a restriction", name, actual)
+		}
+	}
+}
