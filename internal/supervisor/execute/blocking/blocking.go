@@ -66,6 +66,15 @@ func (b *Blocker) listReclosers(
 	conducts := func(sw grid.SwitchIndex) bool { return sw == closing || b.Draft.MayReachTag(tag, sw) }
 	segment := b.Model.Buses[tag.Bus].Segment
 	component := b.Walker.WalkClosed(conducts, segment)
+	if !component.IsSupplied() && !b.Draft.IsDead(segment) {
+		// Its supply passes a switch that is recorded as open, as after a mark that precedes its move.
+		isRecordedPath := conducts
+		conducts = func(sw grid.SwitchIndex) bool {
+			sides := b.Model.Switches[sw].Segments
+			return isRecordedPath(sw) || !b.Model.Switches[sw].Remote && !slices.ContainsFunc(sides[:], b.Draft.IsDead)
+		}
+		component = b.Walker.WalkClosed(conducts, segment)
+	}
 	switches = b.Walker.FindSupplyPath(conducts, segment)
 	if component.HasLoop && component.IsSupplied() || len(component.Breakers) > 1 { // There are several paths.
 		for _, member := range component.Segments {
