@@ -15,24 +15,12 @@ var switchFields = []struct {
 	isSet        func(*grid.Switch) bool
 }{
 	{
-		"reclose_s", "it could misjudge where the fault of a sequence lies, and close onto it",
+		"reclose_s", "it could close with no line test onto a hidden fault that the test of a reclose has met",
 		func(s *grid.Switch) bool { return s.HasReclosing() },
 	},
 	{
-		`indicator "undirected"`, "it would take the flag as directed, and could close onto a fault",
-		func(s *grid.Switch) bool { return s.Remote && s.Indicator == grid.IndicatorUndirected },
-	},
-	{
-		`indicator "none"`, "it would take the lack of a flag as proof that no fault current passed",
-		func(s *grid.Switch) bool { return s.Remote && s.Indicator == grid.IndicatorNone },
-	},
-	{
-		`interlock "start"`, "it would rely on a move to abort when a voltage changes",
+		`interlock "start"`, "in a loop that a person has closed, a reclose could energize it while its grant opens it",
 		func(s *grid.Switch) bool { return s.Remote && s.Interlock == grid.InterlockStart },
-	},
-	{
-		"battery_s", "it does not allow for the events that an empty battery loses",
-		func(s *grid.Switch) bool { return s.Remote && s.BatteryS != 0 },
 	},
 }
 

@@ -22,14 +22,13 @@ func parseNetwork(t *testing.T, fields string) *grid.Model {
 }
 
 func TestEachUnsupportedFieldIsRefusedByNameUnlessInForce(t *testing.T) {
-	plain := parseNetwork(t, `"indicator": "directional"`)
+	plain := parseNetwork(t, `"indicator": "undirected", "battery_s": 5`)
 	if err := CheckNetwork("network", plain, nil); err != nil {
 		t.Errorf("a network with no unsupported field was refused: %v", err)
 	}
 	for fields, expected := range map[string]string{
 		`"kind": "recloser", "reclose_s": [1]`: "reclose_s",
-		`"battery_s": 5`:                       "battery_s", `"interlock": "start"`: `interlock "start"`,
-		`"indicator": "none"`: `indicator "none"`, `"indicator": "undirected"`: `indicator "undirected"`,
+		`"interlock": "start"`:                 `interlock "start"`,
 	} {
 		model := parseNetwork(t, fields)
 		for _, inForce := range []*grid.Model{nil, plain} {
