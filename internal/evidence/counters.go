@@ -1,7 +1,7 @@
 // Package evidence judges, from the counters of a zone's boundary switches, whether a trip has shown a fault in it.
 //
-// A Tracker folds one cabinet's events into Counters. Zone.Assess judges the losses of voltage that no proof has settled.
-// It is pure, and what the reports do not prove is never Clear.
+// A Tracker folds one cabinet's events into Counters. Zone.Assess judges the losses of voltage that no proof has
+// settled. It is pure, and what the reports do not prove is never Clear.
 package evidence
 
 import (

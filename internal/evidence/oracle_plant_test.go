@@ -172,7 +172,8 @@ func newPlant(e equipment, random *rand.Rand) *plant {
 	for sw := range controllerCount {
 		p.closedUntil[sw] = [2]time.Duration{never, never}
 	}
-	p.supplyUntil, p.protectionUntil, p.supplies[source], p.supplies[backup] = p.closedUntil, p.closedUntil, noSwitch, noSwitch
+	p.supplyUntil, p.protectionUntil = p.closedUntil, p.closedUntil
+	p.supplies[source], p.supplies[backup] = noSwitch, noSwitch
 	p.updateSupply(0)
 	return p
 }

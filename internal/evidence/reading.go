@@ -43,7 +43,8 @@ func newReference(h history, index int) *reference {
 
 // crossSwitch returns the reference for the far side of t, of which own is the reading. A switch that has reported
 // matches the losses of its two sides on one clock. Counts cannot, since a recloser gives one side more losses.
-// The result is nil if nothing lies beyond t, if t has not reported that loss on its far side, or past maxCrossingCount.
+// The result is nil if nothing lies beyond t, if t has not reported that loss on its far side, or past
+// maxCrossingCount.
 func (r *reference) crossSwitch(t *Terminal, own *reading) *reference {
 	if r.crossingCount++; t.ListBeyond == nil || r.isExhausted() {
 		return nil
