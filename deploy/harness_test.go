@@ -45,7 +45,7 @@ type deployment struct {
 	t                 *testing.T
 	path, clusterPath string
 	environment       []string
-	replicas          [replicaCount]*exec.Cmd
+	replicas          []*exec.Cmd
 }
 
 // newDeployment returns an empty working directory, whose cluster directory will be clusterName.
@@ -56,7 +56,7 @@ func newDeployment(t *testing.T, clusterName string) *deployment {
 			t.Skipf("the documented commands need %s: %v", program, err)
 		}
 	}
-	d := &deployment{t: t, path: t.TempDir()}
+	d := &deployment{t: t, path: t.TempDir(), replicas: make([]*exec.Cmd, replicaCount)}
 	d.clusterPath = d.joinPath(clusterName)
 	d.environment = append(os.Environ(), "FENMARK_CLUSTER="+d.clusterPath, "FENMARK_PROFILE="+d.clusterPath+"/profiles/admin.json")
 	return d
@@ -193,6 +193,9 @@ func (d *deployment) installReplicas(indexes ...int) {
 }
 
 func (d *deployment) startReplica(index int) {
+	for len(d.replicas) <= index {
+		d.replicas = append(d.replicas, nil)
+	}
 	d.replicas[index] = d.startProcess("fenmark-replica", "--dir", fmt.Sprintf("machine-%d", index))
 }
 

@@ -44,15 +44,21 @@ func TestTakeoverByOneSurvivor(t *testing.T) {
 
 	// The lost site's copy of the directory takes the takeover, although a majority of its replicas answers.
 	f.run("fenmark admin token add bo --role viewer --dir north-cluster", "1 of 1")
+	f.expect("fenmark admin add-replica 0", 2, "may still run", "finish-takeover")
 	f.runBlock(sitesPage, "Fencing", 0, "1 of 1")
 	f.run("fenmark alarms --json > alarms.json; ! grep takeover_unfinished alarms.json")
 	f.run("fenmark admin renew-certificates; fenmark admin key list; fenmark admin backup -o fenmark.backup")
-	f.expect("fenmark admin replace-replica 0", 2, "removed by a takeover")
+	f.expect("fenmark admin replace-replica 0", 2, "was removed")
 
-	f.killReplicas(0, 1, 2)
-	f.run("fenmark admin offline-backup --dir machine-0 -o north.backup; fenmark admin restore fenmark.backup")
-	f.installReplicas(0, 1, 2)
-	f.run("fenmark status --wait ready --timeout 60s; fenmark tags", "survives", "follower")
+	// The full group returns while the survivor runs, and can then do without it.
+	f.killReplicas(0, 1)
+	f.run("fenmark admin offline-backup --dir machine-0 -o north.backup")
+	f.runBlock(groupPage, "Return after a takeover", 0)
+	f.installReplicas(0, 1)
+	f.runBlock(groupPage, "Return after a takeover", 1, "Replicas [0 1 2] are now the group")
+	f.killReplicas(2)
+	f.placeTag("later")
+	f.run("fenmark tags; fenmark history", "survives", "later")
 }
 
 // The majority is only paused, and resumes as if nothing had happened.

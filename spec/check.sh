@@ -66,12 +66,22 @@ witness ALL_SAFEGUARDS ALL 1
 witness WITHOUT_COMPARISON DURABILITY 1
 witness WITHOUT_COMPARISON_OF_EVERY_TERM DURABILITY 1
 witness WITHOUT_TERM_AS_VERSION DURABILITY 1
-witness ALL_SAFEGUARDS REACHABILITY 1"
+witness ALL_SAFEGUARDS REACHABILITY 1
+group ALL_SAFEGUARDS ALL 13
+group ALL_SAFEGUARDS ALL 31
+group ALL_SAFEGUARDS ALL 33
+group ALL_SAFEGUARDS ALL 35
+group WITHOUT_JOINT_QUORUM DURABILITY 31
+group WITHOUT_WITNESSED_CHANGE DURABILITY 13
+group WITHOUT_REPORTED_MEMBERSHIP DURABILITY 13
+group WITHOUT_LEARNER_REPORTS DURABILITY 13
+group ALL_SAFEGUARDS REACHABILITY 33"
 
 # check_variant MODEL MACRO PROPERTY COUNT: with the property ALL, no error is expected.
 check_variant() {
 	local model="$model_directory/$1.pml" macro="$2" property="$3" directory="$work_directory/$1-$2-$3-$4"
-	local defines=("-D$macro" "-DCOMMAND_COUNT=$4" "-DREPLICA_COUNT=$4") optimization=-O2 hash_bits=25 expected='errors: 0' verdict=holds
+	local defines=("-D$macro" "-DCOMMAND_COUNT=$4" "-DREPLICA_COUNT=$4" "-DCHANGE=$4")
+	local optimization=-O2 hash_bits=25 expected='errors: 0' verdict=holds
 	if [[ "$property" != ALL ]]; then
 		defines+=("-DONLY=$property")
 		optimization=-O1 hash_bits=22 expected='assertion violated' verdict='has a counterexample'

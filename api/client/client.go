@@ -93,7 +93,7 @@ func New(profile *Profile) (*Client, error) {
 // ReplicaCount returns the number of replicas in the profile.
 func (c *Client) ReplicaCount() int { return len(c.replicas) }
 
-// CountMembers returns the number of replicas that no takeover has removed.
+// CountMembers returns the number of replicas that are not removed.
 func (c *Client) CountMembers() int {
 	return len(slices.DeleteFunc(slices.Clone(c.replicas), (*Replica).IsRemoved))
 }
@@ -143,7 +143,8 @@ func isRetryable(err error) bool {
 
 func (c *Client) chooseNext(failed int, refusal *fenmarkv1.Refusal) int {
 	leader := int(refusal.GetLeader())
-	if refusal.GetCode() == fenmarkv1.Refusal_CODE_NOT_LEADER && leader >= 0 && leader < len(c.replicas) && leader != failed {
+	if refusal.GetCode() == fenmarkv1.Refusal_CODE_NOT_LEADER && leader >= 0 && leader < len(c.replicas) && leader != failed &&
+		!c.replicas[leader].IsRemoved() {
 		return leader
 	}
 	next := (failed + 1) % len(c.replicas)

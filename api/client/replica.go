@@ -76,7 +76,7 @@ func newReplica(index int, profile *Profile, roots *x509.CertPool) *Replica {
 	return r
 }
 
-// IsRemoved reports that the profile has no address for the replica, since a takeover has removed it.
+// IsRemoved reports that the profile has no address for the replica, since it has left the group.
 func (r *Replica) IsRemoved() bool { return r.address == "" }
 
 // URL returns the base URL of the replica's API.

@@ -24,6 +24,8 @@ type adminCommand struct {
 	RenewCertificates renewCertificatesCommand `cmd:"" help:"Rotate each certificate that is past half of its life, or not valid yet. Run it daily."`
 	Authority         authorityCommand         `cmd:"" help:"Rotate the certificate authority."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
+	AddReplica        addReplicaCommand        `cmd:"" help:"Write the directory of a new replica, which has no vote yet."`
+	SetGroup          setGroupCommand          `cmd:"" help:"Change the replicas that vote, and remove the others."`
 	SetSites          setSitesCommand          `cmd:"" help:"Name the site of each replica."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
 	FieldAddresses    fieldAddressesCommand    `cmd:"" help:"Print the replicas' field addresses, for fenmark-gateway --replicas."`
@@ -94,7 +96,7 @@ func (s *adminSession) publishManifest(ctx context.Context) error {
 // sendManifest succeeds if a majority stores the manifest. Every later majority
 // then includes a replica that passes it on.
 func (s *adminSession) sendManifest(ctx context.Context) error {
-	return s.sendManifestToAtLeast(ctx, s.Manifest.CountMembers()/2+1)
+	return s.sendManifestToAtLeast(ctx, s.Manifest.GetGroup().CountMembers()/2+1)
 }
 
 // installManifest sends the manifest to every replica. A repeat changes nothing.
@@ -103,7 +105,15 @@ func (s *adminSession) installManifest(ctx context.Context) []replicaResult[*fen
 	install := func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
 		return replica.InstallManifest(ctx, request)
 	}
-	return callEachReplica(ctx, s.api, install)
+	return markLearners(s.Manifest, callEachReplica(ctx, s.api, install))
+}
+
+// markLearners keeps the results of learners out of every count toward a majority.
+func markLearners[Response any](m *cluster.Manifest, results []replicaResult[Response]) []replicaResult[Response] {
+	for index := range min(len(results), len(m.Replicas)) {
+		results[index].isLearner = m.Replicas[index].Learner
+	}
+	return results
 }
 
 // sendManifestToAtLeast sends the manifest to every replica, and succeeds if requiredCount store it.
@@ -124,7 +134,8 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 	if s.isReplacing && len(failures) > 1 { // The call to the replaced replica always fails, since its certificate is revoked.
 		s.isRevoking = true
 	}
-	if err := s.activateAdminToken(ctx); err != nil || len(failures) == 0 || s.awaitSecuredManifest(ctx) {
+	isOnEveryVoter := len(failures) == 0 && s.Manifest.NextGroup == nil // During a change, a learner may vote.
+	if err := s.activateAdminToken(ctx); err != nil || isOnEveryVoter || s.awaitSecuredManifest(ctx) {
 		return err
 	}
 	if s.isRevoking {
@@ -169,7 +180,7 @@ func (s *adminSession) awaitSecuredManifest(ctx context.Context) (isSecured bool
 
 func listFailures[Response any](results []replicaResult[Response]) (failures []error) {
 	for index, result := range results {
-		if result.err != nil && !errors.Is(result.err, errRemoved) {
+		if result.err != nil && result.isMember() {
 			failures = append(failures, fmt.Errorf("replica %d: %w", index, result.err))
 		}
 	}

@@ -45,17 +45,14 @@ func (c *retireAuthorityCommand) Run(ctx context.Context, console *Console) erro
 
 // reissueCertificates leaves every replica with a certificate and a stored manifest from the next authority.
 func (s *adminSession) reissueCertificates(ctx context.Context) error {
-	replicaCount := s.Manifest.CountMembers()
+	replicaCount := s.Manifest.GetGroup().CountMembers()
 	if err := s.sendManifestToAtLeast(ctx, replicaCount); err != nil {
 		return err
 	}
 	if err := s.PromoteAuthority(); err != nil {
 		return err
 	}
-	for index, member := range s.Manifest.Replicas {
-		if member.Removed {
-			continue
-		}
+	for _, index := range s.Manifest.ListAdmitted() {
 		if err := s.rotateCertificate(ctx, index); err != nil {
 			return err
 		}

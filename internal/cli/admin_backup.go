@@ -67,7 +67,7 @@ func downloadBackup(ctx context.Context, replica *client.Replica) (data []byte, 
 type restoreCommand struct {
 	clusterFlag
 	File         string   `arg:"" help:"The backup."`
-	Replica      []string `placeholder:"HOST:PORT" help:"New API addresses of all replicas, in order, as for init. Default: unchanged."`
+	Replica      []string `placeholder:"HOST:PORT" help:"New API addresses of all replicas that are not removed, in order, as for init. Default: unchanged."`
 	RevokeTokens bool     `help:"Revoke every token, and write a new profile for the administrator. This also accepts a manifest that is older than the backup."`
 }
 
@@ -111,7 +111,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		for index := range session.Manifest.Replicas {
+		for _, index := range session.Manifest.ListAdmitted() {
 			printReplicaDirectory(console, session.Directory, index)
 		}
 		return printLoss(console, backup)

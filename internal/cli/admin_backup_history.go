@@ -161,7 +161,7 @@ func convertToBatch(after uint64, response *fenmarkv1.WatchEventsResponse) histo
 // restoreHistory gives every replica the history at path.
 // A restore is urgent and the history is not, so a failure is only a warning.
 func (s *adminSession) restoreHistory(path string, through uint64) {
-	for index := range s.Manifest.Replicas {
+	for _, index := range s.Manifest.ListAdmitted() {
 		if err := history.RestoreArchive(s.HistoryPath(index), path, through); err != nil {
 			fmt.Fprintln(s.console.Err, "warning: the history is not restored:", err)
 			return

@@ -63,7 +63,7 @@ func (s *adminSession) fetchManifests(ctx context.Context) (held []*cluster.Mani
 	for _, result := range results {
 		held, loggedDigests = append(held, result.response.manifest), append(loggedDigests, result.response.loggedDigest)
 	}
-	return held, loggedDigests, checkMajority(results)
+	return held, loggedDigests, checkMajority(markLearners(s.Manifest, results))
 }
 
 // reconcileManifest brings the directory's manifest up to date with the replicas that answer. fetchErr is that of fetchManifests.
@@ -82,7 +82,7 @@ func (s *adminSession) reconcileManifest(ctx context.Context, discardsStaged boo
 		defer s.api.Close()
 		err = s.connect("")
 	}
-	return held, fetchErr, err
+	return s.Manifest.PadManifests(held), fetchErr, err // The directory may not have known every replica.
 }
 
 // activateAdminToken replaces the administrator's profile once a majority accepts the staged token.

@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 type credentialsResult = replicaResult[*fenmarkv1.GetCredentialsResponse]
@@ -19,7 +20,7 @@ func (s *adminSession) getCredentials(ctx context.Context) ([]credentialsResult,
 	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetCredentialsResponse, error) {
 		return replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
 	})
-	return results, checkMajority(results)
+	return results, checkMajority(markLearners(s.Manifest, results))
 }
 
 func checkMajority[Response any](results []replicaResult[Response]) error {
@@ -141,6 +142,9 @@ func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err 
 		if err != nil {
 			return err
 		}
+		if err := session.Manifest.CheckNoGroupChange(); err != nil {
+			return err
+		}
 		// The first check changes nothing if it fails. The second covers a replica that fails meanwhile.
 		err = c.checkRevocationQuorum(session.Manifest, func(index int) bool { return held[index] != nil })
 		if err != nil {
@@ -165,7 +169,7 @@ func (c *replaceReplicaCommand) checkRevocationQuorum(
 	manifest *cluster.Manifest, hasAnswered func(index int) bool,
 ) error {
 	answerCount := 0
-	for index := range manifest.Replicas {
+	for _, index := range replication.ListIndexes(manifest.GetGroup().Voters) {
 		if index != c.Replica && hasAnswered(index) {
 			answerCount++
 		}

@@ -25,7 +25,7 @@ func (c *setSitesCommand) Run(ctx context.Context, console *Console) error {
 
 // printPlacement warns of each site whose loss would end the majority while every replica runs.
 func printPlacement(console *Console, manifest *cluster.Manifest) {
-	critical := replica.FindCriticalSites(manifest.ListSites(), ^manifest.GetRemovedMask(), manifest.CountMembers())
+	critical := replica.FindCriticalSites(manifest.ListSites(), ^manifest.GetRemovedMask(), manifest.GetGroup())
 	printCriticalSites(console, critical)
 }
 

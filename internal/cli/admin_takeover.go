@@ -85,7 +85,9 @@ func (s *adminSession) findSurvivors(ctx context.Context) (survivors []int, err 
 			survivors = append(survivors, index)
 		}
 	}
-	if 2*len(survivors) > s.Manifest.CountMembers() {
+	group := s.Manifest.GetGroup()
+	group.Outgoing = replication.BuildMask(s.Manifest.NextGroup...) // An unfinished change may need both majorities.
+	if group.HasQuorum(replication.BuildMask(survivors...)) {
 		return nil, fmt.Errorf("no takeover: replicas %v answer and are a majority; `fenmark status` shows what "+
 			"they wait for", survivors)
 	}

@@ -32,18 +32,21 @@ type statusCommand struct {
 
 // replicaResult is one replica's answer to a call that went to all.
 type replicaResult[Response any] struct {
-	response Response
-	err      error
+	response  Response
+	err       error
+	isLearner bool
+}
+
+func (r replicaResult[Response]) isMember() bool {
+	return !r.isLearner && !errors.Is(r.err, errRemoved)
 }
 
 // errRemoved is the result of a replica that is no member of the group. It is no failure.
-var errRemoved = errors.New("removed by a takeover")
+var errRemoved = errors.New("removed from the group")
 
-// selectMembers omits the results of the removed replicas.
+// selectMembers omits the results of the learners and of the removed replicas.
 func selectMembers[Response any](results []replicaResult[Response]) []replicaResult[Response] {
-	return slices.DeleteFunc(slices.Clone(results), func(r replicaResult[Response]) bool {
-		return errors.Is(r.err, errRemoved)
-	})
+	return slices.DeleteFunc(slices.Clone(results), func(r replicaResult[Response]) bool { return !r.isMember() })
 }
 
 func callEachReplica[Response any](ctx context.Context, c *client.Client, call func(context.Context, *client.Replica) (Response, error)) []replicaResult[Response] {
@@ -68,7 +71,7 @@ func getStatuses(ctx context.Context, api *client.Client) []statusResult {
 	results := callEachReplica(ctx, api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetStatusResponse, error) {
 		return replica.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
 	})
-	for _, result := range slices.Clone(results) { // The profile may be older than a takeover.
+	for _, result := range slices.Clone(results) { // The profile may be older than a removal.
 		for index, health := range result.response.GetReplicas() {
 			if health.Removed && index < len(results) {
 				results[index].err = errRemoved
@@ -115,16 +118,17 @@ func (c *statusCommand) checkStatuses(results []statusResult) error {
 		return errors.New("some controller is silent or lacks its grant")
 	case c.Wait == "replicas" || c.Wait == "ready":
 		c.historyVersion = cmp.Or(c.historyVersion, results[leader].response.Version)
-		return c.checkHistories(results)
+		return c.checkHistories(results, func(int) bool { return true })
 	}
 	return nil
 }
 
 // checkHistories fails while a replica lacks events that it will derive or copy. Until then, replacing another may erase their last copy.
-func (c *statusCommand) checkHistories(results []statusResult) error {
+// It checks the replicas whose indexes isChecked accepts.
+func (c *statusCommand) checkHistories(results []statusResult, isChecked func(index int) bool) error {
 	for index, result := range results {
 		switch status := result.response; {
-		case result.err != nil: // It is removed.
+		case result.err != nil || !isChecked(index):
 		case status.HistoryProblem != "" && c.Wait == "ready": // Restoration does not need the history.
 		case status.HistoryProblem != "":
 			return fmt.Errorf("replica %d cannot write its history: %s", index, status.HistoryProblem)
@@ -134,7 +138,7 @@ func (c *statusCommand) checkHistories(results []statusResult) error {
 	}
 	for index, result := range results {
 		for _, gap := range result.response.GetHistoryGaps() {
-			if result.err == nil && result.response.HistoryProblem == "" &&
+			if result.err == nil && isChecked(index) && result.response.HistoryProblem == "" &&
 				slices.ContainsFunc(selectMembers(results), func(peer statusResult) bool {
 					return holdsPartOf(peer.response, gap)
 				}) {

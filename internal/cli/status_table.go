@@ -115,6 +115,8 @@ func describeReplica(status *fenmarkv1.GetStatusResponse) string {
 		return "recovering"
 	case !status.Serving:
 		return "stale"
+	case int(status.Replica) < len(status.Replicas) && status.Replicas[status.Replica].Learner:
+		return "learner"
 	case isVoteOnly(status):
 		return "voter"
 	case status.Leader == status.Replica:

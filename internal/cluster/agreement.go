@@ -3,7 +3,6 @@ package cluster
 import (
 	"crypto/x509"
 	"errors"
-	"math/bits"
 	"sync"
 
 	"fenmark.example/fenmark/internal/replication"
@@ -107,14 +106,14 @@ func (r *Replica) MayBeRevoked(certificate *x509.Certificate) bool {
 func (r *Replica) CheckManifestInForce() error {
 	a := r.lockAgreement()
 	defer a.mutex.Unlock()
-	switch agreeingCount, replicaCount := 1+bits.OnesCount32(a.agreeingPeers), r.Manifest().CountMembers(); {
+	switch agreeing, manifest := a.agreeingPeers|1<<r.Config.Index, r.Manifest(); {
 	case a.lacksLogged:
 		return errors.New("its manifest lacks a change that the log names; start the other replicas, or run `fenmark admin sync` from the newest cluster directory")
 	case a.PeersAhead != 0:
 		return errors.New("its manifest lacks a change that a majority has; run `fenmark admin sync` from the newest cluster directory")
-	case 2*agreeingCount <= replicaCount:
+	case !manifest.GetGroup().HasQuorum(agreeing):
 		return errors.New("since its start, no majority has confirmed its manifest; start the other replicas, and if that does not help, run `fenmark admin sync`")
-	case agreeingCount < replicaCount && !a.hasSeenCurrentLog:
+	case replication.BuildMask(manifest.ListAdmitted()...)&^agreeing != 0 && !a.hasSeenCurrentLog:
 		return errors.New("since its start, neither a leader nor every replica has confirmed its manifest")
 	}
 	return nil

@@ -82,7 +82,7 @@ type Config struct {
 	// Listen overrides the manifest's endpoints as the addresses to bind.
 	Listen Endpoints `json:"listen"`
 	// Peers overrides the addresses at which this replica dials the others, by
-	// index. An empty string keeps the manifest's address.
+	// index. An empty string, or a shorter list, keeps the manifest's address.
 	Peers []string `json:"peers,omitempty"`
 	// Gateways maps a substation's id to the UDP address of its gateway, or to two
 	// with a comma between them. Gateway serves the substations that are not listed.
@@ -140,8 +140,8 @@ func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount in
 		problems.Addf("index is %d, expected 0 to %d", c.Index, replicaCount-1)
 	}
 	c.Listen.check(problems, "listen")
-	if len(c.Peers) != 0 && len(c.Peers) != replicaCount {
-		problems.Addf("peers has %d entries, expected %d, one for each replica", len(c.Peers), replicaCount)
+	if len(c.Peers) > replicaCount {
+		problems.Addf("peers has %d entries, expected at most %d, one for each replica", len(c.Peers), replicaCount)
 	}
 	for index, address := range c.Peers {
 		checkAddress(problems, fmt.Sprintf("peers[%d]", index), address)

@@ -133,7 +133,7 @@ func (d *Directory) Relocate(spec Spec) error {
 }
 
 func (d *Directory) initializeStores(initialize func(replication.Store) error) error {
-	for index := range d.Manifest.Replicas {
+	for _, index := range d.Manifest.ListAdmitted() {
 		store, err := diskstore.Open(d.DataDirectory(index), nil)
 		if err != nil {
 			return err
@@ -175,13 +175,16 @@ func (s *Spec) check(path string) error {
 	for _, replica := range s.Replicas {
 		endpoints = append(endpoints, replica.Listen)
 	}
-	checkReplicaEndpoints(problems, endpoints)
+	checkReplicaEndpoints(problems, endpoints, 0)
 	return problems.Err()
 }
 
-func checkReplicaEndpoints(problems *input.Error, replicas []Endpoints) {
+func checkReplicaEndpoints(problems *input.Error, replicas []Endpoints, removedMask uint32) {
 	users := map[string]int{}
 	for index, endpoints := range replicas {
+		if removedMask&(1<<index) != 0 {
+			continue
+		}
 		endpoints.check(problems, fmt.Sprintf("replica %d", index))
 		for _, address := range []string{endpoints.API, endpoints.Peer, endpoints.Field + "/udp"} {
 			if other, used := users[address]; used {

@@ -55,6 +55,10 @@ type Manifest struct {
 	PepperSHA256 string `json:"pepper_sha256,omitempty"`
 	// Takeover is the latest one, or nil. Every later manifest keeps it.
 	Takeover *Takeover `json:"takeover,omitempty"`
+	// Founders has the indexes of the replicas that voted when the log began. It is nil until the group first changes.
+	Founders []int `json:"founders,omitempty"`
+	// NextGroup, unless it is nil, has the indexes of the replicas that are to vote.
+	NextGroup []int `json:"next_group,omitempty"`
 	// Signature covers the compact JSON encoding of the other fields.
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -68,7 +72,9 @@ type Member struct {
 	Site string `json:"site,omitempty"`
 	// VotesOnly means that the replica never leads, and can derive no field key.
 	VotesOnly bool `json:"votes_only,omitempty"`
-	// Removed means that a takeover has left the replica out of the group. It keeps its index, and has no certificate.
+	// Learner means that the replica gets the log, and that no finished change of the group has given it a vote.
+	Learner bool `json:"learner,omitempty"`
+	// Removed means that the replica has left the group. It keeps its index, and has no certificate.
 	Removed bool `json:"removed,omitempty"`
 }
 
@@ -170,7 +176,7 @@ func (m *Manifest) checkReplicaIndex(index int) error {
 		return fmt.Errorf("replica index is %d, expected 0 to %d", index, len(m.Replicas)-1)
 	}
 	if m.Replicas[index].Removed {
-		return fmt.Errorf("replica %d was removed by a takeover; `fenmark admin restore` adds it again", index)
+		return fmt.Errorf("replica %d was removed; `fenmark admin add-replica` adds it again", index)
 	}
 	return nil
 }

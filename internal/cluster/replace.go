@@ -30,7 +30,7 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints, deliverManife
 	}
 	if endpoints != (Endpoints{}) {
 		for other, member := range d.Manifest.Replicas {
-			if other != index && member.Endpoints.API == endpoints.API {
+			if other != index && !member.Removed && member.Endpoints.API == endpoints.API {
 				return input.Errorf("address", "%s is the address of replica %d", endpoints.API, other)
 			}
 		}
@@ -43,7 +43,7 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints, deliverManife
 // replacement may exist.
 // Every majority with the revoked replica then includes one that refuses it. A replacement counts toward the
 // next quorum only because its own was reached, so no series of replacements leaves a second majority behind.
-func (m *Manifest) GetRevocationQuorum() int { return (m.CountMembers() + 1) / 2 }
+func (m *Manifest) GetRevocationQuorum() int { return (m.GetGroup().CountMembers() + 1) / 2 }
 
 // stageReplicas writes the directories of the configured replicas, calls complete to add their data, and
 // only then gives them their names. So an interruption leaves no partial directory that could be installed.
@@ -66,22 +66,19 @@ func (d *Directory) stageReplicas(configs []*Config, complete func() error) erro
 	return errors.Join(err, os.RemoveAll(stagingPath))
 }
 
-// MoveReplicas gives every replica new addresses, for a Restore. name labels errors.
+// MoveReplicas gives every replica that is not removed new addresses, for a Restore. name labels errors.
 func (m *Manifest) MoveReplicas(name string, endpoints []Endpoints) error {
-	problems := &input.Error{File: name}
-	if checkReplicaEndpoints(problems, endpoints); len(endpoints) != len(m.Replicas) {
-		problems.Addf("the address count is %d, expected %d", len(endpoints), len(m.Replicas))
+	indexes := m.ListAdmitted()
+	if len(endpoints) != len(indexes) {
+		return input.Errorf(name, "the address count is %d, expected %d", len(endpoints), len(indexes))
 	}
-	if err := problems.Err(); err != nil {
-		return err
+	for position, index := range indexes {
+		m.Replicas[index].Endpoints = endpoints[position]
 	}
-	for index := range m.Replicas {
-		m.Replicas[index].Endpoints = endpoints[index]
-	}
-	return nil
+	return m.checkEndpoints(name)
 }
 
-// Restore writes a new directory for every replica, with backup as its state.
+// Restore writes a new directory for every replica that is not removed, with backup as its state. All of them vote.
 // The new certificates keep any surviving replica out of the restored cluster.
 // It calls each of additions once the stores exist, and before the directories get their names.
 // With revokesTokens, it replaces all tokens once its checks have passed.
@@ -93,9 +90,10 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 	if hash := hashNetwork(model); hash != backup.NetworkSHA256 {
 		return input.Errorf(d.NetworkPath(), "the network has SHA-256 %s, and the backup was taken with %s", hash, backup.NetworkSHA256)
 	}
-	configs := make([]*Config, len(d.Manifest.Replicas))
-	for index := range configs {
-		if configs[index], err = d.buildReplacementConfig(index, model); err != nil {
+	indexes := d.Manifest.ListAdmitted()
+	configs := make([]*Config, len(indexes))
+	for position, index := range indexes {
+		if configs[position], err = d.buildReplacementConfig(index, model); err != nil {
 			return err
 		}
 	}
@@ -110,13 +108,11 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 	if err != nil {
 		return err
 	}
-	for index := range configs {
-		d.Manifest.Replicas[index].Removed = false
-	}
+	d.Manifest.foundGroup(indexes)
 	snapshot, restoredAt := replication.Snapshot{Index: backup.Index, Term: backup.Term, Data: backup.Data}, time.Now()
 	return d.stageReplicas(configs, func() error {
 		err := d.initializeStores(func(store replication.Store) error {
-			return replication.InitializeFromSnapshot(store, len(configs), snapshot, restoredAt)
+			return replication.InitializeFromSnapshot(store, len(d.Manifest.Replicas), snapshot, restoredAt)
 		})
 		for _, add := range additions {
 			if err == nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -104,9 +105,14 @@ func (r *Replica) GetListenEndpoints() Endpoints {
 	return Endpoints{cmp.Or(listen.API, advertised.API), cmp.Or(listen.Peer, advertised.Peer), cmp.Or(listen.Field, advertised.Field)}
 }
 
+// ListPeers returns the indexes of the other replicas that are not removed.
+func (r *Replica) ListPeers() []int {
+	return slices.DeleteFunc(r.Manifest().ListAdmitted(), func(index int) bool { return index == r.Config.Index })
+}
+
 // GetPeerAddress returns the address at which to dial the replica with that index.
 func (r *Replica) GetPeerAddress(index int) string {
-	if len(r.Config.Peers) > 0 && r.Config.Peers[index] != "" {
+	if index < len(r.Config.Peers) && r.Config.Peers[index] != "" {
 		return r.Config.Peers[index]
 	}
 	return r.Manifest().Replicas[index].Endpoints.Peer

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/bits"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/replication"
@@ -39,37 +37,10 @@ func (t *Takeover) GetIndex() uint64 {
 // HashState returns the value of Takeover.StateSHA256 for state.
 func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
 
-// GetRemovedMask has a bit for each replica that a takeover has removed.
-func (m *Manifest) GetRemovedMask() (mask uint32) {
-	for index, member := range m.Replicas {
-		if member.Removed {
-			mask |= 1 << index
-		}
-	}
-	return mask
-}
-
-// CountMembers returns the size of the group.
-func (m *Manifest) CountMembers() int { return len(m.Replicas) - bits.OnesCount32(m.GetRemovedMask()) }
-
-// selectMembers returns the elements of held, which is by index, that belong to the members.
-func (m *Manifest) selectMembers(held []*Manifest) (selected []*Manifest) {
-	for index, manifest := range held {
-		if m.GetRemovedMask()&(1<<index) == 0 {
-			selected = append(selected, manifest)
-		}
-	}
-	return selected
-}
-
 // SignTakeover makes the directory's manifest one in which only survivors remain, and resume from state. It does
 // not store it, since a later command would deliver a stored one: call AdoptManifest once a survivor has it.
 func (d *Directory) SignTakeover(survivors []int, state replication.Snapshot, now time.Time) error {
-	for index := range d.Manifest.Replicas {
-		if member := &d.Manifest.Replicas[index]; !slices.Contains(survivors, index) {
-			member.Removed, member.Certificates = true, nil
-		}
-	}
+	d.Manifest.foundGroup(survivors)
 	state = replication.AdvanceSnapshot(state, now)
 	d.Manifest.Takeover = &Takeover{
 		Time:        now.UTC(),

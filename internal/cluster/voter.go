@@ -13,13 +13,8 @@ import (
 const minReplicaCountWithVoter = 3
 
 // GetVoteOnlyMask has a bit for each replica that only votes.
-func (m *Manifest) GetVoteOnlyMask() (mask uint32) {
-	for index, member := range m.Replicas {
-		if member.VotesOnly {
-			mask |= 1 << index
-		}
-	}
-	return mask
+func (m *Manifest) GetVoteOnlyMask() uint32 {
+	return m.selectReplicas(func(member Member) bool { return member.VotesOnly })
 }
 
 // VotesOnly reports that this replica never leads.

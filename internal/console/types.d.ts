@@ -8,7 +8,10 @@ interface Session { caller: string; role: string; network: string; substations: 
 interface ClusterView {
   replica: number; replicaCount: number; leader: number; term: string; serving: boolean; viewAgeMs: number;
   reachableReplicas: number[]; recovering: boolean; diskFull: boolean;
-  replicas: { syncMs: number; problems: string[]; site: string; votesOnly: boolean; removed: boolean }[];
+  replicas: {
+    reachable: boolean; syncMs: number; problems: string[]; site: string; votesOnly: boolean; removed: boolean;
+    learner: boolean;
+  }[];
 }
 interface Overview {
   cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;

@@ -176,8 +176,6 @@ func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
 		if err = report.Decode(payload); err == nil {
 			c.handlePeerReport(now, from, &report)
 		}
-	case from.Index() >= c.replicaCount:
-		err = fieldlink.ErrMisaddressed
 	case c.endpoint.HasOlderGeneration(data): // It changes nothing, and the reply shows a replica the generation to use.
 		var downlink fieldlink.Downlink
 		if err = downlink.Decode(payload); err == nil {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -80,6 +81,7 @@ func (c *Controller) followLeader(now time.Duration, replica int, m *fieldlink.D
 	if m.Clock != u.echo.clock || m.Stamp > u.echo.stamp {
 		u.leader, u.echo = replica, newReceivedStamp(now, m)
 	}
+	c.replicaCount = max(c.replicaCount, replica+1, bits.Len32(m.Schedule.ReachableReplicas)) // The group may grow.
 	if period := m.Schedule.Heartbeat; period != 0 {
 		if period != u.schedule.Heartbeat {
 			u.heartbeatAt = now + c.drawDelay(time.Millisecond, period)

@@ -63,11 +63,12 @@ type filler struct {
 
 // requestGaps asks the next peer for every gap. A peer that lacks a gap too does not reply.
 func (f *filler) requestGaps() {
-	if f.Count < 2 {
+	peers := f.ListPeers()
+	if len(peers) == 0 {
 		return
 	}
 	f.round++
-	peer := (f.Index + 1 + f.round%(f.Count-1)) % f.Count
+	peer := peers[f.round%len(peers)]
 	for _, gap := range f.ListRetainedGaps() {
 		f.sendMessage(peer, f.newRequest(gap))
 	}

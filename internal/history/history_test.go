@@ -67,7 +67,10 @@ func newFixture(t *testing.T, config StoreConfig, index int) fixture {
 	model, err := grid.Parse("network", []byte(networkText))
 	check(t, err)
 	config.Logger = logger
-	return fixture{t, NewRecorder(Config{Store: NewStore(config), Model: model, Index: index, Count: 3, Counters: new(expvar.Map), Logger: logger})}
+	listPeers := func() []int { return []int{(index + 1) % 3, (index + 2) % 3} }
+	return fixture{t, NewRecorder(Config{
+		Store: NewStore(config), Model: model, ListPeers: listPeers, Counters: new(expvar.Map), Logger: logger,
+	})}
 }
 
 // openRecorder returns a recorder with an open store, which the test itself writes to.
@@ -180,12 +183,12 @@ func TestGapIsReportedAndThenFilledFromTwoPeers(t *testing.T) {
 		t.Fatalf("gaps are %v and IsIncomplete is %v, expected versions 3 to 1101 and true", gaps, partial.IsIncomplete)
 	}
 	ctx := t.Context()
-	for _, member := range group {
+	for index, member := range group {
 		done := make(chan struct{})
 		t.Cleanup(func() { <-done })
 		go func() {
 			defer close(done)
-			member.Recorder.Run(ctx, func(to int, data []byte) { group[to].HandlePeerMessage(member.Index, data) })
+			member.Recorder.Run(ctx, func(to int, data []byte) { group[to].HandlePeerMessage(index, data) })
 		}()
 	}
 	clustertest.WaitUntil(t, "the gap is filled", func() bool { return len(group[0].Store.ListGaps()) == 0 })

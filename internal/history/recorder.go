@@ -32,8 +32,8 @@ const (
 type Config struct {
 	Store *Store
 	Model *grid.Model
-	// Index and Count identify this replica in its group.
-	Index, Count int
+	// ListPeers returns the indexes of the other replicas.
+	ListPeers func() []int
 	// Retention is the age at which events are deleted. 0 keeps them all.
 	Retention time.Duration
 	Counters  *expvar.Map

@@ -66,9 +66,12 @@ func TestEventsOfLostEntriesGiveWayToTheSurvivingLog(t *testing.T) {
 	rejoined.ObserveSnapshot(rejoined.Model, progress.PublishableIndex, rejoined.encodeEntry(&statepb.Entry{WallMs: originMS + 6000}))
 	rejoined.ObserveProgress(progress)
 	check(t, rejoined.saveEvents())
-	for _, peer := range []fixture{stale, intact} {
+	for index, peer := range []fixture{stale, intact} {
 		var requester *filler
-		server := &filler{Recorder: peer.Recorder, send: func(_ int, data []byte) { requester.handleMessage(peerMessage{peer.Index, data}) }}
+		server := &filler{
+			Recorder: peer.Recorder,
+			send:     func(_ int, data []byte) { requester.handleMessage(peerMessage{index + 1, data}) },
+		}
 		requester = &filler{Recorder: rejoined.Recorder, send: func(_ int, data []byte) { server.handleMessage(peerMessage{0, data}) }}
 		requester.requestGaps()
 	}

@@ -86,7 +86,7 @@ func (r *Replica) refuseUnsecured(held unsecuredResponse) {
 // describeUnsecuredCause returns why a committed entry is not secured, and the way out.
 func (r *Replica) describeUnsecuredCause() string {
 	cause := "a replica lags"
-	if index := bits.TrailingZeros32(^(r.relay.getReachableMask() | r.config.RemovedMask)); index < r.config.Count {
+	if index := bits.TrailingZeros32(r.status.Group.GetMembers() &^ r.relay.getReachableMask()); index < r.config.Count {
 		cause = fmt.Sprintf("replica %d is unreachable", index)
 	}
 	return cause + " and too few witness controllers have answered; bring back every replica or repair the radio"

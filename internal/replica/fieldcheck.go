@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -88,7 +89,9 @@ func (c *fieldCheck) chooseSender(direct *route) int {
 	return c.config.Index
 }
 
-func (c *fieldCheck) isActive() bool { return c.status.Leading && c.countMembers() > 1 }
+func (c *fieldCheck) isActive() bool {
+	return c.status.Leading && c.config.Count-bits.OnesCount32(c.config.RemovedMask) > 1
+}
 
 func (c *fieldCheck) getReplyTimeout() time.Duration { return 2 * c.roundTrip }
 

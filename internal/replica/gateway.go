@@ -65,7 +65,7 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours
 // sendVia has the replica with the index via transmit a message of this one.
 func (g *gateway) sendVia(via int, sw grid.SwitchIndex, message *fieldlink.Downlink, detours []contact.Detour) {
 	message.Clock, message.Stamp = g.supervisor.Links.Clocks.Local, g.now
-	message.Schedule.ReachableReplicas = g.getFieldMask() &^ g.health.impairedLinks
+	message.Schedule.ReachableReplicas = g.getFieldMask() & g.status.Group.GetMembers() &^ g.health.impairedLinks
 	if route := g.routes.getRoute(sw); route != nil && route.Via == via && isUrgent(message) {
 		route.observeRequest(g.now)
 	}

@@ -9,6 +9,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica/relaypb"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -35,17 +36,20 @@ type healthExchange struct {
 }
 
 func newHealthExchange(r *Replica) *healthExchange {
-	count := r.config.Count
+	const count = replication.MaxReplicas
 	h := &healthExchange{Replica: r, peers: make([]*relaypb.Health, count), delays: make([]peerDelay, count), settings: make([]*statepb.Settings, count)}
 	h.settings[r.config.Index] = r.config.Settings.Encode()
 	return h
 }
 
 // listSettings returns each replica's configured settings, or nil for one that is unreachable: the log may hold newer ones of it.
+// Those of a removed replica are empty, and so no longer apply.
 func (h *healthExchange) listSettings() []*statepb.Settings {
-	h.reachableSettings = append(h.reachableSettings[:0], h.settings...)
-	for index, mask := 0, h.relay.getReachableMask(); index < len(h.settings); index++ {
-		if mask&(1<<index) == 0 {
+	h.reachableSettings = append(h.reachableSettings[:0], h.settings[:h.config.Count]...)
+	for index, mask := 0, h.relay.getReachableMask(); index < h.config.Count; index++ {
+		if h.config.RemovedMask&(1<<index) != 0 {
+			h.reachableSettings[index] = new(statepb.Settings)
+		} else if mask&(1<<index) == 0 {
 			h.reachableSettings[index] = nil
 		}
 	}
@@ -61,11 +65,12 @@ func (h *healthExchange) sendHealth() {
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
 		NeedsWitnesses: h.status.NeedsWitnesses &&
 			(h.isVoteOnly(h.config.Index) || h.fieldCheck.isUnansweredFor(2*healthInterval)),
-		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(), h.describeSecuringObstacle(), h.describeUpgrade()),
-		FieldSilent:      h.fieldCheck.isUnansweredFor(fieldSilenceTime),
-		Reachable:        h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
+		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(), h.describeSecuringObstacle(), h.describeUpgrade(),
+			h.describeGroupChange()),
+		FieldSilent: h.fieldCheck.isUnansweredFor(fieldSilenceTime),
+		Reachable:   h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
 	}
-	for index := range h.delays {
+	for index := range h.config.Count {
 		own.EchoesMs = append(own.EchoesMs, h.delays[index].getEchoMS(h.now))
 	}
 	own.Settings, _ = h.settings[h.config.Index].MarshalVT() // Scalar fields always encode.
@@ -84,7 +89,7 @@ func (h *healthExchange) describeUpgrade() string {
 
 func (h *healthExchange) handleMessage(from int, data []byte) {
 	message, settings := new(relaypb.Health), new(statepb.Settings)
-	if message.UnmarshalVTUnsafe(data) != nil || settings.UnmarshalVT(message.Settings) != nil || len(message.EchoesMs) != h.config.Count {
+	if message.UnmarshalVTUnsafe(data) != nil || settings.UnmarshalVT(message.Settings) != nil || len(message.EchoesMs) <= h.config.Index {
 		h.supervisor.Counters["peer_message_malformed"]++
 		return
 	}
@@ -123,13 +128,14 @@ func (h *healthExchange) isPeerAwaitingWitnesses() bool {
 
 // listReplicas returns the condition of each replica, by index. No problem is stated of one that is unreachable.
 func (h *healthExchange) listReplicas() []*fenmarkv1.ReplicaHealth {
-	replicas, reachable := make([]*fenmarkv1.ReplicaHealth, len(h.peers)), h.relay.getReachableMask()
-	for index, peer := range h.peers {
+	replicas, reachable := make([]*fenmarkv1.ReplicaHealth, h.config.Count), h.relay.getReachableMask()
+	for index, peer := range h.peers[:h.config.Count] {
 		if replicas[index] = new(fenmarkv1.ReplicaHealth); reachable&(1<<index) != 0 {
 			replicas[index] = describeHealth(peer, h.impairedLinks&(1<<index) != 0)
 			replicas[index].Problems = append(replicas[index].Problems, h.supervisor.ListSettingProblems(index)...)
 		}
 		replicas[index].Removed = h.config.RemovedMask&(1<<index) != 0
+		replicas[index].Learner = !replicas[index].Removed && !h.status.Group.HasMember(index)
 		if replicas[index].VotesOnly = h.isVoteOnly(index); index < len(h.manifest.Sites) {
 			replicas[index].Site = h.manifest.Sites[index]
 		}

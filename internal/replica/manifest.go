@@ -28,6 +28,8 @@ type InstalledManifest struct {
 	PeersAhead uint32
 	// Sites has the site of each replica, or empty strings.
 	Sites []string
+	// NextGroup, unless it is 0, has a bit for each replica that is to vote.
+	NextGroup uint32
 	// Fence is zero unless there has been a takeover.
 	Fence execute.Fence
 }

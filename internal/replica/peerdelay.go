@@ -36,16 +36,17 @@ func (d *peerDelay) observeMessage(now time.Duration, stampMS, echoMS int64) {
 
 // getQuorumRoundTripMS returns the round trip to the nearest majority, or 0 if none is reachable.
 func (h *healthExchange) getQuorumRoundTripMS() int64 {
-	roundTripsMS, reachable := []int64{0}, h.relay.getReachableMask()
+	roundTripsMS, reachable := []int64{0}, h.getReachableMembers()
 	for index, delay := range h.delays {
 		if reachable&(1<<index) != 0 && len(delay.samplesMS) == roundTripSampleCount {
 			roundTripsMS = append(roundTripsMS, slices.Min(delay.samplesMS))
 		}
 	}
-	if slices.Sort(roundTripsMS); len(roundTripsMS) <= h.countMembers()/2 {
+	half := h.status.Group.CountMembers() / 2
+	if slices.Sort(roundTripsMS); len(roundTripsMS) <= half {
 		return 0
 	}
-	return roundTripsMS[h.countMembers()/2]
+	return roundTripsMS[half]
 }
 
 // findCloserReplica returns a replica that can lead and is much closer to a majority than this one, if this one is distant.
@@ -56,7 +57,7 @@ func (h *healthExchange) findCloserReplica() (index int, found bool) {
 	}
 	for index, replica := range h.listReplicas() {
 		if otherMS := h.peers[index].GetQuorumRoundTripMs(); replica.Reachable && !replica.FieldImpaired &&
-			!replica.DiskFull && !replica.VotesOnly && otherMS > 0 && otherMS <= ownMS*2/3 {
+			!replica.DiskFull && !replica.VotesOnly && !replica.Learner && otherMS > 0 && otherMS <= ownMS*2/3 {
 			return index, true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica/relaypb"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/workers"
@@ -45,7 +46,7 @@ type relay struct {
 }
 
 func newRelay(replica *Replica) *relay {
-	r := &relay{Replica: replica, peers: make([]peerClock, replica.config.Count), flushAt: replica.now}
+	r := &relay{Replica: replica, peers: make([]peerClock, replication.MaxReplicas), flushAt: replica.now}
 	for i := range r.peers {
 		r.peers[i].receivedAt = state.Never
 	}
@@ -135,7 +136,7 @@ func (r *relay) sendBatch(batch *fieldlink.ReportBatch, kind byte) {
 }
 
 func (r *relay) sendControl() {
-	for to, peer := range r.peers {
+	for to, peer := range r.peers[:r.config.Count] {
 		message := relaypb.Relay{Clock: r.supervisor.Links.Clocks.Local, StampMs: uint64(r.now.Milliseconds()), EchoClock: peer.clock}
 		message.CheckedSinceMs = uint64(max(r.requests.stalls.wallJumpedAt, r.supervisor.Links.Clocks.AllCheckedSince).Milliseconds()) + 1 // Stamps are rounded down.
 		if peer.clock != 0 {

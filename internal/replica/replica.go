@@ -28,11 +28,11 @@ const never = time.Duration(math.MaxInt64)
 // Config configures a Replica.
 type Config struct {
 	Index, Count int
-	// RemovedMask and VoteOnlyMask are as in replication.Config.
-	RemovedMask, VoteOnlyMask uint32
-	Model                     *grid.Model
-	Keys                      *fieldlink.Keyring
-	Store                     replication.Store
+	// The masks are as in replication.Config.
+	RemovedMask, FounderMask, VoteOnlyMask uint32
+	Model                                  *grid.Model
+	Keys                                   *fieldlink.Keyring
+	Store                                  replication.Store
 	// StartSave is replication.Config.StartSave. Pass the result of each write to FinishSave.
 	StartSave func(replication.Update)
 	// AdvanceClock is replication.Config.AdvanceClock.
@@ -114,6 +114,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
 		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
 		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask, Format: state.Format,
+		FounderMask: config.FounderMask,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -150,19 +151,24 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay, ReplicaSettings: r.health.listSettings(),
 			ManifestDigests: r.manifest.Digests, IsManifestOnMajority: r.manifest.IsOnMajority, LacksManifest: r.lacksManifest,
 		})
+		leader.RequireWitnesses(r.status.IndexToWitness)
 		r.advanceRevocations(leader)
 		r.reviewFence(leader)
 	}
 	r.inputsPending = false
 	r.serveRequests()
 	r.serveReads()
+	var stepErr error
 	if leader := r.GetActiveLeader(); leader != nil {
-		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
+		if stepErr = leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); stepErr != nil {
 			r.supervisor.Counters["proposal_refused"]++
 		}
 		r.node.ObserveWitnessedIndex(leader.GetWitnessedVersion())
 	}
 	r.serveModelRequests()
+	if stepErr == nil && r.GetActiveLeader() != nil {
+		r.advanceGroupChange()
+	}
 	r.pollWitnesses()
 	r.fieldCheck.runChecks()
 	r.gateway.collectDatagrams()

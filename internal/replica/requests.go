@@ -202,7 +202,7 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 
 func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {
 	status := &fenmarkv1.GetStatusResponse{
-		Replica: int32(r.config.Index), ReplicaCount: int32(r.countMembers()),
+		Replica: int32(r.config.Index), ReplicaCount: int32(r.status.Group.CountMembers()),
 		Leader: int32(r.status.Leader), Term: r.status.Term,
 		Version: r.status.Applied, Serving: r.isServing(), Recovering: r.status.Recovering, Counters: r.Counters(),
 	}

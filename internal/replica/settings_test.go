@@ -51,6 +51,24 @@ func TestSafestSettingsOfAnyReplicaApply(t *testing.T) {
 	}
 }
 
+func TestSettingsOfARemovedReplicaNoLongerApply(t *testing.T) {
+	g := startModelGroup(t, 0)
+	g.startField()
+	other, defaults := (g.findLeader()+1)%groupSize, supervisor.DefaultSettings()
+	g.settings[other] = defaults
+	g.settings[other].CloseTime = 5 * time.Second
+	g.check(g.startReplica(other, g.initial))
+	g.advanceTime(5 * time.Second)
+	g.expectLeaderProblem("close_ms")
+
+	g.isolated = other
+	g.replicas[g.findLeader()].SetReplicas(groupSize, 1<<other)
+	g.advanceTime(10 * time.Second)
+	if g.expectLeaderProblem(""); *g.getLeaderSettings() != defaults {
+		t.Errorf("the settings are %+v, expected %+v", g.getLeaderSettings(), defaults)
+	}
+}
+
 func TestLongerSenseTimeOfAControllerApplies(t *testing.T) {
 	g := startModelGroup(t, 0)
 	g.startField()

@@ -4,20 +4,19 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"fenmark.example/fenmark/internal/replication"
 )
 
-// FindCriticalSites returns each site without which the replicas in reachableMask would be no majority of
-// memberCount. sites has the site of each replica, or empty strings.
-func FindCriticalSites(sites []string, reachableMask uint32, memberCount int) (critical []string) {
-	reachableCount, countsBySite := 0, map[string]int{}
+// FindCriticalSites returns each site without which the replicas in reachableMask would be no quorum of group.
+// sites has the site of each replica, or empty strings.
+func FindCriticalSites(sites []string, reachableMask uint32, group replication.Membership) (critical []string) {
+	masksBySite := map[string]uint32{}
 	for index, site := range sites {
-		if reachableMask&(1<<index) != 0 {
-			reachableCount++
-			countsBySite[site]++
-		}
+		masksBySite[site] |= 1 << index & reachableMask & group.GetMembers()
 	}
 	for _, site := range sites {
-		if count := countsBySite[site]; site != "" && count > 0 && 2*(reachableCount-count) <= memberCount &&
+		if mask := masksBySite[site]; site != "" && mask != 0 && !group.HasQuorum(reachableMask&^mask) &&
 			!slices.Contains(critical, site) {
 			critical = append(critical, site)
 		}

@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 func TestFindCriticalSites(t *testing.T) {
@@ -25,7 +26,7 @@ func TestFindCriticalSites(t *testing.T) {
 		{"a,a,b,b,c", 0b01111, "a,b"},
 	} {
 		sites := strings.Split(c.sites, ",")
-		critical := replica.FindCriticalSites(sites, c.reachableMask, len(sites))
+		critical := replica.FindCriticalSites(sites, c.reachableMask, replication.Membership{Voters: 1<<len(sites) - 1})
 		if actual := strings.Join(critical, ","); actual != c.expected {
 			t.Errorf("sites %s with mask %b give %q, expected %q", c.sites, c.reachableMask, actual, c.expected)
 		}

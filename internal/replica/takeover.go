@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math/bits"
 	"time"
 
 	"fenmark.example/fenmark/internal/supervisor/execute"
@@ -34,5 +33,3 @@ func (r *Replica) ObserveTakeover(now time.Duration, term, index uint64) {
 	r.now = now
 	r.node.ObserveTakeover(now, term, index)
 }
-
-func (r *Replica) countMembers() int { return r.config.Count - bits.OnesCount32(r.config.RemovedMask) }

@@ -47,15 +47,15 @@ func (r *Replica) reportProgress() {
 func (r *Replica) DescribeCluster(now time.Duration) *fenmarkv1.ClusterView {
 	r.now = now
 	view := &fenmarkv1.ClusterView{
-		Replica: int32(r.config.Index), ReplicaCount: int32(r.countMembers()),
+		Replica: int32(r.config.Index), ReplicaCount: int32(r.status.Group.CountMembers()),
 		Leader: int32(r.status.Leader), Term: r.status.Term,
 		Serving: r.isServing(), ViewAgeMs: -1, Recovering: r.status.Recovering, DiskFull: r.status.DiskFull, Replicas: r.health.listReplicas(),
-		CriticalSites: FindCriticalSites(r.manifest.Sites, r.relay.getReachableMask(), r.countMembers()),
+		CriticalSites: FindCriticalSites(r.manifest.Sites, r.relay.getReachableMask(), r.status.Group),
 	}
 	if r.status.ProvedAt >= 0 {
 		view.ViewAgeMs = int32(min((now - r.status.ProvedAt).Milliseconds(), math.MaxInt32))
 	}
-	for i, mask := 0, r.relay.getReachableMask(); i < r.config.Count; i++ {
+	for i, mask := 0, r.getReachableMembers(); i < r.config.Count; i++ {
 		if mask&(1<<i) != 0 {
 			view.ReachableReplicas = append(view.ReachableReplicas, int32(i))
 		}

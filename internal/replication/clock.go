@@ -16,6 +16,8 @@ const (
 	maxClockDrift = 0.002
 	// clockTolerance is the lag that a replica leaves uncorrected.
 	clockTolerance = 40 * time.Millisecond
+	// minGroupWithSharedSuspend is the smallest group of which a minority has two replicas.
+	minGroupWithSharedSuspend = 5
 )
 
 // clockBound states that a replica's clock showed at least reading at the local time at. The zero value is no bound.
@@ -39,7 +41,7 @@ type clockGap struct {
 // reportClockGap follows a rejoin that no recovered majority proved. Such a majority would have
 // included a running clock. So does any other peer, if a minority is a single replica.
 func (n *Node) reportClockGap() {
-	if n.countMembers()-n.getQuorum() > 1 {
+	if n.getReportedGroup().CountMembers() >= minGroupWithSharedSuspend {
 		n.clockGap = clockGap{max(n.clockGap.number, n.log.term) + 1, n.now}
 	}
 }
@@ -47,7 +49,8 @@ func (n *Node) reportClockGap() {
 // mergeClocks follows mergeVectors. It takes the bounds that refer to the replicas' current boots.
 func (n *Node) mergeClocks(from int, envelope *replicationpb.Envelope) {
 	getReading := func(replica int) time.Duration {
-		if replica >= min(len(envelope.Clocks), len(envelope.ClocksSince)) || envelope.Incarnations[replica] != n.peers[replica].incarnation {
+		if replica >= min(len(envelope.Clocks), len(envelope.ClocksSince), len(envelope.Incarnations)) ||
+			envelope.Incarnations[replica] != n.peers[replica].incarnation {
 			return 0
 		}
 		return time.Duration(envelope.Clocks[replica])
@@ -71,7 +74,7 @@ func (n *Node) mergeClocks(from int, envelope *replicationpb.Envelope) {
 
 // getClockCheckedSince returns the time from which the peers heard after stamp have checked this replica's clock.
 func (n *Node) getClockCheckedSince(stamp time.Duration) time.Duration {
-	if n.countMembers() == 1 {
+	if n.getGroup().CountMembers() == 1 {
 		return 0
 	}
 	since := stamp

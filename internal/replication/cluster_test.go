@@ -106,6 +106,8 @@ type cluster struct {
 	snapshotEntries int
 	voteOnlyMask    uint32 // applies from each replica's next start
 	removedMask     uint32 // applies from each replica's next start, and a removed one never starts
+	founderMask     uint32
+	targetMask      uint32 // every leader changes the group to it, unless it is 0
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
 	hasWitnesses, areControllersDown bool
 	witness                          [2]uint64
@@ -172,7 +174,7 @@ func (c *cluster) startReplica(index int) {
 		ListWitnesses: func() []uint32 { return []uint32{0} },
 		IsReplaceable: func() bool { return c.isReplaceable },
 		VoteOnlyMask:  c.voteOnlyMask, Format: r.format,
-		RemovedMask: c.removedMask,
+		RemovedMask: c.removedMask, FounderMask: c.founderMask,
 		IsWitnessRevoked: func(witness replication.Witness) bool {
 			return c.revokedGeneration != 0 && witness.KeyGeneration == c.revokedGeneration
 		},
@@ -249,6 +251,8 @@ func (c *cluster) flushReplica(index int) {
 		}
 	}
 	c.checkStatus(index)
+	r.node.SetTargetGroup(c.targetMask)
+	r.node.AdvanceGroupChange()
 }
 
 func (c *cluster) checkStatus(index int) {
@@ -276,6 +280,9 @@ func (c *cluster) checkStatus(index int) {
 	c.leaders[status.Term] = index
 	if c.hasWitnesses && status.Applied > c.witness[1] {
 		c.witness = [2]uint64{status.AppliedTerm, status.Applied}
+	}
+	if c.hasWitnesses && status.IndexToWitness != 0 {
+		r.node.ObserveWitnessedIndex(status.Applied)
 	}
 }
 

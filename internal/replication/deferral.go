@@ -30,18 +30,22 @@ func (n *Node) isVoteOnly(replica int) bool { return n.config.VoteOnlyMask&(1<<r
 // isOlderCandidate reports that replica can lead, can read the log so far, and could not read this one's entries.
 func (n *Node) isOlderCandidate(replica int) bool {
 	format := n.peers[replica].format
-	return format != 0 && format < n.config.Format && format >= n.upgrade.writtenFormat && !n.isVoteOnly(replica)
+	return format != 0 && format < n.config.Format && format >= n.upgrade.writtenFormat && n.mayLead(replica)
+}
+
+// mayLead reports that replica is to keep its vote, and does more than vote.
+func (n *Node) mayLead(replica int) bool {
+	return hasReplica(n.getGroup().Voters&^n.config.VoteOnlyMask, replica)
 }
 
 // getCampaignRank returns how many replicas campaign before this one after the silence of the last leader.
 func (n *Node) getCampaignRank() (rank int) {
-	for offset := 1; (n.election.lastLeader+offset)%n.config.Count != n.config.Index; offset++ {
-		if replica := (n.election.lastLeader + offset) % n.config.Count; !n.isVoteOnly(replica) &&
-			!n.isRemoved(replica) {
+	for offset := 1; (n.election.lastLeader+offset)%MaxReplicas != n.config.Index; offset++ {
+		if n.mayLead((n.election.lastLeader + offset) % MaxReplicas) {
 			rank++
 		}
 	}
-	if n.isVoteOnly(n.config.Index) {
+	if !n.mayLead(n.config.Index) {
 		return n.config.Count
 	}
 	for replica := range n.peers {
@@ -77,7 +81,7 @@ func (n *Node) chooseSuccessorIfDeferring() {
 	}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		replica := toReplica(id)
-		isEligible := n.isOlderCandidate(replica) || n.isVoteOnly(n.config.Index) && !n.isVoteOnly(replica)
+		isEligible := n.isOlderCandidate(replica) || n.isVoteOnly(n.config.Index) && n.mayLead(replica)
 		if isEligible && n.peers[replica].isVoting && progress.Match >= n.log.commit {
 			e.successor = id
 		}

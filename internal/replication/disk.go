@@ -105,8 +105,8 @@ func (n *Node) startWrite() {
 }
 
 func (n *Node) buildUpdate() Update {
-	writeCounts := make([]uint64, len(n.peers))
-	for replica := range n.peers {
+	writeCounts := make([]uint64, n.config.Count)
+	for replica := range writeCounts {
 		writeCounts[replica] = n.peers[replica].writeCount
 	}
 	writeCounts[n.config.Index] = max(writeCounts[n.config.Index]+1, n.disk.minWriteCount)
@@ -116,7 +116,7 @@ func (n *Node) buildUpdate() Update {
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
 			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips, Irreplaceable: &StoredPosition{n.log.irreplaceable.term, n.log.irreplaceable.index},
 			LostEntries: n.divergence.lostEntries, ReplacedBy: n.recovery.replacedBy,
-			WrittenFormat: n.upgrade.writtenFormat,
+			WrittenFormat: n.upgrade.writtenFormat, Memberships: n.log.memberships,
 		},
 		SetAside:         n.disk.setAside,
 		Snapshot:         n.disk.snapshot,

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"fenmark.example/fenmark/internal/replication/replicationpb"
@@ -180,6 +179,7 @@ func (n *Node) runElectionTimer() {
 		n.status.Leader = -1
 		n.resetElectionTimer()
 		if n.mayCampaign() {
+			n.prepareCampaign()
 			n.counters["campaign"]++
 			e.hasYielded = false
 			_ = n.raft.Campaign() // MsgHup never returns an error.
@@ -249,16 +249,16 @@ func (n *Node) getVotesDeadline() time.Duration {
 		return longAgo
 	}
 	own := n.disk.getSyncTime(n.now)
-	syncTimes := []time.Duration{own}
+	syncTimes, group := []time.Duration{own}, n.getGroup()
 	for replica := range n.peers {
 		// A replica that receives nothing casts no vote, however fast its disk is.
-		if p := &n.peers[replica]; p.isVoting && p.missedTerm != n.log.term &&
+		if p := &n.peers[replica]; p.isVoting && group.HasMember(replica) && p.missedTerm != n.log.term &&
 			e.termStartedAt-p.heardAt < electionTimeout {
 			syncTimes = append(syncTimes, p.syncTime)
 		}
 	}
 	slices.Sort(syncTimes)
-	syncTime := max(own, syncTimes[min(n.getQuorum(), len(syncTimes))-1])
+	syncTime := max(own, syncTimes[min(group.CountMembers()/2+1, len(syncTimes))-1])
 	deadline := e.termStartedAt + min(voteSyncCount*syncTime, maxVoteDelay)
 	if n.disk.running != nil {
 		return deadline
@@ -287,14 +287,11 @@ func (n *Node) sendNotices() {
 func (n *Node) sendHeartbeats() {
 	n.election.deadline = n.now + heartbeatInterval
 	limit := stepDownHeartbeats * int(n.getTimeoutScale())
-	reachableCount := 1
-	for replica := range n.peers {
-		if replica == n.config.Index || n.isRemoved(replica) {
-			continue
-		}
+	reachable := n.getOwnMask()
+	for _, replica := range ListIndexes(n.getAdmittedMask() &^ n.getOwnMask()) {
 		follower := &n.peers[replica].follower
 		if follower.missedHeartbeats < limit {
-			reachableCount++
+			reachable |= 1 << replica
 		} else {
 			follower.stallTime = 0 // It gets the whole timeout once it answers again.
 			n.raft.ReportUnreachable(toRaftID(replica))
@@ -307,14 +304,16 @@ func (n *Node) sendHeartbeats() {
 		}
 	}
 	switch {
-	case reachableCount < n.getQuorum():
+	case !n.getGroup().HasQuorum(reachable):
 		n.counters["step_down"]++
-		n.logger.Warn("leader lost its majority", "term", n.log.term, "reachable", reachableCount)
+		n.logger.Warn("leader lost its majority", "term", n.log.term, "reachable", ListIndexes(reachable))
 		n.restartRaft()
-	case n.isMajorityStalled(reachableCount):
+	case n.isMajorityStalled(reachable):
 		n.stepDownAsStalled()
 	case n.status.Leading:
-		n.startProofRound()
+		if n.startProofRound(); n.getGroup().CountMembers() == 1 {
+			n.raft.Tick() // Raft proves the view of a single voter with no heartbeat, but learners need one.
+		}
 	default:
 		n.raft.Tick()
 	}
@@ -330,13 +329,8 @@ func (n *Node) StepDown() {
 // beginLeading runs when a leader has applied the first entry of its term.
 func (n *Node) beginLeading() {
 	n.observeWrittenFormat(n.config.Format)
-	provedCount := 0
-	for replica := range n.peers {
-		if vote := n.peers[replica].vote; vote.term == n.log.term && vote.isProved {
-			provedCount++
-		}
-	}
-	n.status.UnprovedElection = provedCount < n.getQuorum()
+	proved := n.selectPeers(func(p *peer) bool { return p.vote.term == n.log.term && p.vote.isProved })
+	n.status.UnprovedElection = !n.getGroup().HasQuorum(proved)
 	n.counters["election_won"]++
 	if n.status.UnprovedElection {
 		n.counters["unproved_election"]++
@@ -351,22 +345,10 @@ func (n *Node) getMinMatch() uint64 {
 		minMatch = w.update.Entries[0].Index - 1 // Raft takes the log that a leader inherits as durable.
 	}
 	minMatch = min(minMatch, n.disk.firstUnsaved-1)
-	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		minMatch = min(minMatch, progress.Match)
+	n.raft.WithProgress(func(_ uint64, kind raft.ProgressType, progress tracker.Progress) {
+		if kind != raft.ProgressTypeLearner {
+			minMatch = min(minMatch, progress.Match)
+		}
 	})
 	return minMatch
-}
-
-// resetProgress makes the leader forget what a follower acknowledged. Raft never
-// lowers a match index, so the follower is removed from the local configuration
-// and added again. A placeholder voter keeps the quorum from shrinking meanwhile.
-func (n *Node) resetProgress(replica int) {
-	placeholder := toRaftID(n.config.Count)
-	apply := func(change raftpb.ConfChangeType, id uint64) {
-		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: &id})
-	}
-	apply(raftpb.ConfChangeAddNode, placeholder)
-	apply(raftpb.ConfChangeRemoveNode, toRaftID(replica))
-	apply(raftpb.ConfChangeAddNode, toRaftID(replica))
-	apply(raftpb.ConfChangeRemoveNode, placeholder)
 }

@@ -31,13 +31,17 @@ func (p *position) advanceTo(other position) {
 // the Machine's present state.
 type memoryLog struct {
 	machine    Machine
-	voters     []uint64
 	term, vote uint64
 	commit     uint64
 	base       position // precedes entries[0]
 	entries    []*raftpb.Entry
 	skips      skipList
 	applied    position
+	// founders are the voters before the first of memberships.
+	founders    uint32
+	memberships membershipList
+	// confState is the configuration with which the next RawNode starts.
+	confState *raftpb.ConfState
 	// irreplaceable is the last applied entry that must not be lost, or the end of a snapshot whose entries are unknown.
 	irreplaceable position
 	// termStartIndex is an upper bound on the index of the first entry of applied.term.
@@ -63,8 +67,9 @@ func newLog(contents Contents, machine Machine) (*memoryLog, error) {
 	if stored := contents.State.Irreplaceable; stored != nil {
 		l.irreplaceable = position{stored.Term, stored.Index}
 	}
+	l.memberships = contents.State.Memberships
 	for _, entry := range contents.Entries {
-		l.appendEntries([]*raftpb.Entry{{Index: new(entry.Index), Term: new(entry.Term), Data: entry.Data}})
+		l.appendEntries([]*raftpb.Entry{membershipList(contents.State.Memberships).decodeEntry(entry)})
 	}
 	return l, nil
 }
@@ -105,8 +110,11 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 		// Clipping forces a copy, since raft may still refer to the old entries.
 		l.entries = slices.Clip(l.entries[:keptCount])
 	}
-	l.skips = l.skips.selectThrough(l.getLast().index)
+	l.skips, l.memberships = l.skips.selectThrough(l.getLast().index), l.memberships.selectThrough(l.getLast().index)
 	for _, entry := range entries {
+		if isMembershipEntry(entry) {
+			l.memberships = append(slices.Clip(l.memberships), decodeMembershipEntry(entry))
+		}
 		l.skips = l.skips.appendEntry(l.getLast(), entry.GetTerm())
 		l.entries = append(l.entries, entry)
 	}
@@ -121,7 +129,7 @@ func (l *memoryLog) listEntriesFrom(first uint64) []Entry {
 func (l *memoryLog) listEntries(first, last uint64) (entries []Entry) {
 	first = min(max(first, l.base.index+1), last+1)
 	for _, entry := range l.entries[first-l.base.index-1 : last-l.base.index] {
-		entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.GetData()})
+		entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: getMachineData(entry)})
 	}
 	return entries
 }
@@ -133,7 +141,7 @@ func (l *memoryLog) applyEntry(entry *raftpb.Entry) {
 	l.applied = position{entry.GetTerm(), entry.GetIndex()}
 	l.commit = max(l.commit, l.applied.index)
 	l.bytesSinceSnapshot += len(entry.GetData())
-	l.machine.Apply(l.applied.index, l.applied.term, entry.GetData())
+	l.machine.Apply(l.applied.index, l.applied.term, getMachineData(entry))
 }
 
 // installSnapshot replaces the log. skips are those of the log from which snapshot was taken.
@@ -170,11 +178,7 @@ func (l *memoryLog) compactEntries() {
 // InitialState implements raft.Storage.
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}
-	return state, l.getConfState(), nil
-}
-
-func (l *memoryLog) getConfState() *raftpb.ConfState {
-	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: l.voters})
+	return state, l.confState, nil
 }
 
 // Entries implements raft.Storage.
@@ -220,6 +224,8 @@ func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
 
 func (l *memoryLog) takeRaftSnapshot() *raftpb.Snapshot {
 	snapshot := l.takeSnapshot()
-	metadata := &raftpb.SnapshotMetadata{Index: &snapshot.Index, Term: &snapshot.Term, ConfState: l.getConfState()}
+	// Raft refuses a snapshot that does not name its receiver.
+	confState := l.getMembershipAt(snapshot.Index).encodeConfState(1<<MaxReplicas - 1)
+	metadata := &raftpb.SnapshotMetadata{Index: &snapshot.Index, Term: &snapshot.Term, ConfState: confState}
 	return &raftpb.Snapshot{Data: snapshot.Data, Metadata: metadata}
 }

@@ -1,4 +1,4 @@
-// Package replication replicates a Machine over a fixed group of replicas with
+// Package replication replicates a Machine over a group of replicas with
 // Raft, and recovers replicas whose disks come back empty, old or corrupt.
 //
 // A Node is a pure state machine. Feed it messages, proposals and witnesses, then
@@ -8,6 +8,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,7 +45,7 @@ var (
 // Status.
 type Machine interface {
 	// Apply records a committed entry. data is empty for a new leader's first
-	// entry, and must not be modified.
+	// entry and for a change of the group, and must not be modified.
 	Apply(index, term uint64, data []byte)
 	// Snapshot encodes the state after the last applied entry.
 	Snapshot() []byte
@@ -55,8 +56,10 @@ type Machine interface {
 // Config configures a Node.
 type Config struct {
 	Index, Count int // this replica, from 0, and the number of indexes
-	// RemovedMask has a bit for each index below Count that is no member of the group.
+	// RemovedMask has a bit for each index below Count with which no message is exchanged.
 	RemovedMask uint32
+	// FounderMask has a bit for each replica that voted when the log began. 0 means all but those of RemovedMask.
+	FounderMask uint32
 	// VoteOnlyMask has a bit for each replica that votes and stores the log, but never leads. They are a minority.
 	VoteOnlyMask uint32
 	// Format is that of the entries which this replica writes as leader. It reads no later one.
@@ -133,7 +136,7 @@ type Status struct {
 	// UnprovedElection means that this leader's election needed a replica that may
 	// have lost data without knowing it. It is valid while Leading.
 	UnprovedElection bool
-	// MinMatch is, while Leading, the highest index that all replicas hold durably.
+	// MinMatch is, while Leading, the highest index that all members hold durably.
 	MinMatch uint64
 	// DiscardedIndex is the highest index at which a replica is known to have discarded an
 	// entry that may have been committed. It includes what replicas discarded to reach MinMatch.
@@ -160,6 +163,12 @@ type Status struct {
 	Diverged bool
 	// DivergedIndex is the highest index that a follower has committed in a lost history.
 	DivergedIndex uint64
+	// Group is the membership that decides this replica's quorums.
+	Group Membership
+	// IsGroupSecured means that the log has no unfinished change of the group, and that the last one is secured.
+	IsGroupSecured bool
+	// IndexToWitness, unless it is 0, is a committed entry that a change of the group needs the witnesses to save.
+	IndexToWitness uint64
 }
 
 // Node is one replica of the group. It is not safe for concurrent use.
@@ -170,7 +179,7 @@ type Node struct {
 	now         time.Duration
 	raft        *raft.RawNode
 	log         *memoryLog
-	peers       []peer // includes this replica
+	peers       []peer // has MaxReplicas elements, and includes this replica
 	election    election
 	recovery    recovery
 	disk        diskState
@@ -181,6 +190,10 @@ type Node struct {
 	divergence  divergenceState
 	upgrade     upgradeState
 	restoreSign *restoreSign
+	raftGroup   raftGroup
+	change      groupChange
+	// proposedGroupIndex is that of the last membership which this RawNode has proposed, or 0.
+	proposedGroupIndex uint64
 	// conflicts has, for each term, the highest position that contradicted the log.
 	conflicts []position
 	// snapshotSkips accompanied the last snapshot that Raft accepted.
@@ -215,7 +228,8 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load store: %w", err)
 	}
-	if storedCount := len(contents.State.WriteCounts); storedCount != 0 && storedCount != config.Count {
+	hasChanged := config.FounderMask != 0 || len(contents.State.Memberships) > 0
+	if storedCount := len(contents.State.WriteCounts); storedCount != 0 && storedCount != config.Count && !hasChanged {
 		return nil, fmt.Errorf("store belongs to a group of %d replicas, but the configured count is %d", storedCount, config.Count)
 	}
 	n := &Node{
@@ -223,7 +237,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 		logger:   config.Logger,
 		random:   rand.New(rand.NewPCG(config.Seed, uint64(config.Index))),
 		now:      now,
-		peers:    make([]peer, config.Count),
+		peers:    make([]peer, MaxReplicas),
 		disk:     diskState{firstUnsaved: allSaved, commitDueAt: never},
 		hasInput: true,
 		status:   Status{Leader: -1, ProvedAt: -1, DiscardedIndex: contents.State.DiscardedIndex},
@@ -232,11 +246,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	if n.log, err = newLog(contents, config.Machine); err != nil {
 		return nil, err
 	}
-	for replica := range config.Count {
-		if !n.isRemoved(replica) {
-			n.log.voters = append(n.log.voters, toRaftID(replica))
-		}
-	}
+	n.log.founders = cmp.Or(config.FounderMask, n.getAdmittedMask())
 	n.log.prepareSnapshot = config.PrepareSnapshot
 	for replica, writeCount := range contents.State.WriteCounts {
 		n.peers[replica].writeCount = writeCount
@@ -261,6 +271,8 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 // To Raft this is a crash, so it is safe at any time. It is how a leader steps
 // down, an election is abandoned and a replica with a full disk is suspended.
 func (n *Node) restartRaft() {
+	n.raftGroup, n.proposedGroupIndex = raftGroup{Membership: n.getGroup()}, 0
+	n.log.confState = n.raftGroup.encodeConfState(0)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      toRaftID(n.config.Index),
 		Storage: n.log,
@@ -277,6 +289,8 @@ func (n *Node) restartRaft() {
 		MaxInflightBytes:          maxInflightBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		Logger:                    raftLogger{n.logger},
+		// AdvanceGroupChange has its own checks.
+		DisableConfChangeValidation: true,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("create raft node: %v", err))
@@ -301,10 +315,14 @@ func (n *Node) Propose(data []byte) (index uint64, err error) {
 		n.counters["proposal_dropped"]++
 		return 0, ErrOverloaded
 	}
+	return n.recordProposal(), nil
+}
+
+func (n *Node) recordProposal() (index uint64) {
 	n.hasInput = true
 	n.latency.pending = append(n.latency.pending, proposal{n.nextIndex, n.now})
 	n.nextIndex++
-	return n.nextIndex - 1, nil
+	return n.nextIndex - 1
 }
 
 // NextIndex returns the index that the next successful Propose gets.
@@ -348,6 +366,7 @@ func (n *Node) advance() error {
 	}
 	n.forgetLoggedLosses()
 	n.chooseSuccessorIfDeferring()
+	n.chooseSuccessorIfOutgoing()
 	n.finishTransfer()
 	n.runElectionTimer()
 	n.sendNotices()
@@ -401,23 +420,21 @@ func (n *Node) updateStatus() {
 	} else {
 		s.SkipIndex = 0
 	}
+	s.Group = n.getGroup()
+	s.IsGroupSecured = !s.Group.IsJoint() && n.log.getMembership().Index <= s.SecuredIndex
 	if !s.Leading {
-		s.UnprovedElection, s.MinMatch, s.CommitLatency, n.securing.witnessedIndex = false, 0, 0, 0
+		s.UnprovedElection, s.MinMatch, s.CommitLatency, s.IndexToWitness = false, 0, 0, 0
+		n.securing.witnessedIndex, n.securing.confirmedIndex, n.change = 0, 0, groupChange{}
 		return
 	}
 	s.MinMatch = n.getMinMatch()
 	n.updateSecuredIndex()
+	s.IndexToWitness = n.getIndexToWitness()
 	if !wasLeading {
 		n.beginLeading()
 	}
 	s.CommitLatency = n.latency.measureLatency(n.now, s.Applied)
 }
-
-func (n *Node) isRemoved(replica int) bool { return n.config.RemovedMask&(1<<replica) != 0 }
-
-func (n *Node) countMembers() int { return len(n.log.voters) }
-
-func (n *Node) getQuorum() int { return n.countMembers()/2 + 1 }
 
 func toRaftID(replica int) uint64 { return uint64(replica) + 1 }
 

@@ -39,7 +39,7 @@ func (n *Node) FindObstacle() Obstacle {
 	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:
 	case r.isLost && !r.hasJoined && r.witnessPhase != witnessesCollecting:
 		return Obstacle{Kind: AwaitsIntactMajority}
-	case n.countReports().all+1 < n.getQuorum():
+	case !n.getReportedGroup().HasQuorum(n.selectReporters().all | n.getOwnMask()):
 	case longest.isBehind(position{r.highestWitness.Term, r.highestWitness.Index}):
 		return Obstacle{Kind: AwaitsEntry, Witness: r.highestWitness}
 	case r.witnessPhase == witnessesCollecting:

@@ -85,7 +85,7 @@ func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
 	for _, lost := range envelope.LostEntries {
 		n.reportHistoryConflict("replica", position{lost.GetTerm(), lost.GetIndex()})
 	}
-	for replica := range n.peers {
+	for replica := range min(n.config.Count, len(envelope.Incarnations)) {
 		p := &n.peers[replica]
 		incarnation, writeCount := envelope.Incarnations[replica], envelope.WriteCounts[replica]
 		if replica == n.config.Index {

@@ -9,7 +9,10 @@ import (
 
 // drainReady stores, sends and applies everything that Raft has pending.
 func (n *Node) drainReady() error {
-	for n.raft.HasReady() {
+	if !n.raft.HasReady() {
+		n.updateRaftGroup() // SetReplicas may have changed the learners.
+	}
+	for ; n.raft.HasReady(); n.updateRaftGroup() {
 		ready := n.raft.Ready()
 		if err := n.storeReady(&ready); err != nil {
 			return err
@@ -20,7 +23,7 @@ func (n *Node) drainReady() error {
 		for _, entry := range ready.CommittedEntries {
 			n.status.Applied, n.status.AppliedTerm = entry.GetIndex(), entry.GetTerm()
 			n.log.applyEntry(entry)
-			if len(entry.GetData()) > 0 && (n.config.IsReplaceable == nil || !n.config.IsReplaceable()) {
+			if len(getMachineData(entry)) > 0 && (n.config.IsReplaceable == nil || !n.config.IsReplaceable()) {
 				n.log.irreplaceable.advanceTo(n.log.applied)
 			}
 		}
@@ -70,6 +73,8 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		if err := n.installSnapshot(ready.Snapshot, n.snapshotSkips); err != nil {
 			return err
 		}
+		// Raft has taken the snapshot's configuration. Its learners suit no leader, so prepareCampaign must replace it.
+		n.raftGroup = raftGroup{}
 	}
 	if len(ready.Entries) > 0 {
 		n.log.appendEntries(ready.Entries)
@@ -87,6 +92,10 @@ func (n *Node) installSnapshot(received *raftpb.Snapshot, skips skipList) error 
 	n.logger.Info("installing snapshot", "index", snapshot.Index, "bytes", len(snapshot.Data))
 	n.disk.snapshot, n.disk.isDirty, n.disk.firstUnsaved = &snapshot, true, 0
 	n.recovery.installedBy = n.now + time.Duration(len(snapshot.Data))*snapshotTimeoutPerByte
+	n.log.memberships = nil
+	if m := decodeSnapshotMembership(metadata); !m.hasVotersOf(Membership{Voters: n.log.founders}) {
+		n.log.memberships = membershipList{m}
+	}
 	return n.log.installSnapshot(snapshot, skips)
 }
 

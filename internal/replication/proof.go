@@ -77,8 +77,8 @@ func (n *Node) handleProofMessage(from int, envelope *replicationpb.Envelope) {
 // proves each replica's view with no extra message and no synchronized clocks.
 func (n *Node) startProofRound() {
 	n.peers[n.config.Index].follower.stamp = n.takeStamp()
-	context := make([]byte, 0, 16*len(n.peers)+8)
-	for replica := range n.peers {
+	context := make([]byte, 0, 16*n.config.Count+8)
+	for replica := range n.config.Count {
 		context = binary.LittleEndian.AppendUint64(context, n.peers[replica].incarnation)
 		context = binary.LittleEndian.AppendUint64(context, uint64(n.peers[replica].follower.stamp))
 	}
@@ -88,8 +88,9 @@ func (n *Node) startProofRound() {
 // distributeProofs turns a confirmed ReadIndex request into one proof per replica.
 // Followers get theirs with the next heartbeat, unless they have asked for it.
 func (n *Node) distributeProofs(state raft.ReadState) {
-	term := binary.LittleEndian.Uint64(state.RequestCtx[16*len(n.peers):])
-	for replica := range n.peers {
+	count := len(state.RequestCtx) / 16
+	term := binary.LittleEndian.Uint64(state.RequestCtx[16*count:])
+	for replica := range count {
 		incarnation := binary.LittleEndian.Uint64(state.RequestCtx[16*replica:])
 		stamp := int64(binary.LittleEndian.Uint64(state.RequestCtx[16*replica+8:]))
 		// A stamp of 0 means none, and a stamp from an earlier boot is on another clock.

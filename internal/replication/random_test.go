@@ -22,6 +22,8 @@ type faultInjector struct {
 	*cluster
 	copies    []*memstore.Store
 	isDamaged []bool
+	// keepsDisks leaves the losses of disks to the caller of injectFault.
+	keepsDisks bool
 }
 
 func runRandomFaults(seed uint64) *cluster {
@@ -31,7 +33,7 @@ func runRandomFaults(seed uint64) *cluster {
 
 func injectRandomFaults(c *cluster, seed uint64) *cluster {
 	count := len(c.replicas)
-	f := faultInjector{c, make([]*memstore.Store, count), make([]bool, count)}
+	f := faultInjector{c, make([]*memstore.Store, count), make([]bool, count), false}
 	f.hasWitnesses = seed%2 == 0
 	f.commitEntries(1, 2*time.Second)
 	f.lossRate = []float64{0, 0.01, 0.2}[f.random.IntN(3)]
@@ -123,7 +125,7 @@ func (f *faultInjector) mayDamageDisk(index int) bool {
 }
 
 func (f *faultInjector) damageDisk(index int) {
-	if !f.mayDamageDisk(index) {
+	if f.keepsDisks || !f.mayDamageDisk(index) {
 		return
 	}
 	f.crashReplica(index)

@@ -150,7 +150,7 @@ func (n *Node) advanceRecovery() {
 	if r.hasJoined {
 		return
 	}
-	if n.now-r.phaseStartedAt >= witnessDelay && (!r.isLost || n.countReports().all == n.countMembers()-1) {
+	if n.now-r.phaseStartedAt >= witnessDelay && (!r.isLost || n.hasReportsOf(n.getReportedGroup().GetMembers())) {
 		n.openWitnessWindow()
 	}
 	n.sendProbes()
@@ -164,25 +164,21 @@ func (n *Node) sendProbes() {
 	}
 }
 
-// reportCounts counts the peers that have reported.
-type reportCounts struct{ all, trusted, intact, newer int }
+// reporters has the peers that have reported, as masks.
+type reporters struct{ all, trusted, intact, newer uint32 }
 
-func (n *Node) countReports() (counts reportCounts) {
-	for replica := range n.peers {
-		if report := n.peers[replica].report; report != nil {
-			counts.all++
-			if report.Trusted {
-				counts.trusted++
-			}
-			if report.Term > n.log.term {
-				counts.newer++
-			}
-			if !report.Lost {
-				counts.intact++
-			}
-		}
+func (n *Node) selectReporters() reporters {
+	return reporters{
+		all:     n.selectPeers(func(p *peer) bool { return p.report != nil }),
+		trusted: n.selectPeers(func(p *peer) bool { return p.report.GetTrusted() }),
+		intact:  n.selectPeers(func(p *peer) bool { return p.report != nil && !p.report.Lost }),
+		newer:   n.selectPeers(func(p *peer) bool { return p.report.GetTerm() > n.log.term }),
 	}
-	return counts
+}
+
+// hasReportsOf reports that each of replicas, other than this one, has reported.
+func (n *Node) hasReportsOf(replicas uint32) bool {
+	return replicas&^n.getOwnMask()&^n.selectReporters().all == 0
 }
 
 // hasForkedReports reports that two of the reported logs, or one of them and a log with ownSkips, each follow a skip
@@ -213,39 +209,43 @@ func (n *Node) expireForkedReports() {
 // hasEveryReport reports that every peer has reported, with no fork, and that a majority with this replica knows of no
 // loss.
 // If at most a minority of disks is lost or old, the longest log then holds every committed entry.
+// Learners count as peers, since the old disks of a smaller group would not show that they have become voters.
 func (n *Node) hasEveryReport() bool {
-	counts := n.countReports()
-	return !n.recovery.isLost && counts.all+1 == n.countMembers() && counts.intact+1 >= n.getQuorum() &&
-		!n.hasForkedReports(n.log.skips)
+	group := n.getReportedGroup()
+	return !n.recovery.isLost && n.hasReportsOf(group.GetMembers()|n.getAdmittedMask()) &&
+		group.HasQuorum(n.selectReporters().intact|n.getOwnMask()) && !n.hasForkedReports(n.log.skips)
 }
 
 func (n *Node) evaluateReports() {
-	r, counts := &n.recovery, n.countReports()
+	r, reports, group := &n.recovery, n.selectReporters(), n.getReportedGroup()
 	hasWitnesses := r.witnessPhase == witnessesCollected
-	if counts.newer > 0 {
+	if reports.newer != 0 {
 		// The group has run before, and this store may be an early copy of one that took part.
 		r.isFirstStart = false
 	}
-	isProved := counts.trusted > n.countMembers()-n.getQuorum() && !n.hasForkedReports(nil)
-	isGroupComplete := n.hasEveryReport() && counts.all >= n.getQuorum()
+	isProved := group.intersectsEveryMajority(reports.trusted) && !n.hasForkedReports(nil)
+	isGroupComplete := n.hasEveryReport() && group.HasQuorum(reports.all)
 	r.isBoundByPeers = isProved || n.hasEveryReport()
 	switch {
 	case isProved:
 		// Every quorum that included this replica also includes a trusted reporter.
 		n.joinGroup("recovery_proved", n.now)
 		return
+	case n.isLearner():
+		return // No election needs a learner, so it waits for a proof.
 	case r.isFirstStart && n.hasEveryReport():
 		n.joinGroup("first_start", n.now)
-	case isGroupComplete && counts.intact == counts.all && n.areWitnessesCovered():
+	case isGroupComplete && reports.all&^reports.intact&group.GetMembers() == 0 && n.areWitnessesCovered():
 		n.joinGroup("recovery_of_all", n.now)
 	case isGroupComplete && r.witnessPhase == witnessesCollecting && n.now >= r.witnessDeadline:
 		n.joinGroup("recovery_unwitnessed", never)
-	case hasWitnesses && !r.isLost && counts.all+1 >= n.getQuorum():
+	case hasWitnesses && !r.isLost && group.HasQuorum(reports.all|n.getOwnMask()):
 		if n.shouldAwaitProof() {
 			return
 		}
 		n.joinGroup("recovery_unproved", never)
-	case hasWitnesses && r.isLost && counts.all+1 == n.countMembers() && counts.intact > 0 && (counts.intact < n.getQuorum() || n.arePeersDeadlocked()):
+	case hasWitnesses && r.isLost && n.hasReportsOf(group.GetMembers()) && reports.intact != 0 &&
+		(!group.HasQuorum(reports.intact) || n.arePeersDeadlocked()):
 		// Too many disks are lost or diverged for a proof, and every surviving copy is known.
 		r.isVoteNeeded = true
 		n.joinGroup("recovery_from_minority", never)
@@ -276,17 +276,12 @@ func (n *Node) shouldAwaitProof() bool {
 	if n.now-max(e.saveSeenAt, r.leaderSeenAt) < saveNoticeTimeout {
 		limit = maxExtendedProofWait
 	}
-	return n.now-r.proofWaitStartedAt < limit && n.countVotingPeers() >= n.getQuorum()
+	return n.now-r.proofWaitStartedAt < limit && n.getReportedGroup().HasQuorum(n.selectVotingPeers())
 }
 
-// countVotingPeers returns how many of the peers heard within electionTimeout can vote.
-func (n *Node) countVotingPeers() (count int) {
-	for replica := range n.peers {
-		if p := &n.peers[replica]; p.isVoting && n.now-p.heardAt < electionTimeout {
-			count++
-		}
-	}
-	return count
+// selectVotingPeers returns the peers heard within electionTimeout that can vote.
+func (n *Node) selectVotingPeers() uint32 {
+	return n.selectPeers(func(p *peer) bool { return p.isVoting && n.now-p.heardAt < electionTimeout })
 }
 
 // areWitnessesCovered reports that the first witnesses have come, and that the longest log reaches them.
@@ -376,7 +371,7 @@ func (n *Node) handleUnreachableFloor() {
 	if n.now-max(r.phaseStartedAt, r.installedBy, n.election.leaderHeardAt) < recoveryTimeout*n.getTimeoutScale() || !n.log.getLast().isBehind(r.floor) {
 		return
 	}
-	if r.isLost {
+	if r.isLost || n.isLearner() {
 		if !n.isElectionRunning() {
 			n.leaveGroup()
 		}
@@ -384,7 +379,8 @@ func (n *Node) handleUnreachableFloor() {
 	}
 	n.openWitnessWindow()
 	n.sendProbes() // A replica that is merely cut off must not skip terms, which would depose the leader.
-	if r.witnessPhase != witnessesCollected || n.countVotingPeers()+1 < n.getQuorum() || n.isElectionRunning() {
+	if r.witnessPhase != witnessesCollected || n.isElectionRunning() ||
+		!n.getReportedGroup().HasQuorum(n.selectVotingPeers()|n.getOwnMask()) {
 		return
 	}
 	n.counters["floor_lowered"]++
@@ -429,9 +425,11 @@ func (n *Node) sendReports() {
 		}
 		n.peers[replica].isReportDue = false
 		last, commit := n.log.getLast(), n.log.getPosition(n.log.commit)
+		group := n.log.getMembership()
 		n.sendEnvelope(replica, &replicationpb.Envelope{Skips: n.log.skips.encodeSkips(), Report: &replicationpb.Report{
 			Term: n.log.term, LastTerm: last.term, LastIndex: last.index, CommitTerm: commit.term, CommitIndex: commit.index,
 			Trusted: n.recovery.isTrusted && !n.status.Diverged && !n.isContradicted(), Lost: n.recovery.isLost,
+			Voters: group.Voters, OutgoingVoters: group.Outgoing,
 		}})
 	}
 }

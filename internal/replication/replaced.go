@@ -44,7 +44,8 @@ func (n *Node) stopIfReplaced() {
 func (n *Node) stopIfReportsAreReplaced() {
 	r := &n.recovery
 	_, longest, _ := n.summarizeReports()
-	if witness := r.highestWitness; !r.isLost && n.countReports().intact+1 >= n.getQuorum() &&
+	if witness := r.highestWitness; !r.isLost &&
+		n.getReportedGroup().HasQuorum(n.selectReporters().intact|n.getOwnMask()) &&
 		n.mayFollowRestore(position{witness.Term, witness.Index}) &&
 		witness.Index >= max(longest.index, n.log.getLast().index)+restoreJump {
 		n.stopForGood(witness)

@@ -13,6 +13,8 @@ import (
 type securingState struct {
 	// witnessedIndex, unless it is 0, awaits the answers to round.
 	witnessedIndex, round uint64
+	// confirmedIndex is the last witnessedIndex of this leader that has had its answers.
+	confirmedIndex uint64
 	// heardRound is the last round of the leader of heardTerm, which a follower echoes.
 	heardTerm, heardRound uint64
 }
@@ -20,7 +22,8 @@ type securingState struct {
 // ObserveWitnessedIndex tells the leader that a write quorum of witnesses has saved the committed entry at index.
 // It is ignored while an earlier index awaits its confirmation, so call it after every step.
 func (n *Node) ObserveWitnessedIndex(index uint64) {
-	if s := &n.securing; n.status.Leading && s.witnessedIndex == 0 && index > n.status.SecuredIndex {
+	isAwaited := index > n.status.SecuredIndex || n.status.IndexToWitness != 0 && index >= n.status.IndexToWitness
+	if s := &n.securing; n.status.Leading && s.witnessedIndex == 0 && isAwaited {
 		s.witnessedIndex, s.round, n.proofs.isRequested = index, s.round+1, true
 	}
 }
@@ -32,14 +35,15 @@ func (n *Node) updateSecuredIndex() {
 	if s.witnessedIndex == 0 {
 		return
 	}
-	holderCount := 0
+	var holders uint32
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replica := toReplica(id); progress.Match >= s.witnessedIndex && (replica == n.config.Index || n.peers[replica].follower.round == s.round) {
-			holderCount++
+			holders |= 1 << replica
 		}
 	})
-	if holderCount >= n.getQuorum() {
+	if n.getGroup().HasQuorum(holders) {
 		n.counters["secured_by_witnesses"]++
-		n.status.SecuredIndex, s.witnessedIndex = max(n.status.SecuredIndex, s.witnessedIndex), 0
+		n.status.SecuredIndex = max(n.status.SecuredIndex, s.witnessedIndex)
+		s.confirmedIndex, s.witnessedIndex = s.witnessedIndex, 0
 	}
 }

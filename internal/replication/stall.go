@@ -16,19 +16,19 @@ const stallTimeout = 3 * time.Second
 func (n *Node) ObserveTransfer(from int) { n.peers[from].isSending = true }
 
 // isMajorityStalled runs at each of the leader's heartbeats, which measure the time, so that its own pauses do not count.
-// reachableCount includes the leader. The caller has reset the stallTime of each unreachable follower.
-func (n *Node) isMajorityStalled(reachableCount int) bool {
-	advancingCount := reachableCount
+// reachable includes the leader. The caller has reset the stallTime of each unreachable follower.
+func (n *Node) isMajorityStalled(reachable uint32) bool {
+	advancing := reachable
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		p := &n.peers[toReplica(id)]
 		if p.follower.stallTime += heartbeatInterval; progress.Match > p.follower.match || progress.Match >= n.log.getLast().index || toReplica(id) == n.config.Index {
 			p.follower.match, p.follower.stallTime = progress.Match, 0
 		}
 		if p.follower.stallTime >= stallTimeout*n.getTimeoutScale()+2*p.syncTime {
-			advancingCount--
+			advancing &^= 1 << toReplica(id)
 		}
 	})
-	return advancingCount < n.getQuorum()
+	return !n.getGroup().HasQuorum(advancing)
 }
 
 // stepDownAsStalled lets the others elect a leader first, since this replica's longer log would win.

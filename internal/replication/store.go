@@ -45,8 +45,10 @@ type State struct {
 	WrittenFormat uint32 `json:"written_format,omitempty"`
 	// ReplacedBy, if not nil, has shown that a later group commands the field.
 	ReplacedBy *Witness `json:"replaced_by,omitempty"`
+	// Memberships lists the changes of the group. The Entry of each has no Data.
+	Memberships []Membership `json:"memberships,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.
-	// Its length is the size of the group, and 0 in an empty store.
+	// Its length is Config.Count, and 0 in an empty store.
 	WriteCounts []uint64 `json:"write_counts"`
 }
 

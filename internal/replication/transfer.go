@@ -12,7 +12,7 @@ import (
 // returns false, and does nothing, unless the leader has sent successor every committed entry.
 func (n *Node) TransferLeadership(successor int) bool {
 	progress := n.raft.Status().Progress[toRaftID(successor)]
-	if !n.status.Leading || successor == n.config.Index || n.isVoteOnly(successor) ||
+	if !n.status.Leading || successor == n.config.Index || !n.mayLead(successor) ||
 		n.peers[successor].format > n.config.Format || progress.State != tracker.StateReplicate ||
 		progress.Next <= n.log.commit {
 		return false

@@ -22,7 +22,7 @@ func (c candidate) isWitnessedBy(answers map[uint32]position) bool {
 }
 
 func (n *Node) mayCampaign() bool {
-	return n.config.Format >= n.upgrade.writtenFormat &&
+	return n.config.Format >= n.upgrade.writtenFormat && n.getGroup().HasMember(n.config.Index) &&
 		n.mayVoteFor(candidate{n.log.getLast(), n.log.skips, n.listWitnesses()})
 }
 

@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -30,9 +32,10 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		return
 	}
 	var envelope replicationpb.Envelope
-	if from < 0 || from >= len(n.peers) || from == n.config.Index || n.isRemoved(from) ||
+	if from < 0 || from == n.config.Index || !n.isAdmitted(from) ||
 		len(data) == 0 || envelope.UnmarshalVT(data[1:]) != nil ||
-		len(envelope.Incarnations) != len(n.peers) || len(envelope.WriteCounts) != len(n.peers) {
+		len(envelope.Incarnations) <= max(from, n.config.Index) ||
+		len(envelope.WriteCounts) != len(envelope.Incarnations) {
 		n.counters["malformed_message"]++
 		return
 	}
@@ -139,6 +142,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 		if !n.mayCampaign() {
 			return
 		}
+		n.prepareCampaign()
 	case raftpb.MsgPreVoteResp:
 		if n.election.hasYielded && !message.GetReject() {
 			return
@@ -147,7 +151,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 		n.counters["malformed_message"]++
 		return
 	}
-	if err := n.raft.Step(message); err != nil {
+	if err := n.raft.Step(message); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
 		n.counters["malformed_message"]++
 	}
 	if snapshot := message.GetSnapshot(); snapshot != nil && snapshot.GetMetadata().GetIndex() == n.raft.BasicStatus().GetCommit() {
@@ -155,11 +159,11 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	}
 }
 
-// deliverRaftMessage sends message, or steps it if it is for this replica. One for the placeholder of resetProgress is dropped.
+// deliverRaftMessage sends message, or steps it if it is for this replica. One for a replica that is not admitted is dropped.
 func (n *Node) deliverRaftMessage(message *raftpb.Message) {
 	if to := toReplica(message.GetTo()); to == n.config.Index {
 		_ = n.raft.Step(message) // Raft accepts its own messages.
-	} else if to < len(n.peers) {
+	} else if n.isAdmitted(to) {
 		remainder := n.splitRepeatedProbe(message)
 		n.outbox = append(n.outbox, n.encodeRaftMessage(message, &replicationpb.Envelope{}))
 		if remainder != nil {
@@ -219,7 +223,7 @@ func marshalRaftMessage(message *raftpb.Message) []byte {
 
 func (n *Node) broadcastEnvelope(envelope *replicationpb.Envelope) {
 	for replica := range n.peers {
-		if replica != n.config.Index && !n.isRemoved(replica) {
+		if replica != n.config.Index && n.isAdmitted(replica) {
 			n.sendEnvelope(replica, envelope)
 		}
 	}
@@ -233,7 +237,7 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 	n.peers[n.config.Index].clock = clockBound{n.now, n.now, n.now}
 	s := &n.sent
 	*s = reuseVectors(s)
-	for replica := range n.peers {
+	for replica := range n.config.Count {
 		p := &n.peers[replica]
 		s.Incarnations, s.WriteCounts = append(s.Incarnations, p.incarnation), append(s.WriteCounts, p.writeCount)
 		s.Clocks, s.ClocksSince = append(s.Clocks, int64(p.clock.getReading(n.now))), append(s.ClocksSince, int64(p.clock.since))

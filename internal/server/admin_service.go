@@ -49,6 +49,7 @@ func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.Get
 		KeyGenerations:          state.keyGenerations,
 		ManifestSecured:         state.logged.IsSecured && slices.Index(manifest.ListDigests(), state.logged.Digest) == 0,
 		LoggedManifestDigest:    state.logged.Digest,
+		SecuredGroup:            state.securedGroup,
 	}, nil
 }
 
@@ -66,6 +67,7 @@ func (s adminService) checkAuthorityProof(proof []byte) error {
 type credentialState struct {
 	keyGenerations []uint32
 	logged         replica.LoggedManifest
+	securedGroup   []int32
 }
 
 // readCredentialState returns the zero value, which counts no controller as heard, if the event loop does not answer.
@@ -74,7 +76,13 @@ func (s adminService) readCredentialState(ctx context.Context) credentialState {
 	defer cancel()
 	result := make(chan credentialState, 1)
 	if s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) {
-		result <- credentialState{core.ListKeyGenerations(), core.GetLoggedManifest()}
+		state := credentialState{keyGenerations: core.ListKeyGenerations(), logged: core.GetLoggedManifest()}
+		if status := core.Status(); status.IsGroupSecured {
+			for _, index := range replication.ListIndexes(status.Group.Voters) {
+				state.securedGroup = append(state.securedGroup, int32(index))
+			}
+		}
+		result <- state
 	}) != nil {
 		return credentialState{}
 	}

@@ -10,6 +10,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/console"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 // requestKey is the context key of the HTTP request of a ConsoleService call.
@@ -42,7 +43,7 @@ func (s *Server) mountConsole() {
 
 // buildOutageLister returns console.Host.ListOutages. It calls another replica with the token of the request in ctx.
 func (s *Server) buildOutageLister() func(context.Context, int, *fenmarkv1.ListOutagesRequest) (*fenmarkv1.ListOutagesResponse, error) {
-	peers := make([]*http.Client, len(s.directory.Manifest().Replicas))
+	peers := make([]*http.Client, replication.MaxReplicas)
 	for index := range peers {
 		peers[index] = &http.Client{Transport: s.buildPeerTransport(index)}
 	}

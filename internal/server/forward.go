@@ -19,6 +19,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster/issuer"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 const (
@@ -39,7 +40,7 @@ const (
 // no other leader known, this replica serves it.
 func (s *Server) buildForwarder() http.Handler {
 	errorWriter := connect.NewErrorWriter()
-	proxies := make([]*httputil.ReverseProxy, len(s.directory.Manifest().Replicas))
+	proxies := make([]*httputil.ReverseProxy, replication.MaxReplicas)
 	for index := range proxies {
 		proxies[index] = s.buildProxy(index)
 	}

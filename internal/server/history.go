@@ -17,7 +17,7 @@ const kindHistory byte = 0x80
 func (s *Server) createRecorder() {
 	s.recorder = history.NewRecorder(history.Config{
 		Store: history.NewStore(history.StoreConfig{Path: s.directory.HistoryPath(), FS: s.fileSystem, Logger: s.logger}),
-		Model: s.directory.Model, Index: s.directory.Config.Index, Count: len(s.directory.Manifest().Replicas),
+		Model: s.directory.Model, ListPeers: s.directory.ListPeers,
 		Retention: s.directory.Config.GetHistoryRetention(), Counters: &s.counters, Logger: s.logger,
 	})
 	s.store = &history.CompactionGuard{Store: s.store, Recorder: s.recorder}

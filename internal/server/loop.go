@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/server/peernet"
 	"fenmark.example/fenmark/internal/udpbatch"
 )
@@ -136,7 +137,10 @@ func (s *Server) handlePeerMessage(message peernet.Message) {
 		return
 	}
 	if resumed := message.Takeover; resumed != nil {
-		s.core.ObserveTakeover(s.readClock(), resumed.Term, resumed.Index)
+		// A learner at the index of a removed replica may get that one's notice, and its log is far behind too.
+		if resumed.Index > s.startManifest.Takeover.GetIndex() {
+			s.core.ObserveTakeover(s.readClock(), resumed.Term, resumed.Index)
+		}
 		return
 	}
 	if s.takeHistoryMessage(message) {
@@ -179,6 +183,7 @@ func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
 	}
 	if installed != applied {
 		s.logger.Info("manifest installed", "version", installed.Version)
+		s.core.SetReplicas(len(installed.Replicas), installed.GetRemovedMask())
 		if !reflect.DeepEqual(installed.FieldKeys, applied.FieldKeys) {
 			s.core.SetKeys(installed.FieldKeys)
 		}
@@ -190,6 +195,7 @@ func describeManifest(manifest *cluster.Manifest, agreement cluster.Agreement) r
 	return replica.InstalledManifest{
 		Digests: manifest.ListDigests(), IsOnMajority: agreement.IsOnMajority, PeersAhead: agreement.PeersAhead,
 		Sites: manifest.ListSites(), Fence: convertTakeover(manifest.Takeover),
+		NextGroup: replication.BuildMask(manifest.NextGroup...),
 	}
 }
 

@@ -53,7 +53,8 @@ func (s *Server) addRuntimeProblems(status *fenmarkv1.GetStatusResponse) {
 	}
 	for _, problem := range s.peers.ListProblems() {
 		own.Problems = append(own.Problems, problem.Text)
-		if peer := status.Replicas[problem.Peer]; problem.Kind == peernet.VersionMismatch {
+		if problem.Kind == peernet.VersionMismatch && problem.Peer < len(status.Replicas) {
+			peer := status.Replicas[problem.Peer]
 			peer.Problems = append(peer.Problems, problem.Text) // An earlier release does not report it itself.
 		}
 	}

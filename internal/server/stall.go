@@ -68,10 +68,8 @@ func (s *Server) sendBusyNotices(ctx context.Context) {
 			continue
 		}
 		s.counters.Add("busy_notices_sent", 1)
-		for to := range s.directory.Manifest().Replicas {
-			if to != s.directory.Config.Index {
-				s.peers.Send(to, replica.EncodeBusyNotice())
-			}
+		for _, to := range s.directory.ListPeers() {
+			s.peers.Send(to, replica.EncodeBusyNotice())
 		}
 	}
 }

@@ -15,8 +15,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
@@ -61,12 +61,13 @@ type Transport struct {
 	// Inbound is never dropped from. While it is full, TCP holds the senders back.
 	Inbound chan Message
 
-	replica  *cluster.Replica
-	listener net.Listener
-	senders  [][]*sender // by replica index and channel; empty for this replica and for a removed one
-	cache    nameCache
-	counters *expvar.Map
-	logger   *slog.Logger
+	replica         *cluster.Replica
+	listener        net.Listener
+	senders         [replication.MaxReplicas]atomic.Pointer[[]*sender]
+	manifestChanged chan struct{}
+	cache           nameCache
+	counters        *expvar.Map
+	logger          *slog.Logger
 }
 
 // Listen binds the replica's peer address.
@@ -78,30 +79,64 @@ func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger)
 	t := &Transport{Inbound: make(chan Message, inboundCapacity), replica: replica, listener: listener, counters: counters, logger: logger}
 	t.cache.names = map[endpoint]cachedName{}
 	t.cache.lookupContext, t.cache.stopLookups = context.WithCancel(context.Background())
-	t.senders = make([][]*sender, len(replica.Manifest().Replicas))
-	for index := range t.senders {
-		if index == replica.Config.Index || replica.Manifest().Replicas[index].Removed {
+	t.manifestChanged = make(chan struct{}, 1)
+	t.createSenders()
+	return t, nil
+}
+
+// createSenders gives each peer that lacks them its senders. Those of a peer that is removed later stay idle.
+func (t *Transport) createSenders() {
+	for _, index := range t.replica.ListPeers() {
+		if t.getSenders(index) != nil {
 			continue
 		}
+		var senders []*sender
 		for channel := range replication.ChannelCount {
-			t.senders[index] = append(t.senders[index], &sender{
+			senders = append(senders, &sender{
 				Transport: t, index: index, channel: channel, queue: make(chan queuedMessage, outboundCapacity),
 				wakeup: make(chan struct{}, 1),
 			})
 		}
+		t.senders[index].Store(&senders)
 	}
-	return t, nil
+}
+
+// getSenders returns those of the replica with that index, by channel, or nil.
+func (t *Transport) getSenders(index int) []*sender {
+	if senders := t.senders[index].Load(); senders != nil {
+		return *senders
+	}
+	return nil
+}
+
+// runSenders runs every sender, and wakes them at each change of the manifest, until ctx ends.
+func (t *Transport) runSenders(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for isRunning := map[*sender]bool{}; ; t.createSenders() {
+		for index := range t.senders {
+			for _, s := range t.getSenders(index) {
+				if s.wake(); !isRunning[s] {
+					isRunning[s] = true
+					group.Go(func() { s.run(ctx) })
+				}
+			}
+		}
+		select {
+		case <-t.manifestChanged:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // Run accepts and dials connections until ctx ends, then closes them all.
 func (t *Transport) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, s := range slices.Concat(t.senders...) {
-		group.Go(func() { s.run(ctx) })
-	}
-	for index, member := range t.replica.Manifest().Replicas {
-		if member.Removed {
+	group.Go(func() { t.runSenders(ctx) })
+	if manifest := t.replica.Manifest(); manifest.Takeover != nil {
+		for _, index := range replication.ListIndexes(manifest.GetRemovedMask()) {
 			group.Go(func() { t.announceTakeover(ctx, index) })
 		}
 	}
@@ -128,15 +163,16 @@ func (t *Transport) Send(to int, data []byte) { t.SendOn(replication.ChannelCont
 // SendOn queues data for the replica with index to, and retains it. It never
 // blocks: it drops and counts the message if the queue is full.
 func (t *Transport) SendOn(channel replication.Channel, to int, data []byte) {
-	if senders := t.senders[to]; len(senders) > 0 {
+	if senders := t.getSenders(to); senders != nil && t.replica.Manifest().IsAdmitted(to) {
 		senders[channel].enqueue(data)
 	}
 }
 
 // AnnounceManifest sends the installed manifest to the peers that lack it.
 func (t *Transport) AnnounceManifest() {
-	for _, s := range slices.Concat(t.senders...) {
-		s.wake()
+	select {
+	case t.manifestChanged <- struct{}{}:
+	default:
 	}
 }
 

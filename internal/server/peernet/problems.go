@@ -34,10 +34,8 @@ type Problem struct {
 // ListProblems returns the present problems, by peer.
 func (t *Transport) ListProblems() (problems []Problem) {
 	own := t.replica.Config.Index
-	for peer, senders := range t.senders {
-		if len(senders) == 0 {
-			continue
-		}
+	for _, peer := range t.replica.ListPeers() {
+		senders := t.getSenders(peer)
 		name, err := t.followName(endpoint{index: peer}, t.replica.GetPeerAddress(peer))
 		if err == nil && name.DescribeLookupProblem() != "" {
 			problems = append(problems, Problem{NameLookupFailing, peer, "name server: " + name.DescribeLookupProblem(),

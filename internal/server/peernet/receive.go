@@ -67,7 +67,7 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 			checked, limit = manifest, maxMessageBytes
 			_ = connection.SetDeadline(time.Time{})
 			// The peer is up, so do not wait out the redial delay.
-			for _, s := range t.senders[from] {
+			for _, s := range t.getSenders(from) {
 				s.wake()
 			}
 		}

@@ -93,7 +93,7 @@ func (s *sender) wake() {
 func (s *sender) run(ctx context.Context) {
 	delay := minRedialDelay
 	var logged error // of the present outage
-	for ctx.Err() == nil {
+	for s.awaitAdmission(ctx) {
 		start := time.Now()
 		err := s.dialAndSend(ctx)
 		if time.Since(start) > 2*handshakeTimeout {
@@ -120,6 +120,17 @@ func (s *sender) run(ctx context.Context) {
 		}
 		delay = min(2*delay, maxRedialDelay)
 	}
+}
+
+// awaitAdmission waits while the peer is removed. It returns false once ctx has ended.
+func (s *sender) awaitAdmission(ctx context.Context) bool {
+	for ctx.Err() == nil && !s.replica.Manifest().IsAdmitted(s.index) {
+		select {
+		case <-s.wakeup:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // isProtocolRefusal recognizes the TLS alert no_application_protocol, for which crypto/tls exports no value.

@@ -14,10 +14,10 @@ import (
 
 const takeoverNoticeInterval = time.Second
 
-// announceTakeover tells the removed replica with that index of the takeover whenever it runs, until ctx ends.
-// That replica gets nothing else, since the manifest holds the field keys.
+// announceTakeover tells the removed replica with that index of the takeover whenever it runs, until ctx ends
+// or the index is used again. That replica gets nothing else, since the manifest holds the field keys.
 func (t *Transport) announceTakeover(ctx context.Context, index int) {
-	for ticks := time.Tick(takeoverNoticeInterval); ; {
+	for ticks := time.Tick(takeoverNoticeInterval); !t.replica.Manifest().IsAdmitted(index); {
 		if t.sendTakeoverNotice(ctx, index) == nil {
 			t.counters.Add("takeover_notices_sent", 1)
 		}

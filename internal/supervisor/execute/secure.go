@@ -25,6 +25,8 @@ type securer struct {
 	*term.Term
 	// witnessedVersion is the highest index that a write quorum has saved in this term.
 	witnessedVersion uint64
+	// requiredVersion, unless it is 0, must be saved even if it is secured.
+	requiredVersion uint64
 	// awaitedVersion is the oldest index that waits to be secured, or 0. The witnesses are polled from pollAt on.
 	awaitedVersion   uint64
 	pollAt, reviewAt time.Duration
@@ -72,7 +74,10 @@ func (s *securer) secureEntries() {
 	if s.awaitedVersion <= s.Progress.SecuredIndex {
 		s.awaitedVersion, s.pollAt = required, s.Now+replicaLagTolerance
 	}
-	if required <= s.witnessedVersion || s.Now < s.pollAt {
+	if s.Now < s.pollAt {
+		required = 0
+	}
+	if required = max(required, s.requiredVersion); required <= s.witnessedVersion {
 		return
 	}
 	witnessed := s.Contacts.PollWitnesses(s.Draft.ListWitnesses(s.InitialWitnesses), required)
@@ -153,6 +158,10 @@ func (s *securer) getDeadline() time.Duration {
 	}
 	return min(s.reviewAt, s.Now+term.StepInterval)
 }
+
+// RequireWitnesses has the next steps poll the witnesses until they have saved the committed entry at index, even if
+// every replica has it. 0 requires nothing.
+func (l *Leader) RequireWitnesses(index uint64) { l.securer.requiredVersion = index }
 
 // GetWitnessedVersion returns the highest index that a write quorum of witnesses has saved in this term.
 func (l *Leader) GetWitnessedVersion() uint64 { return l.securer.witnessedVersion }

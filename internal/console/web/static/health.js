@@ -5,10 +5,11 @@ import { renderChip, renderFeederLink, renderFigures, renderGaps, renderPagedLis
 
 /** @param {ClusterView} cluster */
 function renderReplicas(cluster) {
-  return renderTable(["Replica", "Role", "Log write", "State"], cluster.replicas.map(({ site, votesOnly, removed }, index) => {
-    if (removed) return [index, "removed by a takeover", "", ""];
-    const isReachable = cluster.reachableReplicas.includes(index), isSelf = index === cluster.replica;
-    const role = votesOnly ? "voter" : index === cluster.leader ? `leader of term ${cluster.term}` : "follower";
+  return renderTable(["Replica", "Role", "Log write", "State"], cluster.replicas.map((replica, index) => {
+    const { site, votesOnly, removed, learner, reachable: isReachable } = replica, isSelf = index === cluster.replica;
+    if (removed) return [index, "removed", "", ""];
+    const memberRole = index === cluster.leader ? `leader of term ${cluster.term}` : "follower";
+    const role = learner ? "learner" : votesOnly ? "voter" : memberRole;
     return [
       [index, site && ` at ${site}`, isSelf && " (serves this page)"], isReachable ? role : "?",
       isReachable && `${cluster.replicas[index].syncMs} ms`,

@@ -1,0 +1,90 @@
+package deploy_test
+
+import (
+	"fmt"
+	"testing"
+
+	"fenmark.example/fenmark/internal/cluster/clustertest"
+)
+
+const groupPage = "group.md"
+
+// reserveAddresses sets ADDRESS_N for each index. The port after each is its peer port.
+func (d *deployment) reserveAddresses(indexes ...int) {
+	for _, index := range indexes {
+		d.environment = append(d.environment, fmt.Sprintf("ADDRESS_%d=%s", index, clustertest.Reserve(d.t).API))
+	}
+}
+
+func (f *field) restartGateways() {
+	for _, gateway := range f.gateways {
+		killProcess(gateway)
+	}
+	f.startGateways()
+}
+
+func TestGroupGrowsAndMovesWhileItRuns(t *testing.T) {
+	f := startField(t)
+	f.placeTag("earlier")
+	f.reserveAddresses(3, 4)
+	f.run("cp -r cluster old-cluster")
+	f.runBlock(groupPage, "Add replicas", 0, "replica 4:", "no vote")
+	f.expect("fenmark admin set-group 0 1 2 3 4 --timeout 1s", 3, "unchanged", "replica 3 does not answer")
+	f.restartGateways()
+	f.installReplicas(3, 4)
+	f.run("fenmark status --wait replicas", "learner")
+	f.runBlock(groupPage, "Add replicas", 1, "Replicas [0 1 2 3 4] are now the group")
+	f.run("fenmark admin token add bo --role viewer --dir old-cluster", "5 of 5")
+
+	f.killReplicas(0, 1)
+	f.runBlock(groupPage, "Remove or move replicas", 0, "Stop the removed replicas [0 1]")
+
+	// The controllers were started for three replicas, and none of those is left.
+	f.killReplicas(2)
+	f.placeTag("later")
+	f.expectCommandIsObeyed(f.model.Feeders[1].Breaker)
+	f.run("fenmark tags", "earlier", "later")
+	f.run("fenmark history | grep earlier; fenmark admin backup -o fenmark.backup")
+
+	// Two of the first three are no majority of anything.
+	f.killReplicas(3, 4)
+	f.startReplica(0)
+	f.startReplica(1)
+	f.startReplica(2)
+	f.expect("fenmark tags --timeout 3s", 3)
+	f.killReplicas(0, 1, 2)
+	f.run("fenmark admin restore fenmark.backup; test ! -e cluster/replica-0")
+	f.installReplicas(2, 3, 4)
+	f.run("fenmark status --wait ready --timeout 60s; fenmark tags", "later")
+}
+
+func TestInterruptedGroupChangeIsRepeatedOrCancelled(t *testing.T) {
+	f := startFieldWithFlags(t, "--site north,south,hut --voter 2")
+	f.reserveAddresses(3)
+	f.expect("fenmark admin add-replica 1", 2, "is in the group")
+	f.expect(`fenmark admin add-replica 4 --address "$ADDRESS_3"`, 2, "the next, which is 3")
+	f.expect("fenmark admin add-replica 3", 2, "needs an address")
+	f.expect(`fenmark admin add-replica 3 --address "$ADDRESS_3"`, 2, "the site of replica 3")
+	f.expect(`fenmark admin add-replica 3 --site west --address "$(jq -r .replicas[0].endpoints.api `+
+		`cluster/manifest.json)"`, 2, "both use the address")
+	f.expect("fenmark admin set-group 0 0 5", 2, "named twice", "index is 5")
+	f.expect("fenmark admin set-group 0 2", 2, "at least 3 with the voter")
+	f.run(`fenmark admin add-replica 3 --site west --address "$ADDRESS_3"`)
+	f.restartGateways()
+	f.installReplicas(3)
+	f.run("fenmark status --wait replicas")
+
+	// With no witness, the change does not begin.
+	for _, gateway := range f.gateways {
+		killProcess(gateway)
+	}
+	f.expect("fenmark admin set-group 0 1 --timeout 3s", 3, "not secured")
+	f.waitForOutput("fenmark status", "group changing to replicas [0 1]")
+	f.expect("fenmark admin replace-replica 1", 2, "unfinished", "[0 1 2] to cancel")
+	f.run("fenmark admin set-group 0 1 2", "Stop the removed replicas [3]")
+	f.expect("fenmark admin set-group 0 1 --timeout 2s", 3, "not secured")
+	f.startGateways()
+	f.run("fenmark admin set-group 0 1", "Stop the removed replicas [2]")
+	f.killReplicas(2, 3)
+	f.placeTag("acknowledged")
+}
