@@ -21,6 +21,8 @@ const (
 	takeoverChunkBytes = 1 << 20
 	// lostMajorityTimeout exceeds the time for which a replica still serves after its last contact with a majority.
 	lostMajorityTimeout = 3 * time.Second
+	// firstReportTimeout is the time in which a new leader hears every controller that has a link.
+	firstReportTimeout = 5 * time.Second
 )
 
 type takeoverCommand struct {
@@ -212,17 +214,18 @@ func (s *adminSession) deliverTakeover(ctx context.Context, survivors []int) err
 	return nil
 }
 
-// awaitNewLeader waits until a survivor leads the resumed log.
+// awaitNewLeader waits until a survivor leads the resumed log, and briefly until it has heard every controller. One that
+// shows lost entries would otherwise undo a prompt resume.
 func (s *adminSession) awaitNewLeader(ctx context.Context) error {
 	defer s.api.Close()
 	if err := s.connect(""); err != nil {
 		return err
 	}
-	for ; ctx.Err() == nil; time.Sleep(statusPollInterval) {
-		if view := chooseStatusView(
-			getStatuses(ctx, s.api),
-		); view.GetServing() &&
-			view.Term > s.Manifest.Takeover.Term {
+	for leaderlessAt := time.Now(); ctx.Err() == nil; time.Sleep(statusPollInterval) {
+		switch view := chooseStatusView(getStatuses(ctx, s.api)); {
+		case !view.GetServing() || view.Term <= s.Manifest.Takeover.Term:
+			leaderlessAt = time.Now()
+		case view.Ready || time.Since(leaderlessAt) >= firstReportTimeout:
 			return nil
 		}
 	}

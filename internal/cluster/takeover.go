@@ -22,6 +22,8 @@ type Takeover struct {
 	Term        uint64 `json:"term"`
 	Index       uint64 `json:"index"`
 	StateSHA256 string `json:"state_sha256"`
+	// Kept is the last entry of the earlier log that this state includes.
+	Kept replication.StoredPosition `json:"kept,omitzero"`
 	// IsFinished is an administrator's statement that the removed replicas will never again form a majority.
 	IsFinished bool `json:"finished,omitempty"`
 }
@@ -41,14 +43,17 @@ func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(sta
 // not store it, since a later command would deliver a stored one: call AdoptManifest once a survivor has it.
 func (d *Directory) SignTakeover(survivors []int, state replication.Snapshot, now time.Time) error {
 	d.Manifest.foundGroup(survivors)
-	state = replication.AdvanceSnapshot(state, now)
-	d.Manifest.Takeover = &Takeover{
-		Time:        now.UTC(),
-		Term:        state.Term,
-		Index:       state.Index,
-		StateSHA256: HashState(state.Data),
-	}
+	d.Manifest.Takeover = describeTakeover(state, now)
 	return d.signSuccessor(nil)
+}
+
+// describeTakeover returns the record of a cluster that resumes from state at the time now.
+func describeTakeover(state replication.Snapshot, now time.Time) *Takeover {
+	resumed := replication.AdvanceSnapshot(state, now)
+	return &Takeover{
+		Time: now.UTC(), Term: resumed.Term, Index: resumed.Index, StateSHA256: HashState(state.Data),
+		Kept: replication.StoredPosition{Term: state.Term, Index: state.Index},
+	}
 }
 
 // adoptLaterTakeover takes the one of held with a takeover that the directory lacks. That outranks any majority.
@@ -83,7 +88,7 @@ func (r *Replica) CompleteTakeover(store replication.Store) error {
 		return err
 	}
 	resumed := replication.Snapshot{Term: takeover.Term, Index: takeover.Index, Data: state}
-	if err := replication.ResumeFromSnapshot(store, len(r.Manifest().Replicas), resumed); err != nil {
+	if err := replication.ResumeFromSnapshot(store, len(r.Manifest().Replicas), resumed, takeover.Kept); err != nil {
 		return fmt.Errorf("%s: %w", r.DataDirectory(), err)
 	}
 	return errors.Join(os.Remove(path), syncDirectory(r.Path))

@@ -57,13 +57,14 @@ func InitializeFromSnapshot(store Store, replicaCount int, backup Snapshot, rest
 }
 
 // ResumeFromSnapshot is InitializeFromSnapshot for a result of AdvanceSnapshot, and a store that may hold an earlier
-// log, which it replaces. It leaves a store alone that has reached resumed.
-func ResumeFromSnapshot(store Store, replicaCount int, resumed Snapshot) error {
+// log, which it replaces. It leaves a store alone that has reached resumed. kept is the position of the backup.
+// A witness of any later entry of the earlier group, which may still run, then shows a loss.
+func ResumeFromSnapshot(store Store, replicaCount int, resumed Snapshot, kept StoredPosition) error {
 	contents, err := store.Load()
 	if err != nil || contents.State.Commit >= resumed.Index {
 		return err
 	}
-	return saveFirstState(store, replicaCount, resumed)
+	return saveFirstState(store, replicaCount, resumed, []Skip{{kept.Term, kept.Index, resumed.Term}})
 }
 
 // AdvanceSnapshot returns backup with the index and the term at which a group resumes from it.

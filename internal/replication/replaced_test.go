@@ -142,13 +142,14 @@ func TestSurvivorsResumeFromTheirNewestLog(t *testing.T) {
 			}
 			c.crashAll()
 			c.healLinks()
+			kept := replication.StoredPosition{Term: newest.Term, Index: newest.Index}
 			c.areControllersDown, newest = true, replication.AdvanceSnapshot(newest, time.Unix(1_800_000_000, 0))
 			for _, index := range order[survivorCount:] {
 				c.removedMask |= 1 << index
 			}
 			resumeSurvivors := func() {
 				for _, index := range order[:survivorCount] {
-					if err := replication.ResumeFromSnapshot(c.replicas[index].store, 5, newest); err != nil {
+					if err := replication.ResumeFromSnapshot(c.replicas[index].store, 5, newest, kept); err != nil {
 						failf("resume: %v", err)
 					}
 				}

@@ -116,12 +116,12 @@ func initializeStore(store Store, replicaCount int, snapshot Snapshot) error {
 	if len(contents.State.WriteCounts) > 0 {
 		return ErrInitialized
 	}
-	return saveFirstState(store, replicaCount, snapshot)
+	return saveFirstState(store, replicaCount, snapshot, nil)
 }
 
 // saveFirstState replaces all that store holds, in one write.
-func saveFirstState(store Store, replicaCount int, snapshot Snapshot) error {
-	state := State{Term: snapshot.Term, Commit: snapshot.Index, FirstStart: true}
+func saveFirstState(store Store, replicaCount int, snapshot Snapshot, skips []Skip) error {
+	state := State{Term: snapshot.Term, Commit: snapshot.Index, FirstStart: true, Skips: skips}
 	// After a restore the counts start at the jumped index, so that a store left
 	// over from before the restore is detected as rolled back.
 	for range replicaCount {

@@ -44,9 +44,10 @@ func takeOver(f *fixture, ids ...string) *splitField {
 	f.checkError(err)
 	backup.Data, err = supervisor.PrepareTakeover(backup.Data, f.model)
 	f.checkError(err)
+	kept := replication.StoredPosition{Term: backup.Term, Index: backup.Index}
 	backup = replication.AdvanceSnapshot(backup, now)
 	f.store, f.divertDatagram = memstore.New(), s.routeDatagram
-	f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup))
+	f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup, kept))
 	f.keys = &fieldlink.Keyring{Secrets: f.keys.Secrets, AddressSalts: []fieldlink.AddressSalt{{FirstAddress: 1000}}}
 	s.fence = execute.Fence{Term: backup.Term, Index: backup.Index}
 	s.restartNewCluster()
@@ -139,7 +140,22 @@ func TestUnfencedTieBlocksClosesAndTagsUntilItIsFenced(t *testing.T) {
 	s.runBothClusters(settleTime)
 	expectEqual(t, "the confirmation beside a fenced tie", s.getTerm().Committed.Tag(id).Confirmed, true)
 	s.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
+	s.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "") // The tie has shown later entries of the earlier cluster.
 	s.runBothClusters(settleTime)
+	s.expectDead("a1")
+}
+
+// The tag follows the takeover, and the operator's resume.
+func TestTagThatTheEarlierClusterConfirmsStopsClosingOnceItsControllerIsHeard(t *testing.T) {
+	s := strandLoad(t)
+	s.sendToEarlierCluster(&fenmarkv1.PlaceTagRequest{Switch: "ac"})
+	s.earlierIDs, s.hiddenIDs = nil, nil
+	s.runBothClusters(time.Minute)
+	expectEqual(t, "the number of unfenced switches", len(s.listUnfenced()), 0)
+	expectEqual(t, "the stop of closing", s.getTerm().Committed.Policy().ClosingStopped, true)
+	s.expectDead("a1 a2 a3 a4")
+	s.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+	s.runBothClusters(time.Minute)
 	s.expectDead("a1")
 }
 
