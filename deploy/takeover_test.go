@@ -75,3 +75,14 @@ func TestTakeoverStopsAMajorityThatResumes(t *testing.T) {
 	f.waitForOutput("fenmark status --profile old.json | grep -c 'cluster replaced'", "2")
 	f.run("fenmark closing resume --profile old.json; fenmark status --wait ready --timeout 60s", "enabled")
 }
+
+func TestRestoreFencesTheEarlierCluster(t *testing.T) {
+	f := startField(t)
+	f.run("fenmark admin backup -o fenmark.backup")
+	f.killReplicas(0, 1, 2)
+	f.run("fenmark admin restore fenmark.backup", "finish-takeover")
+	f.installReplicas(0, 1, 2)
+	f.run("fenmark status --wait replicas; fenmark closing resume; fenmark alarms --json", "takeover_unfinished")
+	f.expectCommandIsObeyed(f.model.Feeders[1].Breaker)
+	f.run("fenmark admin finish-takeover; fenmark alarms --json > alarms.json; ! grep takeover_unfinished alarms.json")
+}

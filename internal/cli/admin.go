@@ -35,7 +35,7 @@ type adminCommand struct {
 	OfflineBackup     offlineBackupCommand     `cmd:"" help:"Save a stopped replica's state to a file, when no majority is left."`
 	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`
 	Takeover          takeoverCommand          `cmd:"" help:"Make the survivors of a lost majority the cluster."`
-	FinishTakeover    finishTakeoverCommand    `cmd:"" help:"State that the removed replicas cannot run again."`
+	FinishTakeover    finishTakeoverCommand    `cmd:"" help:"State that the replicas from before a takeover or a restore cannot run again."`
 }
 
 // clusterFlag is common to the commands that need the certificate authority.

@@ -101,6 +101,9 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
+		if backup.Data, err = supervisor.PrepareFencing(backup.Data, model, ""); err != nil {
+			return err
+		}
 		if isManifestOld {
 			fmt.Fprintln(console.Out, "The field keys are those of the older manifest. Repeat every later `admin key` and `admin authority` change, and provision the controllers again.")
 		}
@@ -114,9 +117,13 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		for _, index := range session.Manifest.ListAdmitted() {
 			printReplicaDirectory(console, session.Directory, index)
 		}
+		fmt.Fprintln(console.Out, fencingNotice)
 		return printLoss(console, backup)
 	})
 }
+
+const fencingNotice = "The earlier replicas may still command each switch until its controller answers these. " +
+	"Once they cannot run again, run `fenmark admin finish-takeover`."
 
 // printLoss states what a cluster that resumes from backup lacks.
 func printLoss(console *Console, backup *cluster.Backup) error {

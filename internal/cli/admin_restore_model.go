@@ -43,11 +43,6 @@ func (s *adminSession) prepareRestoredModel(backup *cluster.Backup) (*grid.Model
 	}
 	s.Keyring().ReplaceSalts(salts)
 	recordUnknownControllers(snapshot, model)
-	for _, record := range snapshot.Switches {
-		if state.IsUnfenced(record) && s.Manifest.Takeover == nil { // No leader would ever end that doubt.
-			record.UnverifiedUntilMs = 0
-		}
-	}
 	backup.Data, err = snapshot.MarshalVT()
 	return model, err
 }

@@ -51,14 +51,8 @@ func (c *takeoverCommand) Run(ctx context.Context, console *Console) error {
 		if err := session.takeOver(ctx, survivors, newest); err != nil {
 			return err
 		}
-		fmt.Fprintf(
-			console.Out,
-			"Replicas %v are now the cluster. Give every user a profile with only their addresses, "+
-				"as in %s.\nThe other replicas may still command each switch until its controller answers these. "+
-				"Once they cannot run again, run `fenmark admin finish-takeover`.\n",
-			survivors,
-			session.ProfilePath(cluster.AdminName),
-		)
+		fmt.Fprintf(console.Out, "Replicas %v are now the cluster. Give every user a profile with only their "+
+			"addresses, as in %s.\n%s\n", survivors, session.ProfilePath(cluster.AdminName), fencingNotice)
 		return errors.Join(printLoss(console, newest), session.awaitNewLeader(ctx))
 	})
 }
@@ -162,7 +156,7 @@ func (s *adminSession) takeOver(ctx context.Context, survivors []int, log *clust
 		return err
 	}
 	state := replication.Snapshot{Term: log.Term, Index: log.Index}
-	if state.Data, err = supervisor.PrepareTakeover(log.Data, model); err != nil {
+	if state.Data, err = supervisor.PrepareFencing(log.Data, model, supervisor.TakeoverStopReason); err != nil {
 		return err
 	}
 	for _, index := range survivors {
@@ -237,7 +231,7 @@ type finishTakeoverCommand struct{ clusterFlag }
 func (c *finishTakeoverCommand) Run(ctx context.Context, console *Console) error {
 	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		if session.Manifest.Takeover == nil {
-			return usageError("this cluster has had no takeover")
+			return usageError("this cluster has had no takeover and no restore")
 		}
 		session.Manifest.Takeover.IsFinished = true
 		return session.publishManifest(ctx)

@@ -79,7 +79,7 @@ func (m *Manifest) MoveReplicas(name string, endpoints []Endpoints) error {
 }
 
 // Restore writes a new directory for every replica that is not removed, with backup as its state. All of them vote.
-// The new certificates keep any surviving replica out of the restored cluster.
+// The new certificates keep any surviving replica out of the restored cluster, which fences them as after a takeover.
 // It calls each of additions once the stores exist, and before the directories get their names.
 // With revokesTokens, it replaces all tokens once its checks have passed.
 func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...func() error) error {
@@ -110,6 +110,7 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 	}
 	d.Manifest.foundGroup(indexes)
 	snapshot, restoredAt := replication.Snapshot{Index: backup.Index, Term: backup.Term, Data: backup.Data}, time.Now()
+	d.Manifest.Takeover = describeTakeover(snapshot, restoredAt)
 	return d.stageReplicas(configs, func() error {
 		err := d.initializeStores(func(store replication.Store) error {
 			return replication.InitializeFromSnapshot(store, len(d.Manifest.Replicas), snapshot, restoredAt)

@@ -15,7 +15,7 @@ import (
 // A takeover first stages one state at every survivor, and then gives them a manifest that names that state and
 // removes the other replicas. Each survivor then restarts from it. An earlier interruption changes nothing.
 
-// Takeover records that a minority of the replicas has become the cluster.
+// Takeover records that a minority of the replicas, or a restored group, has become the cluster.
 type Takeover struct {
 	Time time.Time `json:"time"`
 	// Term and Index are where the log resumed, from the state with StateSHA256.

@@ -110,8 +110,9 @@ func (s *Server) listTakeoverAlarms() []*fenmarkv1.Alarm {
 	}
 	return []*fenmarkv1.Alarm{{
 		Id: "takeover", Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: "takeover_unfinished",
-		Text: fmt.Sprintf("The replicas that the takeover of %s UTC removed may still run, so each switch whose "+
-			"controller has not answered since then may close at any time.", takeover.Time.Format(time.DateTime)),
+		Text: fmt.Sprintf("The replicas from before the takeover or restore of %s UTC may still run, so each switch "+
+			"whose controller has not answered since then may close at any time.",
+			takeover.Time.Format(time.DateTime)),
 		NextAction: advice.Advise(
 			"Make sure that those replicas cannot run again, then run `fenmark admin finish-takeover`."),
 	}}

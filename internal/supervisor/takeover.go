@@ -1,20 +1,24 @@
 package supervisor
 
 import (
+	"cmp"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// PrepareTakeover follows PrepareRestore, for a cluster whose predecessor may still run. That one may move each
-// remote switch of model until its controller is fenced.
-func PrepareTakeover(data []byte, model *grid.Model) ([]byte, error) {
+// TakeoverStopReason is the stopReason of PrepareFencing for the survivors of a lost majority.
+const TakeoverStopReason = "a minority has taken over; check the tags, holds, modes and manual switches before resuming"
+
+// PrepareFencing follows PrepareRestore, whose reason for the stop of closing an empty stopReason keeps. The earlier
+// cluster may still run, and move each remote switch of model until its controller is fenced.
+func PrepareFencing(data []byte, model *grid.Model, stopReason string) ([]byte, error) {
 	snapshot, err := state.Decode(data)
 	if err != nil {
 		return nil, err
 	}
-	snapshot.Policy.StopReason = "a minority has taken over; check the tags, holds, modes and manual switches " +
-		"before resuming"
+	snapshot.Policy.StopReason = cmp.Or(stopReason, snapshot.Policy.StopReason)
 	AddOmittedSwitches(snapshot, model)
 	for _, record := range snapshot.Switches {
 		if model.Switches[record.Index].Remote {

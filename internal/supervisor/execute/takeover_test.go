@@ -42,7 +42,7 @@ func takeOver(f *fixture, ids ...string) *splitField {
 	var err error
 	backup.Data, err = supervisor.PrepareRestore(backup.Data, 0, now)
 	f.checkError(err)
-	backup.Data, err = supervisor.PrepareTakeover(backup.Data, f.model)
+	backup.Data, err = supervisor.PrepareFencing(backup.Data, f.model, supervisor.TakeoverStopReason)
 	f.checkError(err)
 	kept := replication.StoredPosition{Term: backup.Term, Index: backup.Index}
 	backup = replication.AdvanceSnapshot(backup, now)
