@@ -30,9 +30,11 @@ type Config struct {
 	Index, Count int
 	// The masks are as in replication.Config.
 	RemovedMask, FounderMask, VoteOnlyMask uint32
-	Model                                  *grid.Model
-	Keys                                   *fieldlink.Keyring
-	Store                                  replication.Store
+	// ResumedIndex is as in replication.Config.
+	ResumedIndex uint64
+	Model        *grid.Model
+	Keys         *fieldlink.Keyring
+	Store        replication.Store
 	// StartSave is replication.Config.StartSave. Pass the result of each write to FinishSave.
 	StartSave func(replication.Update)
 	// AdvanceClock is replication.Config.AdvanceClock.
@@ -114,7 +116,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
 		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
 		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask, Format: state.Format,
-		FounderMask: config.FounderMask,
+		FounderMask: config.FounderMask, ResumedIndex: config.ResumedIndex,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock

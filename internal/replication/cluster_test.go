@@ -106,6 +106,7 @@ type cluster struct {
 	snapshotEntries int
 	voteOnlyMask    uint32 // applies from each replica's next start
 	removedMask     uint32 // applies from each replica's next start, and a removed one never starts
+	resumedIndex    uint64
 	founderMask     uint32
 	targetMask      uint32 // every leader changes the group to it, unless it is 0
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
@@ -174,7 +175,7 @@ func (c *cluster) startReplica(index int) {
 		ListWitnesses: func() []uint32 { return []uint32{0} },
 		IsReplaceable: func() bool { return c.isReplaceable },
 		VoteOnlyMask:  c.voteOnlyMask, Format: r.format,
-		RemovedMask: c.removedMask, FounderMask: c.founderMask,
+		RemovedMask: c.removedMask, FounderMask: c.founderMask, ResumedIndex: c.resumedIndex,
 		IsWitnessRevoked: func(witness replication.Witness) bool {
 			return c.revokedGeneration != 0 && witness.KeyGeneration == c.revokedGeneration
 		},

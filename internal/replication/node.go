@@ -60,6 +60,8 @@ type Config struct {
 	RemovedMask uint32
 	// FounderMask has a bit for each replica that voted when the log began. 0 means all but those of RemovedMask.
 	FounderMask uint32
+	// ResumedIndex is where the log resumed after the latest takeover or restore, or 0. A store below it is an old one.
+	ResumedIndex uint64
 	// VoteOnlyMask has a bit for each replica that votes and stores the log, but never leads. They are a minority.
 	VoteOnlyMask uint32
 	// Format is that of the entries which this replica writes as leader. It reads no later one.

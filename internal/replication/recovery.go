@@ -86,6 +86,9 @@ func (n *Node) startRecovery(contents Contents) {
 		isFirstStart: contents.State.FirstStart, isLost: contents.State.Lost || isEmpty,
 		provedFrom: never, phaseStartedAt: n.now,
 	}
+	if contents.State.Commit < n.config.ResumedIndex {
+		n.recovery.isFirstStart, n.recovery.isLost = false, true
+	}
 	if contents.WasCorrupt {
 		n.counters["corrupt_store"]++
 	}

@@ -167,3 +167,27 @@ func TestSurvivorsResumeFromTheirNewestLog(t *testing.T) {
 		})
 	}
 }
+
+// The controllers' witnesses are far ahead of that store, as if a further cluster had replaced the survivor's.
+func TestSurvivorOnADiskFromBeforeItsTakeoverRejoins(t *testing.T) {
+	runStory(t, 1, func(c *cluster, _ []int) {
+		old, backup := c.replicas[0].store.Clone(), c.replicas[0].node.TakeSnapshot()
+		resumed := replication.AdvanceSnapshot(backup, time.Unix(1_800_000_000, 0))
+		c.crashAll()
+		kept := replication.StoredPosition{Term: backup.Term, Index: backup.Index}
+		if err := replication.ResumeFromSnapshot(c.replicas[0].store, 1, resumed, kept); err != nil {
+			failf("resume: %v", err)
+		}
+		c.resumedIndex = resumed.Index
+		c.startAll()
+		c.commitEntries(3, 5*time.Second)
+		c.addLearners(2)
+		c.changeGroup(0, 1, 2)
+		c.blockLinks(0, true, true)
+		c.runFor(100 * millisecond)
+		c.restartOnStore(0, old)
+		c.runFor(5 * time.Second)
+		c.healLinks()
+		c.waitForConvergence(5 * time.Second)
+	})
+}
