@@ -56,6 +56,7 @@ func (c *soakCommand) recordOrPrepare(ctx context.Context, console *Console) err
 	options := soak.Options{
 		Duration: c.Duration, FeederCount: c.Feeders, ReplicaCount: c.Replicas, OperatorCount: c.Operators,
 		LineTests: c.LineTest, DeviceFailureRate: c.DeviceFailures, Seed: rand.Uint64(), IsOrdinary: c.Ordinary,
+		IsDistributed: c.Placement != "",
 	}
 	if c.Seed != nil {
 		options.Seed = *c.Seed

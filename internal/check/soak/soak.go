@@ -31,6 +31,8 @@ type Options struct {
 	LineTests                                generate.LineTests
 	// IsOrdinary selects the ordinary family of networks, with its events, switching orders and live-line tags.
 	IsOrdinary bool
+	// IsDistributed omits the changes of the group, which need every replica's directory on one machine.
+	IsDistributed bool
 	// DeviceFailureRate is the number of stuck switches, failed indicators and further controller kills for each fault.
 	DeviceFailureRate float64
 	// Seed determines the network, the storm and the failures. The operators also depend on timing.
@@ -50,10 +52,12 @@ func Run(ctx context.Context, operatorCount int, workload launch.Workload, envir
 func recordClients(ctx context.Context, operatorCount int, workload launch.Workload, environment launch.Environment, play func(launch.Environment) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	c := &clients{workload: workload, operatorCount: operatorCount, directory: environment.OutputDirectory}
+	c.binaryDirectory = environment.BinaryDirectory
 	environment.OnReady = func(session *launch.Session) error { return c.startClients(ctx, session) }
 	err := play(environment)
 	cancel()
 	c.workers.Wait()
+	err = errors.Join(err, c.adminErr)
 	for _, writer := range c.writers {
 		err = errors.Join(err, writer.close())
 	}
@@ -67,6 +71,9 @@ type clients struct {
 	directory     string
 	writers       []*lineWriter
 	workers       sync.WaitGroup
+	// binaryDirectory holds the administrator's program, and adminErr is the result of that work.
+	binaryDirectory string
+	adminErr        error
 }
 
 func (c *clients) startClients(ctx context.Context, session *launch.Session) error {
@@ -91,6 +98,9 @@ func (c *clients) startClients(ctx context.Context, session *launch.Session) err
 	err := startClient(administratorName, func(api *client.Client) {
 		(&eventRecorder{api, session.GetTime, events}).recordStreams(ctx, getStormEnd(c.workload.Scenario)+finishDuration/2)
 	})
+	if s := c.workload.Scenario; len(listGroupTasks(s)) > 0 {
+		c.workers.Go(func() { c.adminErr = runGroupTasks(ctx, s, session, c.binaryDirectory, c.directory) })
+	}
 	for index := range c.operatorCount {
 		name := getOperatorName(index)
 		err = errors.Join(err, startClient(name, func(api *client.Client) {

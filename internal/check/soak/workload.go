@@ -32,7 +32,8 @@ const (
 	snapshotEntries = 200
 )
 
-// isLongRun reports a storm that also has switching procedures, frequent compactions, corrupt disks and an unseen rollback.
+// isLongRun reports a storm that also has switching procedures, frequent compactions, corrupt disks, an unseen
+// rollback, sites and changes of the group.
 func isLongRun(stormEnd time.Duration) bool { return stormEnd >= waveDuration }
 
 // BuildWorkload draws the network and the scenario, and names the operators' tokens.
@@ -65,7 +66,10 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 			return workload, err
 		}
 	}
-	b.addReplicaFailures()
+	if isLongRun(options.Duration) {
+		b.drawSites(workload.Scenario)
+	}
+	b.addReplicaFailures(options.IsDistributed)
 	if options.IsOrdinary {
 		workload.Scenario.RestoreLimitS = ordinaryRestoreLimitS
 		b.addOrdinaryEvents(options.Seed, workload.Scenario)
@@ -175,7 +179,7 @@ func (b *scenarioBuilder) addControllerFailure(faultS float64, feeder grid.Feede
 }
 
 // addReplicaFailures plays every kind of episode once in each round, in random order.
-func (b *scenarioBuilder) addReplicaFailures() {
+func (b *scenarioBuilder) addReplicaFailures(isDistributed bool) {
 	episodes := []func(startS float64) (endS float64){
 		b.addMinorityFailure, b.addMinorityFailure, b.addMinorityFailure, b.addOverlappingFailures,
 		b.addMajorityFailure, b.addDiskLoss, b.addDiskLossWithLaggingReplica, b.addPartialFailures,
@@ -183,6 +187,9 @@ func (b *scenarioBuilder) addReplicaFailures() {
 	startS := float64(startDelayS)
 	if isLongRun(scenario.Seconds(b.endS)) {
 		startS = b.addUnseenRollback()
+		if episodes = append(episodes, b.addSiteLoss); !isDistributed {
+			episodes = append(episodes, b.addGroupChange)
+		}
 	}
 	for nowS := startS; nowS < b.endS; nowS += quietS {
 		for _, index := range b.Perm(len(episodes)) {

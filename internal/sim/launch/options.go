@@ -130,6 +130,9 @@ func (w *Workload) initializeCluster(path string, endpoints []cluster.Endpoints)
 // configures its replicas' gateways when it starts them.
 func (w *Workload) buildSpec(endpoints []cluster.Endpoints) cluster.Spec {
 	spec := cluster.Spec{Model: w.Model, Gateway: endpoints[0].Field, Settings: w.buildSettings()}
+	for _, site := range w.Scenario.ReplicaSites {
+		spec.Sites = append(spec.Sites, fmt.Sprint("site-", site))
+	}
 	for _, listen := range endpoints {
 		spec.Replicas = append(spec.Replicas, cluster.ReplicaSpec{Listen: listen})
 	}
