@@ -57,6 +57,7 @@ func TestTakeoverByOneSurvivor(t *testing.T) {
 	f.installReplicas(0, 1)
 	f.runBlock(groupPage, "Return after a takeover", 1, "Replicas [0 1 2] are now the group")
 	f.killReplicas(2)
+	f.run("fenmark admin set-group 0 1")
 	f.placeTag("later")
 	f.run("fenmark tags; fenmark history", "survives", "later")
 }

@@ -58,17 +58,6 @@ Three real replicas were upgraded in turn to a build with the next format number
 
 ## Not built
 
-**Changing the group while it runs.** A replica can be moved by `replace-replica`. Adding or removing one is more than Raft's joint consensus here, because an old disk also restores an old membership:
-
-- After growth from three to five, two old disks are a minority of the new group and a majority of the old. A write that all five held was never witnessed, so those two would elect a leader without it.
-  The entry that begins a change must therefore be saved by the witnesses, even if every replica has it, before the change goes on.
-- After a shrink, the removed replicas and one old disk could be a majority too. Each must store its removal, as a replaced cluster does, or be revoked at a quorum.
-- Each rule of recovery must hold in both halves of the newest membership that any report shows, and a report must carry its membership's index.
-- The manifest's majority must follow the log's membership. `resetProgress` uses simple changes, which etcd's library refuses in a joint state.
-- Controllers, gateways and the envelope's vectors are sized by the number of indexes, so growth first needs a step that raises it with the new indexes removed.
-
-The order would be: extend `spec/secure.pml` with two memberships; store entry types and the membership; make `RemovedMask` follow the log, with the learner as a removed index that gets entries; then the commands.
-
 **A lost backhaul.** Detours already carry sealed datagrams over two hops. A lost uplink needs routes of more hops in the grant, a budget for each radio, and a simulator that routes peers through gateways.
 
-**Soak and storms.** `soak` draws no site loss or takeover, and no pooled p99 compares a storm with a lost site against one without.
+**Storms.** No pooled p99 compares a storm with a lost site against one without.

@@ -124,7 +124,7 @@ func (s *adminSession) checkNextGroup(results []statusResult, check *statusComma
 	if check.historyVersion == 0 {
 		check.historyVersion = chooseStatusView(results).GetVersion()
 	}
-	return check.checkHistories(results, func(index int) bool { return slices.Contains(s.Manifest.NextGroup, index) })
+	return check.checkHistories(results, func(index int) bool { return serving&(1<<index) != 0 })
 }
 
 // awaitSecuredGroup waits until one replica shows both the directory's manifest and its next group as secured.

@@ -139,8 +139,8 @@ func (c *statusCommand) checkHistories(results []statusResult, isChecked func(in
 	for index, result := range results {
 		for _, gap := range result.response.GetHistoryGaps() {
 			if result.err == nil && isChecked(index) && result.response.HistoryProblem == "" &&
-				slices.ContainsFunc(selectMembers(results), func(peer statusResult) bool {
-					return holdsPartOf(peer.response, gap)
+				slices.ContainsFunc(results, func(peer statusResult) bool {
+					return peer.err == nil && holdsPartOf(peer.response, gap)
 				}) {
 				return fmt.Errorf("replica %d is still copying versions %d to %d of the history", index, gap.FirstVersion, gap.LastVersion)
 			}
