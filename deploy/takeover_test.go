@@ -9,6 +9,12 @@ const takeoverHeading = "Take over"
 
 func TestTakeoverByOneSurvivor(t *testing.T) {
 	f := startFieldWithFlags(t, "--site north,north,south")
+	f.killReplicas(0, 1, 2) // The log then skips terms before the takeover does.
+	f.startReplica(1)
+	f.startReplica(2)
+	f.run("fenmark status --wait leader --timeout 60s; fenmark mode automatic --reason audited")
+	f.startReplica(0)
+	f.run("fenmark status --wait ready --timeout 60s")
 	f.placeTag("survives")
 	f.run("cp -r cluster north-cluster; cp cluster/profiles/admin.json old.json")
 	f.expect("fenmark admin takeover", 3, "in contact with a majority")
@@ -25,7 +31,7 @@ func TestTakeoverByOneSurvivor(t *testing.T) {
 	f.run("fenmark status --wait ready --timeout 60s", "removed", "STOPPED", "automatic")
 	f.runBlock(sitesPage, takeoverHeading, 1, "survives")
 	f.expectCommandIsObeyed(f.model.Feeders[1].Breaker)
-	f.run("fenmark alarms --json; fenmark history", "takeover_unfinished", "survives")
+	f.run("fenmark alarms --json; fenmark history", "takeover_unfinished", "survives", "audited")
 
 	// With the gateways down, only the survivor can tell a returning replica.
 	for _, gateway := range f.gateways {
@@ -59,7 +65,7 @@ func TestTakeoverByOneSurvivor(t *testing.T) {
 	f.killReplicas(2)
 	f.run("fenmark admin set-group 0 1")
 	f.placeTag("later")
-	f.run("fenmark tags; fenmark history", "survives", "later")
+	f.run("fenmark tags; fenmark history", "survives", "later", "audited")
 }
 
 // The majority is only paused, and resumes as if nothing had happened.

@@ -51,6 +51,7 @@ So the soak covers neither a takeover that loses writes nor closes by the surviv
   A restore does not do this: nearly every controller is ahead of a backup, so a scripted resume would race with their first reports.
 - **A restore did not fence.** It now does. A silent switch then blocks more until `finish-takeover`.
 - **A survivor on a disk from before its takeover** took the witnesses for those of a later cluster, and stopped for good.
+- **A takeover forgot the log's skips of terms.** The history compares skips to find lost entries, so the next skip deleted every event since the first one. The soak found it.
 - **The settings of a removed replica** stayed in force for ever.
 
 Three limits remain. A gateway that both clusters reach already carries the replies that stop the old one, and one that only the old reaches cannot know.

@@ -155,16 +155,15 @@ func (s *adminSession) takeOver(ctx context.Context, survivors []int, log *clust
 	if err != nil {
 		return err
 	}
-	state := replication.Snapshot{Term: log.Term, Index: log.Index}
-	if state.Data, err = supervisor.PrepareFencing(log.Data, model, supervisor.TakeoverStopReason); err != nil {
+	if log.Data, err = supervisor.PrepareFencing(log.Data, model, supervisor.TakeoverStopReason); err != nil {
 		return err
 	}
 	for _, index := range survivors {
-		if err := s.uploadState(ctx, s.api.Replica(index), state.Data); err != nil {
+		if err := s.uploadState(ctx, s.api.Replica(index), log.Data); err != nil {
 			return fmt.Errorf("no takeover: replica %d: %w", index, err)
 		}
 	}
-	if err := s.SignTakeover(survivors, state, now); err != nil {
+	if err := s.SignTakeover(survivors, log, now); err != nil {
 		return err
 	}
 	if err := s.deliverTakeover(ctx, survivors); err != nil {

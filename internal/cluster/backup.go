@@ -26,7 +26,14 @@ type Backup struct {
 	Committed bool `json:"committed,omitempty"`
 	// Manifest identifies the replica's manifest. Earlier releases omit it.
 	Manifest *Lineage `json:"manifest,omitempty"`
-	Data     []byte   `json:"-"`
+	// Skips are those of the log, in a backup for a takeover.
+	Skips []replication.Skip `json:"skips,omitempty"`
+	Data  []byte             `json:"-"`
+}
+
+// GetSnapshot returns the state and its position.
+func (b *Backup) GetSnapshot() replication.Snapshot {
+	return replication.Snapshot{Index: b.Index, Term: b.Term, Data: b.Data}
 }
 
 // GetCommittedIndex returns the index up to which the backup is known to equal the cluster's log.
@@ -42,10 +49,12 @@ func hashNetwork(model *grid.Model) string {
 }
 
 // EncodeBackup returns the contents of a backup file.
-func EncodeBackup(snapshot replication.Snapshot, replica *Replica, created time.Time, isCommitted bool) []byte {
+func EncodeBackup(
+	snapshot replication.Snapshot, replica *Replica, created time.Time, isCommitted bool, skips ...replication.Skip,
+) []byte {
 	header, _ := json.Marshal(Backup{ // every field is encodable
 		Format: backupFormat, Created: created.UTC(), Index: snapshot.Index, Term: snapshot.Term, NetworkSHA256: hashNetwork(replica.Model),
-		Manifest: replica.Manifest().getLineage(), Committed: isCommitted,
+		Manifest: replica.Manifest().getLineage(), Committed: isCommitted, Skips: skips,
 	})
 	data := append(append(header, '\n'), snapshot.Data...)
 	checksum := sha256.Sum256(data)

@@ -109,7 +109,7 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 		return err
 	}
 	d.Manifest.foundGroup(indexes)
-	snapshot, restoredAt := replication.Snapshot{Index: backup.Index, Term: backup.Term, Data: backup.Data}, time.Now()
+	snapshot, restoredAt := backup.GetSnapshot(), time.Now()
 	d.Manifest.Takeover = describeTakeover(snapshot, restoredAt)
 	return d.stageReplicas(configs, func() error {
 		err := d.initializeStores(func(store replication.Store) error {

@@ -22,8 +22,8 @@ type Takeover struct {
 	Term        uint64 `json:"term"`
 	Index       uint64 `json:"index"`
 	StateSHA256 string `json:"state_sha256"`
-	// Kept is the last entry of the earlier log that this state includes.
-	Kept replication.StoredPosition `json:"kept,omitzero"`
+	// Skips are those of the resumed log. They tell which entries and events of the earlier one it lacks.
+	Skips []replication.Skip `json:"skips,omitempty"`
 	// IsFinished is an administrator's statement that the removed replicas will never again form a majority.
 	IsFinished bool `json:"finished,omitempty"`
 }
@@ -39,11 +39,13 @@ func (t *Takeover) GetIndex() uint64 {
 // HashState returns the value of Takeover.StateSHA256 for state.
 func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
 
-// SignTakeover makes the directory's manifest one in which only survivors remain, and resume from state. It does
+// SignTakeover makes the directory's manifest one in which only survivors remain, and resume from log. It does
 // not store it, since a later command would deliver a stored one: call AdoptManifest once a survivor has it.
-func (d *Directory) SignTakeover(survivors []int, state replication.Snapshot, now time.Time) error {
+func (d *Directory) SignTakeover(survivors []int, log *Backup, now time.Time) error {
+	state := log.GetSnapshot()
 	d.Manifest.foundGroup(survivors)
 	d.Manifest.Takeover = describeTakeover(state, now)
+	d.Manifest.Takeover.Skips = replication.ExtendSkips(log.Skips, state, replication.AdvanceSnapshot(state, now))
 	return d.signSuccessor(nil)
 }
 
@@ -52,7 +54,6 @@ func describeTakeover(state replication.Snapshot, now time.Time) *Takeover {
 	resumed := replication.AdvanceSnapshot(state, now)
 	return &Takeover{
 		Time: now.UTC(), Term: resumed.Term, Index: resumed.Index, StateSHA256: HashState(state.Data),
-		Kept: replication.StoredPosition{Term: state.Term, Index: state.Index},
 	}
 }
 
@@ -88,7 +89,7 @@ func (r *Replica) CompleteTakeover(store replication.Store) error {
 		return err
 	}
 	resumed := replication.Snapshot{Term: takeover.Term, Index: takeover.Index, Data: state}
-	if err := replication.ResumeFromSnapshot(store, len(r.Manifest().Replicas), resumed, takeover.Kept); err != nil {
+	if err := replication.ResumeFromSnapshot(store, len(r.Manifest().Replicas), resumed, takeover.Skips); err != nil {
 		return fmt.Errorf("%s: %w", r.DataDirectory(), err)
 	}
 	return errors.Join(os.Remove(path), syncDirectory(r.Path))

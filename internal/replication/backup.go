@@ -23,7 +23,7 @@ func (n *Node) TakeSnapshot() Snapshot { return n.log.takeSnapshot() }
 // ExportContents returns the whole log of a running replica, for ReplayContents.
 func (n *Node) ExportContents() Contents {
 	return Contents{
-		State: State{ReplacedBy: n.recovery.replacedBy}, Snapshot: n.log.takeSnapshot(),
+		State: State{ReplacedBy: n.recovery.replacedBy, Skips: n.log.skips}, Snapshot: n.log.takeSnapshot(),
 		Entries: n.log.listEntries(n.log.applied.index+1, n.log.getLast().index),
 	}
 }
@@ -57,14 +57,19 @@ func InitializeFromSnapshot(store Store, replicaCount int, backup Snapshot, rest
 }
 
 // ResumeFromSnapshot is InitializeFromSnapshot for a result of AdvanceSnapshot, and a store that may hold an earlier
-// log, which it replaces. It leaves a store alone that has reached resumed. kept is the position of the backup.
-// A witness of any later entry of the earlier group, which may still run, then shows a loss.
-func ResumeFromSnapshot(store Store, replicaCount int, resumed Snapshot, kept StoredPosition) error {
+// log, which it replaces. It leaves a store alone that has reached resumed. skips is from ExtendSkips.
+func ResumeFromSnapshot(store Store, replicaCount int, resumed Snapshot, skips []Skip) error {
 	contents, err := store.Load()
 	if err != nil || contents.State.Commit >= resumed.Index {
 		return err
 	}
-	return saveFirstState(store, replicaCount, resumed, []Skip{{kept.Term, kept.Index, resumed.Term}})
+	return saveFirstState(store, replicaCount, resumed, skips)
+}
+
+// ExtendSkips returns the skips of a log that ended with backup, and that has resumed. A witness of any later entry
+// of the earlier group, which may still run, then shows a loss.
+func ExtendSkips(skips []Skip, backup, resumed Snapshot) []Skip {
+	return skipList(skips).appendEntry(position{backup.Term, backup.Index}, resumed.Term)
 }
 
 // AdvanceSnapshot returns backup with the index and the term at which a group resumes from it.

@@ -142,14 +142,13 @@ func TestSurvivorsResumeFromTheirNewestLog(t *testing.T) {
 			}
 			c.crashAll()
 			c.healLinks()
-			kept := replication.StoredPosition{Term: newest.Term, Index: newest.Index}
 			c.areControllersDown, newest = true, replication.AdvanceSnapshot(newest, time.Unix(1_800_000_000, 0))
 			for _, index := range order[survivorCount:] {
 				c.removedMask |= 1 << index
 			}
 			resumeSurvivors := func() {
 				for _, index := range order[:survivorCount] {
-					if err := replication.ResumeFromSnapshot(c.replicas[index].store, 5, newest, kept); err != nil {
+					if err := replication.ResumeFromSnapshot(c.replicas[index].store, 5, newest, nil); err != nil {
 						failf("resume: %v", err)
 					}
 				}
@@ -174,8 +173,7 @@ func TestSurvivorOnADiskFromBeforeItsTakeoverRejoins(t *testing.T) {
 		old, backup := c.replicas[0].store.Clone(), c.replicas[0].node.TakeSnapshot()
 		resumed := replication.AdvanceSnapshot(backup, time.Unix(1_800_000_000, 0))
 		c.crashAll()
-		kept := replication.StoredPosition{Term: backup.Term, Index: backup.Index}
-		if err := replication.ResumeFromSnapshot(c.replicas[0].store, 1, resumed, kept); err != nil {
+		if err := replication.ResumeFromSnapshot(c.replicas[0].store, 1, resumed, nil); err != nil {
 			failf("resume: %v", err)
 		}
 		c.resumedIndex = resumed.Index

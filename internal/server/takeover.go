@@ -57,7 +57,7 @@ func (s adminService) ExportLog(
 	} else if err != nil {
 		return err
 	}
-	backup := cluster.EncodeBackup(snapshot, s.directory, lastEntryTime, false)
+	backup := cluster.EncodeBackup(snapshot, s.directory, lastEntryTime, false, log.State.Skips...)
 	for chunk := range slices.Chunk(backup, backupChunkBytes) {
 		if err := stream.Send(&fenmarkv1.ExportLogResponse{Chunk: chunk}); err != nil {
 			return err

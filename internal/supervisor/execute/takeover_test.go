@@ -44,10 +44,10 @@ func takeOver(f *fixture, ids ...string) *splitField {
 	f.checkError(err)
 	backup.Data, err = supervisor.PrepareFencing(backup.Data, f.model, supervisor.TakeoverStopReason)
 	f.checkError(err)
-	kept := replication.StoredPosition{Term: backup.Term, Index: backup.Index}
+	kept := backup
 	backup = replication.AdvanceSnapshot(backup, now)
 	f.store, f.divertDatagram = memstore.New(), s.routeDatagram
-	f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup, kept))
+	f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup, replication.ExtendSkips(nil, kept, backup)))
 	f.keys = &fieldlink.Keyring{Secrets: f.keys.Secrets, AddressSalts: []fieldlink.AddressSalt{{FirstAddress: 1000}}}
 	s.fence = execute.Fence{Term: backup.Term, Index: backup.Index}
 	s.restartNewCluster()
