@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/launch"
 )
@@ -21,6 +22,7 @@ const AdminLogFileName = "admin.log"
 // administrator changes the group with the documented commands, from a copy of the cluster directory.
 type administrator struct {
 	session *launch.Session
+	calls   *connection
 	program string
 	// directory is that copy. The running cluster's directory also holds those of its replicas.
 	directory    string
@@ -30,10 +32,10 @@ type administrator struct {
 
 // runGroupTasks returns an error if a task does not end in the time that its episode leaves for it.
 func runGroupTasks(
-	ctx context.Context, s *scenario.Scenario, session *launch.Session, binaryDirectory, outputDirectory string,
+	ctx context.Context, s *scenario.Scenario, session *launch.Session, calls *connection, binaryDirectory, outputDirectory string,
 ) (err error) {
 	a := &administrator{
-		session: session, program: filepath.Join(binaryDirectory, "fenmark"), replicaCount: s.Replicas,
+		session: session, calls: calls, program: filepath.Join(binaryDirectory, "fenmark"), replicaCount: s.Replicas,
 		directory: filepath.Join(session.Cluster.Path, "administrator"),
 	}
 	if a.log, err = os.Create(filepath.Join(outputDirectory, AdminLogFileName)); err != nil {
@@ -74,7 +76,7 @@ func (a *administrator) runTask(ctx context.Context, task groupTask) error {
 		}
 	}
 	a.sleepUntil(ctx, task.startS)
-	if err := a.runCommand(ctx, task.restartS, "set-group", kept...); err != nil {
+	if err := a.removeReplicas(ctx, task, kept); err != nil {
 		return err
 	}
 	for _, index := range task.removed {
@@ -86,7 +88,35 @@ func (a *administrator) runTask(ctx context.Context, task groupTask) error {
 		}
 	}
 	a.sleepUntil(ctx, task.restartS)
-	return a.runCommand(ctx, task.restartS+promotionS, "set-group", all...)
+	if err := a.runCommand(ctx, task.restartS+promotionS, "set-group", all...); err != nil || !task.isTakeover {
+		return err
+	}
+	resume := Setting{Scope{IsClosing: true}, valueAutomatic}.buildRequest()
+	resume.Key = fmt.Sprint("resume/", task.startS)
+	a.calls.callUntilAnswered(ctx, resume)
+	return nil
+}
+
+// removeReplicas records a takeover in the history, as the stop of closing that it is.
+func (a *administrator) removeReplicas(ctx context.Context, task groupTask, kept []string) error {
+	if !task.isTakeover {
+		return a.runCommand(ctx, task.restartS, "set-group", kept...)
+	}
+	call := &Call{
+		Caller: a.calls.caller, Sent: a.session.GetTime(), Outcome: Accepted, IsTakeover: true,
+		Request: Setting{Scope{IsClosing: true}, valueStopped}.buildRequest(),
+	}
+	if err := a.runCommand(ctx, task.restartS, "takeover"); err != nil {
+		return err
+	}
+	directory, err := cluster.Open(a.directory)
+	if err != nil {
+		return err
+	}
+	call.Key, call.Version = fmt.Sprint("takeover/", task.startS), directory.Manifest.Takeover.Index
+	call.Returned = a.session.GetTime()
+	a.calls.history.writeLine(call)
+	return a.runCommand(ctx, task.restartS, "finish-takeover")
 }
 
 // installLearner turns the directory of a stopped replica into the new one. It keeps the launcher's config.json, and

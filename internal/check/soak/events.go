@@ -27,7 +27,7 @@ func (r *Report) checkEvents(batches []*EventBatch, calls []*Call, s *scenario.S
 	}
 	r.Events = len(reference)
 	for _, batch := range batches {
-		r.checkBatch(batch, reference, referenceEnd)
+		r.checkBatch(batch, reference, referenceEnd, isTakeoverGap(batch, calls))
 	}
 	for _, call := range calls {
 		if call.isWrite() {
@@ -40,8 +40,13 @@ func (r *Report) checkEvents(batches []*EventBatch, calls []*Call, s *scenario.S
 	r.checkAuditLog(reference, calls, s.Duration())
 }
 
-func (r *Report) checkBatch(batch *EventBatch, reference []StreamedEvent, referenceEnd uint64) {
-	if batch.GapEnd != 0 && batch.IsReplay {
+// isTakeoverGap reports that the gap of batch is the one that a takeover leaves. checkAuditLog finds any write in it.
+func isTakeoverGap(batch *EventBatch, calls []*Call) bool {
+	return slices.ContainsFunc(calls, func(call *Call) bool { return call.IsTakeover && call.Version == batch.GapEnd })
+}
+
+func (r *Report) checkBatch(batch *EventBatch, reference []StreamedEvent, referenceEnd uint64, mayHaveGap bool) {
+	if batch.GapEnd != 0 && batch.IsReplay && !mayHaveGap {
 		r.addViolation(EventsDiffer, batch.Received, "replica %d still lacks versions %d to %d after the last failure", batch.Replica, batch.After+1, batch.GapEnd)
 	} else if batch.GapEnd != 0 {
 		r.EventGaps++
@@ -82,7 +87,7 @@ func (r *Report) checkAuditLog(events []StreamedEvent, calls []*Call, end time.D
 		isLogged[event.Reason] = true
 	}
 	for _, call := range calls {
-		if call.Outcome == Accepted && attemptByKey[call.Key] == call && !isLogged[call.Key] {
+		if call.Outcome == Accepted && !call.IsTakeover && attemptByKey[call.Key] == call && !isLogged[call.Key] {
 			r.addViolation(AuditLogWrong, call.Returned, "the audit log lacks key %q, which was accepted at version %d", call.Key, call.Version)
 		}
 	}

@@ -129,6 +129,8 @@ type Call struct {
 	Tags    []ListedTag `json:"tags,omitempty"`
 	// IsUnacknowledged marks a list that rests on unacknowledged writes. It must still hold every confirmed tag.
 	IsUnacknowledged bool `json:"unacknowledged,omitzero"`
+	// IsTakeover marks the stop of closing that a takeover makes. Every tag must be confirmed again after its Version.
+	IsTakeover bool `json:"takeover,omitzero"`
 	// Settings holds those that are not valueAutomatic.
 	Settings []Setting      `json:"settings,omitempty"`
 	Plans    []ProposedPlan `json:"plans,omitempty"`

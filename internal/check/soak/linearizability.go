@@ -3,6 +3,7 @@ package soak
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -54,7 +55,7 @@ func (s *tagState) applyRelease(call *Call) bool {
 	return call.Outcome == Unknown || call.Outcome == expected && (expected != Accepted || matchValue(&s.releaseVersion, call.Version))
 }
 
-// applyList allows confirmation at any time, and never its reversal.
+// applyList allows confirmation at any time, and its reversal only by a takeover.
 func (s *tagState) applyList(listed *ListedTag) bool {
 	if listed == nil || !s.isHeld() {
 		return listed == nil && !s.isHeld()
@@ -75,6 +76,8 @@ func buildTagModel(name string) porcupine.Model {
 				isLegal = state.applyPlacement(call)
 			case ReleaseTag:
 				isLegal = state.applyRelease(call)
+			case SetClosingStopped: // a takeover
+				state.isConfirmed, isLegal = false, true
 			default:
 				isLegal = state.applyList(call.findTag(name))
 			}
@@ -85,7 +88,7 @@ func buildTagModel(name string) porcupine.Model {
 
 // checkLinearizability checks each tag's writes against every list. That a
 // list is one snapshot of all tags follows from checkSnapshots.
-func (r *Report) checkLinearizability(tags []*tagHistory, lists []*Call) {
+func (r *Report) checkLinearizability(tags []*tagHistory, lists, takeovers []*Call) {
 	for _, tag := range tags {
 		var operations []porcupine.Operation
 		hasUnknownAttempt := map[string]bool{}
@@ -102,7 +105,7 @@ func (r *Report) checkLinearizability(tags []*tagHistory, lists []*Call) {
 		}
 		// Outside this period a list without the tag is legal in every order, so it is left out.
 		start, end := tag.placeSent, tag.releaseReturned
-		for _, call := range lists {
+		for _, call := range slices.Concat(lists, takeovers) {
 			if call.Returned >= start && call.Sent <= end {
 				operations = append(operations, porcupine.Operation{Input: call, Call: int64(call.Sent), Return: int64(call.Returned)})
 			}

@@ -46,6 +46,7 @@ type operator struct {
 	maxTagCount  int
 	keyCount     int
 	hasReclosing bool
+	groupTasks   []groupTask
 	// listed is the latest answer to ListTags, and releaseAt the time to release each own tag in it.
 	listed    []ListedTag
 	releaseAt map[string]time.Duration
@@ -66,6 +67,7 @@ func newOperator(index, operatorCount int, workload launch.Workload, c *connecti
 		maxTagCount: 1 + len(workload.Model.Feeders)/feedersPerTag/operatorCount, releaseAt: map[string]time.Duration{}, faults: listFaults(workload.Scenario),
 	}
 	o.hasReclosing = slices.ContainsFunc(o.model.Switches, func(device grid.Switch) bool { return device.HasReclosing() })
+	o.groupTasks = listGroupTasks(workload.Scenario)
 	o.drawChanges(operatorCount)
 	for number, events := range drawProcedures(o.model, workload.Seed, o.stormEnd) {
 		if number%operatorCount == index {

@@ -46,7 +46,9 @@ func (o *operator) drawChanges(operatorCount int) {
 func (o *operator) addChange(scope Scope, startS, durationS float64) {
 	value := seeded.DrawElement(o.Random, valueAdvisory, valueAdvisory, valueSupplyOnly, valueDisabled)
 	if scope.IsClosing {
-		value = valueStopped
+		if value = valueStopped; overlapsTakeover(o.groupTasks, startS, startS+durationS) {
+			return
+		}
 	}
 	if start := scenario.Seconds(startS); start < o.stormEnd {
 		o.changes = append(o.changes, scheduledWrite{start, Setting{scope, value}.buildRequest()},

@@ -31,7 +31,7 @@ type Options struct {
 	LineTests                                generate.LineTests
 	// IsOrdinary selects the ordinary family of networks, with its events, switching orders and live-line tags.
 	IsOrdinary bool
-	// IsDistributed omits the changes of the group, which need every replica's directory on one machine.
+	// IsDistributed omits takeovers and changes of the group, which need every replica's directory on one machine.
 	IsDistributed bool
 	// DeviceFailureRate is the number of stuck switches, failed indicators and further controller kills for each fault.
 	DeviceFailureRate float64
@@ -99,7 +99,10 @@ func (c *clients) startClients(ctx context.Context, session *launch.Session) err
 		(&eventRecorder{api, session.GetTime, events}).recordStreams(ctx, getStormEnd(c.workload.Scenario)+finishDuration/2)
 	})
 	if s := c.workload.Scenario; len(listGroupTasks(s)) > 0 {
-		c.workers.Go(func() { c.adminErr = runGroupTasks(ctx, s, session, c.binaryDirectory, c.directory) })
+		err = errors.Join(err, startClient(administratorName, func(api *client.Client) {
+			calls := &connection{api: api, caller: administratorName, getTime: session.GetTime, history: history}
+			c.adminErr = runGroupTasks(ctx, s, session, calls, c.binaryDirectory, c.directory)
+		}))
 	}
 	for index := range c.operatorCount {
 		name := getOperatorName(index)

@@ -33,7 +33,7 @@ const (
 )
 
 // isLongRun reports a storm that also has switching procedures, frequent compactions, corrupt disks, an unseen
-// rollback, sites and changes of the group.
+// rollback, sites, changes of the group and takeovers.
 func isLongRun(stormEnd time.Duration) bool { return stormEnd >= waveDuration }
 
 // BuildWorkload draws the network and the scenario, and names the operators' tokens.
@@ -188,7 +188,7 @@ func (b *scenarioBuilder) addReplicaFailures(isDistributed bool) {
 	if isLongRun(scenario.Seconds(b.endS)) {
 		startS = b.addUnseenRollback()
 		if episodes = append(episodes, b.addSiteLoss); !isDistributed {
-			episodes = append(episodes, b.addGroupChange)
+			episodes = append(episodes, b.addGroupChange, b.addTakeover)
 		}
 	}
 	for nowS := startS; nowS < b.endS; nowS += quietS {
