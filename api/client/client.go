@@ -143,8 +143,8 @@ func isRetryable(err error) bool {
 
 func (c *Client) chooseNext(failed int, refusal *fenmarkv1.Refusal) int {
 	leader := int(refusal.GetLeader())
-	if refusal.GetCode() == fenmarkv1.Refusal_CODE_NOT_LEADER && leader >= 0 && leader < len(c.replicas) && leader != failed &&
-		!c.replicas[leader].IsRemoved() {
+	if refusal.GetCode() == fenmarkv1.Refusal_CODE_NOT_LEADER && leader >= 0 && leader < len(c.replicas) &&
+		leader != failed && !c.replicas[leader].IsRemoved() {
 		return leader
 	}
 	next := (failed + 1) % len(c.replicas)

@@ -24,7 +24,7 @@ type adminCommand struct {
 	RenewCertificates renewCertificatesCommand `cmd:"" help:"Rotate each certificate that is past half of its life, or not valid yet. Run it daily."`
 	Authority         authorityCommand         `cmd:"" help:"Rotate the certificate authority."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
-	AddReplica        addReplicaCommand        `cmd:"" help:"Write the directory of a new replica, which has no vote yet."`
+	AddReplica        addReplicaCommand        `cmd:"" help:"Write the directory of a replica with no vote yet."`
 	SetGroup          setGroupCommand          `cmd:"" help:"Change the replicas that vote, and remove the others."`
 	SetSites          setSitesCommand          `cmd:"" help:"Name the site of each replica."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
@@ -35,7 +35,7 @@ type adminCommand struct {
 	OfflineBackup     offlineBackupCommand     `cmd:"" help:"Save a stopped replica's state to a file, when no majority is left."`
 	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`
 	Takeover          takeoverCommand          `cmd:"" help:"Make the survivors of a lost majority the cluster."`
-	FinishTakeover    finishTakeoverCommand    `cmd:"" help:"State that the replicas from before a takeover or a restore cannot run again."`
+	FinishTakeover    finishTakeoverCommand    `cmd:"" help:"State that the earlier replicas cannot run again."`
 }
 
 // clusterFlag is common to the commands that need the certificate authority.

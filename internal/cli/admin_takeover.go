@@ -207,8 +207,8 @@ func (s *adminSession) deliverTakeover(ctx context.Context, survivors []int) err
 	return nil
 }
 
-// awaitNewLeader waits until a survivor leads the resumed log, and briefly until it has heard every controller. One that
-// shows lost entries would otherwise undo a prompt resume.
+// awaitNewLeader waits until a survivor leads the resumed log, and briefly until it has heard every controller.
+// One that shows lost entries would otherwise undo a prompt resume.
 func (s *adminSession) awaitNewLeader(ctx context.Context) error {
 	defer s.api.Close()
 	if err := s.connect(""); err != nil {

@@ -89,7 +89,8 @@ func (h *healthExchange) describeUpgrade() string {
 
 func (h *healthExchange) handleMessage(from int, data []byte) {
 	message, settings := new(relaypb.Health), new(statepb.Settings)
-	if message.UnmarshalVTUnsafe(data) != nil || settings.UnmarshalVT(message.Settings) != nil || len(message.EchoesMs) <= h.config.Index {
+	if message.UnmarshalVTUnsafe(data) != nil || settings.UnmarshalVT(message.Settings) != nil ||
+		len(message.EchoesMs) <= h.config.Index {
 		h.supervisor.Counters["peer_message_malformed"]++
 		return
 	}

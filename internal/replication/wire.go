@@ -159,7 +159,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	}
 }
 
-// deliverRaftMessage sends message, or steps it if it is for this replica. One for a replica that is not admitted is dropped.
+// deliverRaftMessage sends message, or steps it if it is for this replica. It drops one for a removed replica.
 func (n *Node) deliverRaftMessage(message *raftpb.Message) {
 	if to := toReplica(message.GetTo()); to == n.config.Index {
 		_ = n.raft.Step(message) // Raft accepts its own messages.

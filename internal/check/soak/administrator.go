@@ -32,7 +32,8 @@ type administrator struct {
 
 // runGroupTasks returns an error if a task does not end in the time that its episode leaves for it.
 func runGroupTasks(
-	ctx context.Context, s *scenario.Scenario, session *launch.Session, calls *connection, binaryDirectory, outputDirectory string,
+	ctx context.Context, s *scenario.Scenario, session *launch.Session, calls *connection,
+	binaryDirectory, outputDirectory string,
 ) (err error) {
 	a := &administrator{
 		session: session, calls: calls, program: filepath.Join(binaryDirectory, "fenmark"), replicaCount: s.Replicas,
