@@ -93,3 +93,18 @@ func TestRestoreFencesTheEarlierCluster(t *testing.T) {
 	f.expectCommandIsObeyed(f.model.Feeders[1].Breaker)
 	f.run("fenmark admin finish-takeover; fenmark alarms --json > alarms.json; ! grep takeover_unfinished alarms.json")
 }
+
+// A write that is not secured has no event yet, and the takeover keeps it.
+func TestTakeoverLogsTheLastWritesThatItKeeps(t *testing.T) {
+	f := startField(t)
+	f.killReplicas(0)
+	for _, gateway := range f.gateways {
+		killProcess(gateway)
+	}
+	f.run("fenmark status --wait leader")
+	f.expect("fenmark mode advisory --reason unsecured --timeout 4s", 3, "in effect")
+	f.killReplicas(1)
+	f.startGateways()
+	f.run("fenmark admin takeover; fenmark status", "advisory")
+	f.run("fenmark history", "unsecured")
+}

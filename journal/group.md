@@ -52,6 +52,7 @@ So the soak covers neither a takeover that loses writes nor closes by the surviv
 - **A restore did not fence.** It now does. A silent switch then blocks more until `finish-takeover`.
 - **A survivor on a disk from before its takeover** took the witnesses for those of a later cluster, and stopped for good.
 - **A takeover forgot the log's skips of terms.** The history compares skips to find lost entries, so the next skip deleted every event since the first one. The soak found it.
+- **The audit log lacked the last writes that a takeover kept,** since only secured entries have events. The survivor with the newest log now publishes it first. The soak found this too.
 - **The settings of a removed replica** stayed in force for ever.
 
 Three limits remain. A gateway that both clusters reach already carries the replies that stop the old one, and one that only the old reaches cannot know.

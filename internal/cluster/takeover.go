@@ -79,14 +79,22 @@ func (r *Replica) StageTakeover(state []byte) error {
 	return WriteSecret(filepath.Join(r.Path, takeoverFile), state)
 }
 
-// CompleteTakeover runs before each start. It gives store the staged state, if the manifest names that.
-func (r *Replica) CompleteTakeover(store replication.Store) error {
+// CompleteTakeover runs before each start. It gives store the staged state, if the manifest names that. It first
+// passes recordKept the log from which that state was built, if store holds it.
+func (r *Replica) CompleteTakeover(store replication.Store, recordKept func(replication.Contents)) error {
 	path, takeover := filepath.Join(r.Path, takeoverFile), r.Manifest().Takeover
 	state, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && (takeover == nil || takeover.StateSHA256 != HashState(state)) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	contents, err := store.Load()
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.DataDirectory(), err)
+	}
+	if kept, isHeld := replication.SelectKeptLog(contents, takeover.Skips); isHeld {
+		recordKept(kept)
 	}
 	resumed := replication.Snapshot{Term: takeover.Term, Index: takeover.Index, Data: state}
 	if err := replication.ResumeFromSnapshot(store, len(r.Manifest().Replicas), resumed, takeover.Skips); err != nil {

@@ -16,9 +16,7 @@ func (r *Replica) ExportLog() replication.Contents { return r.node.ExportContent
 
 // ReplayLog returns the state at the end of a log that began with model, committed or not, and its last entry's time.
 func ReplayLog(model *grid.Model, log replication.Contents) (replication.Snapshot, time.Time, error) {
-	machine := &replayMachine{supervisor: supervisor.New(supervisor.Config{
-		Model: model, Settings: supervisor.DefaultSettings(), Clock: 1, Logger: slog.New(slog.DiscardHandler),
-	}, 0)}
+	machine := newReplayMachine(model, nil)
 	snapshot, err := replication.ReplayContents(log, machine)
 	if err = cmp.Or(err, machine.failure); err != nil {
 		return snapshot, time.Time{}, err
@@ -27,15 +25,34 @@ func ReplayLog(model *grid.Model, log replication.Contents) (replication.Snapsho
 	return snapshot, time.UnixMilli(decoded.GetWallMs()), err
 }
 
+// PublishLog shows observer every entry of a log that began with model, as secured.
+func PublishLog(model *grid.Model, log replication.Contents, observer Observer) error {
+	machine := newReplayMachine(model, observer)
+	last, err := replication.ReplayContents(log, machine)
+	if err = cmp.Or(err, machine.failure); err == nil {
+		observer.ObserveProgress(Progress{last.Index, last.Term, log.State.Skips})
+	}
+	return err
+}
+
 // replayMachine is a replication.Machine that only rebuilds the committed state.
 type replayMachine struct {
 	supervisor *supervisor.Supervisor
-	failure    error // the first error of Apply or Snapshot
+	observer   Observer // may be nil
+	failure    error    // the first error of Apply or Snapshot
+}
+
+func newReplayMachine(model *grid.Model, observer Observer) *replayMachine {
+	return &replayMachine{observer: observer, supervisor: supervisor.New(supervisor.Config{
+		Model: model, Settings: supervisor.DefaultSettings(), Clock: 1, Logger: slog.New(slog.DiscardHandler),
+	}, 0)}
 }
 
 func (m *replayMachine) Apply(index, _ uint64, data []byte) {
 	_, err := m.supervisor.Apply(0, index, data)
-	m.failure = cmp.Or(m.failure, err)
+	if m.failure = cmp.Or(m.failure, err); m.failure == nil && m.observer != nil {
+		m.observer.ObserveEntry(m.supervisor.Committed.Model, index, data)
+	}
 }
 
 func (m *replayMachine) Snapshot() []byte {
@@ -45,5 +62,9 @@ func (m *replayMachine) Snapshot() []byte {
 }
 
 func (m *replayMachine) Restore(index uint64, data []byte) error {
-	return m.supervisor.Restore(0, index, data)
+	err := m.supervisor.Restore(0, index, data)
+	if err == nil && m.observer != nil {
+		m.observer.ObserveSnapshot(m.supervisor.Committed.Model, index, data)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -70,6 +71,20 @@ func ResumeFromSnapshot(store Store, replicaCount int, resumed Snapshot, skips [
 // of the earlier group, which may still run, then shows a loss.
 func ExtendSkips(skips []Skip, backup, resumed Snapshot) []Skip {
 	return skipList(skips).appendEntry(position{backup.Term, backup.Index}, resumed.Term)
+}
+
+// SelectKeptLog returns contents up to the backup of ExtendSkips, whose result is skips, or false if they lack that
+// entry.
+func SelectKeptLog(contents Contents, skips []Skip) (kept Contents, isHeld bool) {
+	if len(skips) == 0 {
+		return Contents{}, false
+	}
+	last := skips[len(skips)-1]
+	count := 1 + slices.IndexFunc(contents.Entries, func(entry Entry) bool {
+		return entry.Index == last.LastIndex && entry.Term == last.LastTerm
+	})
+	contents.Entries, contents.State.Skips = contents.Entries[:count], skips[:len(skips)-1]
+	return contents, count > 0
 }
 
 // AdvanceSnapshot returns backup with the index and the term at which a group resumes from it.

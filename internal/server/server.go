@@ -83,7 +83,10 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 	s.startManifest, s.metrics = directory.Manifest(), newMetrics(s)
 	s.createRecorder()
 	s.createLimiter()
-	var err error
+	err := directory.CompleteTakeover(store, s.recordKeptLog)
+	if err != nil {
+		return nil, err
+	}
 	s.core, err = replica.New(replica.Config{
 		Index:        directory.Config.Index,
 		Count:        len(directory.Manifest().Replicas),

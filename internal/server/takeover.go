@@ -96,6 +96,14 @@ func (s *Server) takeUploadChunk(request *fenmarkv1.StageTakeoverRequest) error 
 	return s.directory.StageTakeover(state)
 }
 
+// recordKeptLog gives the history the entries that a takeover keeps, of which the last were never secured. A failure
+// only widens the gap that the takeover leaves.
+func (s *Server) recordKeptLog(log replication.Contents) {
+	if err := replica.PublishLog(s.directory.Model, log, s.recorder); err != nil {
+		s.logger.Warn("the history lacks the last entries before the takeover", "error", err)
+	}
+}
+
 func convertTakeover(takeover *cluster.Takeover) execute.Fence {
 	if takeover == nil {
 		return execute.Fence{}

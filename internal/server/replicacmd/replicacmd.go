@@ -60,9 +60,6 @@ func (c *Flags) loadAndRun(ctx context.Context, output, log io.Writer) (err erro
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
-	if err := directory.CompleteTakeover(disk); err != nil {
-		return err
-	}
 	var store replication.Store = disk
 	if c.SimulateDiskFull {
 		store = fillableStore{store, filepath.Join(c.Dir, "disk-full")}
