@@ -15,8 +15,6 @@ const (
 	// A close by hand within earlyCloseWindow of a loss of voltage precedes any patrol or repair, so the grant isolates
 	// again. The window covers the time limit for isolation with slow switches. A later close is left to the supervisor.
 	earlyCloseWindow = 10 * time.Second
-	// lateSensingWindow covers a commanded close that ended just before the loss, and was sensed after it.
-	lateSensingWindow = 500 * time.Millisecond
 	// maxSensingSkew is how much more than sense_ms apart two switches may date one loss of voltage.
 	maxSensingSkew = 250 * time.Millisecond
 	// grantOpenLifetime exceeds the longest select timeout of a device, which an adapter must fit before the deadline.
@@ -239,7 +237,7 @@ func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 		switch move := &s.events[moveIndex]; {
 		case move.Cause == switchio.CauseManual && move.Time-loss.Time < earlyCloseWindow:
 			start = move
-		case move.Time-loss.Time >= lateSensingWindow:
+		case move.Time-loss.Time >= switchio.LateSensingWindow:
 			return false
 		}
 	}

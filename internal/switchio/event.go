@@ -8,6 +8,10 @@ import (
 // RetainedEventCount is how many of its latest events a switch retains, acknowledged or not.
 const RetainedEventCount = 32
 
+// LateSensingWindow covers a commanded close that ended just before a loss of voltage, and was sensed after it.
+// Such a close ends no grant.
+const LateSensingWindow = 500 * time.Millisecond
+
 // PassageWindow is how long before a loss of voltage a controller counts the passages of other trips.
 const PassageWindow = 5 * time.Second
 

@@ -210,6 +210,8 @@ func hasCommandEndedGrant(l *timeline.Timeline, t timeline.Terminal) bool {
 		switch event := &t.Events[index]; {
 		case event.Closed && event.Cause == switchio.CauseManual:
 			return false
+		case event.Epoch != 0 && event.Closed:
+			return event.Time-t.Events[lossIndex].Time > l.Window+switchio.LateSensingWindow
 		case event.Epoch != 0: // A move that was sensed together with the loss may have preceded it.
 			return event.Time-t.Events[lossIndex].Time > l.Window
 		}

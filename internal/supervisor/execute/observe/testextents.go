@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -27,6 +28,15 @@ func (o *Observer) putChangedTests(tests []*statepb.FailedTest) {
 // so no segment is logged as reached by it.
 func (o *Observer) recordExtentsBeforeMark(sw grid.SwitchIndex) {
 	tests := o.ListTestExtents(o.Model.Switches[sw].Segments[:])
+	for _, test := range tests {
+		if o.Draft.IsClosed(sw) && !o.Draft.IsUnsettled(sw) { // Nothing dates that open, so it may have preceded the test.
+			near := o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+				return other != sw && slices.Contains(test.Certain, int32(far)) &&
+					(o.Draft.IsClosed(other) || !o.Model.Switches[other].NormallyOpen)
+			}, grid.SegmentIndex(test.Segments[0])).Segments
+			test.Certain = state.ConvertIndexes[int32](near)
+		}
+	}
 	o.putChangedTests(slices.DeleteFunc(tests, (*statepb.FailedTest).GetAssumed))
 }
 
