@@ -184,7 +184,14 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 	if !timeline.IsDeadPhase(t.GetLastPhase()) || hasCommandEndedGrant(l, t) {
 		return false
 	}
-	balance := 0
+	// After a move by hand, the grants may still name the controllers of another zone, which lacks an exit.
+	balance, maxExitCount := 0, 1
+	l.Walk(t.GetNearSegment(), func(other timeline.Terminal) bool {
+		if !other.Device.Remote && (other.Sighting != nil || other.IsUnsettled) {
+			maxExitCount = 0
+		}
+		return !other.Device.Remote && other.MayBeClosed()
+	})
 	for _, c := range listControllers(l, t.GetNearSegment()) {
 		phase := l.GetSegment(c.GetNearSegment()).Phase
 		loss, isRecorded := l.ReadLoss(c, phase)
@@ -197,7 +204,7 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 		case loss.HasTripped && loss.EntryCount == 0:
 			balance++ // A trip stands in for an entry that the indicator did not flag.
 		default:
-			balance += loss.EntryCount - min(1, loss.ExitCount)
+			balance += loss.EntryCount - min(maxExitCount, loss.ExitCount)
 		}
 	}
 	return balance > 0
