@@ -69,7 +69,7 @@ func listSensors(l *timeline.Timeline, from, to timeline.Terminal) (sensors []gr
 		}
 	}
 	haveDiffered := voltages[0][0] && voltages[1][1] || voltages[0][1] && voltages[1][0]
-	if !from.IsCloseInDoubt() && !(haveDiffered && from.IsKnownClosed()) {
+	if !from.IsCloseInDoubt() && (!haveDiffered || !from.IsKnownClosed()) {
 		return nil
 	}
 	return sensors

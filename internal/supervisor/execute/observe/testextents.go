@@ -14,7 +14,8 @@ import (
 func (o *Observer) putChangedTests(tests []*statepb.FailedTest) {
 	for _, test := range tests {
 		isSame := func(logged *statepb.FailedTest) bool {
-			return logged.Id == test.Id && logged.CabinetMs == test.CabinetMs && slices.Equal(logged.Passed, test.Passed) &&
+			return logged.Id == test.Id && logged.CabinetMs == test.CabinetMs &&
+				slices.Equal(logged.Passed, test.Passed) &&
 				slices.Equal(logged.Segments, test.Segments) &&
 				slices.Equal(logged.Certain, test.Certain)
 		}
@@ -29,7 +30,8 @@ func (o *Observer) putChangedTests(tests []*statepb.FailedTest) {
 func (o *Observer) recordExtentsBeforeMark(sw grid.SwitchIndex) {
 	tests := o.ListTestExtents(o.Model.Switches[sw].Segments[:])
 	for _, test := range tests {
-		if o.Draft.IsClosed(sw) && !o.Draft.IsUnsettled(sw) { // Nothing dates that open, so it may have preceded the test.
+		if o.Draft.IsClosed(sw) &&
+			!o.Draft.IsUnsettled(sw) { // Nothing dates that open, so it may have preceded the test.
 			near := o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 				return other != sw && slices.Contains(test.Certain, int32(far)) &&
 					(o.Draft.IsClosed(other) || !o.Model.Switches[other].NormallyOpen)
