@@ -45,7 +45,7 @@ a recent move in the final comparison would have been shorter, and would have we
 
 Of 2,000 seeds that each had an order and undeclared work, 46 failed. Twelve of those that were replayed passed once the completion of an order counted as a mark,
 and a lateral with an unreported move beside it was exempt. Three overloaded a backup after an open mark that preceded its open. The promises exempt no false mark,
-so the auditor still reports that, and a search counts it as a stated limit.
+so the auditor reports that, and it fails its seed.
 
 Three requests to block or excuse more were not granted, since no promise says so: the cold load of a reclose that has not happened, a close below a recloser that cannot be blocked,
 and a lost source that no breaker can report. Two kinds of stranded load may be undecidable, and have no other history yet: a trip with no indicator beside a fuse that could have blown just before,

@@ -34,8 +34,6 @@ type Case struct {
 	Model    *grid.Model
 	Scenario *scenario.Scenario
 	Options  virtual.Options
-	// ExcusesEarlyMarks applies removeEarlyMarkOverloads.
-	ExcusesEarlyMarks bool
 }
 
 // Outcome is the result of a case.
@@ -69,9 +67,6 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 		failures = append(failures, &Failure{KindLostWrite, result.LostWrite})
 	}
 	summary := audit.Check(c.Model, c.Scenario, result.Records)
-	if c.ExcusesEarlyMarks {
-		result.Counters[earlyMarkCounter] = uint64(c.removeEarlyMarkOverloads(summary, result.Records))
-	}
 	result.Counters["audit.faults"] = uint64(summary.Faults)
 	result.Counters["audit.switch_operations"] = uint64(summary.SwitchOperations)
 	result.Counters["audit.segments_restored"] = uint64(summary.OutageS.Count)

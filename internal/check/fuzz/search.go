@@ -102,9 +102,6 @@ func (s *Search) DrawCase(seed uint64) (*Case, error) {
 		}
 		return f.probability
 	})
-	if err == nil {
-		drawn.ExcusesEarlyMarks = true
-	}
 	if err == nil && s.HasDNP3Devices {
 		drawn.Model, err = drawn.Scenario.ConvertToDNP3(drawn.Model)
 	}
