@@ -18,15 +18,16 @@ func (r *replay) isRequestedProbe(record *trace.Record) bool {
 		})
 }
 
-// isAutomaticProbe reports whether record is a deliberate test beside a feeder whose automatic probe may have been on
-// at its admission.
+// isAutomaticProbe reports whether record is a deliberate test of a feeder whose automatic probe may have been on
+// at its admission. The setting of the feeder that supplies the test does not count.
 func (r *replay) isAutomaticProbe(record *trace.Record) bool {
 	if !record.Probe {
 		return false
 	}
 	index := r.model.SwitchByID[record.Switch]
 	return slices.ContainsFunc(r.model.Switches[index].Segments[:], func(side grid.SegmentIndex) bool {
-		return r.mayProbeFeeder(r.model.Segments[side].Feeder, index, record)
+		isTested := !r.segments[side].live || r.switches[index].closed && r.segments[side].parent == index
+		return isTested && r.mayProbeFeeder(r.model.Segments[side].Feeder, index, record)
 	})
 }
 

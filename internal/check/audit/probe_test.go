@@ -4,6 +4,9 @@ import "testing"
 
 func TestAutomaticProbe(t *testing.T) {
 	const accepted, probe = "5.1 operator 0 version=1" + isolation + "10.9 close cbA\n", "20 line_test_failed sA1 probe\n"
+	const lastIsolated = "5.1 operator 0 version=1\n10 fault a4\n10.1 trip cbA\n10.3 grant sA3\n10.9 close cbA\n"
+	const tieProbe = lastIsolated + "20 line_test_failed tieB probe"
+	const passedTieProbe = lastIsolated + "15 fault_cleared a4\n20 close tieB probe"
 	set := func(atS float64, mode, feeder string) string {
 		return makeOperation(atS, `"set_probing", "mode": "`+mode+`", "feeder": "`+feeder+`"`)
 	}
@@ -14,6 +17,9 @@ func TestAutomaticProbe(t *testing.T) {
 		{"twice", "a second time", story{events: on, script: accepted + probe + "30 line_test_failed sA1 probe"}},
 		{"under a tag", "confirmed tag", story{events: on, script: accepted + "15 tag_confirmed a2\n" + probe}},
 		{"on for another feeder", "neither requested", story{events: set(5, "on", "B"), script: accepted + probe}},
+		{"through a tie", "", story{events: on, script: tieProbe}},
+		{"passed through a tie", "", story{events: on, script: passedTieProbe}},
+		{"on only for its supply", "neither requested", story{events: set(5, "on", "B"), script: tieProbe}},
 		{"off again", "neither requested", story{
 			events: on + "," + set(12, "off", ""), script: accepted + "12.1 operator 1\n" + probe,
 		}},
