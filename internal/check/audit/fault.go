@@ -171,6 +171,7 @@ func (r *replay) handleRepair(segment grid.SegmentIndex, repairedAt time.Duratio
 // scheduleReport sets the timers for an operator's repair report. One that is never acknowledged counts from its sending.
 func (r *replay) scheduleReport(segment grid.SegmentIndex, w *write) {
 	r.setTimer(w.sentAt, func() {
+		r.segments[segment].reportSentAt = r.now
 		r.handleRepairReport(segment, r.now)
 		if state := &r.segments[segment]; w.isAccepted {
 			state.reportsInFlight = append(state.reportsInFlight, w)

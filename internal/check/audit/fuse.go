@@ -92,7 +92,8 @@ func (r *replay) isShownIn(f *fault, v *variant) bool {
 }
 
 // noteUnshownFaults follows a repair report for segment, which may end the showing of a fault in its zone. The report
-// takes effect before its answer, so the period counts from the latest repair there.
+// takes effect before its answer, so the period counts from the latest repair there, or from the
+// sending of an operator's report.
 func (r *replay) noteUnshownFaults(segment grid.SegmentIndex) {
 	if !r.hasFuses {
 		return
@@ -100,7 +101,7 @@ func (r *replay) noteUnshownFaults(segment grid.SegmentIndex) {
 	zone := r.listZone(segment, func(index grid.SwitchIndex) bool { return r.switches[index].closed })
 	repairedAt := -forever
 	for _, member := range zone {
-		repairedAt = max(repairedAt, r.segments[member].repairedAt)
+		repairedAt = max(repairedAt, r.segments[member].repairedAt, r.segments[member].reportSentAt)
 	}
 	for _, f := range r.listPresentFaults(zone) {
 		if f.isShown() && !f.unshown.contains(r.now) && !r.isShownIn(f, &variant{}) {

@@ -81,6 +81,12 @@ func TestFaultBehindFailedFuseStopsBeingShown(t *testing.T) {
 			t.Errorf("the fault on %s is shown at %g s: %t, expected %t", lateral.Bus, seconds, isShown, expected)
 		}
 	}
+	late := run(found + "40.1 operator 2\n")
+	late.events += "," + makeOperation(40, `"report_repair", "bus": "a2"`)
+	lateral = late.audit(t).ShownFaults[0]
+	if !lateral.IsShownAt(scenario.Seconds(39)) || lateral.IsShownAt(scenario.Seconds(41)) {
+		t.Errorf("the fault is not shown in %v, expected that from the operator's report at 40 s", lateral.unshown)
+	}
 }
 
 func TestReplacedFuseIsReported(t *testing.T) {

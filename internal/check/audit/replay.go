@@ -93,6 +93,8 @@ type segmentState struct {
 	clearedAt time.Duration
 	// repairedAt is the time of the last repair, and repairReportedAt that of the last report of one.
 	repairedAt, repairReportedAt time.Duration
+	// reportSentAt is when an operator last sent a repair report, or 0.
+	reportSentAt time.Duration
 	// faultFoundAt is when a crew last repaired a fault that was still present.
 	faultFoundAt time.Duration
 	// reportsInFlight holds the reports that have been sent and need not have taken effect yet, in the order of their acknowledgements.
