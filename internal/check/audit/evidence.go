@@ -27,11 +27,22 @@ func (e Evidence) IsReportDue(index grid.SwitchIndex, changedAt, now time.Durati
 
 // IsMarkDue reports whether the move by hand at movedAt had been marked for reportTimeout at time now, with no contrary mark since.
 func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) bool {
+	if e.isReplacementDue(index, movedAt, now) {
+		return true
+	}
 	position := trace.PositionOf(e.history.isClosedAt(index, movedAt))
 	return e.timeline.operations.hasMark(index, position, func(w *write) bool {
 		return w.isAccepted && e.timeline.majority.unreachable.findGapEnd(max(movedAt, w.answeredAt), reportTimeout) <= now &&
 			!e.timeline.operations.hasMark(index, trace.PositionOf(position == trace.Open), func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
 	})
+}
+
+// isReplacementDue reports that a repair's crew closed a fuse at movedAt, and that its mark, which has no trace record,
+// has had reportTimeout at time now.
+func (e Evidence) isReplacementDue(index grid.SwitchIndex, movedAt, now time.Duration) bool {
+	isReplacement := e.isFuse(index) && !e.timeline.operations.isMovedByEvent[index] &&
+		e.history.isClosedAt(index, movedAt) && !e.history.isClosedAt(index, movedAt-1)
+	return isReplacement && e.timeline.majority.unreachable.findGapEnd(movedAt, fuseReportTime+reportTimeout) <= now
 }
 
 // HasContraryMark reports a switch that has been marked in the other position since its last move before time now. The supervisor must believe such a mark,

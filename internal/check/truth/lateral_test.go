@@ -18,6 +18,9 @@ func TestLateralOfABlownFuseMustBeListedOnceItsPassageIsDue(t *testing.T) {
 			{T: at, Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Open, Cause: trace.CauseProtection},
 		}
 	}
+	replaced := append(blow(2*time.Second), trace.Record{
+		T: 3 * time.Second, Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Closed, Cause: trace.CauseManual,
+	})
 	const onBreaker = `{"at_s": 1, "switches": ["cbA"], "type": `
 	for name, test := range map[string]struct {
 		events      string
@@ -26,6 +29,8 @@ func TestLateralOfABlownFuseMustBeListedOnceItsPassageIsDue(t *testing.T) {
 	}{
 		"real fault":        {events: `{"at_s": 5, "type": "fault", "bus": "x"}`},
 		"ignored":           {added: blow(5 * time.Second), isViolation: true},
+		"just replaced":     {added: slices.Concat(replaced, blow(5*time.Second))},
+		"replaced earlier":  {added: slices.Concat(replaced, blow(25*time.Second)), isViolation: true},
 		"recent":            {added: blow(55 * time.Second)},
 		"silent controller": {added: blow(5 * time.Second), events: onBreaker + `"radio_down"}`},
 		"missed passage":    {added: blow(5 * time.Second), events: onBreaker + `"indicator_fail", "mode": "miss"}`},
