@@ -63,7 +63,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		m.supplyCheckedAt = now
 		c.checkBlownFuses()
 		for segment := range m.segments {
-			if m.model.Segments[segment].Source != grid.None {
+			if source := m.model.Segments[segment].Source; source != grid.None && m.wasSourceLost[source] {
 				continue
 			}
 			c.checkSupply(grid.SegmentIndex(segment))

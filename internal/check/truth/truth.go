@@ -18,12 +18,13 @@ type Monitor struct {
 	switches []switchState
 	segments []segmentState
 	faults   []fault
-	// isSourceLost is indexed by source. The segment of a source itself is never compared, and counts as live.
-	isSourceLost []bool
-	blownFuses   []blownFuse
-	tests        []failedTest
-	suspects     suspectState
-	now          time.Duration
+	// These are indexed by source. Its own segment counts as live, and is compared only until its first loss.
+	isSourceLost, wasSourceLost []bool
+
+	blownFuses []blownFuse
+	tests      []failedTest
+	suspects   suspectState
+	now        time.Duration
 	// checkedVersion is the log index of the last step, and supplyCheckedAt the time of the last comparison of the dead segments.
 	checkedVersion  uint64
 	supplyCheckedAt time.Duration
@@ -104,7 +105,7 @@ type failedTest struct {
 // NewMonitor returns the Monitor of one simulation.
 func NewMonitor(model *grid.Model) *Monitor {
 	m := &Monitor{model: model, lastByMessage: map[string]difference{}, suspects: newSuspectState(), segments: make([]segmentState, len(model.Segments))}
-	m.isSourceLost = make([]bool, len(model.Sources))
+	m.isSourceLost, m.wasSourceLost = make([]bool, len(model.Sources)), make([]bool, len(model.Sources))
 	for i := range model.Switches {
 		m.switches = append(m.switches, switchState{isClosed: !model.Switches[i].NormallyOpen})
 	}
@@ -121,7 +122,8 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 			m.faults[i].isGone = m.faults[i].isGone || m.faults[i].bus == record.Bus
 		}
 	case trace.TypeSource:
-		m.isSourceLost[m.model.SourceByID[record.Source]] = !record.Live
+		source := m.model.SourceByID[record.Source]
+		m.isSourceLost[source], m.wasSourceLost[source] = !record.Live, true
 		m.updateSupply(record.T, record.Cause, nil)
 	case trace.TypeLineTestFailed:
 		for _, side := range m.model.Switches[sw].Segments {
