@@ -13,6 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // buildRun returns two feeders of one segment each, and a scenario of 60 s with events.
@@ -79,6 +80,43 @@ func TestHoldEndsOnlyWithReleaseOrSupply(t *testing.T) {
 		records := trace.Merge(test.records, []trace.Record{opened, {T: time.Minute, Type: trace.TypeEnd}})
 		if err := c.Check(&audit.Summary{}, audit.NewEvidence(model, played, records)); (err != nil) != test.isViolation {
 			t.Errorf("a hold that ends by %s gives the error %v", test.name, err)
+		}
+	}
+}
+
+func TestRepairReportEndsOnlyTheHoldOfATrippedLateralBehindAnOpenMark(t *testing.T) {
+	for name, test := range map[string]struct {
+		cause                                 trace.Cause
+		isMarkedOpen, isReported, isViolation bool
+	}{
+		"blown":            {trace.CauseProtection, true, true, false},
+		"pulled":           {trace.CauseManual, true, true, true},
+		"recorded closed":  {trace.CauseProtection, false, true, true},
+		"no report at all": {trace.CauseProtection, true, false, true},
+	} {
+		model := buildLateralModel(t)
+		draft, segment := state.NewDraft(state.New(model, 0), 1), model.GetSegmentOfBus("x")
+		leader := &term.Term{Config: term.Config{Committed: draft.State}, Model: model, Draft: draft}
+		leader.Tools = &term.Tools{Walker: topology.NewWalker(model)}
+		c := comparison{NewMonitor(model), leader}
+		records := []trace.Record{
+			{T: time.Second, Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Open, Cause: test.cause},
+		}
+		c.ObserveRecord(records[0])
+		draft.UpdateSwitch(model.SwitchByID["fuse"], func(r *statepb.Switch) { r.Closed = !test.isMarkedOpen })
+		draft.UpdateSegment(segment, func(r *statepb.Segment) { r.Dead, r.Held, r.HeldMs = true, true, 1 })
+		c.checkHold(segment)
+		draft.UpdateSegment(segment, func(r *statepb.Segment) { r.Held, r.RepairedMs = false, 2 })
+		c.now = 40 * time.Second
+		c.checkHold(segment)
+		if test.isReported {
+			records = append(records, trace.Record{T: c.now, SentT: c.now, Type: trace.TypeRepairReported, Bus: "x"})
+		}
+		played := scenario.Default()
+		played.DurationS = 60
+		evidence := audit.NewEvidence(model, played, append(records, trace.Record{T: time.Minute, Type: trace.TypeEnd}))
+		if err := c.Check(&audit.Summary{}, evidence); (err != nil) != test.isViolation {
+			t.Errorf("%s: the error is %v, expected one: %t", name, err, test.isViolation)
 		}
 	}
 }
