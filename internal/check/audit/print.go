@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -78,7 +79,7 @@ func (d DeadSegment) describeStranded() string {
 func (s *Summary) printVerdict(w io.Writer) {
 	var broken []string
 	for _, description := range kindDescriptions {
-		if s.violationCounts[description.kind] > 0 {
+		if slices.ContainsFunc(s.Violations, func(v Violation) bool { return v.Kind == description.kind }) {
 			broken = append(broken, description.text)
 		}
 	}

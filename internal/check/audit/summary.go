@@ -34,6 +34,12 @@ func (k Kind) GetPromise() int { return slices.Index(promises, k) + 1 }
 // maxViolationsPerKind limits the length of Summary.Violations.
 const maxViolationsPerKind = 1000
 
+// violationClass has its own maxViolationsPerKind, so that delays and refusals displace no safety violation.
+type violationClass struct {
+	kind             Kind
+	isDelayOrRefusal bool
+}
+
 // Violation is one broken promise.
 type Violation struct {
 	Kind Kind `json:"kind"`
@@ -74,7 +80,7 @@ type Distribution struct {
 // Summary is the result of an audit, and the content of summary.json. Times are in seconds.
 type Summary struct {
 	Violations []Violation `json:"violations"`
-	// ViolationsOmitted counts those beyond the first 1,000 of each kind.
+	// ViolationsOmitted counts those beyond the first 1,000 of each kind. Its delays and refusals count apart.
 	ViolationsOmitted int `json:"violations_omitted"`
 
 	DurationS    float64 `json:"duration_s"`
@@ -132,7 +138,7 @@ type Summary struct {
 	// FaultSamples has one element for each fault on a live bus that tripped protection or was isolated.
 	FaultSamples []FaultSample `json:"-"`
 
-	violationCounts map[Kind]int
+	violationCounts map[violationClass]int
 	// ShownFaults leaves out those that only an unreported close by hand has shown.
 	ShownFaults []ShownFault `json:"-"`
 }
@@ -215,13 +221,15 @@ func (s *Summary) addViolation(kind Kind, t time.Duration, elements []string, fo
 
 func (s *Summary) addLabelledViolation(kind Kind, label string, t time.Duration, elements []string, format string, arguments ...any) {
 	if s.violationCounts == nil {
-		s.violationCounts = map[Kind]int{}
+		s.violationCounts = map[violationClass]int{}
 	}
-	if s.violationCounts[kind]++; s.violationCounts[kind] > maxViolationsPerKind {
+	v := Violation{kind, kind.GetPromise(), t.Seconds(), elements, fmt.Sprintf(format, arguments...), label}
+	class := violationClass{kind, v.IsDelayOrRefusal()}
+	if s.violationCounts[class]++; s.violationCounts[class] > maxViolationsPerKind {
 		s.ViolationsOmitted++
 		return
 	}
-	s.Violations = append(s.Violations, Violation{kind, kind.GetPromise(), t.Seconds(), elements, fmt.Sprintf(format, arguments...), label})
+	s.Violations = append(s.Violations, v)
 }
 
 // summarize sorts samples in place.
