@@ -42,7 +42,8 @@ type Restriction struct {
 	Counted, Imposed Verdict
 	// Trippers, unless empty, lists switches of which one has been open since before RaisedAt if Counted has a cause.
 	Trippers []int32
-	RaisedAt time.Duration
+	// OpenedAt and RaisedAt are when its first and its latest outage were logged.
+	OpenedAt, RaisedAt time.Duration
 	// Awaited lists the switches in contact whose next status may change Counted.
 	Awaited []grid.SwitchIndex
 	// SupplyCount is how many supplies with no line test may have energized a fault.

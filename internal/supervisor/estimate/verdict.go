@@ -81,7 +81,8 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath pathFil
 	if len(r.Trippers) > 0 && r.Counted <= Provisional && !slices.ContainsFunc(r.Trippers, func(sw int32) bool {
 		s := e.Timeline.GetSwitch(grid.SwitchIndex(sw))
 		return !s.IsKnownClosed() || s.Command != nil || s.Device.HasReclosing() || !isOnPath(s) ||
-			s.Sighting != nil && s.Device.Remote || e.Timeline.MayHaveClosedSince(s, timeline.NewLogInstant(r.RaisedAt))
+			s.Sighting != nil && (s.Device.Remote || s.Sighting.LogTime >= r.OpenedAt) ||
+			e.Timeline.MayHaveClosedSince(s, timeline.NewLogInstant(r.RaisedAt))
 	}) {
 		r.Counted = Clear
 	}

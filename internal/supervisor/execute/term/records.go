@@ -104,7 +104,8 @@ func (r records) describeRestriction(segment grid.SegmentIndex) estimate.Restric
 	logged := r.Draft.Segment(segment)
 	return estimate.Restriction{
 		Counted: estimate.Verdict(logged.Restriction.GetCounted()), Imposed: estimate.Verdict(logged.Restriction.GetImposed()),
-		RaisedAt: FromMS(logged.Restriction.GetRaisedMs()), Trippers: logged.Restriction.GetTrippers(),
+		OpenedAt: FromMS(logged.Restriction.GetOpenedMs()), RaisedAt: FromMS(logged.Restriction.GetRaisedMs()),
+		Trippers: logged.Restriction.GetTrippers(),
 		Awaited: r.AwaitedReports[segment], SupplyCount: int(logged.UntestedSupplyCount),
 	}
 }
