@@ -81,7 +81,7 @@ func (x Examiner) ExaminePassages(sw grid.SwitchIndex, reportTime time.Duration)
 				continue
 			}
 			result.Passages = append(result.Passages, x.examineBurst(entry, entries)...)
-			if len(result.Passages) > 0 || x.hasUncontrolledSwitch(entry.GetNearSegment()) {
+			if len(result.Passages) > 0 || x.hasUnindicatedSwitch(entry.GetNearSegment()) {
 				result.ExaminedSequence = s.Events[last].Sequence
 			}
 		}
@@ -123,10 +123,10 @@ func (x Examiner) listUnreportedControllers(s *timeline.Switch, index int) (unre
 	return unreported
 }
 
-func (x Examiner) hasUncontrolledSwitch(segment grid.SegmentIndex) bool {
+func (x Examiner) hasUnindicatedSwitch(segment grid.SegmentIndex) bool {
 	model := x.timeline.Model
 	return slices.ContainsFunc(model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return !model.Switches[sw].Remote
+		return !model.Switches[sw].Remote || !x.timeline.GetSwitch(sw).HasUsableIndicator()
 	})
 }
 
@@ -167,7 +167,7 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 	l := x.timeline
 	cleared := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
 		return !l.HasOutlastedEvent(entry, index) && !isSuperseded(entry, index, indexes) &&
-			!x.isPassageAtOpen(entry, index)
+			!x.isPassageAtOpen(entry, index) && !x.hasNoTripUpstream(entry, index)
 	})
 	if len(cleared) == 0 {
 		return nil
@@ -207,6 +207,33 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 	return passages
 }
 
+// hasNoTripUpstream reports that the records show no trip at event index, neither at t nor on its supply side. A loss
+// of voltage with that passage then had another cause, such as a lost source.
+func (x Examiner) hasNoTripUpstream(t timeline.Terminal, index int) bool {
+	l, moment := x.timeline, x.timeline.DateEvent(t.Switch, index)
+	mayHaveTripped := func(s *timeline.Switch) bool {
+		if !s.Device.IsProtective() {
+			return false
+		}
+		for other := range s.Events {
+			if s.IsTrip(other) && !l.AreApart(l.DateEvent(s, other), moment, 0) {
+				return true
+			}
+		}
+		return !l.IsRecordedAround(s, moment)
+	}
+	if t.HasBadIndicator || mayHaveTripped(t.Switch) {
+		return false
+	}
+	hasTrip := false
+	_, hasSource := l.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
+		conducts := !hasTrip && other.Switch != t.Switch && (other.MayBeClosed() || other.WasEverClosed())
+		hasTrip = hasTrip || conducts && mayHaveTripped(other.Switch)
+		return conducts
+	})
+	return hasSource && !hasTrip
+}
+
 // isSuperseded reports that the passage at index is not the last of indexes before a loss of voltage. Only one caused
 // that loss.
 func isSuperseded(t timeline.Terminal, index int, indexes []int) bool {
@@ -242,7 +269,7 @@ func (x Examiner) isPassageAtOpen(t timeline.Terminal, index int) bool {
 // hasUnexaminedPassage reports that t holds fault current which may yet prove to be a lateral incident.
 func (x Examiner) hasUnexaminedPassage(t timeline.Terminal) bool {
 	for index := range t.Events {
-		if isUnexaminedPassage(t.Switch, index) && x.timeline.HasOutlastedEvent(t, index) {
+		if isUnexaminedPassage(t.Switch, index) && x.isEntry(t, index) && x.timeline.HasOutlastedEvent(t, index) {
 			return true
 		}
 	}
