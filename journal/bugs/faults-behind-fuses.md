@@ -14,6 +14,11 @@ Only the trunk's restriction then covers the fault, so each way in which that re
 | `failed-test-suspects-blown-lateral` | A failed test of one zone needed a report for each lateral. | After a repair that may explain it, a lateral needs only another test. |
 | `unfound-fault-suspects-blown-lateral` | A lateral that had been dead before the trip became its suspect. | A fuse that is known to have blown earlier exempts it. |
 | `tripped-manual-recloser-counts-as-load` | The fault lay beyond a controller, so no incident showed the trip. | A dead reading beside a live one removes that segment's load. |
+| `fuse-blows-at-source-loss` | A passage with a loss of voltage counted as a trip's, although nothing had tripped. | Complete records with no trip on the supply side make it an incident. |
+| `nothing-found-keeps-hold-of-pulled-fuse` | A report of no fault ended the hold behind a fuse that a crew had pulled. | Only a found fault, or the fuse's closed mark, lets the report end it. |
+| `exit-delays-examination-of-mark` | An exit that no zone needed stayed unexamined, so a mark polled its controller until compaction. | Only entries are awaited. |
+| `fuse-mark-reinstates-other-feeders-lateral` | A lateral's open mark reinstated suspects wherever a switch in doubt led. | It reaches only the segments behind it. |
+| `closed-mark-verdict-changes` | A failover dated the restriction after a closed mark, so the marked recloser counted as still open. | Any mark since the restriction opened ends that assumption. |
 
 **The check was too strict in one respect.** It took a clear segment behind a fuse for one that any close may energize, although the faulted trunk is in the same zone.
 It already made that exception for ordinary laterals, and now makes it for every fuse.

@@ -111,7 +111,7 @@ func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, outcome Rep
 		}
 		switch isUnpatrolled := func(candidate *state.Candidate) bool { return !isPatrolled(candidate) }; {
 		case logged == explained:
-			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse))
+			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse), outcome.Finding)
 		case outcome.Finding == foundNothing && len(incident.Candidates) > 1 &&
 			!slices.ContainsFunc(incident.Candidates, isUnpatrolled):
 			// The crew has passed every fuse, and marks each one that it finds open.
@@ -165,7 +165,7 @@ func (o *Observer) showsClearing(
 
 // recordFoundFuse releases the other candidates of incident. Unless found has been seen open, it
 // may have failed to clear the current, so the candidates on its supply side still await their marks.
-func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate) {
+func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate, finding RepairFinding) {
 	isReleased := func(other *state.Candidate) bool {
 		behind := o.Draft.ListSegmentsBehind(o.Walker, other, func(grid.SwitchIndex) bool { return true })
 		return other != found && (found.State == state.CandidateOpened || !state.AwaitsMark(other) ||
@@ -179,13 +179,20 @@ func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *sta
 			if !o.NewEstimate().IsMeasured(segment) {
 				o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
 				o.Draft.AddOutageCorrection(statepb.OutageCorrection{
-					Segment: int32(segment), Incident: incident.Id, StartWallMs: incident.WallMs, EndWallMs: found.ClosedWallMs,
+					Segment: int32(
+						segment,
+					),
+					Incident:    incident.Id,
+					StartWallMs: incident.WallMs,
+					EndWallMs:   found.ClosedWallMs,
 				})
 			}
 		}
 	default:
-		for _, segment := range o.listSegmentsBehind(found) { // The fault began the outage, and not the crew.
-			if o.Draft.Laterals.Contains(segment) && o.Draft.Segment(segment).Held {
+		// A found fault began the outage. With none, a crew may have pulled the fuse, so only its close ends the hold.
+		endsHold := finding == foundFault || o.Draft.IsClosed(grid.SwitchIndex(found.Switch))
+		for _, segment := range o.listSegmentsBehind(found) {
+			if endsHold && o.Draft.Laterals.Contains(segment) && o.Draft.Segment(segment).Held {
 				o.ReleaseSegment(segment)
 			}
 		}

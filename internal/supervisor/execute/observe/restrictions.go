@@ -66,11 +66,13 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 	hasOnlyMarkedSupply := func(segment grid.SegmentIndex) bool {
 		return slices.Contains(joined, segment) && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied()
 	}
-	for _, segment := range slices.Clone(o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments) {
-		if record := o.Draft.Segment(
-			segment,
-		); record.AssumedSupplyMs > record.RepairedMs &&
-			(record.Dead || hasOnlyMarkedSupply(segment)) &&
+	beside := o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments
+	if o.Draft.Laterals.ContainsSwitch(&o.Model.Switches[sw]) { // No other supply can have passed it.
+		beside = o.listPossiblySupplied(sw)
+	}
+	for _, segment := range slices.Clone(beside) {
+		record := o.Draft.Segment(segment)
+		if record.AssumedSupplyMs > record.RepairedMs && (record.Dead || hasOnlyMarkedSupply(segment)) &&
 			o.StampLogTime() < term.FromMS(record.AssumedSupplyMs)+maxMarkDelay {
 			o.markInZone(segment)
 		}
