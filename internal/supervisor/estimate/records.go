@@ -31,7 +31,7 @@ type SegmentRecord struct {
 	IsLostSource bool
 	// IsUnpatrolled means that it lies behind a fuse, and that the report for its trunk has found no fault.
 	IsUnpatrolled bool
-	Restriction  Restriction
+	Restriction   Restriction
 }
 
 func (r *SegmentRecord) hasLostTest() bool { return r.RepairedAt < r.LostTestBefore }

@@ -106,7 +106,7 @@ func (r records) describeRestriction(segment grid.SegmentIndex) estimate.Restric
 		Counted: estimate.Verdict(logged.Restriction.GetCounted()), Imposed: estimate.Verdict(logged.Restriction.GetImposed()),
 		OpenedAt: FromMS(logged.Restriction.GetOpenedMs()), RaisedAt: FromMS(logged.Restriction.GetRaisedMs()),
 		Trippers: logged.Restriction.GetTrippers(),
-		Awaited: r.AwaitedReports[segment], SupplyCount: int(logged.UntestedSupplyCount),
+		Awaited:  r.AwaitedReports[segment], SupplyCount: int(logged.UntestedSupplyCount),
 	}
 }
 
