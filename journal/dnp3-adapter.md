@@ -48,7 +48,24 @@ are in flight. A new process therefore takes its third poll as its first proof.
 - Against `dnp3-outstation` 0.8.2 on loopback, with `sense_ms` 200 and no cgo: a peak resident set of 8.6 MiB in 40 s,
   and a median round trip of 0.74 ms.
 
+## Behind the plant
+
+`--devices dnp3` joins the plant's switch, an outstation with latched flags and the adapter. A control carries no epoch, so
+the simulated device copies the trace's labels from the controller's link. The first 400 fuzz seeds failed 38 times:
+
+- **No grant could open a switch.** Its request lived for 1 s, and the select timeout needs 1.05 s. It now lives for 2 s.
+- **A new cabinet ended the controller's process,** which a packed host cannot afford. A reset frame now boots it in place.
+- **Five closes onto shown faults.** A breaker and a recloser tripped together, and each flag between them rose once, so
+  the recloser's exit balanced the breaker's entry. The count rule's own `IsLatched` was tried first. It leaves the
+  entries uncounted, which located faults in healthy zones. With `latched_flags`, a balanced zone is now unproved if a
+  protective switch further along the flags has tripped, or cannot say. A first version also took an exit for an entry,
+  and failed 31 of 200 seeds.
+
+With that rule, 200 further seeds had no unsafe close, and 16 failed: 13 strand or delay load, two have a grant's open
+that the estimate excludes, and one clears a fault (seed 1152, not traced). The auditor takes each indicator as ideal, so
+it counts load that a merged flag or an ended history leaves unproved as stranded.
+
 ## Not built
 
-Simulated switches behind DNP3 in `run`, `up` and `fuzz`; a report of the map's capabilities to the supervisor; devices
-with a voltage sensor on one side only; line tests; and counters as evidence.
+A report of the map's capabilities to the supervisor; devices with a voltage sensor on one side only; line tests; and
+a device's fault counter, which would count what a flag merges.

@@ -61,7 +61,9 @@ type Equipment struct {
 	ResetS     float64
 	FuseSaving bool
 	Indicator  Indicator
-	Interlock  Interlock
+	// LatchedFlags means that one flag of the indicator can stand for two trips that come together.
+	LatchedFlags bool
+	Interlock    Interlock
 	// BatteryS is how long the cabinet runs with both sides dead, or 0 for no limit.
 	BatteryS float64
 }
@@ -99,11 +101,12 @@ func (b *builder) resolveKeyword(e element, field, value string, names []string)
 // addEquipment sets s.Equipment from r, and checks it against the other fields of s.
 func (b *builder) addEquipment(e element, r *SwitchRecord, s *Switch) {
 	s.Equipment = Equipment{
-		ResetS:     b.checkRange(e, "reset_s", cmp.Or(r.ResetS, DefaultResetS), 0.001, maxSequenceS),
-		FuseSaving: r.FuseSaving,
-		Indicator:  Indicator(b.resolveKeyword(e, "indicator", r.Indicator, indicatorNames)),
-		Interlock:  Interlock(b.resolveKeyword(e, "interlock", r.Interlock, interlockNames)),
-		BatteryS:   r.BatteryS,
+		ResetS:       b.checkRange(e, "reset_s", cmp.Or(r.ResetS, DefaultResetS), 0.001, maxSequenceS),
+		FuseSaving:   r.FuseSaving,
+		Indicator:    Indicator(b.resolveKeyword(e, "indicator", r.Indicator, indicatorNames)),
+		Interlock:    Interlock(b.resolveKeyword(e, "interlock", r.Interlock, interlockNames)),
+		BatteryS:     r.BatteryS,
+		LatchedFlags: r.LatchedFlags,
 	}
 	if r.BatteryS != 0 {
 		b.checkRange(e, "battery_s", r.BatteryS, 0.001, maxBatteryS)
@@ -131,6 +134,7 @@ func (b *builder) addEquipment(e element, r *SwitchRecord, s *Switch) {
 // encodeInto sets the fields of record that differ from their defaults.
 func (e *Equipment) encodeInto(record *SwitchRecord) {
 	record.RecloseS, record.FuseSaving, record.BatteryS = slices.Clone(e.RecloseS), e.FuseSaving, e.BatteryS
+	record.LatchedFlags = e.LatchedFlags
 	if e.ResetS != DefaultResetS {
 		record.ResetS = e.ResetS
 	}

@@ -91,12 +91,13 @@ type SwitchRecord struct {
 	OpenMS       *float64 `json:"open_ms,omitzero"`
 	CloseMS      *float64 `json:"close_ms,omitzero"`
 
-	RecloseS   []float64 `json:"reclose_s,omitempty"`
-	ResetS     float64   `json:"reset_s,omitzero" input:"positive"`
-	FuseSaving bool      `json:"fuse_saving,omitzero"`
-	Indicator  string    `json:"indicator,omitzero"`
-	Interlock  string    `json:"interlock,omitzero"`
-	BatteryS   float64   `json:"battery_s,omitzero" input:"positive"`
+	RecloseS     []float64 `json:"reclose_s,omitempty"`
+	ResetS       float64   `json:"reset_s,omitzero" input:"positive"`
+	FuseSaving   bool      `json:"fuse_saving,omitzero"`
+	Indicator    string    `json:"indicator,omitzero"`
+	LatchedFlags bool      `json:"latched_flags,omitzero"`
+	Interlock    string    `json:"interlock,omitzero"`
+	BatteryS     float64   `json:"battery_s,omitzero" input:"positive"`
 	Conductors
 }
 

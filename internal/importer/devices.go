@@ -36,6 +36,7 @@ var deviceColumns = []deviceColumn{
 	{"close_ms", func(s *grid.SwitchRecord) any { return &s.CloseMS }},
 	{"reclose_s", func(s *grid.SwitchRecord) any { return &s.RecloseS }},
 	{"reset_s", func(s *grid.SwitchRecord) any { return &s.ResetS }},
+	{"latched_flags", func(s *grid.SwitchRecord) any { return &s.LatchedFlags }},
 	{"fuse_saving", func(s *grid.SwitchRecord) any { return &s.FuseSaving }},
 	{"battery_s", func(s *grid.SwitchRecord) any { return &s.BatteryS }},
 	{"rating_a", func(s *grid.SwitchRecord) any { return &s.RatingA }},

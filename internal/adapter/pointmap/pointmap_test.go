@@ -92,7 +92,8 @@ func TestCheckModel(t *testing.T) {
 		return parseText(t, readExample(t, "motor-switch")).CheckModel(model)
 	}
 	if err := checkModel(
-		`"id": "s1", "line_test": false, "interlock": "start", "indicator": "undirected", "close_ms": 5000`,
+		`"id": "s1", "line_test": false, "interlock": "start", "indicator": "undirected",
+		 "latched_flags": true, "close_ms": 5000`,
 	); err != nil {
 		t.Error(err)
 	}

@@ -38,8 +38,9 @@ func (v validator) checkDevices(s *Scenario) {
 		return
 	}
 	for index := range v.model.Switches {
-		if device := &v.model.Switches[index]; device.Remote && device.Interlock != grid.InterlockStart {
-			v.reportProblem(`switch %.80q needs "interlock": "start" with the devices %q; --devices dnp3 sets that`,
+		if device := &v.model.Switches[index]; device.Remote &&
+			(device.Interlock != grid.InterlockStart || !device.LatchedFlags) {
+			v.reportProblem(`switch %.80q needs "interlock": "start" and "latched_flags": true with the devices %q`,
 				device.ID, DevicesDNP3)
 		}
 	}
@@ -54,7 +55,7 @@ func (s *Scenario) ConvertToDNP3(model *grid.Model) (*grid.Model, error) {
 	network := model.Network()
 	for index := range network.Switches {
 		if record := &network.Switches[index]; *cmp.Or(record.Remote, new(record.Kind != grid.Fuse.String())) {
-			record.LineTest, record.Interlock = new(false), grid.InterlockStart.String()
+			record.LineTest, record.Interlock, record.LatchedFlags = new(false), grid.InterlockStart.String(), true
 		}
 	}
 	converted, err := network.Build()

@@ -196,6 +196,9 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	if result.reason == evidence.NoReason && x.lacksWitness(z) {
 		result.reason = evidence.HistoryMissing
 	}
+	if result.reason == evidence.NoReason && x.hasUncountedLatch(z) {
+		return count{verdict: unproved, reason: evidence.FlagLatched}
+	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}
