@@ -131,8 +131,7 @@ func (m *Map) CheckModel(model *grid.Model) error {
 	require(s.Remote, `the network has "remote": false`)
 	require(!s.LineTest, `the network needs "line_test": false, since the adapter tests no line`)
 	require(s.Interlock == grid.InterlockStart, `the network needs "interlock": "start", since no device aborts a move`)
-	require(s.LatchedFlags || s.Indicator == grid.IndicatorNone,
-		`the network needs "latched_flags": true, since a flag that is set shows no further passage`)
+	require(s.LatchedFlags, `the network needs "latched_flags": true, since a flag that is set shows no further passage`)
 	require(s.Indicator == m.getIndicator(), "the network's indicator is %q, and the map's is %q",
 		s.Indicator, m.getIndicator())
 	require(s.HasReclosing() == m.isReclosing(), "only one of the network (reclose_s) and the map has reclosing")

@@ -26,7 +26,10 @@ func (x *examination) hasUncountedLatch(z *evidence.Zone) bool {
 // one of a switch further out at the same time. The exit of the second would then seem to balance the entry of the
 // first. An adapter ends its history if a flag that was set earlier could hide a passage.
 func (v zoneView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool {
-	if !v.Model.Switches[sw].LatchedFlags || !v.hasFlagToward(sw, near, v.listRecentLosses(sw, near)) {
+	if !v.Model.Switches[sw].LatchedFlags {
+		return false
+	}
+	if own := v.listRecentLosses(sw, near); len(own) > 0 && !v.mayHaveFed(sw, near, own) {
 		return false
 	}
 	mayHaveTrip := false
@@ -41,19 +44,18 @@ func (v zoneView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool
 		v.addInput(other)
 		losses := v.listRecentLosses(other, device.Across(far))
 		isUnknown := len(losses) == 0 && v.mayLackLoss(other, device.Across(far))
-		mayHavePassed := isUnknown || device.Indicator == grid.IndicatorNone || v.hasFlagToward(other, far, losses)
 		mayHaveTrip = mayHaveTrip || device.IsProtective() && isUnknown ||
 			slices.ContainsFunc(losses, func(loss evidence.Loss) bool { return loss.HasTripped })
-		return mayHavePassed
+		return isUnknown || v.mayHaveFed(other, far, losses)
 	}, near)
 	return mayHaveTrip
 }
 
-// hasFlagToward reports that one of losses, which sw has reported, came with current that may have flowed into segment.
-func (v zoneView) hasFlagToward(sw grid.SwitchIndex, segment grid.SegmentIndex, losses []evidence.Loss) bool {
+// mayHaveFed reports that one of losses, which sw has reported, may have come with fault current into segment.
+func (v zoneView) mayHaveFed(sw grid.SwitchIndex, segment grid.SegmentIndex, losses []evidence.Loss) bool {
 	exit := switchio.Forward + switchio.Direction(v.Model.Switches[sw].SideOf(segment))
 	return slices.ContainsFunc(losses, func(loss evidence.Loss) bool {
-		return slices.ContainsFunc(loss.Passages, func(p evidence.Passage) bool {
+		return v.Model.Switches[sw].Indicator == grid.IndicatorNone || slices.ContainsFunc(loss.Passages, func(p evidence.Passage) bool {
 			return p.Direction != exit && p.Direction != switchio.NoPassage
 		})
 	})
