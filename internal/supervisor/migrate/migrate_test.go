@@ -203,9 +203,9 @@ func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8, Incident: 2, ProvedMs: 4,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.2, UntilMs: 50}, {Factor: 1.1, UntilMs: 90}}},
 			{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, MeasuredFactor: 1.3,
-				Restriction: &statepb.Restriction{Counted: statepb.Restriction_VERDICT_DOUBTFUL, RaisedMs: 6},
-UntestedSupplyCount: 2,
-				ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}}},
+				Restriction:         &statepb.Restriction{Counted: statepb.Restriction_VERDICT_DOUBTFUL, RaisedMs: 6},
+				UntestedSupplyCount: 2,
+				ColdLoads:           []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}}},
 		},
 		Tags:  []*statepb.Tag{{Id: 4, Bus: busC1, Switch: grid.None}},
 		Plans: []*statepb.Plan{{Id: 1, State: statepb.PlanState_PLAN_STATE_APPLIED, Steps: []*statepb.Step{{Switch: switchS2}, {Switch: switchTie}}}},
@@ -213,8 +213,8 @@ UntestedSupplyCount: 2,
 	merged := getSegment(next, "b1")
 	expectEqual(t, "the merged segment", next.Segment(merged), &statepb.Segment{
 		Index: int32(merged), Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1,
-		Restriction: &statepb.Restriction{Imposed: statepb.Restriction_VERDICT_DOUBTFUL, ImposedMs: 6},
-UntestedSupplyCount: 2, ProvedMs: 4,
+		Restriction:         &statepb.Restriction{Imposed: statepb.Restriction_VERDICT_DOUBTFUL, ImposedMs: 6},
+		UntestedSupplyCount: 2, ProvedMs: 4,
 		MeasuredFactor: 1.3, ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}, {Factor: 1.1, UntilMs: 90}},
 	})
 	expectEqual(t, "it is tagged", next.IsSegmentTagged(merged), true)

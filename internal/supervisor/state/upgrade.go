@@ -56,7 +56,6 @@ func upgradeFormat2Entry(entry *statepb.Entry) {
 	}
 }
 
-
 // resolveOrigin replaces ORIGIN_NOT_LOGGED in the next record of a segment by an earlier release of the same outage.
 func (s *State) resolveOrigin(record statepb.Segment) statepb.Segment {
 	if previous := &s.segments[record.Index]; record.Origin == statepb.Origin_ORIGIN_NOT_LOGGED {

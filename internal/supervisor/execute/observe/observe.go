@@ -73,7 +73,7 @@ type Observer struct {
 func New(t *term.Term) *Observer {
 	return &Observer{
 		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{},
-		Term:  t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
+		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
 		loggedOutages: map[grid.SegmentIndex][]outageStart{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
 		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},

@@ -31,7 +31,9 @@ func (s *Settings) GetOpenTime() time.Duration { return s.CloseTime / 4 }
 func (s *Settings) GetLongestTripSetting() time.Duration { return s.TripTime + s.tripTimeSpread }
 
 // GetUsualTripTime returns the time after which protection is late.
-func (s *Settings) GetUsualTripTime() time.Duration { return s.GetLongestTripSetting() + usualTripDelay }
+func (s *Settings) GetUsualTripTime() time.Duration {
+	return s.GetLongestTripSetting() + usualTripDelay
+}
 
 // GetMaxTripTime returns the longest that protection takes to clear a fault.
 func (s *Settings) GetMaxTripTime() time.Duration {
