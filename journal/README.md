@@ -29,7 +29,9 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [lateral-incidents](lateral-incidents.md) | One logged incident for fault current that no trip explains, and what ends it. |
 | [three-valued-supply](three-valued-supply.md) | Live, dead or unknown, derived and not logged. |
 | [counters](counters.md) | The count rule, the counterexamples to its first design, its oracle and shadow mode. |
-| [estimator-switch-over](estimator-switch-over.md) | The plan for replacing the estimator with that rule. |
+| [estimator-switch-over](estimator-switch-over.md) | Replacing the estimator with that rule and logged restrictions. |
+| [timeline](timeline.md) | Holds, silent positions and failed sets without the old estimator. |
+| [lost-sources](lost-sources.md) | A lost source as a logged fact that still counts as a source, and allowances in the planner. |
 | [switching-orders](switching-orders.md) | Keeping automation out of manual work, and reserving its load. |
 | [repair-findings](repair-findings.md) | What a repair report says about a zone and its laterals. |
 | [device-ids](device-ids.md) | A switch has one id, and a rename is explicit. |
@@ -59,6 +61,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [credentials](credentials.md) | Tokens, certificates and field keys in a signed manifest outside the log. |
 | [narrow-peer-link](narrow-peer-link.md) | Pacing bulk data between replicas. |
 | [diverged-log](diverged-log.md) | A diverged replica sets its log aside, and rejoins. |
+| [sites](sites.md) | The voter, the takeover and its fencing, narrow links and rolling upgrades. |
+| [group](group.md) | Changing the group while it runs, and what a review of the takeover found. |
 
 ## Field link
 
@@ -70,6 +74,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [compact-reports](compact-reports.md) | The field format, deferred reports, and learning a narrow collector. |
 | [feeder-gathering](feeder-gathering.md) | Pacing by the uplink's backlog won; gathering by feeder and polls on demand lost. |
 | [detours](detours.md) | Copies through neighbours instead of copies on one link. |
+| [local-isolation-on-ordinary-equipment](local-isolation-on-ordinary-equipment.md) | Grants with imperfect indicators and start interlocks, batteries, and the cold load of a reclose. |
 | [dnp3-adapter](dnp3-adapter.md) | Leases, select timeouts and new cabinets in place of the guarantees that a real device lacks. |
 
 ## Operators and input files
@@ -97,7 +102,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [auditor](auditor.md) | Computing blocked time without the planner, and the auditor's own errors. |
 | [randomized-simulation](randomized-simulation.md) | What the fuzzer draws, and what counts as caught. |
 | [simulation-speed](simulation-speed.md) | Huge pages and prefetching, and what gained nothing. |
-| [baseline](baseline.md) | The two commits that later speed is compared with, and their figures. |
+| [baseline](baseline.md) | The commits that later speed is compared with, and their figures. |
 | [late-sensors](late-sensors.md) | Grouping the readings of one trip, untested closes, holds, modes, and log time without a leader. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
@@ -112,6 +117,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [repair-reports](repair-reports.md) | Ordering a repair report against trips and line tests, and a retry that lost its date. |
 | [plant-equipment](plant-equipment.md) | Reclosing, lost sources and batteries in the plant, and what a deployment refuses. |
 | [audit-ordinary-equipment](audit-ordinary-equipment.md) | How the audit reads the promises on that equipment. |
+| [fuzz-ordinary-equipment](fuzz-ordinary-equipment.md) | The truth monitor, the replay and the audit for that equipment, and for orders. |
 | [review-of-ordinary-equipment](review-of-ordinary-equipment.md) | An independent review of the plant, the auditor and the changed tests. |
 | [review-of-protocols](review-of-protocols.md) | An independent review of diverged logs, dead closes and the adapter. |
 
