@@ -199,6 +199,11 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	if result.reason == evidence.NoReason && x.hasUncountedLatch(z) {
 		return count{verdict: unproved, reason: evidence.FlagLatched}
 	}
+	// An open mark that precedes its open leaves the zone with no supplier on record.
+	if result.reason == evidence.NoReason && len(listSuppliers(z.Terminals)) == 0 && hasFlag(z, true) &&
+		!hasFlag(z, false) {
+		result.reason = evidence.Contradiction
+	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}

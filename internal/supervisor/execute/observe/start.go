@@ -98,7 +98,7 @@ func (o *Observer) recordUnseenTrip(sw grid.SwitchIndex, start *switchio.Event) 
 	}
 	o.Judge.NoteUnseenTrip(sw)
 	record := o.Draft.Switch(sw)
-	if !device.HasReclosing() || !o.MayTestLine(sw) || record.Pending != nil && !record.Pending.Close {
+	if !device.HasReclosing() || !o.MayTestLine(sw) {
 		return
 	}
 	for side, segment := range device.Segments {
