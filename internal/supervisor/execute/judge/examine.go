@@ -164,8 +164,10 @@ func (x *examination) applySupplies() {
 			if number >= x.next.SettledOutage {
 				x.next.UntestedSupplyCount = 0
 			}
-			x.settleOutages(number)
-			x.applyProof(x.convertProofTime(provedAt))
+			// A stop of the local clock can date a supply after the outage that ended it.
+			if x.settleOutages(number); !x.isOpen() || number >= x.next.Restriction.LastOutage {
+				x.applyProof(x.convertProofTime(provedAt))
+			}
 		}
 	}
 	if len(x.sides) > 0 && !x.isUnsensed() {

@@ -94,9 +94,12 @@ func boundReading(t *term.Term, sw grid.SwitchIndex, cabinetTime time.Duration) 
 		switch {
 		case anchor.IsArrival && lead >= 0:
 			before = min(before, t.ToLocalTime(logTimeMS)-telemetry.Shorten(lead))
-		case !anchor.IsArrival:
+		case !anchor.IsArrival && t.Links.Clocks.IsChecked(t.ToLocalTime(logTimeMS)):
 			after = max(after, t.BoundLocalTime(logTimeMS)-max(telemetry.Lengthen(lead), -telemetry.Shorten(-lead)))
 		}
+	}
+	if after > before+t.Settings.SenseTime { // The local clock has stopped.
+		after = state.Never
 	}
 	return max(state.Never, min(after, before)), before
 }
