@@ -1,97 +1,60 @@
-# The plan for replacing the estimator with the count rule
+# Replacing the estimator with the count rule
 
-Nothing here is built. [Counters](counters.md) has the rule, its oracle and the results of shadow mode. `internal/check/shadow` is the model for the
-leader's part: each duty below marked (S) is one whose absence cleared a shown fault there.
+[Counters](counters.md) has the rule and its oracle, and [the architecture](../docs/architecture.md#the-estimate) the result. The old
+[estimator](estimator.md) derived every verdict again from the events, so each drop of events had to log findings first. It also misread undirected and absent
+indicators, recloses and empty batteries. Commit de08e9eb removed it, with 7,232 lines against 638 added. `execute/judge` adds about 2,000.
 
-## The field link
+## What the plan had, and the result lacks
 
-The controller runs an `evidence.Tracker` over the readings, the replayed ones included. The switch retains 32 events, so a restarted controller recovers
-about five losses. If the replay does not reach event 0, its counters start at the oldest event, as after a gap, and prove nothing earlier.
-
-| New group of a status | Fields | Sent |
+| Planned | Built | Why |
 | --- | --- | --- |
-| `Losses`, for each side | `SuppliedAt`, and each `Loss` after the count that the leader has acknowledged: two ages in ms, four bits each for the concurrent and preceding passages of each direction, `EarlierPassageAt` as an age, `HasTripped`, `WasClosed` | until acknowledged |
-| `Passages` | `FirstSequence`, three passage counts, `TripCount`, the age of `LastPassageAt`, and `FlagResetAt` for a latched indicator | on a change |
+| Counters on the field link and in the log | The leader runs the `Tracker` over the logged events | Old controllers needed that anyway, and no trace changes |
+| A baseline for each terminal | One outage number for each segment | The loss counts around a segment are aligned already |
+| A restriction with an ID, which a repair report names | One restriction in each segment's record | A report is dated at its arrival |
 
-A loss should take about 12 bytes, and replaces the three to five events that a trip sends now. A count that exceeds four bits must saturate, and read as unbounded.
-The grant asks for the groups, as `reports_isolation` does, so an old controller sends neither. For such a controller the leader runs the `Tracker` over its events.
-Events stay on the link for command results, failed tests, holds and the history. The new groups change every trace, so they are one commit, with the pooled benchmark before and after.
+So events and their anchors stay in the log, and the [timeline](../docs/timeline.md) reads them for positions, holds and failed tests.
 
-## The log, format 5
+## Attempts
 
-| Record | Fields | Replaces |
-| --- | --- | --- |
-| `Counters`, for each switch | `evidence.Counters`, less the losses that every segment beside it has settled; the status's cabinet time and its two bounds in log time | `Observation`, `Anchor`, the loss offsets, `examined_sequence` |
-| `Switch` | for each side, `closed_until_ms`, `supply_until_ms`, `protection_until_ms`, written only when a role ends; the `LateralBaseline` | `sighting_dropped_ms`, `closed_since_ms` |
-| `Segment` | `energized_by_ms`, `proved_ms`, and a `Baseline` for each terminal of its zone | `Finding`, `condition`, `repaired_ms`, `assumed_supply_ms`, `lost_test_before_ms` |
-| `Restriction` | `id`, `kind` (outage or doubt), `segments`, `opened_ms`, the last `Reason`, `is_located`, `supply_count` | the verdict |
+Of 667 regression cases, the counts first failed 42, and 14 after the first fixes to the judge.
 
-`LateralIncident`, `FailedTest`, `Sighting.unexamined` and `held` stay the records that they are. Bounds are logged only with a change of the counters. A later heartbeat may
-tighten them in memory, and a new leader waits for its first statuses. Use a status's bounds alone, and only if `IsStatusDated`: merging them with older ones spread the error of one stopped clock (S).
-
-## The leader
-
-An outage restriction opens in the entry that logs a loss at a terminal, or that infers a segment dead. A doubt opens when a segment may have been energized unseen:
-
-- a close ends with no answer, or is still in doubt when a switch behind it trips (S);
-- a recloser is open in a sequence;
-- a lost source is still connected, since its return needs no command (S).
-
-A doubt that the switch's own events refute, such as a failed line test, changes nothing. Without that, 30% of the outages were cleared over 50 ms later than today.
-
-A zone is judged when a terminal's status changes, when a poll answers, and when a silence timeout ends. An `Incomplete` verdict polls the terminals once, and nothing else is periodic.
-The zone is the one since `FindEarliestLoss`, so a fuse that is marked open afterwards still joins it (S). The roles come from the logged positions, which hold until a change is logged, also with no leader (S).
-With an indicator marked bad, judge with and without it, and take the higher verdict, but at most `Suspect` from the mark.
-
-| Proof | Ends the restriction when | Logs |
-| --- | --- | --- |
-| Balanced counts | `Judge` gives `NoReason` | `SettleAll` for the segment's own terminals |
-| Lasting supply | a terminal of the segment shows one, or one of its section if it has none | the same |
-| Passed line test | the close's epoch is read back closed | `SettleBefore` its release, for the segments that it provably reached |
-| Repair report | it names the restriction, and nothing has energized the segment since its arrival | `SettleBefore` its arrival |
-
-`is_located` outlasts `HistoryMissing` and `SwitchSilent`. Only a proof or a `Contradiction` ends it. A cabinet that starts in an outage with no restriction gets its baseline at once.
-A segment with no terminal that a supply through a manual switch has cleared must regain its restriction if an open mark shows that it was cut off. The rule cannot see that, so keep `assumed_supply_ms` until orders replace such marks.
-
-## Admission and the planner
-
-`View.CheckEnergize`, `CheckJoin` and `NeedsLineTest` read the restrictions of the segments, and build no estimate.
-
-| Highest restriction | A close with no line test, or a dead close | A close with a line test |
-| --- | --- | --- |
-| none | yes | yes |
-| `Suspect`, or three brief supplies | no | yes |
-| `Incomplete` or `Located` | no | no |
-
-Failed tests, lateral incidents, holds, tags and orders refuse as they do now. The planner takes the same three classes. Possible positions are the record, the commands in doubt, reclosing and orders.
-
-## Order of the commits
-
-1. The two groups on the link, and `Counters` in the log. Shadow mode then reads those, and loses its own trackers.
-2. Roles, `energized_by_ms` and restrictions, logged beside the findings and read by nothing. `supply.View` moves to the counters first.
-3. Admission takes the stricter of the two. This is safe by construction, and shows the stranded cases on the real audit, which shadow mode cannot.
-4. `JudgeLaterals` opens the lateral incidents, one for each `LeftOverCount` that no loss explains.
-5. Admission and the planner read only restrictions. Delete the files below, and `internal/check/shadow`.
-
-| Goes | Lines |
-| --- | --- |
-| `estimate`: `anchors`, `briefoutage`, `carried`, `cause`, `energize`, `laterals`, `lateralincidents`, `loss`, `losttest`, `partialcount`, `passage`, `passedtest`, `sag`, `unmeasured`, `verdict`, `zone`, and its oracle | 2,850 without the oracle |
-| `observe`: `anchors`, `compact`, `findings`, `unproved`; `term/findings`, `state/findings` | 730 |
-
-**The count rule does not replace the rest.** `origin` (who began an outage, for holds), `inference` and `position` (silent switches), `failedset` (what a test reached), and the dead time for cold load
-use `history`, `timeline` and `eventorder`: about 2,700 lines. Until each has its own design, keep the last 32 events of a switch for them, with no compaction. Holds are the hard one, since promise 8 needs the order of an open and a trip.
+- **Judging again on every status** changed verdicts after about 60 s, since drift widens the time bounds. A final verdict now changes only on an observation.
+- **Clearing a segment behind a fuse, and leaving its fault to the lateral incident,** was circular: the incident ends when its segment is clear. It failed 18 of 3,000 seeds.
+  The judge now clears it only if no switch up to the one that tripped has a passage left over, and that one does not save fuses.
+- **Counting recloses as untested supplies** made a healthy segment need a line test after one sequence. Only commanded closes count.
+- **Dropping a replaced cabinet's record** stranded segments whose silent neighbour reported after the batteries had run out. The record stays while a verdict can change by it.
+- **A contradiction was final at once.** A switch can report one side's loss before the other's, so that opened switches in vain. It is now pending while reports are awaited.
+- **A lasting supply ended every outage that seemed earlier.** A stop of the leader's clock for 129 ms dated it after the trip that ended it, and a close energized the fault. The outage numbers now decide.
+- **Doubting every zone with a flagged entry and no exit** failed 7 regression cases and 6 tests, mostly with blown fuses. It applies only to a zone with no supplier on record.
+- **A source that returns while the batteries are empty** trips a breaker unseen, and the new cabinet reports it open with no cause. That now voids the proofs behind it, and counts as an unanswered test if it recloses.
 
 ## The migration
 
-The first leader of format 5 converts the state in one entry. It feeds each logged `Observation` to a `Tracker`, and then:
+`Finding` stays in the schema only so that the first leader of format 5 can convert it. A finding becomes an imposed verdict, and every other outage is counted from its logged events.
+`execute/testdata/storms` holds backups that the code of 6ad9d682, bf84d1c9 and 00eb89a0 (formats 2 to 4) took in one storm. Format 1 has only its stored snapshot and a rewritten state.
 
-| Format 4 | Format 5 |
-| --- | --- |
-| A dead segment with a `Finding` or `condition` of in zone, faulted or suspect | a restriction with `is_located` |
-| Any other dead segment, a `Finding` above clear, or `lost_test_before_ms` | a restriction with no baseline: `Suspect` until a proof |
-| `repaired_ms` | `proved_ms` |
-| A live segment | nothing: its next status shows a lasting supply |
-| Holds, tags, failed tests, lateral incidents, orders | unchanged |
+## Results
 
-Every role starts as possible until the time of the migration, unless the switch has been open since before the segment's outage. Formats 1 to 3 pass through the existing upgrades first.
-A dead segment that was clear keeps that only if its converted events prove it again, so an upgrade in a storm can cost a line test.
+| Measure | Before | After |
+| --- | --- | --- |
+| Failed seeds, default draws | about 45 in 100,000 | 7 in 4,000 from seed 100000, none of them an unsafe close |
+| Known-bug cases that pass | | 21 of those that predate the change |
+| Pooled p99 of `no-line-tests`, 6 storms from seed 9100 | 3.86 s | 4.18 s |
+
+The draws gained features between the first two figures. The failure rate and the p99 are both worse, and the cause of the p99 is not known.
+
+These are 10 simulated storms from seed 1, before and after:
+
+| Benchmark | Pooled p99, s | Unrestored, kW |
+| --- | --- | --- |
+| `leader-kill` | 2.24, 2.36 | 30,130, 30,080 |
+| `sparse` | 3.66, 4.10 | 70,810, 70,890 |
+| `no-line-tests` | 3.65, 3.86 | 30,180, 30,260 |
+| `protective-line-tests` | 3.51, 3.85 | 30,350, 30,410 |
+
+The later build has other changes too. With seed 1, `protective-line-tests` now never restores `f799-b20`, which breaks promise 6. That has not been traced.
+
+## Open
+
+A close that is released just after its cabinet was replaced leaves its target unproved, since nothing dates the start of the new cabinet. A status that carried the age of event 0 would prove that
+the old cabinet never had the command.

@@ -1,5 +1,7 @@
 # Conclusions derived from logged events
 
+The count rule has since [replaced](estimator-switch-over.md) the verdicts and the findings described here.
+
 ## Problem
 
 At `238b796` the log stored conclusions, and each status overwrote the last. Every sweep of new seeds brought new causes of failure, and each
