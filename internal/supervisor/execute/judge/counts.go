@@ -194,7 +194,7 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		result.trippers = nil
 	}
 	if result.reason == evidence.NoReason && x.lacksWitness(z) {
-		result.reason = evidence.HistoryMissing
+		result.reason, judgement.AwaitsReport = evidence.HistoryMissing, true
 	}
 	if result.reason == evidence.NoReason && x.hasUncountedLatch(z) {
 		return count{verdict: unproved, reason: evidence.FlagLatched}
