@@ -45,7 +45,8 @@ func (f *Failure) getSeverity() severity {
 	switch kind := audit.Kind(f.Kind); {
 	case kind == audit.UntestedSuspect:
 		return severityUntestedSuspect
-	case kind == KindStranded, kind == KindOscillation, audit.Violation{Kind: kind, Message: f.Message}.IsDelayOrRefusal():
+	case kind == KindStranded, kind == KindOscillation,
+		audit.Violation{Kind: kind, Message: f.Message}.IsDelayOrRefusal():
 		return severityAvailability
 	case kind == KindSilentOverload, kind == KindUnconfirmed:
 		return severityUnreported

@@ -35,7 +35,8 @@ func addEquipment(network *grid.Network) {
 	}
 	addBusBeside := func(bus grid.BusRecord, neighborID string) {
 		const offsetKM = 0.2
-		neighbor := network.Buses[slices.IndexFunc(network.Buses, func(b grid.BusRecord) bool { return b.ID == neighborID })]
+		index := slices.IndexFunc(network.Buses, func(b grid.BusRecord) bool { return b.ID == neighborID })
+		neighbor := network.Buses[index]
 		bus.X, bus.Y = new(*neighbor.X+offsetKM), new(*neighbor.Y+offsetKM)
 		network.Buses = append(network.Buses, bus)
 	}

@@ -94,7 +94,8 @@ func (n *Narrator) describeMove(record trace.Record) string {
 
 func (n *Narrator) describeSource(record trace.Record) string {
 	index := n.model.SourceByID[record.Source]
-	name := fmt.Sprintf("source %s of substation %s", record.Source, n.model.Substations[n.model.Sources[index].Substation].ID)
+	substation := &n.model.Substations[n.model.Sources[index].Substation]
+	name := fmt.Sprintf("source %s of substation %s", record.Source, substation.ID)
 	if n.isLost[index] = !record.Live; record.Live {
 		return n.appendCustomerChange(name + " returns")
 	}

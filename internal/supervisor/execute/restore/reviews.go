@@ -41,7 +41,7 @@ func (d *decision) getReviewLevel() (level int) {
 	return level
 }
 
-// bordersSupply reports that segment holds no known fault, and that a controller in contact separates it from a live one.
+// bordersSupply reports a segment with no known fault that a controller in contact separates from a live one.
 func (v *planView) bordersSupply(segment grid.SegmentIndex) bool {
 	return !v.getSegment(segment).holdsFault &&
 		slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {

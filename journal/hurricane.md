@@ -1,0 +1,45 @@
+# Running the storms of an ordinary fleet to their end
+
+`hurricane`, `derecho`, `ice-days`, `grid-loss` and `hurricane-peak` were defined, and none had run at full size. At `00eb89a0`, 100 s of CPU took
+`hurricane` to 448 s of its 8,040, and `ice-days` to under 8 of its 72 hours. [baseline.md](baseline.md#the-third-baseline) has the results.
+All times here are from a shared 32-core machine at load averages of 20 to 110, so only the counts are exact.
+
+## The cost was the leader's
+
+The first guess was the harness: the plant, the radio, the trace or the auditor. It was wrong. The leader took 88% of the first profile, and the auditor needs
+25 to 37 s for the 11,000 faults of `hurricane-peak`. The packed launcher ran that workload unchanged at the first attempt. So the plant, the radio and the auditor were left alone.
+
+The leader polled its outages in three ways. Counters on each cause of a decision found them, on `hurricane --feeders 30 --seed 1`. Each row includes those above, and covers as much
+of the storm as 30 to 40 s allowed.
+
+| change | virtual seconds | decisions, about |
+| --- | --- | --- |
+| none | 1,336 | 8,800: 4,000 reviews, and 4,500 after the answer to a poll |
+| Reviews and polls back off in an area that has not changed | 1,417 | 7,100: 1,300 reviews, and still 5,100 answers |
+| A recloser is not polled in its dead time | 2,457 | 3,900 |
+
+The backoff was expected to end the polls too, and did not. They came from reclosers in a sequence: such a switch is in doubt whatever it answers, so each answer caused the next poll.
+Those polls had hidden that a controller did not report a failed shot until its next heartbeat. It now does so at once.
+
+The backoff has a price. A change that wakes no area, such as the end of a cold load on the backup, is noticed after up to 16 s instead of 2. The end of a transfer's pause was
+such a change, and one regression case failed until it got a timer. A search that found no transfer also wrote its pause to the log, for every segment of the area, every 5 s. That pause is now in memory.
+
+The rest of the cost was the old estimator's failed sets and anchors, which its replacement removed. The profile is now flat. In the harness, only the client's list of all plans grew:
+`ice-days` would have fetched up to 10,000 plans 52,000 times. A run now makes at most 2,000 such lists.
+
+## Bugs that only the storms showed
+
+| bug | how it showed |
+| --- | --- |
+| A doubtful segment with no sensor counted as dead. Dead, it was judged pending, and so counted as live again. | The leader's step never returned, in both `derecho` and `ice-days`, after a fuse-saving trip on a narrowband radio. No step now ends an outage that it started. |
+| The failed test of a reclose has no epoch, so it matched "no pending command", and was never removed. | The next retest or transfer that interrupted the zone found a fault in it, and left 1.9 MW out. |
+| A lateral's closed mark was kept for a failed test, and the test for the mark. | `ice-days` ended with tests that no list showed. A mark that precedes its tests is now dropped. |
+| A run's report ignored lost sources. | Its customer-minutes were a third of the auditor's in `demo`. |
+
+A first fix for the second bug checked live tests again on a timer. It changed nothing, and was removed.
+
+## The crews of `ice-days`
+
+They visited only the places of real faults. A compressed storm on 12 feeders then ended with 106 dead segments and 107 lateral incidents, since nobody patrolled a wrong suspect or released a hold.
+A blanket patrol of every zone would have ended those too, and proved nothing about the product. Instead the crews do what the list of outages says, every half hour in the last ten hours.
+That is how the two bugs of failed tests were found: no list named them.
