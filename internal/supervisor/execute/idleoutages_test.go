@@ -32,6 +32,21 @@ func TestUnchangedOutageIsRarelyPlanned(t *testing.T) {
 	f.expectDead("a2")
 }
 
+func TestRetriesOfAStuckSwitchDoNotResetTheReviews(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	freeSwitches := f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"ab", "ac"}})
+	f.playFault("a2")
+	f.advanceTime(15 * time.Minute)
+	count := f.countDuring("area_decided", 160*time.Second)
+	if count > 110 {
+		t.Errorf("the outage was planned %d times in 10 retry intervals, expected at most 110", count)
+	}
+	freeSwitches()
+	f.advanceTime(2 * settleTime)
+	f.expectDead("a2")
+}
+
 func TestRecloserIsNotPolledInItsDeadTime(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, addReclosing("a-cb"),

@@ -189,7 +189,7 @@ func (r *Restorer) applyDecision(d *decision) {
 	}
 	reviewAt := term.NoDeadline
 	if reviewLevel < lastReviewLevel {
-		reviewAt = r.scheduleReview(d.area, reviewLevel)
+		reviewAt = r.scheduleReview(d.area, max(reviewLevel, d.getMinReviewLevel()))
 	}
 	if wakeAt < reviewAt {
 		for _, segment := range d.area { // Any of them may be restored before then.

@@ -19,6 +19,8 @@ const (
 	// Any other area needs a change at one of its own switches, which wakes it. So its reviews end at lastReviewLevel,
 	// whose interval would be term.RestBackoff.
 	lastReviewLevel = 7
+	// A review may always wait for 1/outageAgeDivisor of the age of the area's latest outage.
+	outageAgeDivisor = 50
 )
 
 // review is an area as it was last planned. Each member counts by itself, since any may be restored or planned again meanwhile.
@@ -36,6 +38,19 @@ func (d *decision) getReviewLevel() (level int) {
 		maxLevel = maxSuppliedReviewLevel
 	}
 	for level < maxLevel && reviewInterval<<(level+1) <= backoff {
+		level++
+	}
+	return level
+}
+
+// getMinReviewLevel returns the level below which no wake takes the reviews of an old outage. The retries of a stuck
+// switch would otherwise keep its area, and those that compete with it, at level 0 for days.
+func (d *decision) getMinReviewLevel() (level int) {
+	age := term.NoDeadline
+	for _, segment := range d.area {
+		age = min(age, d.Draft.GetOutageAge(d.Draft.Segment(segment)))
+	}
+	for level < maxSuppliedReviewLevel && reviewInterval<<(level+1) <= age/outageAgeDivisor {
 		level++
 	}
 	return level
