@@ -59,19 +59,21 @@ func (b *Blocker) Resume() {
 }
 
 // listReclosers returns the switches whose reclosing could energize the zone of tag, if the switch closing, unless
-// it is grid.None, were closed too. isSupplied is false if no source can reach that zone.
+// it is grid.None, were closed too. isSupplied is false if the recorded positions join no source to that zone.
 func (b *Blocker) listReclosers(
 	tag *statepb.Tag, closing grid.SwitchIndex,
 ) (switches []grid.SwitchIndex, isSupplied bool) {
 	conducts := func(sw grid.SwitchIndex) bool { return sw == closing || b.Draft.MayReachTag(tag, sw) }
 	segment := b.Model.Buses[tag.Bus].Segment
 	component := b.Walker.WalkClosed(conducts, segment)
-	if !component.IsSupplied() && !b.Draft.IsDead(segment) {
+	isSupplied = component.IsSupplied()
+	if !isSupplied && (!b.Draft.IsDead(segment) || b.isReportedLive(component.Segments)) {
 		// Its supply passes a switch that is recorded as open, as after a mark that precedes its move.
-		isRecordedPath := conducts
+		isRecordedPath, members := conducts, slices.Clone(component.Segments)
+		isDead := func(side grid.SegmentIndex) bool { return b.Draft.IsDead(side) && !slices.Contains(members, side) }
 		conducts = func(sw grid.SwitchIndex) bool {
 			sides := b.Model.Switches[sw].Segments
-			return isRecordedPath(sw) || !b.Model.Switches[sw].Remote && !slices.ContainsFunc(sides[:], b.Draft.IsDead)
+			return isRecordedPath(sw) || !b.Model.Switches[sw].Remote && !slices.ContainsFunc(sides[:], isDead)
 		}
 		component = b.Walker.WalkClosed(conducts, segment)
 	}
@@ -84,7 +86,17 @@ func (b *Blocker) listReclosers(
 	switches = slices.DeleteFunc(switches, func(sw grid.SwitchIndex) bool {
 		return !b.Model.Switches[sw].HasReclosing() || !conducts(sw)
 	})
-	return switches, component.IsSupplied()
+	return switches, isSupplied
+}
+
+// isReportedLive reports that the latest status of some controller shows voltage on one of segments. An open mark logs
+// them as dead before any controller has confirmed or contradicted it.
+func (b *Blocker) isReportedLive(segments []grid.SegmentIndex) bool {
+	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(b.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return !b.Contacts.IsSilent(sw) && b.Links.Link(sw).Status.Live[b.Model.Switches[sw].SideOf(segment)]
+		})
+	})
 }
 
 // RequireBlocks has reclosing blocked in each switch that could energize tag, and reports whether all of those blocks
