@@ -88,6 +88,12 @@ func (v admissionView) checkProbe(sw grid.SwitchIndex, segments []grid.SegmentIn
 	if !v.Draft.Feeder(v.Model.Segments[segments[0]].Feeder).ProbesAutomatically {
 		return errors.New("its feeder is not probed automatically")
 	}
+	// A switch with no controller may be closed against its mark, so an earlier probe may have passed it.
+	hasNoController := func(other grid.SwitchIndex) bool { return !v.Model.Switches[other].Remote }
+	isProbed := func(member grid.SegmentIndex) bool { return v.Draft.Segment(member).Probed }
+	if slices.ContainsFunc(v.Walker.WalkClosed(hasNoController, segments[0]).Segments, isProbed) {
+		return errors.New("a segment that no controller separates from it has already been probed")
+	}
 	isNormallyClosed := func(other grid.SwitchIndex) bool { return !v.Model.Switches[other].NormallyOpen }
 	above := append(v.Walker.FindSupplyPath(isNormallyClosed, segments[0]), sw)
 	above = append(above, v.Walker.FindSupplyPath(v.IsClosed, v.Model.Switches[sw].Across(segments[0]))...)
