@@ -78,7 +78,7 @@ A count of the sags would decide the first, but an event holds only whether ther
 
 Its plant has seven controllers, two fuses and a manual switch between two sources. It enumerates every sequence of 19 actions on 12 layouts of the protection: faults, recloses, tested closes, repairs,
 a transfer, commanded and unmarked opens, a loop, a lost source, empty batteries and new cabinets. For each sequence it **draws** the indicator kinds, one wrong indicator, one failed protection, the times,
-the sensing delays, and the silent and late reports. So it is exhaustive only in the actions and layouts. It judges the largest zone and one other in each history.
+the sensing delays, and the silent and late reports. So it is exhaustive only in the actions and layouts. It judges the largest zone and one other in each history, and all where an indicator misses.
 
 CI runs three steps, and catches each planted defect. Runs of four steps found about ten defects that three steps had missed, and four more in the proofs above, so run four after any change.
 It excludes the two assumptions, and a segment that an unmarked open has cut off while its only controller is silent. It has no `IsNumbered`, `IsDetached` or `UsualTripTime`: only fuzzing covers those.
@@ -127,5 +127,5 @@ Six simulated `no-line-tests` storms from seed 9100 had a pooled p99 of 3.86 s w
 **A hang that neither found.** The search for a supply followed every path of closed switches, with no bound. After an election that proves nothing, every tie may be closed, and the paths of a mesh
 are exponential. The oracle's plant is a tree, and the fuzzer's networks are small, so only soaks and `leader-kill` showed it. The search now stays within the reported outage, and one loss crosses at most 256 switches.
 
-**Latched flags are open.** A DNP3 adapter reports two trips between its polls as one passage, and the leader does not know which switches have one, so `IsLatched` is never set. A zone whose own supplier tripped is located
-once the other trip is reported. Any other zone between the two trips is cleared (`latched-flag-merges-two-trips`). The fix needs a flag in the status. An entry would then be uncounted, and an exit would await the protection beyond it.
+**Latched flags.** A DNP3 adapter reports two trips between its polls as one passage, so the counts balance in a faulted zone between them. The rule itself locates only a zone whose own supplier tripped,
+once the other trip is reported. For the rest, the leader doubts a zone whose supplier has `latched_flags` (`judge/latched.go`). It does not set `IsLatched`, so the oracle does not cover that.

@@ -207,6 +207,9 @@ func drawEquipment(layout int, random *rand.Rand) equipment {
 	}
 	if random.IntN(3) == 0 {
 		e.wrongSwitch, e.isFalse, e.wrongSteps = random.IntN(controllerCount), random.IntN(2) == 0, random.Int()
+		if random.IntN(3) == 0 {
+			e.wrongSwitch = entry // The most proofs read it.
+		}
 	}
 	// The proofs assume that protection with a controller does not fail together with an indicator, or in silence.
 	if sw := []int{entry, exit, farExit, joint}[random.IntN(4)]; e.isProtective[sw] && random.IntN(3) == 0 &&

@@ -254,7 +254,11 @@ func (t *tally) runHistory(sequence []int, layout int, random *rand.Rand) {
 		return fmt.Sprintf("%q with %+v", names, e)
 	}
 	l := &leader{plant: p, tally: t, isPrompt: random.IntN(3) == 0}
-	l.judged = []int{trunk, tail, []int{upstream, outside, spur, downstream, end}[random.IntN(5)]}
+	// A missed passage can mislead the proofs of any zone behind it, so such a history judges all.
+	if l.judged = []int{upstream, outside, spur, downstream, end}; e.wrongSwitch == noSwitch || e.isFalse {
+		l.judged = l.judged[random.IntN(len(l.judged)):][:1]
+	}
+	l.judged = append([]int{trunk, tail}, l.judged...)
 	for sw := range controllerCount {
 		l.events[sw], l.trackers[sw], l.silentFrom[sw] = p.listEvents(sw), evidence.NewTracker(senseTime), p.now
 		if !l.isPrompt && random.IntN(4) == 0 && sw != e.failedSwitch {
