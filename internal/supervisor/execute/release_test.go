@@ -22,8 +22,9 @@ func (f *fixture) leaveCloseInDoubt(others ...string) (restoreRadio func()) {
 }
 
 // checkSecondSupply returns the result of admission for ac, while ab is in doubt.
+// Only the doubt may refuse it: ab has no line test that could be unanswered, and that of ac covers an unproved a4.
 func checkSecondSupply(t *testing.T) error {
-	f := startFixture(t, removeLineTests)
+	f := startFixture(t, changeSwitch("ab", func(record *grid.SwitchRecord) { record.LineTest = new(false) }))
 	f.leaveCloseInDoubt("a34", "ac")
 	return release.New(f.getTerm()).CheckClose(f.model.SwitchByID["ac"], release.ByOperator)
 }
