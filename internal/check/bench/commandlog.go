@@ -76,8 +76,10 @@ type replicaRecord struct {
 }
 
 // readReplicaLogs adds the records in the output directory of a run on real
-// processes, and returns the number of elections after time 0.
-func (c *CommandLog) readReplicaLogs(directory string, timeZeroUnixS float64) (electionCount int, err error) {
+// processes, and returns the number of elections from time 0 to durationS. The shutdown can cause a later one.
+func (c *CommandLog) readReplicaLogs(
+	directory string, timeZeroUnixS, durationS float64,
+) (electionCount int, err error) {
 	entries, err := os.ReadDir(filepath.Join(directory, "logs"))
 	if err != nil {
 		return 0, err
@@ -93,7 +95,7 @@ func (c *CommandLog) readReplicaLogs(directory string, timeZeroUnixS float64) (e
 				continue // A kill can truncate a line.
 			}
 			t := float64(record.Time.UnixMicro())/1e6 - timeZeroUnixS
-			if record.Message == "leader changed" && record.Leader == record.Replica && t > 0 {
+			if record.Message == "leader changed" && record.Leader == record.Replica && t > 0 && t < durationS {
 				electionCount++
 			}
 			c.addRecord(record.Message, commandKey{record.Switch, record.Epoch}, t, record.Time.Sub(record.StepStart).Seconds(), record.QueueUS)

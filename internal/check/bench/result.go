@@ -112,7 +112,7 @@ func AnalyzeRun(model *grid.Model, played *scenario.Scenario, seed uint64, direc
 		return nil, err
 	}
 	run := Run{Model: model, Scenario: played, Seed: seed, Records: records, Radio: resources.Radio}
-	electionCount, err := run.Log.readReplicaLogs(directory, resources.TimeZeroUnixS)
+	electionCount, err := run.Log.readReplicaLogs(directory, resources.TimeZeroUnixS, played.DurationS)
 	if err != nil {
 		return nil, err
 	}
