@@ -226,8 +226,9 @@ func (r *Releaser) reachesUnansweredTest(energized []grid.SegmentIndex) bool {
 	return false
 }
 
-// overlapsPendingTest reports that a line test whose result the log lacks was admitted for one of energized. A person
-// or a grant has opened a switch between them since, but the test may have failed on that segment first.
+// overlapsPendingTest reports that a line test whose result the log lacks, of a command or of a reclose, may have
+// reached one of energized. A person or a grant has opened a switch between them since, but the test may have failed on
+// that segment first.
 func (r *Releaser) overlapsPendingTest(energized []grid.SegmentIndex) (overlaps bool) {
 	r.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := r.Draft.Switch(sw)
@@ -236,11 +237,22 @@ func (r *Releaser) overlapsPendingTest(energized []grid.SegmentIndex) (overlaps 
 				return slices.Contains(record.Pending.Energizes, int32(segment))
 			})
 		}
+		if r.mayHaveUnreportedShot(sw) {
+			r.Contacts.RequestStatus(sw, r.Links.RoundTrip(sw), false)
+			overlaps = true
+		}
 		mayHaveBeenClosed := !r.Model.Switches[sw].NormallyOpen || record.Closed || record.Held ||
 			record.MovedByAutomation
 		return mayHaveBeenClosed && r.Draft.IsDead(far)
 	}, energized...)
 	return overlaps
+}
+
+// mayHaveUnreportedShot reports that sw, which borders a dead segment, tests the line before each reclose, and has yet
+// to report the end of its sequence. The failed tests of a silent switch are assumed instead.
+func (r *Releaser) mayHaveUnreportedShot(sw grid.SwitchIndex) bool {
+	return r.Model.Switches[sw].HasReclosing() && r.MayTestLine(sw) && !r.Contacts.IsSilent(sw) &&
+		!r.IsDeadSwitch(sw) && (r.Draft.MayReclose(sw) || r.Draft.IsClosed(sw))
 }
 
 // awaitsSteadyFeeder reports that an untested close from supply onto energized must wait for a segment on that feeder which is being energized,
