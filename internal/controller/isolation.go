@@ -52,7 +52,7 @@ type segmentView struct {
 	hasActed, hasAnnouncedLockout bool
 	// isZoneChanged means that a grant has named other peers since the present loss of voltage.
 	isZoneChanged bool
-	// isAuthorityEnded means that a switch with a start interlock will not open for the present loss of voltage.
+	// isAuthorityEnded means that the switch will not open for the present loss of voltage.
 	isAuthorityEnded bool
 	// own is this switch's evidence about the present outage.
 	own   indication
@@ -121,8 +121,10 @@ func (c *Controller) resetIsolation(now time.Duration) {
 		hasSamePeers := slices.EqualFunc(previous.peers, view.peers, func(a, b peer) bool { return a.address == b.address })
 		c.isolation.sides[side].isZoneChanged = !c.sensor.Event.Live[side] &&
 			(previous.isZoneChanged || previous.segment != 0 && view.segment != 0 && !hasSamePeers)
-		c.isolation.sides[side].isAuthorityEnded = c.durable.grant.GetHasStartInterlock() &&
-			!c.sensor.Event.Live[side] && (previous.isAuthorityEnded || !previous.mayIsolate)
+		// The leader that lifts a restriction during an outage may already be closing onto the zone.
+		wasRestricted := !previous.mayIsolate && (previous.segment != 0 || c.durable.grant.GetHasStartInterlock())
+		c.isolation.sides[side].isAuthorityEnded = !c.sensor.Event.Live[side] &&
+			(previous.isAuthorityEnded || wasRestricted)
 	}
 	for side := range c.isolation.sides {
 		c.isolation.sides[side].own = c.computeIndication(side)
