@@ -46,6 +46,9 @@ func (x *examination) applyCounts() {
 			result = marked
 		}
 	}
+	if x.hasEmptyRecord && !x.isRaised && logged == unproved && result.verdict == cleared {
+		return
+	}
 	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared && !x.isRaised &&
 		slices.ContainsFunc(x.inputs, x.startsAfterOutage) {
 		return

@@ -44,6 +44,8 @@ type examination struct {
 	isSettledUnjudged bool
 	// hasNewEvents means that an input has gained an event since the last examination, and hasNewMarks a mark.
 	hasNewEvents, hasNewMarks bool
+	// hasEmptyRecord means that an input has a new cabinet, which has no event to report.
+	hasEmptyRecord bool
 
 	reason  evidence.Reason
 	inputs  []grid.SwitchIndex
@@ -60,6 +62,7 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		sides: r.listSides(segment), lastOutage: j.getOutageNumber(segment), recheckAt: term.NoDeadline,
 		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
 		awaitsStatus: j.awaitsStatus[segment], hasNewMarks: j.hasNewMarks[segment],
+		hasEmptyRecord: j.hasEmptyRecords[segment],
 	}
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {

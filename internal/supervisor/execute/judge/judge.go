@@ -36,8 +36,8 @@ type Judge struct {
 	// awaitsStatus holds the segments whose verdict a status with no event can change.
 	awaitsStatus map[grid.SegmentIndex]bool
 	// hasNewEvents holds the restricted segments of which an input has gained an event since their examination.
-	// hasNewMarks is the same for the marks of indicators.
-	hasNewEvents, hasNewMarks map[grid.SegmentIndex]bool
+	// hasNewMarks is the same for the marks of indicators, and hasEmptyRecords for new cabinets with no event.
+	hasNewEvents, hasNewMarks, hasEmptyRecords map[grid.SegmentIndex]bool
 }
 
 // doubt is why a segment needs a new proof. A higher one includes the lower.
@@ -60,7 +60,7 @@ func New(t *term.Term) *Judge {
 		inputs: map[grid.SegmentIndex][]grid.SwitchIndex{}, readers: map[grid.SwitchIndex][]grid.SegmentIndex{},
 		sharedAfter:  map[grid.SegmentIndex]time.Duration{},
 		awaitsStatus: map[grid.SegmentIndex]bool{}, hasNewEvents: map[grid.SegmentIndex]bool{},
-		hasNewMarks: map[grid.SegmentIndex]bool{},
+		hasNewMarks: map[grid.SegmentIndex]bool{}, hasEmptyRecords: map[grid.SegmentIndex]bool{},
 	}
 }
 
@@ -172,6 +172,7 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	logged := *j.Draft.Segment(x.segment)
 	delete(j.hasNewMarks, x.segment)
+	delete(j.hasEmptyRecords, x.segment)
 	if delete(j.hasNewEvents, x.segment); !x.keepsDoubt {
 		delete(j.doubts, x.segment)
 	}

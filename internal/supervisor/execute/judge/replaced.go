@@ -18,6 +18,9 @@ import (
 func (j *Judge) RecordReplacement(sw grid.SwitchIndex) {
 	j.RecordUnseenClose(sw)
 	j.NoteChange(sw)
+	for _, segment := range j.readers[sw] {
+		j.hasEmptyRecords[segment] = j.hasEmptyRecords[segment] || j.Links.Link(sw).Status.Sequence == 0
+	}
 	if logged := j.Draft.Observation(sw); j.IsInput(sw) && len(logged.Events) > 1 {
 		kept := timeline.Observation{Events: logged.Events, CompleteUntil: getCompleteUntil(j.Term, sw)}
 		replaced := &statepb.ReplacedRecord{
