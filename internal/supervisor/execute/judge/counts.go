@@ -207,6 +207,9 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		!hasFlag(z, false) {
 		result.reason = evidence.Contradiction
 	}
+	if result.reason == evidence.EntryLeftOver && isBalancedLoop(z, section) {
+		result.reason = evidence.Contradiction
+	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
 	}
@@ -364,6 +367,34 @@ func hasFlag(z *evidence.Zone, isEntry bool) bool {
 			return p.Direction != switchio.NoPassage && (p.Direction == entry) == isEntry
 		})
 	})
+}
+
+// isBalancedLoop reports a section with several suppliers and one unsettled loss, in which as many passages left as
+// entered. The trips of a loop overlap, so their passages may have been paired wrongly.
+func isBalancedLoop(z *evidence.Zone, section int) bool {
+	supplierCount, surplus := 0, 0
+	for _, t := range z.Terminals {
+		if t.Section != section || t.ClosedUntil == evidence.Never {
+			continue
+		}
+		if t.Report == nil || t.Report.Sides[t.Side].LossCount != t.Baseline.LossCount+1 {
+			return false
+		}
+		if t.SupplyUntil != evidence.Never {
+			supplierCount++
+		}
+		losses := t.Report.Sides[t.Side].Losses
+		for _, passage := range losses[len(losses)-1].Passages {
+			switch passage.Direction {
+			case switchio.NoPassage:
+			case switchio.Forward + switchio.Direction(t.Side):
+				surplus--
+			default:
+				surplus++
+			}
+		}
+	}
+	return supplierCount > 1 && surplus == 0
 }
 
 // hasEveryLoss reports that each terminal of z that may have been closed holds the event of its latest loss.
