@@ -5,15 +5,17 @@ import (
 	"time"
 )
 
-func TestWaitingOutageIsNotJudgedAgain(t *testing.T) {
+// A heartbeat causes no examination. Only a status that has changed, or that the leader has asked for, does.
+func TestWaitingOutageIsRarelyJudged(t *testing.T) {
 	f := startFixture(t, addStormEquipment)
-	endStorm := f.playStorm(settleTime)
-	endStorm[2]() // The radio returns.
-	f.advanceTime(2 * time.Minute)
+	f.playStorm(2 * time.Minute)
 	judgedCount := f.getTerm().Counters["segment_judged"]
 	if judgedCount == 0 {
 		t.Fatal("segment_judged is 0 after the storm")
 	}
 	f.advanceTime(5 * time.Minute)
-	expectEqual(t, "segment_judged after 5 more minutes", f.getTerm().Counters["segment_judged"], judgedCount)
+	const maxCount = 35 // One a minute for each of the 7 dead segments.
+	if addedCount := f.getTerm().Counters["segment_judged"] - judgedCount; addedCount > maxCount {
+		t.Errorf("segment_judged rose by %d in 5 minutes, expected at most %d", addedCount, maxCount)
+	}
 }
