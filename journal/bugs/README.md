@@ -290,6 +290,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
 | [lost-next-authority-blocks-rotation](lost-next-authority-blocks-rotation.md) | A safe copy could not finish a rotation of the authority |
 | [lost-open-awaits-events](lost-open-awaits-events.md) | After lost entries, an open switch counted as closed until its events arrived |
+| [lost-open-reclosed](lost-open-reclosed.md) | After a takeover, automation closed a switch that a lost operator's command had opened |
 | [lost-open-widens-hold](lost-open-widens-hold.md) | A hold crossed a tie that was only in doubt |
 | [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault was isolated late when its only report was lost and repeated to a dead replica |
 | [lost-test-result-is-forgotten](lost-test-result-is-forgotten.md) | A line test whose result was lost with its cabinet was forgotten |

@@ -25,6 +25,9 @@ const networkText = `{"format": "fenmark-network/1", "sources": [{"id": "t", "bu
 func buildAdvisor(model *grid.Model, facts string) *advice.Advisor {
 	hasFact := func(id, property string) bool { return slices.Contains(strings.Fields(facts), id+":"+property) }
 	entry := &statepb.Entry{Policy: &statepb.Policy{ClosingStopped: hasFact("closing", "stopped")}}
+	if hasFact("log", "unproved") {
+		entry.Policy.UnprovedTerm = 1
+	}
 	for i, device := range model.Switches {
 		id, index := device.ID, int32(i)
 		entry.Switches = append(entry.Switches, &statepb.Switch{
@@ -84,6 +87,8 @@ func TestExplainSegment(t *testing.T) {
 		{"f1:disabled", "b", "mode|the mode of feeder f1 is disabled|KIND_SET_AUTOMATIC"},
 		{"f2:disabled", "b", "mode|tie leads to a supply, but the mode of feeder f2 is disabled|KIND_SET_AUTOMATIC"},
 		{"b:held", "b", "held|it is held, since a person opened its switch or rejected its plan|KIND_RELEASE_HOLD"},
+		{"b:held log:unproved", "b", "held|it is held, since a person opened its switch or rejected its plan, " +
+			"or a command in lost log entries opened that switch|KIND_RELEASE_HOLD"},
 		{"b:tagged", "b", "tagged|it carries do-not-energize tag 8 of ann|KIND_RELEASE_TAG"},
 		{"c:tagged", "b", "no_path|cut off from every supply by the fault in a and tagged segment c|KIND_PLACE_TAG"},
 		{"d:faulted closing:stopped", "b", "no_path|cut off from every supply by the fault in a and the fault in d|KIND_PLACE_TAG"},

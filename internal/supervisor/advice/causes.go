@@ -172,7 +172,11 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 		action.Text += " Or have its holder replace it by one that attests the open fuse."
 		return &Reason{Cause: CauseTagged, Detail: fmt.Sprintf("do-not-energize tag %d behind a fuse blocks its zone", tag.Id), NextAction: action}
 	case record.Held:
-		return &Reason{Cause: CauseHeld, Detail: "it is held, since a person opened its switch or rejected its plan",
+		detail := "it is held, since a person opened its switch or rejected its plan"
+		if a.current.MayLackEntries() {
+			detail += ", or a command in lost log entries opened that switch"
+		}
+		return &Reason{Cause: CauseHeld, Detail: detail,
 			NextAction: a.adviseOnSegment(fenmarkv1.NextAction_KIND_RELEASE_HOLD, segment, "Release the hold on %s, or close a switch that supplies it.")}
 	case a.current.IsOutageUnexplained(segment):
 		return &Reason{Cause: CauseUnproved, Detail: "no reported trip or command explains its outage, so a person may have opened a switch",

@@ -36,9 +36,12 @@ type splitField struct {
 }
 
 // takeOver starts a new cluster from the present state. Only the earlier one reaches the controllers of ids.
-func takeOver(f *fixture, ids ...string) *splitField {
+func takeOver(f *fixture, ids ...string) *splitField { return takeOverFrom(f, f.takeBackup(), ids...) }
+
+// takeOverFrom is takeOver with a survivor whose log ends with backup.
+func takeOverFrom(f *fixture, backup replication.Snapshot, ids ...string) *splitField {
 	s := &splitField{fixture: f, earlier: f.replica, earlierIDs: ids, hiddenIDs: ids}
-	backup, now := f.takeBackup(), time.Unix(1.8e9, 0)
+	now := time.Unix(1.8e9, 0)
 	var err error
 	backup.Data, err = supervisor.PrepareRestore(backup.Data, 0, now)
 	f.checkError(err)

@@ -23,8 +23,19 @@ func (s *State) IsLossLogged(term, index uint64) bool {
 	return slices.ContainsFunc(s.policy.LostPositions, func(lost *statepb.LogPosition) bool { return lost.Term == term && lost.Index >= index })
 }
 
+// MayLackEntries reports that the log has been through a restore, a takeover, an unproved election or a known loss.
+func (s *State) MayLackEntries() bool {
+	return s.policy.UnprovedTerm != 0 || len(s.policy.LostPositions) > 0
+}
+
 // maxLostEntryCount bounds a loss. A position further ahead of the log comes from another cluster.
 const maxLostEntryCount = 1 << 19
+
+// PrecedesRestore reports that a restore or a takeover has followed the entry at index. Each resumes the log further
+// ahead than a loss within one cluster can reach.
+func (s *State) PrecedesRestore(index uint64) bool {
+	return index+maxLostEntryCount < s.policy.UnprovedVersion
+}
 
 // GetLastLostIndex returns the highest index that a lost history is known to have used, or 0.
 func (s *State) GetLastLostIndex() (index uint64) {

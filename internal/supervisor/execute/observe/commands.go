@@ -59,7 +59,10 @@ func (o *Observer) replaceSighting(sw grid.SwitchIndex, status *fieldlink.Status
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
 	o.putObservation(sw, estimate.Observation{CompleteUntil: status.Time}, false)
 	if status.Closed != o.Draft.IsClosed(sw) {
-		o.setPosition(sw, status.Closed, cause)
+		isLostOpen := !status.Closed && cause == switchio.CauseCommand && o.needsLostOpenHold(sw, 0, status.Live)
+		if o.setPosition(sw, status.Closed, cause); isLostOpen {
+			o.holdLostOpen(sw, 0)
+		}
 	}
 	o.noteChange(sw)
 }

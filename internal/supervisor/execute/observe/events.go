@@ -113,8 +113,13 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 	if isCommanded && !event.Closed {
 		o.orderOpenAfterTests(sw, record.Pending)
 	}
+	isLostOpen := !event.Closed && event.Cause == switchio.CauseCommand &&
+		o.needsLostOpenHold(sw, event.Epoch, event.Live)
 	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand || isCommanded {
 		o.setPosition(sw, event.Closed, event.Cause)
+	}
+	if isLostOpen {
+		o.holdLostOpen(sw, event.Epoch)
 	}
 	if event.Closed && record.Inferred != nil {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })

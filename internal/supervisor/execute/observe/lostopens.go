@@ -1,0 +1,42 @@
+package observe
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// needsLostOpenHold reports that an open of sw by the command with epoch may have been an operator's that the log
+// lacks. isLive is the voltage on each side after the open. The call must precede the logging of the new position.
+//
+// An old disk loses no acknowledged write, and restoration must go on through the dead switches that a lost plan has
+// opened. So the open of a dead switch is held only after a restore or a takeover.
+func (o *Observer) needsLostOpenHold(sw grid.SwitchIndex, epoch uint64, isLive [2]bool) bool {
+	return (isLive != [2]bool{} || o.Draft.PrecedesRestore(epoch)) && o.isCommandLost(sw, epoch)
+}
+
+// isCommandLost reports that the log may lack the command with which sw reports an open. epoch is 0 if the event of
+// that move is gone.
+func (o *Observer) isCommandLost(sw grid.SwitchIndex, epoch uint64) bool {
+	record, policy := o.Draft.Switch(sw), o.Draft.Policy()
+	pending := record.Pending
+	switch {
+	case !o.Draft.MayLackEntries(),
+		pending != nil && (epoch == pending.Epoch || epoch == 0 && !pending.Close):
+		return false
+	case record.Closed && (pending == nil || epoch > pending.Epoch):
+		return true
+	}
+	// A sighting or a later command may have replaced a logged command, so only the epoch can exclude a lost one.
+	return !record.Inferred.GetByCommand() && (epoch < policy.UnprovedVersion || epoch <= o.Draft.GetLastLostIndex())
+}
+
+// holdLostOpen holds sw as if an operator had commanded its open with epoch: the switch does not report who asked.
+// The origin of the outage then holds the segments that the open de-energized.
+func (o *Observer) holdLostOpen(sw grid.SwitchIndex, epoch uint64) {
+	o.Counters["lost_open_held"]++
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Held, record.HeldByOperator, record.OperatorOpenEpoch = true, true, epoch
+		record.MovedByAutomation, record.Returning, record.SuppliedFeeder = false, false, ""
+	})
+	o.MovedSwitches = append(o.MovedSwitches, sw)
+}
