@@ -62,7 +62,8 @@ Without either, the auditor's healthy history and a shown fault give the same re
 - A witness before a fuse counted too few entries, since its own loss belonged to a later trip.
 - Matching a loss by time alone, where the counts differ, took another trip's exit as the loss's own. It was removed.
 - Counting losses across a recloser misaligns its sides, and falsely contradicted a located fault. A switch now matches its two sides on its own clock.
-- A recloser with no indicator was crossed before it had sensed its own trip.
+- A recloser with no indicator was crossed before it had sensed its own trip. So was one whose indicator missed, when the breaker tripped at the same moment.
+- A recloser with no indicator that had just opened a loop still joined two zones, whose losses belonged to different trips.
 
 ## What stays unproved
 
@@ -80,7 +81,7 @@ Its plant has seven controllers, two fuses and a manual switch between two sourc
 a transfer, commanded and unmarked opens, a loop, a lost source, empty batteries and new cabinets. For each sequence it **draws** the indicator kinds, one wrong indicator, one failed protection, the times,
 the sensing delays, and the silent and late reports. So it is exhaustive only in the actions and layouts. It judges the largest zone and one other in each history, and all where an indicator misses.
 
-CI runs three steps, and catches each planted defect. Runs of four steps found about ten defects that three steps had missed, and four more in the proofs above, so run four after any change.
+CI runs three steps, and catches each planted defect. Runs of four steps found about ten defects that three steps had missed, and six more in the proofs above, so run four after any change.
 It excludes the two assumptions, and a segment that an unmarked open has cut off while its only controller is silent. It has no `IsNumbered`, `IsDetached` or `UsualTripTime`: only fuzzing covers those.
 
 ## Shadow mode
@@ -123,6 +124,7 @@ These are the disagreements of the last row. The number in brackets is the part 
 | de08e9eb | default | 3,000 | 7, with no unsafe close |
 
 Six simulated `no-line-tests` storms from seed 9100 had a pooled p99 of 3.86 s with the estimator and 4.18 s at de08e9eb, and no more unrestored load.
+Eight `leader-kill` storms from seed 9200 had 2.36 s and, with the rule, 2.47 s. Their p50 rose from 0.834 to 0.853 s. The cause was not found.
 
 **A hang that neither found.** The search for a supply followed every path of closed switches, with no bound. After an election that proves nothing, every tie may be closed, and the paths of a mesh
 are exponential. The oracle's plant is a tree, and the fuzzer's networks are small, so only soaks and `leader-kill` showed it. The search now stays within the reported outage, and one loss crosses at most 256 switches.

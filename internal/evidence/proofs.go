@@ -248,6 +248,10 @@ func (r *reference) traceSupplies(terminals []Terminal, isBoundary, isOuterBalan
 		switch {
 		case own.hasEntry:
 			return nil, false
+		case !isBoundary && t.IsProtective && own.loss != nil && !own.isFinal:
+			// It may have tripped with no flag, together with protection before it, and not have sensed that yet.
+			r.awaitsReport = r.awaitsReport || !t.IsSilent
+			return nil, false
 		case own.gap == NoReason && (isBoundary || t.IsProtective || planted.IsActive(planted.SectionalizerProtects)):
 		case t.IsProtective && own.gap == SwitchSilent && isOuterBalanced:
 			trippers = append(trippers, t.Switch)

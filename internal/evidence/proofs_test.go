@@ -60,3 +60,28 @@ func TestSearchOfAMeshIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestRecloserProvesNothingBeforeItCanSenseItsTrip(t *testing.T) {
+	for age, isClear := range map[time.Duration]bool{senseTime / 2: false, time.Second: true} {
+		c := startCabinet()
+		c.addEvent(time.Minute, false, switchio.NoPassage, true)
+		now := c.event.Time + age
+		report := &evidence.Report{Counters: c.GetCounters(), SampledAt: now, SampledAfter: now, ReceivedAt: now}
+		recloser := evidence.Terminal{
+			Side:         1,
+			Segment:      1,
+			Report:       report,
+			HasIndicator: true,
+			IsProtective: true,
+			ClosedUntil:  now,
+			SupplyUntil:  now,
+		}
+		silent := evidence.Terminal{Side: 1, HasIndicator: true, IsSilent: true, ClosedUntil: now, SupplyUntil: now}
+		silent.ListBeyond = func() []evidence.Terminal { return []evidence.Terminal{recloser} }
+		exit := evidence.Terminal{Report: report, HasIndicator: true, ClosedUntil: now, SupplyUntil: evidence.Never}
+		z := evidence.Zone{Settings: settings, Terminals: []evidence.Terminal{silent, exit}}
+		if actual := z.Assess(0, 0).Reason; (actual == evidence.NoReason) != isClear {
+			t.Errorf("%v after the loss, the reason is %v, expected clear to be %t", age, actual, isClear)
+		}
+	}
+}

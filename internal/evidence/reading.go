@@ -267,6 +267,8 @@ func (h history) describeMissingIndicator(own *reading, maySupply bool) Reason {
 		return NoReason // It has not tripped, and no protection on its far side has cut this supply.
 	case !maySupply && len(own.tripAges) > 0:
 		return NoReason
+	case len(own.tripAges) > 0:
+		return InnerTrip // It has opened a loop, so that the loss on its far side may belong to another trip.
 	}
 	return IndicatorMissing
 }
