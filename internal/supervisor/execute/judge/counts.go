@@ -207,7 +207,7 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		!hasFlag(z, false) {
 		result.reason = evidence.Contradiction
 	}
-	if result.reason == evidence.EntryLeftOver && isBalancedLoop(z, section) {
+	if result.reason == evidence.EntryLeftOver && (isBalancedLoop(z, section) || x.hasMissedExit(z)) {
 		result.reason = evidence.Contradiction
 	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
@@ -395,6 +395,42 @@ func isBalancedLoop(z *evidence.Zone, section int) bool {
 		}
 	}
 	return supplierCount > 1 && surplus == 0
+}
+
+// hasMissedExit reports a closed terminal of z with no flag, although fault current has left the zone beyond it, and
+// entered that by no other switch.
+func (x *examination) hasMissedExit(z *evidence.Zone) bool {
+	since := z.FindEarliestLoss()
+	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+		if t.ClosedUntil == evidence.Never || t.ListBeyond == nil || x.countPassagesSince(&t, since) != 0 {
+			return false
+		}
+		if losses := t.Report.Sides[t.Side].Losses; !losses[len(losses)-1].WasClosed {
+			return false
+		}
+		hasExit := false
+		for _, far := range t.ListBeyond() {
+			if far.Switch == t.Switch || far.ClosedUntil == evidence.Never {
+				continue
+			}
+			passageCount := x.countPassagesSince(&far, since)
+			isExit := passageCount == 1 && hasExitWithSag(&far)
+			if passageCount != 0 && !isExit && far.SupplyUntil != evidence.Never {
+				return false
+			}
+			hasExit = hasExit || isExit
+		}
+		return hasExit
+	})
+}
+
+// hasExitWithSag reports that t flagged an exit, and sensed a sag, with its latest loss.
+func hasExitWithSag(t *evidence.Terminal) bool {
+	losses := t.Report.Sides[t.Side].Losses
+	loss := &losses[len(losses)-1]
+	return loss.HasSag && !loss.HasFalseFlag && slices.ContainsFunc(loss.Passages, func(p evidence.Passage) bool {
+		return p.Direction == switchio.Forward+switchio.Direction(t.Side)
+	})
 }
 
 // hasEveryLoss reports that each terminal of z that may have been closed holds the event of its latest loss.
