@@ -205,7 +205,7 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	// An open mark that precedes its open leaves the zone with no supplier on record.
 	if result.reason == evidence.NoReason && len(listSuppliers(z.Terminals)) == 0 && hasFlag(z, true) &&
 		!hasFlag(z, false) {
-		result.reason = evidence.Contradiction
+		result.reason = evidence.EntryLeftOver
 	}
 	if result.reason == evidence.EntryLeftOver && (isBalancedLoop(z, section) || x.hasMissedExit(z)) {
 		result.reason = evidence.Contradiction

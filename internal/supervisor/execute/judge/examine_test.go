@@ -33,7 +33,12 @@ func TestVerdictStandsUntilItsLastOutageIsSettled(t *testing.T) {
 	for number, expected := range []statepb.Restriction_Verdict{faulted, faulted, faulted, pending} {
 		x := newFaultedExamination()
 		if x.settleOutages(uint32(number)); x.next.Restriction.Counted != expected || !x.isOpen() {
-			t.Errorf("after outage %d the restriction is %v, expected it open and %v", number, x.next.Restriction, expected)
+			t.Errorf(
+				"after outage %d the restriction is %v, expected it open and %v",
+				number,
+				x.next.Restriction,
+				expected,
+			)
 		}
 	}
 }

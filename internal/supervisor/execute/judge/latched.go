@@ -55,9 +55,10 @@ func (v zoneView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool
 func (v zoneView) mayHaveFed(sw grid.SwitchIndex, segment grid.SegmentIndex, losses []evidence.Loss) bool {
 	exit := switchio.Forward + switchio.Direction(v.Model.Switches[sw].SideOf(segment))
 	return slices.ContainsFunc(losses, func(loss evidence.Loss) bool {
-		return v.Model.Switches[sw].Indicator == grid.IndicatorNone || slices.ContainsFunc(loss.Passages, func(p evidence.Passage) bool {
-			return p.Direction != exit && p.Direction != switchio.NoPassage
-		})
+		return v.Model.Switches[sw].Indicator == grid.IndicatorNone ||
+			slices.ContainsFunc(loss.Passages, func(p evidence.Passage) bool {
+				return p.Direction != exit && p.Direction != switchio.NoPassage
+			})
 	})
 }
 

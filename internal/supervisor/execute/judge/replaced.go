@@ -53,7 +53,8 @@ func (r reader) getReplacedReport(sw grid.SwitchIndex, raisedMS uint64) *evidenc
 		own := &report.Sides[index]
 		for _, s := range r.listSides(segment) {
 			lossIndex := len(s.Losses) - 1 - int(int32(s.LossCount-own.LossCount))
-			if len(own.Losses) == 1 || s.sw == sw || r.isSource(segment) || lossIndex < 1 || lossIndex >= len(s.Losses) {
+			if len(own.Losses) == 1 || s.sw == sw || r.isSource(segment) || lossIndex < 1 ||
+				lossIndex >= len(s.Losses) {
 				continue
 			}
 			after, before := boundReading(r.Term, s.sw, s.Losses[lossIndex].LostAt)

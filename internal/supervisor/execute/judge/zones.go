@@ -58,9 +58,12 @@ func (v zoneView) isBoundary(sw grid.SwitchIndex) bool {
 // isEnclosed reports that no open switch with no controller borders members.
 func (v zoneView) isEnclosed(members []member) bool {
 	return !slices.ContainsFunc(members, func(m member) bool {
-		return slices.ContainsFunc(v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment), func(sw grid.SwitchIndex) bool {
-			return !v.isBoundary(sw) && !v.wasClosed(sw)
-		})
+		return slices.ContainsFunc(
+			v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment),
+			func(sw grid.SwitchIndex) bool {
+				return !v.isBoundary(sw) && !v.wasClosed(sw)
+			},
+		)
 	})
 }
 
@@ -190,7 +193,10 @@ func boundLosses(z *evidence.Zone) (since, until time.Duration) {
 	for index := range z.Terminals {
 		if t := &z.Terminals[index]; t.Report != nil {
 			s := &t.Report.Sides[t.Side]
-			until = max(until, t.Report.ReceivedAt-telemetry.Shorten(t.Report.SampledAt-s.Losses[len(s.Losses)-1].LostAt))
+			until = max(
+				until,
+				t.Report.ReceivedAt-telemetry.Shorten(t.Report.SampledAt-s.Losses[len(s.Losses)-1].LostAt),
+			)
 		}
 	}
 	return z.FindEarliestLoss(), until
