@@ -44,6 +44,7 @@ the advice says: `restrictions_left` is what remains after that work. A long soa
 | A late report locates a fault; unverified ties join no feeders; advice with a fault behind a silent recloser | Each had been deleted or had lost its fault. All three are ported, and pass. |
 | A silent recloser counts as open after its sequence | It now needs a second breaker that measures the source. That is right: a lost source gives the same dead feeder with the recloser closed. |
 | The estimate's oracle, with and without loops | Not ported. The oracle of package `evidence` enumerates the count rule alone. Its use by the leader, the failed sets and `CheckEnergize` have only stories, regressions and the fuzzer. |
+| A second supply is refused beside a close in doubt | Its tie now has a line test, so that only the doubt refuses it. It is as strict. |
 | The planted bug `gap-ignored` | That oracle was its only test. |
 | Event order, shadow mode, the lateral counts of `evidence` | Deleted with their code. |
 
@@ -52,5 +53,8 @@ yet the counts leave its target unproved. The dangerous history is a close, a tr
 only that once, as the counts do.
 
 **Two seeds hid three more.** `TestRegressions` plays two seeds by default, and CI six. Of the 593 cases that passed at `00eb89a0`, six seeds failed four just after the change:
-that one, `seed-200029307`, `slow-sensors-after-unknown-supply` and `passages-both-ways-in-loop`. None of the cases that were newly added as known bugs had passed before,
-apart from a few seeds of one race.
+that one, `seed-200029307`, `passages-both-ways-in-loop` and `slow-sensors-after-unknown-supply`. Later commits made the last three pass those seeds. With 30 seeds, two still pass.
+The third had only moved from seed 3 to seed 8, which is now the known bug `slow-sensors-strand-first-segment`. So six seeds do not show that a race has gone.
+
+**A new known bug can be a regression.** Each was played on `00eb89a0` too. Most fail there, or use new fields. `early-open-mark-hides-trip` passes 41 seeds there,
+and under the counts a tie tests the line against a located fault. That is a loss of safety. `pickup-briefly-unlists-blown-lateral` passes there too, but that monitor lacked its check.
