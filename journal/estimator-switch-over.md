@@ -2,7 +2,7 @@
 
 [Counters](counters.md) has the rule and its oracle, and [the architecture](../docs/architecture.md#the-estimate) the result. The old
 [estimator](estimator.md) derived every verdict again from the events, so each drop of events had to log findings first. It also misread undirected and absent
-indicators, recloses and empty batteries. Commit de08e9eb removed it, with 7,232 lines against 638 added. `execute/judge` adds about 2,000.
+indicators, recloses and empty batteries. Commit de08e9eb removed it, with 7,232 lines against 638 added. `execute/judge` adds about 2,100.
 
 ## What the plan had, and the result lacks
 
@@ -26,6 +26,7 @@ Of 667 regression cases, the counts first failed 42, and 14 after the first fixe
 - **A contradiction was final at once.** A switch can report one side's loss before the other's, so that opened switches in vain. It is now pending while reports are awaited.
 - **A lasting supply ended every outage that seemed earlier.** A stop of the leader's clock for 129 ms dated it after the trip that ended it, and a close energized the fault. The outage numbers now decide.
 - **Doubting every zone with a flagged entry and no exit** failed 7 regression cases and 6 tests, mostly with blown fuses. It applies only to a zone with no supplier on record.
+- **A missed flag located a fault in the zone before it.** An exit from the next zone, with no entry, now makes that one doubtful. So does a loop whose passages balance.
 - **A source that returns while the batteries are empty** trips a breaker unseen, and the new cabinet reports it open with no cause. That now voids the proofs behind it, and counts as an unanswered test if it recloses.
 
 ## The migration
@@ -58,3 +59,7 @@ The later build has other changes too. With seed 1, `protective-line-tests` now 
 
 A close that is released just after its cabinet was replaced leaves its target unproved, since nothing dates the start of the new cabinet. A status that carried the age of event 0 would prove that
 the old cabinet never had the command.
+
+The judge has rules of its own for fuses, loops, missed flags and new cabinets, in `counts.go`. Only the regression cases and `fuzz` check them, and not the oracle. They belong in `internal/evidence`.
+
+A waiting outage is examined about once a minute for each dead segment, and never for a heartbeat.
