@@ -1827,8 +1827,10 @@ type Segment struct {
 	// The time from dead_since_wall_ms to the start of the outage, by the switches' records.
 	OutageOffsetMs int64 `protobuf:"zigzag64,92,opt,name=outage_offset_ms,json=outageOffsetMs,proto3" json:"outageOffsetMs,omitempty"`
 	// The incident of the last outage that has ended, for a correction of the history.
-	PreviousIncident uint64      `protobuf:"varint,93,opt,name=previous_incident,json=previousIncident,proto3" json:"previousIncident,omitempty"`
-	ColdLoads        []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
+	PreviousIncident uint64 `protobuf:"varint,93,opt,name=previous_incident,json=previousIncident,proto3" json:"previousIncident,omitempty"`
+	// The last outage that has ended, from the start of the earlier ones that only shots divide from it.
+	LastInterruption *Interruption `protobuf:"bytes,94,opt,name=last_interruption,json=lastInterruption,proto3" json:"lastInterruption,omitempty"`
+	ColdLoads        []*ColdLoad   `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over nominal load, if that was above the forecast; otherwise 0.
 	MeasuredScale float64 `protobuf:"fixed64,50,opt,name=measured_scale,json=measuredScale,proto3" json:"measuredScale,omitempty"`
 	// The last measurement at the nearest meter upstream, if that was below the forecast or the segment is dead.
@@ -1994,6 +1996,13 @@ func (x *Segment) GetPreviousIncident() uint64 {
 	return 0
 }
 
+func (x *Segment) GetLastInterruption() *Interruption {
+	if x != nil {
+		return x.LastInterruption
+	}
+	return nil
+}
+
 func (x *Segment) GetColdLoads() []*ColdLoad {
 	if x != nil {
 		return x.ColdLoads
@@ -2109,6 +2118,41 @@ func (x *Segment) GetProvedMs() uint64 {
 func (x *Segment) GetUntestedSupplyCount() uint32 {
 	if x != nil {
 		return x.UntestedSupplyCount
+	}
+	return 0
+}
+
+// Interruption is a segment's time without supply, as operators see it. No switching depends on it.
+type Interruption struct {
+	unknownFields []byte
+	Incident      uint64 `protobuf:"varint,1,opt,name=incident,proto3" json:"incident,omitempty"`
+	StartWallMs   int64  `protobuf:"varint,2,opt,name=start_wall_ms,json=startWallMs,proto3" json:"startWallMs,omitempty"`
+	EndWallMs     int64  `protobuf:"varint,3,opt,name=end_wall_ms,json=endWallMs,proto3" json:"endWallMs,omitempty"`
+}
+
+func (x *Interruption) Reset() {
+	*x = Interruption{}
+}
+
+func (*Interruption) ProtoMessage() {}
+
+func (x *Interruption) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *Interruption) GetStartWallMs() int64 {
+	if x != nil {
+		return x.StartWallMs
+	}
+	return 0
+}
+
+func (x *Interruption) GetEndWallMs() int64 {
+	if x != nil {
+		return x.EndWallMs
 	}
 	return 0
 }
@@ -4348,6 +4392,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.UntestedSupplyCount = m.UntestedSupplyCount
 	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
 	r.LossClocks = protobuf_go_lite.CloneVTSlice(m.LossClocks)
+	r.LastInterruption = protobuf_go_lite.CloneVTValue(m.LastInterruption)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	r.LowLoad = protobuf_go_lite.CloneVTValue(m.LowLoad)
 	r.Transfers = protobuf_go_lite.CloneVTValue(m.Transfers)
@@ -4362,6 +4407,24 @@ func (m *Segment) CloneVT() *Segment {
 }
 
 func (m *Segment) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Interruption) CloneVT() *Interruption {
+	if m == nil {
+		return (*Interruption)(nil)
+	}
+	r := new(Interruption)
+	r.Incident = m.Incident
+	r.StartWallMs = m.StartWallMs
+	r.EndWallMs = m.EndWallMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Interruption) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -6558,6 +6621,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.LastInterruption != nil {
+		size, err := m.LastInterruption.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.PreviousIncident != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PreviousIncident))
 		i--
@@ -6727,6 +6802,53 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Index != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Interruption) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Interruption) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Interruption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EndWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndWallMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.StartWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartWallMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Incident != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Incident))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -9074,6 +9196,10 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Settling)
 	n += protobuf_go_lite.SizeZigzagNonZero(2, m.OutageOffsetMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.PreviousIncident)
+	if m.LastInterruption != nil {
+		l = m.LastInterruption.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	if m.Transfers != nil {
 		l = m.Transfers.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -9102,6 +9228,19 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.SourceLoss.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Interruption) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndWallMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -12210,6 +12349,21 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 94:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastInterruption", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.LastInterruption == nil {
+				m.LastInterruption = &Interruption{}
+			}
+			if err := m.LastInterruption.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transfers", wireType)
@@ -12334,6 +12488,75 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Interruption) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Interruption: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Interruption: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incident", wireType)
+			}
+			m.Incident = 0
+			m.Incident, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartWallMs", wireType)
+			}
+			m.StartWallMs = 0
+			m.StartWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndWallMs", wireType)
+			}
+			m.EndWallMs = 0
+			m.EndWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
