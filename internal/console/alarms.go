@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/supply"
 	"fenmark.example/fenmark/internal/wording"
 )
 
@@ -129,10 +130,15 @@ func (s surveyor) addRadioAlarms() {
 		return
 	}
 	longestSilence := map[grid.SubstationIndex]time.Duration{}
+	emptyCounts := map[grid.SubstationIndex]int32{}
 	for _, controller := range s.links.silent {
 		substation := s.model.Switches[controller.sw].Substation
+		if s.links.hasEmptyBattery(controller.sw) {
+			emptyCounts[substation]++
+		}
 		longestSilence[substation] = max(longestSilence[substation], controller.silentFor)
 	}
+	unobservedCounts := s.countUnobservedCustomers()
 	for substation, silentFor := range longestSilence {
 		collector := s.links.collectors[substation]
 		alarm := &fenmarkv1.Alarm{
@@ -140,8 +146,14 @@ func (s surveyor) addRadioAlarms() {
 			Text: fmt.Sprintf("%d of %d controllers are silent", collector.SilentCount, collector.ControllerCount), SinceUnixMs: s.takenAt.Add(-silentFor).UnixMilli(),
 			NextAction: advice.Advise("Have the radio links checked. The health view lists them."),
 		}
-		if count := s.getSubstationSummary(substation).CustomersUnknown; count > 0 {
-			alarm.Text += ", so the supply of " + wording.FormatQuantity(int(count), "customer") + " is unknown"
+		if emptyCount := emptyCounts[substation]; emptyCount > 0 {
+			alarm.Text += fmt.Sprintf(" (%d with an empty battery)", emptyCount)
+			if emptyCount == collector.SilentCount {
+				alarm.NextAction = advice.Advise("Restore the power of their cabinets. The health view lists them.")
+			}
+		}
+		if count := unobservedCounts[substation]; count > 0 {
+			alarm.Text += ", so the supply of " + wording.FormatQuantity(count, "customer") + " is unknown"
 		}
 		if collector.Down {
 			alarm.Priority, alarm.Kind, alarm.Text = high, "collector_down", "Radio collector down: "+alarm.Text
@@ -149,6 +161,21 @@ func (s surveyor) addRadioAlarms() {
 		s.addAlarm(grid.None, alarm)
 		raisePriority(s.getSubstationSummary(substation), alarm.Priority)
 	}
+}
+
+// countUnobservedCustomers returns, by substation, the customers whose supply is unknown only because of silence.
+func (s surveyor) countUnobservedCustomers() map[grid.SubstationIndex]int {
+	counts := map[grid.SubstationIndex]int{}
+	if len(s.links.silent) == 0 {
+		return counts
+	}
+	for _, index := range s.advisor.Supply.ListPossiblyDead(s.links.listSilent()) {
+		segment := &s.model.Segments[index]
+		if segment.Feeder != grid.None && s.advisor.Supply.GetSupply(index).Doubt == supply.Unobserved {
+			counts[s.getSubstation(segment.Feeder)] += segment.Customers
+		}
+	}
+	return counts
 }
 
 // addLineTestAlarms raises one alarm for each direction of disagreement, since a wrong model concerns many switches.

@@ -27,18 +27,24 @@ func (s surveyor) addBatteryAlarms() {
 		return cmp.Compare(a.remaining, b.remaining)
 	})
 	names := map[grid.FeederIndex][]string{}
+	hasCharge := map[grid.FeederIndex]bool{}
 	for _, b := range batteries {
 		device, charge := &s.model.Switches[b.sw], "empty"
 		if b.remaining > 0 {
+			hasCharge[device.Feeder] = true
 			charge = fmt.Sprintf("%d min", (b.remaining+time.Minute-1)/time.Minute)
 		}
 		names[device.Feeder] = append(names[device.Feeder], fmt.Sprintf("%s (%s)", device.ID, charge))
 	}
 	for feeder, listed := range names {
+		action := "Restore their power. A switch with an empty battery moves only by hand."
+		if hasCharge[feeder] {
+			action = "Do any switching there now. A switch with an empty battery moves only by hand."
+		}
 		s.addAlarm(feeder, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("battery/", feeder), Priority: medium, Kind: "battery_low",
 			Text:       "Cabinets are losing power: " + wording.JoinNames(listed),
-			NextAction: advice.Advise("Do any switching there now. A switch with an empty battery moves only by hand."),
+			NextAction: advice.Advise("%s", action),
 		})
 	}
 }

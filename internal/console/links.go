@@ -38,7 +38,7 @@ type linkSurvey struct {
 	mismatched []grid.SwitchIndex
 	// blocked holds the switches that report their reclosing blocked.
 	blocked      []grid.SwitchIndex
-	lowBatteries []battery
+	lowBatteries []battery // ascending by switch
 }
 
 func newLinkSurvey(model *grid.Model) *linkSurvey {
@@ -119,7 +119,17 @@ func (l *linkSurvey) matchModel(model *grid.Model) *linkSurvey {
 }
 
 func (l *linkSurvey) newAdvisor(current *state.State) *advice.Advisor {
-	return advice.New(current, topology.NewWalker(current.Model), l.matchModel(current.Model).isSilent)
+	links := l.matchModel(current.Model)
+	advisor := advice.New(current, topology.NewWalker(current.Model), links.isSilent)
+	advisor.HasEmptyBattery = links.hasEmptyBattery
+	return advisor
+}
+
+func (l *linkSurvey) hasEmptyBattery(sw grid.SwitchIndex) bool {
+	index, found := slices.BinarySearchFunc(l.lowBatteries, sw, func(b battery, target grid.SwitchIndex) int {
+		return int(b.sw - target)
+	})
+	return found && l.lowBatteries[index].remaining == 0
 }
 
 func (l *linkSurvey) listSilent() (switches []grid.SwitchIndex) {

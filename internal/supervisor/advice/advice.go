@@ -39,6 +39,8 @@ type Advisor struct {
 	isSilent func(grid.SwitchIndex) bool
 	// IsRevoked reports a controller whose key was revoked, and that has not been heard with a new one. It may be nil.
 	IsRevoked func(grid.SwitchIndex) bool
+	// HasEmptyBattery reports a cabinet whose battery has run out, by its last status. It may be nil.
+	HasEmptyBattery func(grid.SwitchIndex) bool
 	// Admission is nil except at the leader.
 	Admission Admission
 	Supply    *supply.View

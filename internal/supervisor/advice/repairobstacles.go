@@ -48,6 +48,8 @@ func (a *Advisor) FindSwitchObstacle(sw grid.SwitchIndex) RepairObstacle {
 		return RepairObstacle{CauseSourceLost, "the return of source", source.ID}
 	case reason == nil || !device.Remote:
 		return RepairObstacle{}
+	case a.isUnpowered(sw):
+		return RepairObstacle{CauseSwitch, "power for the cabinet of", device.ID}
 	case a.isSilent(sw):
 		return RepairObstacle{CauseRadio, "the radio of", device.ID}
 	case reason.Cause == CauseHeld:

@@ -27,12 +27,22 @@ func (a *Advisor) findCommandObstacle(sw grid.SwitchIndex, closing bool) *Reason
 			NextAction: Advise("Install the new key file of %s, or if it has one, restore its radio link.",
 				a.model.Switches[sw].ID),
 		}
+	case a.isUnpowered(sw):
+		return &Reason{
+			Detail:     "its battery is empty",
+			NextAction: Advise("Restore the power of the cabinet of %s.", a.model.Switches[sw].ID),
+		}
 	case a.isSilent(sw) && closing:
 		return &Reason{Detail: "its controller is silent", NextAction: Advise("Restore the radio link of %s.", a.model.Switches[sw].ID)}
 	case a.isSilent(sw):
 		return &Reason{Detail: "its controller is silent", NextAction: Advise("Restore the radio link of %s, or have a crew open it by hand.", a.model.Switches[sw].ID)}
 	}
 	return nil
+}
+
+// isUnpowered reports that the controller of sw is silent with an empty battery.
+func (a *Advisor) isUnpowered(sw grid.SwitchIndex) bool {
+	return a.isSilent(sw) && a.HasEmptyBattery != nil && a.HasEmptyBattery(sw)
 }
 
 // findPlanObstacle returns why no automatic plan moves sw, or nil.
