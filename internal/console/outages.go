@@ -36,7 +36,7 @@ func (s surveyor) surveyOutages() {
 	hasAlarm := map[uint64]bool{} // by plan id
 	for _, row := range s.groupDeadSegments() {
 		first := row.segments[0]
-		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)), SinceUnixMs: state.GetOutageStartMS(s.current.Segment(first))}
+		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)), SinceUnixMs: state.GetInterruptionStartMS(s.current.Segment(first))}
 		for _, segment := range row.segments {
 			alarm.Customers += int32(s.model.Segments[segment].Customers)
 			s.overview.KwOut += s.model.Segments[segment].KW

@@ -176,7 +176,7 @@ func (input rankingInput) buildState(settings supervisor.Settings, now time.Time
 
 func describeRepair(current *state.State, fault []grid.SegmentIndex) *fenmarkv1.Repair {
 	model, record := current.Model, current.Segment(fault[0])
-	described := &fenmarkv1.Repair{Feeder: supervisor.GetFeederID(model, model.Segments[fault[0]].Feeder), Incident: record.Incident, SinceUnixMs: state.GetOutageStartMS(record)}
+	described := &fenmarkv1.Repair{Feeder: supervisor.GetFeederID(model, model.Segments[fault[0]].Feeder), Incident: record.Incident, SinceUnixMs: state.GetInterruptionStartMS(record)}
 	for _, segment := range fault {
 		described.Segments = append(described.Segments, model.SegmentID(segment))
 	}

@@ -148,6 +148,11 @@ func (d *derivation) compareSwitch(previous, record *statepb.Switch) {
 	if plan := d.before.ActivePlan(previous.Pending.GetPlan()); plan != nil && at.incident == 0 {
 		at.incident = plan.Incident
 	}
+	if previous.InSequence && at.incident == 0 {
+		for _, side := range d.model.Switches[record.Index].Segments {
+			at.incident = max(at.incident, d.before.Segment(side).PreviousIncident)
+		}
+	}
 	addChange := func(changed bool, text string) {
 		if changed {
 			d.addEvent(fenmarkv1.Event_KIND_SWITCH, at, "%s %s", at.element, text)
@@ -193,6 +198,7 @@ func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	at.incident = cmp.Or(state.GetIncident(record), state.GetIncident(previous))
 	d.compareSource(previous, record)
 	d.compareSupply(previous, record)
+	d.compareIncident(previous, record)
 	if previous.Dead && !record.Dead && d.isStillTagged(index) {
 		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "DANGER: %s was energized under a do-not-energize tag", at.element)
 	}

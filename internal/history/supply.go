@@ -43,6 +43,18 @@ func (d *derivation) compareSupply(previous, record *statepb.Segment) {
 	}
 }
 
+// compareIncident adds an event to both timelines if an outage that an earlier entry began moves to another incident.
+func (d *derivation) compareIncident(previous, record *statepb.Segment) {
+	index, earlier, later := grid.SegmentIndex(record.Index), state.GetIncident(previous), state.GetIncident(record)
+	if before := d.before.Segment(index); !before.Dead || !previous.Dead || !record.Dead ||
+		earlier == later || earlier == 0 || later == 0 {
+		return
+	}
+	d.addSupplyEvent(fenmarkv1.Event_KIND_CONDITION, index, earlier, fmt.Sprint("now belongs to incident ", later))
+	d.addSupplyEvent(fenmarkv1.Event_KIND_CONDITION, index, later,
+		fmt.Sprint("has no supply, first listed under incident ", earlier))
+}
+
 // addCorrections adds the first of corrections that follow recordCount segment records, and returns the others.
 func (d *derivation) addCorrections(corrections []*statepb.OutageCorrection, recordCount int) []*statepb.OutageCorrection {
 	for ; len(corrections) > 0 && int(corrections[0].RecordCount) <= recordCount; corrections = corrections[1:] {

@@ -2,8 +2,8 @@ package report
 
 import "time"
 
-// maxShotTime bounds the supply from a close onto a fault until its trip, with the error of both logged times.
-const maxShotTime = time.Second
+// MaxShotTime bounds the supply from a close onto a fault until its trip, with the error of both logged times.
+const MaxShotTime = time.Second
 
 // joinShots makes one interruption of those of a segment and an incident that only shots divide, as IEEE 1366 makes one
 // event of a reclosing sequence. sorted is in the order of compareSegmentAndStart, and is overwritten.
@@ -24,5 +24,5 @@ func joinShots(sorted []Interruption) []Interruption {
 func isDividedByShot(earlier, later *Interruption) bool {
 	return earlier.Segment == later.Segment && earlier.Incident == later.Incident && later.Incident != 0 &&
 		!earlier.IsOpen && earlier.Rest == nil && !later.IsContinuation &&
-		(later.Start-earlier.End).Abs() < maxShotTime
+		(later.Start-earlier.End).Abs() < MaxShotTime
 }

@@ -126,7 +126,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	}
 	if record.Dead {
 		reason := s.explainSegment(now, advisor, index)
-		described.DeadSinceUnixMs, described.NextAction = state.GetOutageStartMS(record), reason.NextAction
+		described.DeadSinceUnixMs, described.NextAction = state.GetInterruptionStartMS(record), reason.NextAction
 		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
 		described.FaultSegments = advisor.ListIDs(advisor.FindFault(index))
 		if advisor.HasUnsensedSupply(index) {

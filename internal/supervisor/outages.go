@@ -15,6 +15,10 @@ import (
 func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
 	advisor := advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
 	advisor.IsRevoked = s.config.IsRevoked
+	advisor.HasEmptyBattery = func(sw grid.SwitchIndex) bool {
+		remaining, isKnown := s.Links.Link(sw).GetBatteryRemaining(now)
+		return isKnown && remaining == 0
+	}
 	return advisor
 }
 
@@ -107,7 +111,7 @@ func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmar
 	advisor, response := s.newLeaderAdvisor(now), &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
 	for _, index := range segments {
 		row, record := query.rows[index], draft.Segment(index)
-		if row != nil && query.leader == s.Leader && row.DeadSinceUnixMs == state.GetOutageStartMS(record) {
+		if row != nil && query.leader == s.Leader && row.DeadSinceUnixMs == state.GetInterruptionStartMS(record) {
 			response.Version = query.version
 		} else {
 			row = s.describeOutage(now, validAt, advisor, index)
@@ -126,7 +130,7 @@ func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.
 	segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(validAt, advisor, index)
 	return &fenmarkv1.DeadSegment{
 		Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
-		DeadSinceUnixMs: state.GetOutageStartMS(record), Incident: state.GetIncident(record), Held: record.Held, Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
+		DeadSinceUnixMs: state.GetInterruptionStartMS(record), Incident: state.GetIncident(record), Held: record.Held, Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
 		Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction, MayBeLive: advisor.HasUnsensedSupply(index),
 		Supply: advisor.Supply.GetSupply(index).Supply,
 	}

@@ -142,6 +142,13 @@ func (o *Observer) logClockStep(step time.Duration) {
 		if record := o.Draft.Segment(segment); record.Dead || record.UnconfirmedOutageCount > 0 {
 			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 				record.OutageOffsetMs += step.Milliseconds()
+				if last := record.LastInterruption; last != nil {
+					record.LastInterruption = &statepb.Interruption{
+						Incident:    last.Incident,
+						StartWallMs: last.StartWallMs + step.Milliseconds(),
+						EndWallMs:   last.EndWallMs + step.Milliseconds(),
+					}
+				}
 			})
 		}
 	}

@@ -76,7 +76,7 @@ func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segmen
 	case o.needsCorrection(e, before, ended, closedCount):
 		o.replaceOutages(e, before, closedCount, ended)
 		if closedCount = 0; openCount > 0 {
-			startMS = o.dateLoss(e, segment)
+			startMS = o.dateLossAfter(e, segment, ended)
 		}
 	default:
 		closedCount = max(0, closedCount-len(ended))
@@ -132,6 +132,7 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	}); index >= 0 {
 		previousIndex = index
 	}
+	var previous statepb.Interruption
 	for index, outage := range ended {
 		startMS, endMS := o.dateOutage(outage)
 		incident, isLogged := o.findLoggedIncident(segment, startMS)
@@ -141,9 +142,14 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 			incident = before.PreviousIncident
 		case before.Dead:
 			incident = state.GetIncident(before)
+		case index > 0 && isShot(previous.EndWallMs, startMS):
+			incident = previous.Incident
+		case o.isContinuedByShots(e, segment, ended[index:]):
+			incident = state.GetIncident(o.Draft.Segment(segment))
 		default:
 			incident = o.findIncident(o.Model.Segments[segment].Feeder, startMS)
 		}
+		previous.Incident, previous.EndWallMs = incident, endMS
 		o.addCorrection(e, segment, statepb.OutageCorrection{Incident: incident, StartWallMs: startMS, EndWallMs: endMS})
 	}
 }
@@ -166,6 +172,16 @@ func (o *Observer) dateLoss(e *estimate.Estimate, segment grid.SegmentIndex) int
 	return o.Draft.WallMS()
 }
 
+// dateLossAfter is dateLoss after the corrections for ended. It dates a recent loss by the records too, as those are,
+// so that a shot between them keeps its length.
+func (o *Observer) dateLossAfter(e *estimate.Estimate, segment grid.SegmentIndex, ended []estimate.Outage) int64 {
+	if len(ended) == 0 {
+		return o.dateLoss(e, segment)
+	}
+	_, endMS := o.dateOutage(ended[len(ended)-1])
+	return max(endMS, o.Draft.WallMS()-e.EstimateDeadTime(segment).Milliseconds())
+}
+
 func (o *Observer) dateOutage(outage estimate.Outage) (startMS, endMS int64) {
 	endMS = o.Draft.WallMS() - outage.Age.Milliseconds()
 	return endMS - max(outage.MaxDuration-o.Settings.SenseTime, time.Millisecond).Milliseconds(), endMS
@@ -176,6 +192,11 @@ func (o *Observer) addCorrection(e *estimate.Estimate, segment grid.SegmentIndex
 	for _, member := range o.listRepresented(e, segment) {
 		correction.Segment = int32(member)
 		o.Draft.AddOutageCorrection(correction)
+		if !correction.Refutes {
+			o.Draft.UpdateSegment(member, func(record *statepb.Segment) {
+				state.SetLastInterruption(record, correction.Incident, correction.StartWallMs, correction.EndWallMs)
+			})
+		}
 	}
 }
 

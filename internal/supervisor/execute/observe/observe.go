@@ -71,6 +71,7 @@ type Observer struct {
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
+	inheritSequences(t)
 	return &Observer{
 		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{},
 		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},

@@ -1,15 +1,30 @@
 package observe
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // All trips of one reclosing sequence belong to one incident, although segments have supply between them.
 
 // shotReportTime is how long after the report of a reclose the losses of its trip may be reported, beyond a round trip.
 const shotReportTime = 2 * time.Second
+
+// inheritSequences counts each logged sequence as in a dead time until the first status of its switch in this term,
+// since any of its shots may have come while there was no leader.
+func inheritSequences(t *term.Term) {
+	for sw := range grid.SwitchIndex(len(t.Model.Switches)) {
+		if t.Draft.Switch(sw).InSequence {
+			t.Shots[sw] = term.Shot{IsInDeadTime: true}
+		}
+	}
+}
 
 // noteDeadTime follows the recording of a status of sw, which may have begun or ended a dead time.
 func (o *Observer) noteDeadTime(sw grid.SwitchIndex) {
@@ -44,4 +59,23 @@ func (o *Observer) findSequenceIncident(segment grid.SegmentIndex) uint64 {
 		loadSide = o.Model.Switches[sw].Across(loadSide)
 	}
 	return 0
+}
+
+// isShot reports that a supply from the wall time fromMS to toMS was no longer than a close onto a fault.
+func isShot(fromMS, toMS int64) bool { return toMS-fromMS < report.MaxShotTime.Milliseconds() }
+
+// isContinuedByShots reports that only shots divide ended, the last outages of segment, and its present outage.
+func (o *Observer) isContinuedByShots(e *estimate.Estimate, segment grid.SegmentIndex, ended []estimate.Outage) bool {
+	if !o.Draft.IsDead(segment) || state.GetIncident(o.Draft.Segment(segment)) == 0 {
+		return false
+	}
+	nextStartMS := o.dateLossAfter(e, segment, ended)
+	for _, outage := range slices.Backward(ended) {
+		startMS, endMS := o.dateOutage(outage)
+		if !isShot(endMS, nextStartMS) {
+			return false
+		}
+		nextStartMS = startMS
+	}
+	return true
 }

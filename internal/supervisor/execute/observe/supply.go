@@ -294,6 +294,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Segment)) {
 	load := o.EndOutageSample(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		state.SetLastInterruption(record, state.GetIncident(record), state.GetOutageStartMS(record), o.Draft.WallMS())
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
 		record.LostTestBeforeMs, record.LowLoad, record.Condition = 0, load, statepb.Condition_CONDITION_NONE
 		record.Unpatrolled, record.FaultFound = false, false
