@@ -28,7 +28,7 @@ const twoFeedersText = `{"format": "fenmark-network/1",
 		{"id": "tie", "from": "f3", "to": "g3", "normally_open": true}]}`
 
 // expectSimilarIncidents requires that the incident counts differ by at most 2, and that both reports have transfers.
-// TestIncidentsOfDenseStormsAreExact has the storms in which the counts differ.
+// TestIncidentsOfDenseStormsAreExact is stricter.
 func expectSimilarIncidents(t *testing.T, actual, expected *report.Report) {
 	t.Helper()
 	isTransfer := func(row report.Row) bool { return row.Incident == 0 }
@@ -109,17 +109,47 @@ func (f fixture) listAllEvents() (events []*fenmarkv1.Event) {
 	return events
 }
 
-// These storms have a trip that comes within a second of a pickup or a transfer on the same segments.
+// checkSameIncidents requires that two interruptions share an incident in actual only if they do in expected, and that
+// the counts are equal.
+func checkSameIncidents(actual, expected *report.Report) error {
+	if len(actual.Incidents) != len(expected.Incidents) {
+		return fmt.Errorf("the report has %d incidents, expected %d", len(actual.Incidents), len(expected.Incidents))
+	}
+	counterparts := map[uint64]uint64{}
+	for _, row := range actual.Rows {
+		index := slices.IndexFunc(expected.Rows, func(other report.Row) bool {
+			return other.Segment == row.Segment && (other.Start-row.Start).Abs() < 500*time.Millisecond
+		})
+		if index < 0 || row.Incident == 0 {
+			continue
+		}
+		incident := expected.Rows[index].Incident
+		if earlier, exists := counterparts[row.Incident]; exists && earlier != incident {
+			return fmt.Errorf("incident %d holds the plant's incidents %d and %d", row.Incident, earlier, incident)
+		}
+		counterparts[row.Incident] = incident
+	}
+	return nil
+}
+
+// These storms have a trip that comes within a second of a pickup or a transfer on the same segments. That of seed 16
+// also has two trips during a failover, and a transfer that is logged twice.
 func TestIncidentsOfDenseStormsAreExact(t *testing.T) {
-	knownbug.ExpectFailure(t, "trip-during-pickup-misfiles-incident", func() error {
-		for _, seed := range []uint64{16, 17, 19, 23, 38} {
-			if _, actual, expected := playStorm(t, seed); len(actual.Incidents) != len(expected.Incidents) {
-				return fmt.Errorf(
-					"seed %d has %d incidents, expected %d",
-					seed,
-					len(actual.Incidents),
-					len(expected.Incidents),
-				)
+	for _, seed := range []uint64{16, 17, 19, 23} {
+		_, actual, expected := playStorm(t, seed)
+		if err := checkSameIncidents(actual, expected); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// In these storms, a segment with a late controller still counts as dead when a new fault trips its supply.
+func TestTripAfterAnUnreportedSupplyHasItsOwnIncident(t *testing.T) {
+	knownbug.ExpectFailure(t, "trip-after-unreported-supply-misfiles-incident", func() error {
+		for _, seed := range []uint64{11, 38} {
+			_, actual, expected := playStorm(t, seed)
+			if err := checkSameIncidents(actual, expected); err != nil {
+				return fmt.Errorf("seed %d: %w", seed, err)
 			}
 		}
 		return nil
@@ -137,4 +167,22 @@ func TestOutageBehindKilledControllersIsReportedOnTheirReturn(t *testing.T) {
 	check(t, err)
 	_, actual, expected := playScenario(t, model, played, 1)
 	expectSameInterruptions(t, actual, expected, 1500*time.Millisecond)
+}
+
+// The leader first hears of both trips at once, with no report from the switches in silent.
+func TestTwoTripsThatAreReportedTogetherAreTwoIncidents(t *testing.T) {
+	network := strings.Replace(twoFeedersText, `"id": "f23",`, `"id": "f23", "kind": "recloser",`, 1)
+	for _, silent := range []string{`"f23"`, `"f23", "tie"`, `"f12", "f23"`, `"fb", "f12"`, `"fb", "f12", "f23"`} {
+		_, built := playEvents(t, network, `{"at_s": 1, "type": "replica_kill", "replicas": [0, 1, 2], "for_s": 9},
+			{"at_s": 1, "type": "radio_down", "switches": [`+silent+`], "for_s": 16},
+			{"at_s": 2, "type": "fault", "bus": "f3"}, {"at_s": 7, "type": "fault", "bus": "f1"}`)
+		incidents := map[string]uint64{}
+		for _, row := range built.Rows {
+			incidents[row.Segment] = row.Incident
+		}
+		if incidents["f1"] != incidents["f2"] || incidents["f2"] == incidents["f3"] {
+			t.Errorf("with %s silent, the incidents are %v, expected one for f1 and f2, and another for f3",
+				silent, incidents)
+		}
+	}
 }

@@ -32,10 +32,9 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 		}, segment).Segments
 	}
 	var incident uint64
-	for _, member := range listJoined(o.Draft.IsClosed) {
-		if o.wasAssignedBeforeLoss(member, segment) {
-			continue
-		}
+	joined := slices.DeleteFunc(listJoined(o.Draft.IsClosed),
+		func(member grid.SegmentIndex) bool { return o.wasAssignedBeforeLoss(member, segment) })
+	for _, member := range joined {
 		incident = max(incident, o.Draft.Segment(member).Incident)
 		// The loss of segment may be reported after the restoration of member.
 		if record := o.Draft.Segment(member); !record.Dead && !e.IsDead(member) &&
@@ -44,9 +43,12 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 		}
 	}
 	if incident == 0 {
-		incident = o.findIncidentAcrossCloses(listJoined(o.Draft.MayBeClosed), segment)
+		joined = listJoined(o.Draft.MayBeClosed)
+		incident = o.findIncidentAcrossCloses(joined, segment)
 	}
-	if incident == 0 {
+	if incident != 0 {
+		o.shareLoss(segment, joined, incident)
+	} else {
 		mayEnergizeFault := func(sw grid.SwitchIndex) bool {
 			record := o.Draft.Switch(sw)
 			return o.Draft.MayBeClosed(sw) && (!record.Pending.GetClose() || !o.Links.HasLineTest(sw))
@@ -126,6 +128,18 @@ func (o *Observer) noteLoggedOutage(record *statepb.Segment) {
 		func(other outageStart) bool { return other.startMS == noted.startMS },
 	)
 	o.loggedOutages[segment] = append(logged[max(0, len(logged)-maxLoggedOutages+1):], noted)
+}
+
+// forgetLoggedOutages drops the last refutedCount ended outages of the segment of before, so that no correction takes
+// their incidents.
+func (o *Observer) forgetLoggedOutages(before *statepb.Segment, refutedCount int) {
+	segment := grid.SegmentIndex(before.Index)
+	logged := o.loggedOutages[segment]
+	end := len(logged)
+	if before.Dead && o.Draft.IsDead(segment) {
+		end--
+	}
+	o.loggedOutages[segment] = slices.Delete(logged, max(0, end-refutedCount), end)
 }
 
 // findLoggedIncident returns the incident of the logged outage of segment that began nearest to startMS, if that is close.

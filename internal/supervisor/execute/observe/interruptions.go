@@ -120,6 +120,9 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	for range loggedCount {
 		o.addCorrection(e, segment, statepb.OutageCorrection{Refutes: true})
 	}
+	if len(ended) == 0 {
+		o.forgetLoggedOutages(before, loggedCount)
+	}
 	// earlierCount of the withdrawn outages had ended by the time of before.
 	earlierCount := loggedCount
 	if before.Dead && !before.Settling && !o.Draft.IsDead(segment) {

@@ -62,7 +62,9 @@ type Observer struct {
 	lastOutages map[grid.FeederIndex]outageStart
 	// loggedOutages holds the last outages that this term has logged for each segment.
 	loggedOutages map[grid.SegmentIndex][]outageStart
-	wall          wallTracker
+	// sharedLosses holds the loss of each dead segment.
+	sharedLosses map[grid.SegmentIndex]*sharedLoss
+	wall         wallTracker
 	// sourceLosses holds the log time of the latest loss of each source.
 	sourceLosses map[grid.SourceIndex]time.Duration
 	// dueSources holds the sources whose loss may have begun, outlasted its delay or ended.
@@ -73,7 +75,7 @@ type Observer struct {
 func New(t *term.Term) *Observer {
 	inheritSequences(t)
 	return &Observer{
-		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{},
+		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{}, sharedLosses: map[grid.SegmentIndex]*sharedLoss{},
 		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
 		loggedOutages: map[grid.SegmentIndex][]outageStart{}, sourceLosses: map[grid.SourceIndex]time.Duration{},

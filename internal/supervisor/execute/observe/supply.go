@@ -184,6 +184,7 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	for i := range earlier {
 		o.shareOutageStart(s.estimate, grid.SegmentIndex(earlier[i].Index))
 	}
+	o.refileOutages(s)
 	for _, segment := range s.unrefuted {
 		o.markInZone(segment)
 	}
@@ -293,6 +294,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 // endOutage logs segment as live. update ends its hold and its finding.
 func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Segment)) {
 	load := o.EndOutageSample(segment)
+	delete(o.sharedLosses, segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		state.SetLastInterruption(record, state.GetIncident(record), state.GetOutageStartMS(record), o.Draft.WallMS())
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
