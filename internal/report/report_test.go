@@ -35,13 +35,13 @@ func readCSV(t *testing.T, r *report.Report) [][]string {
 func TestFiguresOfAWorkedExample(t *testing.T) {
 	const minute = time.Minute
 	r := report.Build(report.Input{CustomerCount: 1000, Duration: 200 * minute, Interruptions: []report.Interruption{
-		{Incident: 1, Customers: 100, End: 120 * minute, HeldFault: true},
-		{Incident: 1, Customers: 300, End: 5 * minute},                       // momentary; avoids 55 minutes
-		{Incident: 1, Customers: 50, End: 10 * minute},                       // sustained; avoids 50 minutes
-		{Incident: 2, Customers: 40, Start: 130 * minute, End: 131 * minute}, // a transfer avoids nothing
-		{Incident: 3, Customers: 20, Start: 198 * minute, IsOpen: true, HeldFault: true},
-		{Incident: 3, Customers: 10, Start: 198 * minute, End: 199 * minute}, // avoids the last minute of the period
-		{Incident: 4, Customers: 999, Start: -9 * minute, End: -minute},      // ended before the period
+		{Incident: 1, Segment: "a", Customers: 100, End: 120 * minute, HeldFault: true},
+		{Incident: 1, Segment: "b", Customers: 300, End: 5 * minute},                       // momentary; avoids 55 minutes
+		{Incident: 1, Segment: "c", Customers: 50, End: 10 * minute},                       // sustained; avoids 50 minutes
+		{Incident: 2, Segment: "d", Customers: 40, Start: 130 * minute, End: 131 * minute}, // a transfer avoids nothing
+		{Incident: 3, Segment: "e", Customers: 20, Start: 198 * minute, IsOpen: true, HeldFault: true},
+		{Incident: 3, Segment: "f", Customers: 10, Start: 198 * minute, End: 199 * minute}, // avoids the last minute of the period
+		{Incident: 4, Segment: "g", Customers: 999, Start: -9 * minute, End: -minute},      // ended before the period
 	}})
 	expectClose(t, "CustomerMinutes", r.CustomerMinutes, 12000+1500+500+40+40+10)
 	expectClose(t, "AvoidedMinutes", r.AvoidedMinutes, 300*55+50*50+10)
@@ -66,8 +66,8 @@ func TestFiguresOfAWorkedExample(t *testing.T) {
 func TestInterruptionsThatBeganBeforeThePeriodCount(t *testing.T) {
 	const minute = time.Minute
 	r := report.Build(report.Input{CustomerCount: 1000, Duration: 60 * minute, Interruptions: []report.Interruption{
-		{Incident: 1, Customers: 100, Start: -90 * minute, IsOpen: true, HeldFault: true},
-		{Incident: 2, Customers: 50, Start: -30 * minute, End: 2 * minute},
+		{Incident: 1, Segment: "a", Customers: 100, Start: -90 * minute, IsOpen: true, HeldFault: true},
+		{Incident: 2, Segment: "b", Customers: 50, Start: -30 * minute, End: 2 * minute},
 	}})
 	expectClose(t, "the incident count", float64(len(r.Incidents)), 2)
 	expectClose(t, "PeakCustomersOut", float64(r.PeakCustomersOut), 150)
