@@ -155,7 +155,8 @@ func CountCustomers(model *grid.Model) int {
 func Build(input Input) *Report {
 	r := &Report{Input: input}
 	r.KnownDuration = max(r.KnownDuration, r.Duration)
-	sorted := joinShots(slices.SortedStableFunc(slices.Values(input.Interruptions), compareSegmentAndStart))
+	sorted := slices.SortedStableFunc(slices.Values(input.Interruptions), compareSegmentAndStart)
+	sorted = joinShots(r.joinOverlaps(sorted))
 	// repairEnds holds, by incident, when the last faulted segment had supply again, or the lost source returned.
 	repairEnds := map[uint64]time.Duration{}
 	for _, interruption := range sorted {
