@@ -50,10 +50,11 @@ func TestSilenceIsNotBlamedForALateralIncident(t *testing.T) {
 func TestEmptyBatteryIsNotCalledARadioFailure(t *testing.T) {
 	alarms, links, current := surveySilentSwitch(t, replica.LinkSample{HasBatteryDeadline: true},
 		func(*grid.Model) *statepb.Entry { return &statepb.Entry{} })
+	obstacle := links.newAdvisor(current).FindSwitchObstacle(current.Model.SwitchByID["s1"])
 	for name, text := range map[string]string{
 		"the action of controllers_silent": alarms["controllers_silent"].GetNextAction().GetText(),
 		"the action of battery_low":        alarms["battery_low"].GetNextAction().GetText(),
-		"the repair obstacle":              links.newAdvisor(current).FindSwitchObstacle(current.Model.SwitchByID["s1"]).Phrase,
+		"the repair obstacle":              obstacle.Phrase,
 	} {
 		if !strings.Contains(text, "power") {
 			t.Errorf("%s is %q, expected it to name the cabinet's power", name, text)

@@ -34,6 +34,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		}
 		if other.DeadSinceWallMs < merged.DeadSinceWallMs {
 			merged.DeadSinceWallMs, merged.Incident = other.DeadSinceWallMs, other.Incident
+			merged.LastInterruption = other.LastInterruption.CloneVT()
 		}
 		if merged.HeldMs = max(merged.HeldMs, other.HeldMs); other.Origin == statepb.Origin_ORIGIN_UNEXPLAINED || other.Origin == statepb.Origin_ORIGIN_HOLD_SUSPENDED {
 			merged.Origin = other.Origin

@@ -115,41 +115,33 @@ func (o *Observer) wasAssignedBeforeLoss(member, segment grid.SegmentIndex) bool
 // maxLoggedOutages is the number of a segment's last outages whose incidents a correction can look up.
 const maxLoggedOutages = 4
 
-// noteLoggedOutage remembers the start and the incident of the outage of a dead segment's record.
+// loggedOutage is an outage as the log has it. endMS is the last wall time at which it was noted.
+type loggedOutage struct {
+	outageStart
+	endMS int64
+}
+
+// noteLoggedOutage remembers the outage of a dead segment's record.
 func (o *Observer) noteLoggedOutage(record *statepb.Segment) {
-	segment, noted := grid.SegmentIndex(
-		record.Index,
-	), outageStart{
-		state.GetIncident(record),
-		state.GetOutageStartMS(record),
-	}
-	logged := slices.DeleteFunc(
-		o.loggedOutages[segment],
-		func(other outageStart) bool { return other.startMS == noted.startMS },
-	)
+	segment := grid.SegmentIndex(record.Index)
+	noted := loggedOutage{outageStart{state.GetIncident(record), state.GetOutageStartMS(record)}, o.Draft.WallMS()}
+	logged := slices.DeleteFunc(o.loggedOutages[segment],
+		func(other loggedOutage) bool { return other.startMS == noted.startMS })
 	o.loggedOutages[segment] = append(logged[max(0, len(logged)-maxLoggedOutages+1):], noted)
 }
 
-// forgetLoggedOutages drops the last refutedCount ended outages of the segment of before, so that no correction takes
-// their incidents.
-func (o *Observer) forgetLoggedOutages(before *statepb.Segment, refutedCount int) {
-	segment := grid.SegmentIndex(before.Index)
-	logged := o.loggedOutages[segment]
-	end := len(logged)
-	if before.Dead && o.Draft.IsDead(segment) {
-		end--
-	}
-	o.loggedOutages[segment] = slices.Delete(logged, max(0, end-refutedCount), end)
-}
-
-// findLoggedIncident returns the incident of the logged outage of segment that began nearest to startMS, if that is close.
-func (o *Observer) findLoggedIncident(segment grid.SegmentIndex, startMS int64) (incident uint64, isFound bool) {
-	if len(o.loggedOutages[segment]) == 0 {
+// findLoggedIncident returns the incident of the logged outage of segment that began close to startMS. Of several, it
+// takes the one whose start and end are nearest.
+func (o *Observer) findLoggedIncident(segment grid.SegmentIndex, startMS, endMS int64) (incident uint64, isFound bool) {
+	candidates := slices.DeleteFunc(slices.Clone(o.loggedOutages[segment]),
+		func(logged loggedOutage) bool { return !areClose(logged.startMS, startMS) })
+	if len(candidates) == 0 {
 		return 0, false
 	}
-	getDistance := func(logged outageStart) int64 { return max(logged.startMS-startMS, startMS-logged.startMS) }
-	nearest := slices.MinFunc(o.loggedOutages[segment], func(a, b outageStart) int {
+	getDistance := func(logged loggedOutage) int64 {
+		return max(logged.startMS-startMS, startMS-logged.startMS) + max(logged.endMS-endMS, endMS-logged.endMS)
+	}
+	return slices.MinFunc(candidates, func(a, b loggedOutage) int {
 		return cmp.Compare(getDistance(a), getDistance(b))
-	})
-	return nearest.incident, areClose(nearest.startMS, startMS)
+	}).incident, true
 }

@@ -120,9 +120,6 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	for range loggedCount {
 		o.addCorrection(e, segment, statepb.OutageCorrection{Refutes: true})
 	}
-	if len(ended) == 0 {
-		o.forgetLoggedOutages(before, loggedCount)
-	}
 	// earlierCount of the withdrawn outages had ended by the time of before.
 	earlierCount := loggedCount
 	if before.Dead && !before.Settling && !o.Draft.IsDead(segment) {
@@ -138,7 +135,7 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	var previous statepb.Interruption
 	for index, outage := range ended {
 		startMS, endMS := o.dateOutage(outage)
-		incident, isLogged := o.findLoggedIncident(segment, startMS)
+		incident, isLogged := o.findLoggedIncident(segment, startMS, endMS)
 		switch {
 		case isLogged:
 		case index == previousIndex:

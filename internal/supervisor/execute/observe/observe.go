@@ -61,7 +61,7 @@ type Observer struct {
 	// lastOutages gives an outage that is reported late the incident of its feeder's other segments.
 	lastOutages map[grid.FeederIndex]outageStart
 	// loggedOutages holds the last outages that this term has logged for each segment.
-	loggedOutages map[grid.SegmentIndex][]outageStart
+	loggedOutages map[grid.SegmentIndex][]loggedOutage
 	// sharedLosses holds the loss of each dead segment.
 	sharedLosses map[grid.SegmentIndex]*sharedLoss
 	wall         wallTracker
@@ -78,7 +78,7 @@ func New(t *term.Term) *Observer {
 		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{}, sharedLosses: map[grid.SegmentIndex]*sharedLoss{},
 		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
-		loggedOutages: map[grid.SegmentIndex][]outageStart{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
+		loggedOutages: map[grid.SegmentIndex][]loggedOutage{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
 		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
 }

@@ -25,7 +25,9 @@ func (a interval) overlaps(b interval) bool {
 // sharedLoss is a loss of supply that several segments are assumed to share.
 type sharedLoss struct {
 	interval
-	incident uint64
+	// boundedAt is the local time at which interval was last set.
+	boundedAt time.Duration
+	incident  uint64
 	// splits holds the other losses that its segments have proved to have.
 	splits []*sharedLoss
 }
@@ -47,9 +49,14 @@ func (o *Observer) boundLoss(e *estimate.Estimate, segment grid.SegmentIndex) (b
 func (o *Observer) getSharedLoss(segment grid.SegmentIndex) *sharedLoss {
 	incident := o.Draft.Segment(segment).Incident
 	if loss := o.sharedLosses[segment]; loss == nil || loss.incident != incident {
-		o.sharedLosses[segment] = &sharedLoss{interval: interval{state.Never, o.Now}, incident: incident}
+		o.sharedLosses[segment] = &sharedLoss{incident: incident}
 	}
 	return o.sharedLosses[segment]
+}
+
+// isCurrent reports that loss has been dated, and that the local clock cannot have stopped since.
+func (o *Observer) isCurrent(loss *sharedLoss) bool {
+	return loss.boundedAt > max(0, o.Links.Clocks.WallJumpedAt)
 }
 
 // shareLoss notes that segment takes incident from one of members, if that is dead.
@@ -79,11 +86,15 @@ func (o *Observer) refileOutages(s *sectionSupply) {
 			continue
 		}
 		loss := o.getSharedLoss(segment)
+		if !o.isCurrent(loss) {
+			loss.interval = bounds
+		}
 		if !loss.overlaps(bounds) {
 			loss = o.splitLoss(loss, segment, bounds)
 			o.moveToLoss(s.estimate, segment, loss)
 		}
 		loss.interval = interval{max(loss.after, bounds.after), min(loss.before, bounds.before)}
+		loss.boundedAt = o.Now
 	}
 }
 
@@ -96,7 +107,7 @@ func (o *Observer) splitLoss(assumed *sharedLoss, segment grid.SegmentIndex, bou
 		}
 	}
 	for _, loss := range candidates {
-		if loss.overlaps(bounds) {
+		if o.isCurrent(loss) && loss.overlaps(bounds) {
 			return loss
 		}
 	}
