@@ -60,7 +60,11 @@ func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
 	case closing && record.DiskFailed:
 		return &Reason{Detail: "its controller cannot write its state to disk", NextAction: a.AdviseOnFailedDisk(sw)}
 	case closing && record.Held:
-		return &Reason{Cause: CauseHeld, Detail: "it is held open since a person opened it", NextAction: a.AdviseOnHeldSwitch(sw)}
+		detail := "it is held open since a person opened it"
+		if record.HeldByOperator && a.current.MayLackEntries() {
+			detail += ", or a command in lost log entries did"
+		}
+		return &Reason{Cause: CauseHeld, Detail: detail, NextAction: a.AdviseOnHeldSwitch(sw)}
 	}
 	for _, side := range a.model.Switches[sw].Segments {
 		if a.current.FeederMode(a.model.Segments[side].Feeder) == state.Disabled {
