@@ -135,6 +135,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [failover-reexamines-explained-passage](failover-reexamines-explained-passage.md) | A failover makes cleared segments suspect behind a marked fuse |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
 | [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
+| [faults-behind-fuses](faults-behind-fuses.md) | Faults behind fuses |
 | [feeder-tags-exhaust-memory](feeder-tags-exhaust-memory.md) | Views of a feeder with many tags exhausted a replica's memory |
 | [finished-plan-stays-failed](finished-plan-stays-failed.md) | A plan whose steps were all reached stays `failed` |
 | [first-forecast-arrives-late](first-forecast-arrives-late.md) | A run blamed the supervisor for a forecast that it had not received |
@@ -433,6 +434,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [repeated-open-leaves-plan-failed](repeated-open-leaves-plan-failed.md) | Only the latest failed plan of a switch could become applied |
 | [repeated-outages-erase-located-fault](repeated-outages-erase-located-fault.md) | Many outages beside a located fault erased it |
 | [repeated-switch-ids-exhaust-memory](repeated-switch-ids-exhaust-memory.md) | A viewer's queries with repeated switch ids ended a replica |
+| [replaced-cluster-restarts](replaced-cluster-restarts.md) | A restart revived a cluster that a restore had replaced |
 | [replaced-fuse-invents-fault](replaced-fuse-invents-fault.md) | Replacing a blown fuse as advised places a fault in a live lateral |
 | [replaced-majority-returns](replaced-majority-returns.md) | Two replaced replicas returned as a second cluster |
 | [replacement-succeeds-unsecured](replacement-succeeds-unsecured.md) | `replace-replica` succeeded while an old disk could undo its revocation |
