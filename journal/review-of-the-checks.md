@@ -57,4 +57,5 @@ that one, `seed-200029307`, `passages-both-ways-in-loop` and `slow-sensors-after
 The third had only moved from seed 3 to seed 8, which is now the known bug `slow-sensors-strand-first-segment`. So six seeds do not show that a race has gone.
 
 **A new known bug can be a regression.** Each was played on `00eb89a0` too. Most fail there, or use new fields. `early-open-mark-hides-trip` passes 41 seeds there,
-and under the counts a tie tests the line against a located fault. That is a loss of safety. `pickup-briefly-unlists-blown-lateral` passes there too, but that monitor lacked its check.
+and under the counts a tie tested the line against a located fault, until `8fa874da`. Three that are still open pass six seeds there: `marked-tie-after-old-disks`,
+`marked-tie-during-stopped-clock` and `model-change-raises-restriction`. So do `pickup-briefly-unlists-blown-lateral` and `fuse-blown-in-dead-time-unlisted`, but that monitor lacked their check.
