@@ -2,17 +2,18 @@ package deploy_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
-
-	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
 const groupPage = "group.md"
 
-// reserveAddresses sets ADDRESS_N for each index. The port after each is its peer port.
+// reserveAddresses sets ADDRESS_N for each index. A replica also binds the next ports, so each gets a random loopback
+// address of its own, and ports below the ephemeral range.
 func (d *deployment) reserveAddresses(indexes ...int) {
 	for _, index := range indexes {
-		d.environment = append(d.environment, fmt.Sprintf("ADDRESS_%d=%s", index, clustertest.Reserve(d.t).API))
+		address := fmt.Sprintf("127.%d.%d.%d:20000", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250))
+		d.environment = append(d.environment, fmt.Sprintf("ADDRESS_%d=%s", index, address))
 	}
 }
 
