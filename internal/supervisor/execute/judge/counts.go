@@ -95,7 +95,7 @@ func (x *examination) keepsVerdict(result count) bool {
 	switch {
 	case logged >= inZone && result.verdict < logged:
 		return isLost || x.isRaised || result.verdict == pending ||
-			logged == faulted && result.reason != evidence.Contradiction
+			logged == faulted && (result.reason != evidence.Contradiction || x.mayMixTrips())
 	case x.isRaised || logged == pending || logged == provisional || logged == cleared:
 		return false
 	case logged == doubtful:
