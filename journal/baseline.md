@@ -1,6 +1,33 @@
 # The baselines
 
-Later speed is measured against the second baseline. The first ran on an ideal plant, so its figures are not comparable.
+Speed on an ordinary fleet is measured against the third baseline, and on the reference utility against the second. The first ran on an ideal plant, so its figures are not comparable.
+
+## The third baseline
+
+`611f79e5` is the first commit on which `hurricane` finished six seeds, and `hurricane-peak` three, with no violation of safety. Earlier commits were not searched.
+Of those, `30cd4096` finished one `hurricane` and two `hurricane-peak` without one, and `00eb89a0` had 296 violations of promise 1 in one `hurricane-peak`.
+
+The commands were `fenmark bench WORKLOAD --mode simulate --seed N` and `fenmark bench hurricane-peak --runs 1 --seed N`, with that commit's binaries, its auditor included.
+Percentiles are pooled. Minutes, load and energized faults are means for a run. The last two columns total the violations of all runs.
+
+| workload | seeds | `restore_s` p50 | p90 | p99 | floor p50, p99 | avoidable customer-minutes | stranded kW (undecidable) | faults energized | promise 6 | applied late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `hurricane` | 85001 to 85005, 85008 | 31.5 | 57.3 | 4,805 | 26.7, 39.0 | 230,217 (1.3%) | 3,858 (2,916) | 7.8 | 128 | 1 |
+| `hurricane-peak`, on real processes | 83001 to 83003 | 31.2 | 64.3 | 694 | 26.1, 36.5 | 473,747 (2.7%) | 37,378 (29,126) | 101.7 | 241 | 4 |
+| `derecho` | 86001 to 86006 | 32.8 | 71.5 | 2,045 | 26.7, 53.8 | 102,707 (2.4%) | 7,197 (4,787) | 6.8 | 176 | 2 |
+| `grid-loss` | 87001 to 87006 | 8.3 | 19.6 | 38 | 0.4, 11.6 | 19,541 (0.6%) | 202 (0) | 0 | 7 | 1 |
+
+No row is a valid speed result, since each misses promise 6. A segment that is never restored counts with its whole wait, and such segments set each p99 but that of `grid-loss`.
+
+- **Safety** excludes the time limits, and promise 4's 5 s, as `fuzz` does. Each plan that showed as applied late had a switch on a narrowband radio. The delays that were read were 5.0 to 6.3 s.
+- **Two more `hurricane` seeds were stopped unfinished**, for lack of time, and were not audited. So the row leans toward the cheaper storms. 85006 had reached about 7,200 of its 8,040 s after an hour,
+  and had slowed to 2 virtual seconds a second, mostly in planning, for a cause that was not found. 85007 had run for 20 minutes. The finished ones took 20 to 30 minutes each.
+- **The machine was overloaded**: one 32-core AMD EPYC virtual machine, shared with other work, at load averages of 60 to 130. The three real runs ran at the same time, for 26 minutes.
+  Their leaders used 0.9 to 1.0 cores and 1.5 GiB, with single turns of up to 770 ms. Each lost its leader to the kill, and in one the successor then handed over by choice.
+  Time this commit again before a comparison on real processes. Virtual time does not depend on the load.
+- `611f79e5` has a search that can hang the leader after an election that proves nothing, which `11c4b0ce` bounds. No finished run met it.
+
+**`ice-days` has not finished at full size.** One run reached 30 of its 72 hours in 22 minutes, with no violation of safety. [hurricane.md](hurricane.md#ice-days) has a shorter form of it.
 
 ## The second baseline
 

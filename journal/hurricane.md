@@ -24,6 +24,9 @@ Those polls had hidden that a controller did not report a failed shot until its 
 The backoff has a price. A change that wakes no area, such as the end of a cold load on the backup, is noticed after up to 16 s instead of 2. The end of a transfer's pause was
 such a change, and one regression case failed until it got a timer. A search that found no transfer also wrote its pause to the log, for every segment of the area, every 5 s. That pause is now in memory.
 
+Retries of a stuck switch woke their area, and every area that competes with it, and so reset the backoff every 16 s. The reviews of an old outage now stay slow through that:
+85 decisions in ten retry intervals of a test, against 135.
+
 The rest of the cost was the old estimator's failed sets and anchors, which its replacement removed. The profile is now flat. In the harness, only the client's list of all plans grew:
 `ice-days` would have fetched up to 10,000 plans 52,000 times. A run now makes at most 2,000 such lists.
 
@@ -38,8 +41,44 @@ The rest of the cost was the old estimator's failed sets and anchors, which its 
 
 A first fix for the second bug checked live tests again on a timer. It changed nothing, and was removed.
 
-## The crews of `ice-days`
+## Ice-days
 
-They visited only the places of real faults. A compressed storm on 12 feeders then ended with 106 dead segments and 107 lateral incidents, since nobody patrolled a wrong suspect or released a hold.
+The crews visited only the places of real faults. A compressed storm on 12 feeders then ended with 106 dead segments and 107 lateral incidents, since nobody patrolled a wrong suspect or released a hold.
 A blanket patrol of every zone would have ended those too, and proved nothing about the product. Instead the crews do what the list of outages says, every half hour in the last ten hours.
 That is how the two bugs of failed tests were found: no list named them.
+
+The full three days did not finish. With most feeders damaged, one virtual hour costs about 90 s of CPU, which projects to 45 minutes or more for a run. Half of that is planning. The retries of stuck
+switches, each with a plan and often two blocks of reclosing, are the likely cause. So an outage that waits still costs CPU, and that is the next thing to remove.
+
+With `--duration 4h`, at `90792478`, seeds 88001 to 88006 each ended with every switch normal, no restriction and no violation of safety. That form has the same 50 feeders and faults, but is too short to empty most batteries.
+Two of the runs kept a reclosing blocked for over 10 s after a tag's release. In one such case of an earlier run, that was the block for the next close.
+
+Memory does not return to its start. The leader's snapshot grew by 1.2 to 1.4 MB. In one run, the three replicas' live heap grew from about 6 to 45 MB, mostly Raft entries since the last snapshot, and
+receipts and plans. Those are bounded by count, at 50,000, 10,000 and 10,000. No run has shown the plateau.
+
+## What stays out, by cause
+
+The violations of promise 6, one for each segment, and the stranded load of a mean run, at the baseline:
+
+| | `hurricane` | `hurricane-peak` | `derecho` | `grid-loss` |
+| --- | --- | --- | --- | --- |
+| never restored | 92 | 127 | 81 | 7 |
+| needs an untested close that Fenmark refuses | 30 | 78 | 70 | 0 |
+| interrupted by a transfer or a retest, and not restored in time | 6 | 36 | 5 | 0 |
+| restored late | 0 | 0 | 20 | 0 |
+| stranded kW: undecidable, after a failed test that no switch can divide | 2,916 | 29,126 | 4,787 | 0 |
+| stranded kW: needs an untested close | 382 | 3,115 | 336 | 0 |
+| stranded kW: other | 560 | 5,136 | 2,074 | 202 |
+
+Avoidable minutes were sorted by the cause that the leader states at the end, which need not be the cause throughout. This is one `derecho`, seed 86005, at `90792478`.
+
+| cause | share of 90,782 minutes |
+| --- | --- |
+| unproved, and no switch with a line test can reach it | 61% |
+| switching, in outages and transfers with at most 60 s avoidable | 15% |
+| a failed test that no operable switch can divide | 13% |
+| restored, but late | 3% |
+| suspected of a fault, or joined to such a segment; limits | 8% |
+
+One `hurricane`, before the fixes for failed tests, had 46% unproved, and 9% behind a recloser that could not be blocked. Much of the unproved load is undecidable, so promise 1 keeps it out.
+A part is not: `late-sequence-leaves-zone-unproved` is a healthy zone that stays unproved after its radio returns. None of these causes was fixed here.
