@@ -19,9 +19,9 @@ Percentiles are pooled. Minutes, load and energized faults are means for a run. 
 
 No row is a valid speed result, since each misses promise 6. A segment that is never restored counts with its whole wait, and such segments set each p99 but that of `grid-loss`.
 
-- **Safety** excludes the time limits, and promise 4's 5 s, as `fuzz` does. Each plan that showed as applied late had a switch on a narrowband radio. The delays that were read were 5.0 to 6.3 s.
+- **Safety** excludes the time limits, and promise 4's 5 s, as `fuzz` does. Each plan that showed as applied late had a switch on a narrowband radio. They took 5.0 to 6.8 s.
 - **Two more `hurricane` seeds were stopped unfinished**, for lack of time, and were not audited. So the row leans toward the cheaper storms. 85006 had reached about 7,200 of its 8,040 s after an hour,
-  and had slowed to 2 virtual seconds a second, mostly in planning, for a cause that was not found. 85007 had run for 20 minutes. The finished ones took 20 to 30 minutes each.
+  and had slowed to 2 virtual seconds a second, mostly in planning, for a cause that was not found. 85007 had run for 20 minutes. The finished ones took about 18 to 30 minutes each.
 - **The machine was overloaded**: one 32-core AMD EPYC virtual machine, shared with other work, at load averages of 60 to 130. The three real runs ran at the same time, for 26 minutes.
   Their leaders used 0.9 to 1.0 cores and 1.5 GiB, with single turns of up to 770 ms. Each lost its leader to the kill, and in one the successor then handed over by choice.
   Time this commit again before a comparison on real processes. Virtual time does not depend on the load.
