@@ -102,6 +102,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [auditor](auditor.md) | Computing blocked time without the planner, and the auditor's own errors. |
 | [randomized-simulation](randomized-simulation.md) | What the fuzzer draws, and what counts as caught. |
 | [simulation-speed](simulation-speed.md) | Huge pages and prefetching, and what gained nothing. |
+| [hurricane](hurricane.md) | What kept the storms from finishing, and what they leave dead, by cause. |
 | [baseline](baseline.md) | The commits that later speed is compared with, and their figures. |
 | [late-sensors](late-sensors.md) | Grouping the readings of one trip, untested closes, holds, modes, and log time without a leader. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
@@ -119,6 +120,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [audit-ordinary-equipment](audit-ordinary-equipment.md) | How the audit reads the promises on that equipment. |
 | [fuzz-ordinary-equipment](fuzz-ordinary-equipment.md) | The truth monitor, the replay and the audit for that equipment, and for orders. |
 | [review-of-ordinary-equipment](review-of-ordinary-equipment.md) | An independent review of the plant, the auditor and the changed tests. |
+| [review-of-the-checks](review-of-the-checks.md) | Which relaxed checks stand, and what became of the old estimator's tests. |
 | [review-of-protocols](review-of-protocols.md) | An independent review of diverged logs, dead closes and the adapter. |
 
 ## Bugs

@@ -55,6 +55,20 @@ These are 10 simulated storms from seed 1, before and after:
 
 The later build has other changes too. With seed 1, `protective-line-tests` now never restores `f799-b20`, which breaks promise 6. That has not been traced.
 
+## A contradiction lowered located faults
+
+At `2446807b`, 12 of 10,000 new seeds tested a line against a located fault. In each of the eight that were traced, a contradiction lowered `faulted` to doubtful. It came from the flags of a later
+trip nearby, or followed a change of leader. Four came with the rule for a missed exit, whose cases had all passed; no sweep had followed it.
+
+| Rule | Of those eight, fixed | Cases and stories that fail |
+| --- | --- | --- |
+| Never lower `faulted` | 8 | 4 |
+| Not after a later loss at any input | 6 | 0 |
+| Also not if the outage precedes the term (chosen) | 8 | 1, `seed-930024215`, which strands load |
+
+Why a new leader sees a contradiction in the last two is not traced; `isOutlastedBy` and `isBypassedLater` are the suspects. That leader could still lower a restriction with a second outage of its own,
+which would probably restore the failing case. It was not tried. With the chosen rule, 28 of 14,340 seeds from 20270110 fail, two of them by a line test against a located fault.
+
 ## Open
 
 A close that is released just after its cabinet was replaced leaves its target unproved, since nothing dates the start of the new cabinet. A status that carried the age of event 0 would prove that

@@ -2,6 +2,35 @@
 
 Testers and reviewers (models) noted these.
 
+## Reproduced, with no test
+
+At `a542aace`, none is traced. `fenmark fuzz --seed N --seeds 1` plays each.
+
+| what | seeds |
+| --- | --- |
+| A line test against a located fault | 20282194, 20284191 |
+| A shown fault is cleared | 20271622, 20277257 |
+| A restriction ends or falls with no observation | 20272279, 20274266, 20283099, 20284377, 20271888, 20281883, 20282515, 20281081 |
+| The estimate excludes an open | 20273983, 20274213 |
+
+At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practices`. Of its 17 closes onto faults, eight were played again: seven are fixed, and one has a case. These were not played again:
+
+| what | seeds |
+| --- | --- |
+| A close into a person's outage | 20282158 |
+| Admission counts a closed switch as open | 20280209, 20280751, 20281437, 20282121, 20282579 |
+| A shown fault is cleared | 20280174, 20280346 |
+| A wrong extent of a failed test | 20280897, 20281535, 20281765, 20281829 |
+| An unlisted lateral, an ended hold, too little cold load | 20282281, 20282557, 20280192 |
+
+- With `--devices dnp3`, seed 1152 cleared a fault. One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
+- `bench protective-line-tests --mode simulate --seed 1` never restores one segment, which the old estimator did.
+- A failover in a reclosing sequence can strand load, and a soak with `--ordinary` stranded 4.7 MW around its takeovers.
+- Admission does not count an open by grant during a close, so the partial pickup is unchecked for high voltage and phase limits.
+- A recloser that returns as a new cabinet before it is found silent gets no assumed failed shots.
+- After a restore, a tag that a still running old majority confirms does not stop closing.
+- A reclose with no leader is listed as "closed without a command". With fuse saving on DNP3 devices, a trip and its fuse's outage were once two incidents.
+
 ## Neither reproduced nor refuted
 
 - Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios. A temporary check in the fuzzer
