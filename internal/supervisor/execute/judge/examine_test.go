@@ -2,8 +2,11 @@ package judge
 
 import (
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -47,13 +50,16 @@ func TestOnlyAContradictionLowersALocatedFault(t *testing.T) {
 	for _, c := range []struct {
 		result           count
 		isRaised, isKept bool
+		termStart        time.Duration
 	}{
-		{count{verdict: unproved, reason: evidence.SwitchSilent}, false, true},
-		{count{verdict: pending, reason: evidence.ReportMissing}, false, true},
-		{count{verdict: doubtful, reason: evidence.Contradiction}, true, true},
-		{count{verdict: doubtful, reason: evidence.Contradiction}, false, false},
+		{count{verdict: unproved, reason: evidence.SwitchSilent}, false, true, 0},
+		{count{verdict: pending, reason: evidence.ReportMissing}, false, true, 0},
+		{count{verdict: doubtful, reason: evidence.Contradiction}, true, true, 0},
+		{count{verdict: doubtful, reason: evidence.Contradiction}, false, false, 0},
+		{count{verdict: doubtful, reason: evidence.Contradiction}, false, true, 3 * time.Second},
 	} {
 		x := newFaultedExamination()
+		x.Term = &term.Term{Draft: &state.Draft{State: &state.State{}}, Since: c.termStart}
 		if x.isRaised = c.isRaised; x.keepsVerdict(c.result) != c.isKept {
 			t.Errorf("%+v: keepsVerdict returns %v", c, !c.isKept)
 		}
