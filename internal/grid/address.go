@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"fenmark.example/fenmark/internal/input"
 )
 
 const (
@@ -91,8 +93,9 @@ func (m *Model) InheritAddresses(previous *Model, firstFree int) error {
 // addresses. The first call takes time proportional to the model.
 func (m *Model) GetDigest() uint64 {
 	m.digestOnce.Do(func() {
-		hash := sha256.Sum256(m.Network().Marshal())
-		m.digest = binary.BigEndian.Uint64(hash[:])
+		hash := sha256.New()
+		input.WriteJSON(hash, m.Network())
+		m.digest = binary.BigEndian.Uint64(hash.Sum(nil))
 	})
 	return m.digest
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"fenmark.example/fenmark/internal/input"
 )
@@ -50,8 +51,7 @@ func buildModel(n *Network, problems *input.Error) (*Model, error) {
 		problems.Addf("max_voltage_pu is %g, expected above min_voltage_pu, %g, and at most 2", limit, b.model.MinVoltagePU)
 	}
 	b.addBuses(n.Buses)
-	b.addLines(n.Lines)
-	b.addSwitches(n.Switches)
+	b.addBranches(n)
 	b.addSources(n.Sources)
 	b.addFeeders(n.Feeders)
 	if !b.unresolved {
@@ -64,6 +64,20 @@ func buildModel(n *Network, problems *input.Error) (*Model, error) {
 		return nil, err
 	}
 	return b.model, nil
+}
+
+// addBranches adds the lines and the switches at the same time, since looking up their buses takes a third of a build.
+func (b *builder) addBranches(n *Network) {
+	switches := &builder{model: b.model, problems: &input.Error{}}
+	var group sync.WaitGroup
+	group.Go(func() { switches.addSwitches(n.Switches) })
+	b.addLines(n.Lines)
+	group.Wait()
+	for _, problem := range switches.problems.Problems {
+		b.problems.Addf("%s", problem)
+	}
+	b.problems.OmittedCount += switches.problems.OmittedCount
+	b.unresolved = b.unresolved || switches.unresolved
 }
 
 func registerID[Index ~int32](b *builder, indexByID map[string]Index, e element) {

@@ -3,6 +3,7 @@ package grid
 import (
 	"math"
 	"regexp"
+	"slices"
 
 	"fenmark.example/fenmark/internal/input"
 )
@@ -150,6 +151,8 @@ func (n *Network) Marshal() []byte {
 func (m *Model) Network() *Network {
 	n := &Network{Format: Format, Name: m.Name, MinVoltagePU: new(m.MinVoltagePU)}
 	n.MaxVoltagePU = omitDefault(m.MaxVoltagePU, DefaultMaxVoltagePU)
+	n.Buses, n.Lines = slices.Grow(n.Buses, len(m.Buses)), slices.Grow(n.Lines, len(m.Lines))
+	n.Switches = slices.Grow(n.Switches, len(m.Switches))
 	for _, s := range m.Sources {
 		n.Sources = append(n.Sources, SourceRecord{
 			ID: s.ID, Bus: m.Buses[s.Bus].ID, Substation: m.Substations[s.Substation].ID, KV: s.KV,
@@ -205,7 +208,7 @@ func omitDefault[T comparable](value, defaultValue T) *T {
 	if value == defaultValue {
 		return nil
 	}
-	return &value
+	return new(value)
 }
 
 func applyDefault[T any](value *T, defaultValue T) T {

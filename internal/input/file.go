@@ -1,6 +1,7 @@
 package input
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -23,14 +24,17 @@ func ReadFile(path string) ([]byte, error) {
 		return nil, convertPathError(path, err)
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
-	if err != nil {
+	var data bytes.Buffer
+	if info, err := file.Stat(); err == nil && info.Size() <= MaxFileBytes {
+		data.Grow(int(info.Size()) + bytes.MinRead)
+	}
+	if _, err := data.ReadFrom(io.LimitReader(file, MaxFileBytes+1)); err != nil {
 		return nil, convertPathError(path, err)
 	}
-	if len(data) > MaxFileBytes {
+	if data.Len() > MaxFileBytes {
 		return nil, Errorf(path, "file exceeds the size limit of %d MiB", MaxFileBytes>>20)
 	}
-	return data, nil
+	return data.Bytes(), nil
 }
 
 // convertPathError keeps only the cause of err, since an Error names the file itself.

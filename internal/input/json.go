@@ -43,6 +43,7 @@ func (e *Error) DecodeJSON(data []byte, target any) bool {
 		tokens:   jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true)),
 		problems: e,
 		tables:   map[reflect.Type]fieldTable{},
+		text:     text,
 	}
 	isObject := d.tokens.PeekKind() == '{'
 	err = d.decodeValue(reflect.ValueOf(target).Elem())
@@ -95,6 +96,8 @@ type decoder struct {
 	tables   map[reflect.Type]fieldTable
 	path     []pathStep
 	pending  []pendingProblem
+	// text is the input of tokens, in the decoder of a whole file.
+	text []byte
 }
 
 func (d *decoder) formatPath() string {
@@ -237,19 +240,30 @@ func (d *decoder) decodeArray(target reflect.Value) error {
 	target.SetZero()
 	return d.iterateMembers(']', func() error {
 		index := target.Len()
-		if d.tokens.PeekKind() == 'n' {
-			d.reportProblem("element %d is null", index)
+		if index >= elementsPerTask && d.text != nil && len(d.pending) == 0 {
+			return d.decodeBatch(target)
 		}
-		if len(d.pending) >= maxListedProblems {
-			// The file is already refused; more elements would only use memory.
-			return errTooManyProblems
-		}
-		if index == target.Cap() {
-			target.Grow(index + 1) // doubling copies a long list less often than the default growth
-		}
-		target.SetLen(index + 1)
-		return d.decodeChild(pathStep{index: index}, target.Index(index), false)
+		extendSlice(target, 1)
+		return d.decodeElement(target, index)
 	})
+}
+
+func extendSlice(target reflect.Value, count int) {
+	if target.Len()+count > target.Cap() {
+		target.Grow(target.Len() + count) // doubling copies a long list less often than the default growth
+	}
+	target.SetLen(target.Len() + count)
+}
+
+func (d *decoder) decodeElement(target reflect.Value, index int) error {
+	if d.tokens.PeekKind() == 'n' {
+		d.reportProblem("element %d is null", index)
+	}
+	if len(d.pending) >= maxListedProblems {
+		// The file is already refused; more elements would only use memory.
+		return errTooManyProblems
+	}
+	return d.decodeChild(pathStep{index: index}, target.Index(index), false)
 }
 
 var errTooManyProblems = errors.New("too many problems")
