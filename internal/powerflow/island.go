@@ -40,14 +40,10 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 			}
 		}
 		for _, switchIndex := range bus.Switches {
-			device := &m.Switches[switchIndex]
 			if switchIndex == node.Switch || !state.IsClosed(switchIndex) {
 				continue
 			}
-			child := Node{Bus: device.Buses[grid.From] + device.Buses[grid.To] - node.Bus, Parent: index, Line: grid.None, Switch: switchIndex, Feeder: node.Feeder}
-			if index == 0 {
-				child.Feeder = device.Heads
-			}
+			child := s.crossSwitch(index, switchIndex)
 			segment := m.Buses[child.Bus].Segment
 			if m.Segments[segment].Source != grid.None || !s.addNode(child, phasor{scale: state.LoadScale(segment), busRatio: ratio, branchRatio: ratio}) {
 				return ErrLoop
@@ -55,6 +51,17 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 		}
 	}
 	return nil
+}
+
+// crossSwitch returns the node that a switch supplies from the node at index.
+func (s *Solver) crossSwitch(index int32, sw grid.SwitchIndex) Node {
+	node, device := &s.result.Nodes[index], &s.model.Switches[sw]
+	bus := device.Buses[grid.From] + device.Buses[grid.To] - node.Bus
+	child := Node{Bus: bus, Parent: index, Line: grid.None, Switch: sw, Feeder: node.Feeder}
+	if index == 0 {
+		child.Feeder = device.Heads
+	}
+	return child
 }
 
 // addNode appends a node, and returns false if the island already holds its bus.

@@ -9,21 +9,21 @@ import (
 	"fenmark.example/fenmark/internal/phase"
 )
 
-// computeAmps returns the current on each phase of the node's branch, at the end of its impedance where it is higher.
-func (s *Solver) computeAmps(n *phaseNode) (amps [phase.Count]float64) {
-	received, sent := n.current, n.current
-	if n.line != nil && n.line.HalfChargingS != nil {
-		near, far := s.phaseNodes[n.parent].voltage, n.voltage
-		if n.transformer != grid.None {
-			near, far = s.transformers[n.transformer].getImpedanceVoltages(n, &near)
-		}
-		addCharging(&received, n.line, &far, -1)
-		addCharging(&sent, n.line, &near, 1)
+// computeAmps returns a branch's current at the end of its impedance where it is higher, given the charging at each.
+func computeAmps(current, nearCharging, farCharging complex128) float64 {
+	return math.Sqrt(selectHigher(squareMagnitude(current+nearCharging), squareMagnitude(current-farCharging)))
+}
+
+// selectHigher is max without the cost of its rules for NaN and negative zero. A converged solution has no NaN.
+func selectHigher(a, b float64) float64 {
+	if a > b {
+		return a
 	}
-	for _, p := range n.bus.Phases.ListIndexes() {
-		amps[p] = math.Sqrt(max(squareMagnitude(received[p]), squareMagnitude(sent[p])))
-	}
-	return amps
+	return b
+}
+
+func computeLossKW(drop, current complex128) float64 {
+	return real(drop)*real(current) + imag(drop)*imag(current)
 }
 
 // computeWorstKVA returns three times the highest apparent power of a phase.
@@ -34,50 +34,71 @@ func computeWorstKVA(voltage *phase.Vector, amps [phase.Count]float64) (kva floa
 	return kva
 }
 
+// recordPhase sets phase p of the node at index, and widens the node's range to cover it.
+func (r *Result) recordPhase(index, p int, voltagePU, amps float64) {
+	node, values := &r.Nodes[index], &r.Phases[index]
+	values.VoltagesPU[p], values.Amps[p] = voltagePU, amps
+	if node.VoltagePU == 0 || voltagePU < node.VoltagePU {
+		node.VoltagePU = voltagePU
+		r.recordVoltage(node)
+	}
+	node.MaxVoltagePU, node.Amps = selectHigher(node.MaxVoltagePU, voltagePU), selectHigher(node.Amps, amps)
+}
+
+// recordSegment is fillPhaseResult for the nodes of one segment.
+func (r *Result) recordSegment(segment *phaseSegment) {
+	for offset := range segment.trunk {
+		n := &segment.trunk[offset]
+		var nearCharging, farCharging, drop phase.Vector
+		if n.transformer != nil {
+			near, far := n.transformer.getImpedanceVoltages(n, &n.parent.voltage)
+			addCharging(&nearCharging, n.line, &near)
+			addCharging(&farCharging, n.line, &far)
+			drop = computeLineDrop(n.line, &n.current)
+		}
+		for _, p := range n.phases.ListIndexes() {
+			if n.transformer == nil && n.line != nil {
+				nearCharging[p] = n.halfCharging.computeCurrent(p, &n.parent.voltage)
+				farCharging[p], drop[p] = n.halfCharging.computeCurrent(p, &n.voltage), n.computeDrop(p)
+			}
+			r.recordPhase(int(segment.firstNode)+offset, p, math.Sqrt(squareMagnitude(n.voltage[p]))/n.neutralKV,
+				computeAmps(n.current[p], nearCharging[p], farCharging[p]))
+			r.LossKW += computeLossKW(drop[p], n.current[p])
+		}
+	}
+	firstLateral := int(segment.firstNode) + len(segment.trunk)
+	for offset := range segment.laterals {
+		n := &segment.laterals[offset]
+		amps := computeAmps(n.current,
+			computeShuntCurrent(n.halfCharging, *n.parentVoltage), computeShuntCurrent(n.halfCharging, n.voltage))
+		r.recordPhase(firstLateral+offset, n.phaseIndex, math.Sqrt(squareMagnitude(n.voltage))/n.neutralKV, amps)
+		r.LossKW += real(n.impedance) * squareMagnitude(n.current)
+	}
+}
+
 // fillPhaseResult widens the result to cover the present solution. With isFirst, it replaces the result.
 func (s *Solver) fillPhaseResult(sourceIndex grid.SourceIndex, isFirst bool) {
-	r, source := &s.result, &s.model.Phases.Sources[sourceIndex]
+	r, source, root := &s.result, &s.model.Phases.Sources[sourceIndex], &s.island[0].trunk[0]
 	if isFirst {
-		r.Feeders, r.SourceKVA = r.Feeders[:0], 0
+		r.Feeders, r.SourceKVA, r.MinVoltagePU = r.Feeders[:0], 0, math.Inf(1)
+		r.Phases = slices.Grow(r.Phases[:0], len(r.Nodes))[:len(r.Nodes)]
+		clear(r.Phases)
 	}
-	r.Phases = slices.Grow(r.Phases[:0], len(r.Nodes))[:len(r.Nodes)]
-	r.LossKW, r.MinVoltagePU = s.model.Sources[sourceIndex].NoLoadKW, math.Inf(1)
+	r.LossKW = s.model.Sources[sourceIndex].NoLoadKW
 	feederCount := 0
-	for index := range r.Nodes {
-		node, n, values := &r.Nodes[index], &s.phaseNodes[index], &r.Phases[index]
-		if *values = (PhaseValues{Amps: s.computeAmps(n)}); isFirst {
-			node.VoltagePU = math.Inf(1)
-		}
-		for _, p := range n.bus.Phases.ListIndexes() {
-			values.VoltagesPU[p] = math.Sqrt(squareMagnitude(n.voltage[p])) / n.neutralKV
-			node.VoltagePU, node.MaxVoltagePU = min(
-				node.VoltagePU,
-				values.VoltagesPU[p],
-			), max(
-				node.MaxVoltagePU,
-				values.VoltagesPU[p],
-			)
-			node.Amps = max(node.Amps, values.Amps[p])
-		}
-		r.recordVoltage(node)
-		var drop phase.Vector
-		switch {
-		case index == 0:
-			r.SourceKVA = max(r.SourceKVA, computeWorstKVA(&source.VoltagesPU, values.Amps)*n.neutralKV)
-			for p, volts := range source.ImpedanceOhm.Multiply(&n.current) {
-				drop[p] = scaleComplex(volts, -1e-3)
-			}
-		case n.line != nil:
-			subtractDrop(&drop, n.line, &n.current)
-		case node.Parent == 0:
+	for _, segment := range s.island {
+		r.recordSegment(segment)
+		if head := &r.Nodes[segment.firstNode]; head.Parent == 0 {
 			if isFirst {
-				r.Feeders = append(r.Feeders, FeederLoad{Feeder: node.Feeder})
+				r.Feeders = append(r.Feeders, FeederLoad{Feeder: head.Feeder})
 			}
-			r.Feeders[feederCount].KVA = max(r.Feeders[feederCount].KVA, computeWorstKVA(&n.voltage, values.Amps))
+			kva := computeWorstKVA(&segment.trunk[0].voltage, r.Phases[segment.firstNode].Amps)
+			r.Feeders[feederCount].KVA = max(r.Feeders[feederCount].KVA, kva)
 			feederCount++
 		}
-		for p := range drop {
-			r.LossKW -= real(drop[p] * cmplx.Conj(n.current[p]))
-		}
+	}
+	r.SourceKVA = max(r.SourceKVA, computeWorstKVA(&source.VoltagesPU, r.Phases[0].Amps)*root.neutralKV)
+	for p, volts := range source.ImpedanceOhm.Multiply(&root.current) {
+		r.LossKW += computeLossKW(scaleComplex(volts, 1e-3), root.current[p])
 	}
 }

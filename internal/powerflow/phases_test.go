@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/cmplx"
+	"slices"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -127,6 +128,49 @@ func TestTieSuppliesNoPhaseThatItLacks(t *testing.T) {
 	_, err := solveTransfer(parseRegulatedNetwork(t, ""), "narrow")
 	if _, isMissing := errors.AsType[*powerflow.MissingPhaseError](err); !isMissing {
 		t.Errorf("error is %v, expected a missing phase", err)
+	}
+}
+
+func TestReusedSolverAgreesWithANewOne(t *testing.T) {
+	model := parseRegulatedNetwork(t, "")
+	solver := powerflow.NewSolver(model)
+	for step, scale := range []float64{1, 0.5, 40, 1.3, 1, 1} {
+		normal := powerflow.NormalState{Model: model, Scale: scale}
+		source, state := grid.SourceIndex(step%2), [...]powerflow.State{normal, transferState{normal, "tie"}}[step%2]
+		actual, err := solver.Solve(source, state, powerflow.Options{})
+		expected, expectedErr := powerflow.NewSolver(model).Solve(source, state, powerflow.Options{})
+		if !errors.Is(err, expectedErr) || (scale == 40) != (err != nil) {
+			t.Fatalf("step %d: error is %v, and that of a new solver %v", step, err, expectedErr)
+		}
+		if err == nil && (!slices.Equal(actual.Nodes, expected.Nodes) || actual.LossKW != expected.LossKW) {
+			t.Errorf("step %d: result is %+v, expected %+v", step, actual, expected)
+		}
+	}
+}
+
+// A bus with a switch is solved with three-phase matrices, and the other one-phase buses with scalars.
+func TestOpenSwitchAtTheEndOfALateralChangesNoValue(t *testing.T) {
+	const network = `{"format": "fenmark-network/1",
+ "sources": [{"id": "s", "bus": "s", "kv": 12.47}], "feeders": [{"id": "f", "breaker": "cb"}],
+ "buses": [{"id": "s"}, {"id": "a", "kw": 300}, {"id": "z"}, {"id": "b", "phases": "c", "kw": 200},
+  {"id": "c", "phases": "c", "loads": [{"phases": "c", "kw": 400, "kvar": 90, "capacitor_kvar": 50}]}],
+ "lines": [{"id": "ab", "from": "a", "to": "b", "phases": "c", "r_ohm": 2, "x_ohm": 1, "b_matrix_us": [[700]]},
+  {"id": "cb", "from": "c", "to": "b", "phases": "c", "r_ohm": 1, "x_ohm": 3, "b_matrix_us": [[400]]}],
+ "switches": [{"id": "cb", "kind": "breaker", "from": "s", "to": "a"}, {"id": "az", "from": "a", "to": "z"} %s]}`
+	var details [2]powerflow.Detail
+	for index, tie := range []string{"", `, {"id": "t", "from": "z", "to": "c", "phases": "c", "normally_open": true}`} {
+		model, err := grid.Parse("test", fmt.Appendf(nil, network, tie))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if details[index], err = powerflow.DetailNormalState(model); err != nil {
+			t.Fatal(err)
+		}
+	}
+	requireClose(t, "loss", details[0].LossKW, details[1].LossKW)
+	requireClose(t, "voltage", *details[0].Buses["c"][2], *details[1].Buses["c"][2])
+	for _, line := range []string{"ab", "cb"} {
+		requireClose(t, "current of "+line, *details[0].Lines[line][2], *details[1].Lines[line][2])
 	}
 }
 

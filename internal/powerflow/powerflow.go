@@ -148,10 +148,10 @@ type Solver struct {
 	model   *grid.Model
 	result  Result
 	phasors []phasor // parallel to result.Nodes
-	// phaseNodes is parallel to result.Nodes if the model has phases.
-	phaseNodes   []phaseNode
-	terms        []term
-	transformers []transformer
+	// island replaces phasors if the model has phases. phaseSegments caches its elements by their first bus.
+	island          []*phaseSegment
+	phaseSegments   map[grid.BusIndex]*phaseSegment
+	cachedNodeCount int
 }
 
 // NewSolver returns a solver for model.
@@ -160,16 +160,16 @@ func NewSolver(model *grid.Model) *Solver {
 }
 
 // Solve computes the island that source supplies in state. Its cost is
-// proportional to the island, and it does not allocate once its buffers have grown.
+// proportional to the island, and it does not allocate once its buffers and its cache have grown.
 func (s *Solver) Solve(source grid.SourceIndex, state State, options Options) (*Result, error) {
-	if err := s.traceIsland(source, state, options); err != nil {
-		return nil, err
-	}
 	if s.model.Phases != nil {
-		if err := s.solvePhases(source, options); err != nil {
+		if err := s.solvePhases(source, state, options); err != nil {
 			return nil, err
 		}
 		return &s.result, nil
+	}
+	if err := s.traceIsland(source, state, options); err != nil {
+		return nil, err
 	}
 	if err := s.iterateSweeps(s.model.Sources[source].VoltagePU); err != nil {
 		return nil, err

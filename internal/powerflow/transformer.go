@@ -27,14 +27,38 @@ type transformer struct {
 	taps [phase.Count]float64
 }
 
-func (t transformer) hasRegulator() bool { return len(t.line.Regulators) > 0 }
+func (t *transformer) hasRegulator() bool { return len(t.line.Regulators) > 0 }
 
-func newTransformer(line *grid.PhaseLine) transformer {
-	t := transformer{line: line}
-	for index := range line.Regulators {
-		t.taps[index] = line.Regulators[index].Tap
+func isTransformer(line *grid.PhaseLine) bool { return line.Turns != nil || len(line.Regulators) > 0 }
+
+func (t *transformer) resetTaps() {
+	for index := range t.line.Regulators {
+		t.taps[index] = t.line.Regulators[index].Tap
 	}
-	return t
+}
+
+// computeLineDrop returns the voltage of current across the impedance of line.
+func computeLineDrop(line *grid.PhaseLine, current *phase.Vector) (drop phase.Vector) {
+	indexes := line.Phases.ListIndexes()
+	for _, p := range indexes {
+		for _, q := range indexes {
+			drop[p] += scaleComplex(line.ImpedanceOhm[p][q]*current[q], 1e-3)
+		}
+	}
+	return drop
+}
+
+// addCharging adds the current of half the line's charging at voltage.
+func addCharging(current *phase.Vector, line *grid.PhaseLine, voltage *phase.Vector) {
+	if line.HalfChargingS == nil {
+		return
+	}
+	indexes := line.Phases.ListIndexes()
+	for _, p := range indexes {
+		for _, q := range indexes {
+			current[p] += computeShuntCurrent(1e3*imag(line.HalfChargingS[p][q]), voltage[q])
+		}
+	}
 }
 
 // buildTapMatrix returns the voltages behind the taps in terms of those before them, or the inverse of that.
@@ -92,9 +116,9 @@ func (t *transformer) referCurrent(n, parent *phaseNode) {
 	if n.suppliedSide == grid.To {
 		n.current = t.transformCurrent(n.current, grid.To)
 	}
-	addCharging(&n.current, t.line, &far, 1)
+	addCharging(&n.current, t.line, &far)
 	sent := n.current
-	if addCharging(&sent, t.line, &near, 1); n.suppliedSide == grid.From {
+	if addCharging(&sent, t.line, &near); n.suppliedSide == grid.From {
 		sent = t.transformCurrent(sent, grid.From)
 	}
 	addVector(&parent.current, &sent)
@@ -104,7 +128,10 @@ func (t *transformer) computeVoltage(n *phaseNode, voltage phase.Vector) phase.V
 	if n.suppliedSide == grid.From {
 		voltage = t.transformVoltage(voltage, grid.From)
 	}
-	if subtractDrop(&voltage, t.line, &n.current); n.suppliedSide == grid.To {
+	for p, drop := range computeLineDrop(t.line, &n.current) {
+		voltage[p] -= drop
+	}
+	if n.suppliedSide == grid.To {
 		voltage = t.transformVoltage(voltage, grid.To)
 	}
 	return voltage
