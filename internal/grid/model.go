@@ -79,6 +79,8 @@ type Model struct {
 	switchByAddress []SwitchIndex
 	digestOnce      sync.Once
 	digest          uint64
+	adjacencyOnce   sync.Once
+	adjacency       Adjacency
 }
 
 // Bus is a node with a constant-power load.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
@@ -43,18 +44,26 @@ type Facts interface {
 
 // Sets derives the failed sets of one Timeline, each once.
 type Sets struct {
-	timeline *timeline.Timeline
-	facts    Facts
-	byID     map[uint64]*FailedSet
+	timeline  *timeline.Timeline
+	facts     Facts
+	byID      map[uint64]*FailedSet
+	bySegment indexmap.Map[grid.SegmentIndex, []*FailedSet]
 }
 
 // NewSets returns the Sets of l. It is void once l is.
 func NewSets(l *timeline.Timeline, facts Facts) *Sets { return &Sets{timeline: l, facts: facts} }
 
 // ListFailedSets returns the sets of the tests that may have reached segment, in the order of Facts.ListTests.
-func (x *Sets) ListFailedSets(segment grid.SegmentIndex) (sets []*FailedSet) {
-	for _, test := range x.facts.ListTests(segment) {
-		sets = append(sets, x.getFailedSet(test))
+// The result is shared.
+func (x *Sets) ListFailedSets(segment grid.SegmentIndex) []*FailedSet {
+	sets := x.bySegment.Get(segment)
+	if sets == nil {
+		tests := x.facts.ListTests(segment)
+		sets = make([]*FailedSet, len(tests))
+		for index := range tests {
+			sets[index] = x.getFailedSet(tests[index])
+		}
+		x.bySegment.Set(segment, sets)
 	}
 	return sets
 }

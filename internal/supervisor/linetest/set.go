@@ -32,6 +32,8 @@ type FailedSet struct {
 	moment           timeline.Moment
 	positions        map[grid.SwitchIndex]position.Set
 	repaired         []grid.SegmentIndex
+	// isInOneZone caches whether one zone holds Reached, Suspects and repaired, if isZoneChecked.
+	isInOneZone, isZoneChecked bool
 }
 
 func (x *Sets) getFailedSet(test Test) *FailedSet {
@@ -126,10 +128,14 @@ func (x *Sets) HasFailedAlone(segment grid.SegmentIndex) bool {
 			x.timeline.Settings.Laterals.Contains(segment) && !set.IsRepeatable() {
 			return false
 		}
-		zone := x.timeline.WalkWithLaterals(segment, func(t timeline.Terminal) bool {
-			return !t.Device.Remote && t.IsKnownClosed()
-		})
-		return isSubset(slices.Concat(set.Reached, set.Suspects, set.repaired), timeline.ListIndexes(zone))
+		if !set.isZoneChecked {
+			zone := x.timeline.WalkWithLaterals(segment, func(t timeline.Terminal) bool {
+				return !t.Device.Remote && t.IsKnownClosed()
+			})
+			set.isZoneChecked = true
+			set.isInOneZone = isSubset(slices.Concat(set.Reached, set.Suspects, set.repaired), timeline.ListIndexes(zone))
+		}
+		return set.isInOneZone
 	})
 }
 

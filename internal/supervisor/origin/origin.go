@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -36,13 +37,13 @@ const (
 type Finder struct {
 	*timeline.Timeline
 	getUnexplainedTime func(grid.SegmentIndex) time.Duration
-	members            map[lossKey]*member
+	members            indexmap.Map[grid.SegmentIndex, *member]
 }
 
 // NewFinder returns the Finder of l. getUnexplainedTime returns the log time at which the present outage of a segment
 // was logged as unexplained, or 0. Nothing later explains it.
 func NewFinder(l *timeline.Timeline, getUnexplainedTime func(grid.SegmentIndex) time.Duration) *Finder {
-	return &Finder{l, getUnexplainedTime, map[lossKey]*member{}}
+	return &Finder{Timeline: l, getUnexplainedTime: getUnexplainedTime}
 }
 
 // GetOrigin returns the origin of the present outage of segment.
@@ -109,6 +110,8 @@ type part struct {
 	boundary []*border
 
 	hasFaultSign, hasAutomaticOpen, mayHavePersonOpen bool
+	// hasTrip and hasUncontrolledBorder cover all borders of the members.
+	hasTrip, hasUncontrolledBorder bool
 	// lostSource is the source from which the loss came, or grid.None.
 	lostSource grid.SourceIndex
 }
@@ -127,6 +130,7 @@ func (f *Finder) getPart(start *member) *part {
 				p.members, b.far.part = append(p.members, b.far), p
 			}
 			p.hasFaultSign = p.hasFaultSign || b.HasSag || b.HasTripped
+			p.hasTrip, p.hasUncontrolledBorder = p.hasTrip || b.HasTripped, p.hasUncontrolledBorder || !b.Device.Remote
 			p.hasAutomaticOpen = p.hasAutomaticOpen || b.hasAutomaticOpen()
 			if f.IsSource(b.GetFarSegment()) && f.hasSourceLoss(b, start.outage) {
 				p.lostSource = f.Model.Segments[b.GetFarSegment()].Source
@@ -168,7 +172,7 @@ func (f *Finder) judgeMember(m *member) Origin {
 		return Person // A mark that precedes its open leaves the loss with no path to a source.
 	case p.hasAutomaticOpen:
 		return Command
-	case p.lostSource != grid.None && !containsBorder(p.members, func(b *border) bool { return b.HasTripped }):
+	case p.lostSource != grid.None && !p.hasTrip:
 		return Source
 	}
 	hasNoSag, isTripExcluded := m.hasNoSag(), f.isTripExcluded(m, p)
@@ -195,7 +199,7 @@ func (f *Finder) judgeMember(m *member) Origin {
 // hasNoSag reports that a closed switch lost voltage with no sag, so that no fault caused the loss of m.
 // A switch in a loop may sense none.
 func (m *member) hasNoSag() bool {
-	return slices.ContainsFunc(m.borders, (*border).hasLossWithoutSag) && !m.outage.mayHaveLoop()
+	return slices.ContainsFunc(m.borders, (*border).hasLossWithoutSag) && !m.outage.hasPossibleLoop
 }
 
 // isTripExcluded reports that no protective switch can have cut the supply of m, so that any sag came from a fault

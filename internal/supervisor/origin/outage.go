@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
@@ -13,7 +14,9 @@ import (
 type outage struct {
 	moment  timeline.Moment
 	members []*member
-	byIndex map[grid.SegmentIndex]*member
+	byIndex indexmap.Map[grid.SegmentIndex, *member]
+	// hasPossibleLoop is the result of mayHaveLoop.
+	hasPossibleLoop bool
 }
 
 // member is one segment of an outage.
@@ -25,6 +28,8 @@ type member struct {
 	// borders holds the terminals that may have been closed.
 	borders []*border
 	part    *part
+	// next is the member for another phase of the segment in Finder.members, or nil.
+	next *member
 }
 
 // border is what one terminal tells about the loss of its member.
@@ -60,27 +65,32 @@ func containsTerminal(members []*member, isMatch func(timeline.Terminal) bool) b
 	return slices.ContainsFunc(members, func(m *member) bool { return slices.ContainsFunc(m.Terminals, isMatch) })
 }
 
-// lossKey identifies a loss of voltage that a switch has reported.
-type lossKey struct {
-	segment grid.SegmentIndex
-	phase   int
+// findMember returns the first member that was collected for the dead phase of segment, or nil.
+func (f *Finder) findMember(segment grid.SegmentIndex, phase int) *member {
+	m := f.members.Get(segment)
+	for m != nil && m.phase != phase {
+		m = m.next
+	}
+	return m
 }
 
 // getMember returns the member for the dead phase of s, whose outage it collects if no other member has.
 func (f *Finder) getMember(s *timeline.Segment, phase int) *member {
-	if m := f.members[lossKey{s.Index, phase}]; m != nil {
+	if m := f.findMember(s.Index, phase); m != nil {
 		return m
 	}
-	o := &outage{moment: f.dateLoss(s, phase), byIndex: map[grid.SegmentIndex]*member{}}
+	o := &outage{moment: f.dateLoss(s, phase)}
 	f.addMember(o, s, phase)
 	for next := 0; next < len(o.members); next++ {
 		m := o.members[next]
+		m.borders = make([]*border, 0, len(m.Terminals))
 		for _, t := range m.Terminals {
 			if b := f.readBorder(m, t); b != nil && f.followBorder(o, b) {
 				m.borders = append(m.borders, b)
 			}
 		}
 	}
+	o.hasPossibleLoop = o.mayHaveLoop()
 	return o.members[0]
 }
 
@@ -96,9 +106,11 @@ func (f *Finder) dateLoss(s *timeline.Segment, phase int) timeline.Moment {
 
 func (f *Finder) addMember(o *outage, s *timeline.Segment, phase int) *member {
 	m := &member{Segment: s, outage: o, phase: phase}
-	o.members, o.byIndex[s.Index] = append(o.members, m), m
-	if key := (lossKey{s.Index, phase}); phase != 0 && f.members[key] == nil {
-		f.members[key] = m
+	o.members = append(o.members, m)
+	o.byIndex.Set(s.Index, m)
+	if phase != 0 && f.findMember(s.Index, phase) == nil {
+		m.next = f.members.Get(s.Index)
+		f.members.Set(s.Index, m)
 	}
 	return m
 }
@@ -145,7 +157,7 @@ func (f *Finder) followBorder(o *outage, b *border) (mayBeClosed bool) {
 	if b.FarPhase == 0 && !f.MayHaveJoined(b.Switch) {
 		return true
 	}
-	if b.far = o.byIndex[far.Index]; b.far != nil {
+	if b.far = o.byIndex.Get(far.Index); b.far != nil {
 		return true
 	}
 	phase := b.FarPhase
@@ -200,14 +212,23 @@ func (f *Finder) listPresentMembers(segment grid.SegmentIndex) (present []*membe
 		near := f.GetSegment(t.GetNearSegment())
 		return (near == s || !timeline.IsDeadPhase(near.Phase) || !near.MayHaveSensor()) && f.MayHaveJoined(t.Switch)
 	})
+	findAdded := func(other *member) *member {
+		if m := other.outage.byIndex.Get(segment); m != nil && m.phase == 0 && !slices.Contains(present, m) {
+			return m
+		}
+		return nil
+	}
 	for _, other := range nearby[1:] {
 		phase := (other.Phase - 1) | 1
-		if phase < max(other.FirstPhase, f.FindLastingSupply(other), 0) ||
-			f.IsKnownBeyond(s, f.DatePhase(other, phase)) {
+		if phase < max(other.FirstPhase, 0) {
 			continue
 		}
-		if m := f.getMember(other, phase).outage.byIndex[segment]; m != nil && m.phase == 0 &&
-			!slices.Contains(present, m) {
+		// The first test only saves time: most of the losses nearby belong to one outage.
+		if known := f.findMember(other.Index, phase); known != nil && findAdded(known) == nil ||
+			phase < f.FindLastingSupply(other) || f.IsKnownBeyond(s, f.DatePhase(other, phase)) {
+			continue
+		}
+		if m := findAdded(f.getMember(other, phase)); m != nil {
 			present = append(present, m)
 		}
 	}
@@ -245,7 +266,7 @@ func (f *Finder) listSupplyPaths(start *member) (paths [][]*border) {
 	endsInTrip := func(path []*border) bool { return path[len(path)-1].HasTripped && path[len(path)-1].hasCutSupply }
 	hasSag := slices.ContainsFunc(start.borders, func(b *border) bool { return b.HasSag })
 	if len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) &&
-		!start.outage.mayHaveLoop() {
+		!start.outage.hasPossibleLoop {
 		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
 	}
 	return append(reportedPaths, paths...)

@@ -57,7 +57,7 @@ func (f *Finder) judgeSag(m *member, p *part) Origin {
 // has reported a cut or fault current.
 func (f *Finder) listUncontrolledChains(m *member, p *part) (chains []supplyChain) {
 	isUncontrolled := func(b *border) bool { return !b.Device.Remote }
-	if !containsBorder(p.members, isUncontrolled) || containsBorder(p.members, func(b *border) bool {
+	if !p.hasUncontrolledBorder || containsBorder(p.members, func(b *border) bool {
 		return b.HasTripped || b.hasCutSupply || !b.HasBadIndicator && b.EntryCount+b.ExitCount > 0
 	}) {
 		return nil

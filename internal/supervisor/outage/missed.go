@@ -20,7 +20,7 @@ type loss struct {
 func (v *View) findMissedLosses(section []*member) {
 	for _, m := range section {
 		for _, t := range m.Terminals {
-			if far := v.members[t.GetFarSegment()]; far != nil && !timeline.IsDeadPhase(far.Phase) {
+			if far := v.members.Get(t.GetFarSegment()); far != nil && !timeline.IsDeadPhase(far.Phase) {
 				v.passLosses(m, t, far)
 			}
 		}
@@ -63,7 +63,7 @@ func (v *View) mayConduct(t timeline.Terminal, passed *loss) bool {
 func (v *View) addMissedLoss(m *member, missed *loss) {
 	m.missed = append(m.missed, missed)
 	for _, t := range m.Terminals {
-		far := v.members[t.GetFarSegment()]
+		far := v.members.Get(t.GetFarSegment())
 		if far != nil && !timeline.IsDeadPhase(far.Phase) && !slices.Contains(far.missed, missed) &&
 			v.timeline.MayHaveJoined(t.Switch) && v.mayConduct(t, missed) &&
 			!v.timeline.IsKnownBeyond(far.Segment, missed.moment) {

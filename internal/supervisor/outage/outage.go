@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
@@ -27,7 +28,7 @@ type Facts interface {
 type View struct {
 	timeline *timeline.Timeline
 	facts    Facts
-	members  map[grid.SegmentIndex]*member
+	members  indexmap.Map[grid.SegmentIndex, *member]
 }
 
 // NewView returns the View of l. It is void once l is.
@@ -58,17 +59,15 @@ func (v *View) ListSection(segment grid.SegmentIndex) []grid.SegmentIndex {
 
 // getMember returns the member of a segment, which must not be a source's, with its missed losses.
 func (v *View) getMember(segment grid.SegmentIndex) *member {
-	if m := v.members[segment]; m != nil {
+	if m := v.members.Get(segment); m != nil {
 		return m
 	}
 	segments := v.walkSection(segment)
-	if v.members == nil {
-		v.members = make(map[grid.SegmentIndex]*member, len(segments))
-	}
 	members, section := make([]member, len(segments)), make([]*member, len(segments))
 	for index, s := range segments {
 		members[index] = member{Segment: s, section: section}
-		section[index], v.members[s.Index] = &members[index], &members[index]
+		section[index] = &members[index]
+		v.members.Set(s.Index, section[index])
 	}
 	v.findMissedLosses(section)
 	return section[0]

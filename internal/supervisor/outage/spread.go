@@ -33,7 +33,7 @@ func (v *View) spreadSupply(section []*member) {
 	for next := 0; next < len(fronts); next++ {
 		witness, isBehindSuspect := fronts[next].witness, fronts[next].isBehindSuspect
 		for _, t := range fronts[next].member.Terminals {
-			far := v.members[t.GetFarSegment()]
+			far := v.members.Get(t.GetFarSegment())
 			if far == nil || far.isLive || !passesSupply(t.Switch) {
 				continue
 			}

@@ -37,10 +37,23 @@ func NewLogMoment(from, until time.Duration) Moment {
 // NewLogInstant returns the moment of a log time.
 func NewLogInstant(logTime time.Duration) Moment { return NewLogMoment(logTime, logTime) }
 
+// allocateMoment returns the zero value, with room for stampCount bounds of each kind.
+func (l *Timeline) allocateMoment(stampCount int) Moment {
+	stamps := l.stampSlab.allocate(2 * stampCount)
+	return Moment{stamps[:0:stampCount], stamps[stampCount:stampCount]}
+}
+
+// getStampBefore and getStampAfter bound a change that s sensed at the cabinet time sensedAt.
+func (l *Timeline) getStampBefore(s *Switch, sensedAt time.Duration) stamp {
+	return stamp{s, sensedAt - l.Window}
+}
+
+func getStampAfter(s *Switch, sensedAt time.Duration) stamp { return stamp{s, sensedAt + resolution} }
+
 // DateChange returns the moment of a change that s sensed at a cabinet time.
 func (l *Timeline) DateChange(s *Switch, sensedAt time.Duration) Moment {
-	stamps := []stamp{{s, sensedAt - l.Window}, {s, sensedAt + resolution}}
-	return Moment{stamps[:1:1], stamps[1:]}
+	moment := l.allocateMoment(1)
+	return Moment{append(moment.after, l.getStampBefore(s, sensedAt)), append(moment.before, getStampAfter(s, sensedAt))}
 }
 
 // DateEvent returns the moment of the change in an event of s.
@@ -53,7 +66,7 @@ func (l *Timeline) DateRecordEnd(s *Switch) Moment {
 	if len(s.Events) == 0 {
 		return Moment{}
 	}
-	return Moment{after: []stamp{{s, s.CompleteUntil - l.Window}}}
+	return Moment{after: append(l.stampSlab.allocate(1)[:0], l.getStampBefore(s, s.CompleteUntil))}
 }
 
 // Intersect returns the moment that has the bounds of both m and other.

@@ -80,20 +80,28 @@ func (l *Timeline) HasOutlastedEvent(t Terminal, index int) bool {
 
 // DatePhaseAt returns the moment at which a phase began, by the record of t alone.
 func (l *Timeline) DatePhaseAt(t Terminal, phase int) Moment {
+	return l.narrowToPhase(l.allocateMoment(1), t, phase)
+}
+
+// narrowToPhase appends to moment the bounds of DatePhaseAt, at most one of each kind.
+func (l *Timeline) narrowToPhase(moment Moment, t Terminal, phase int) Moment {
 	*l.work += len(t.Events)
 	index := 0
 	for index < len(t.Events) && t.GetPhase(index) < phase {
 		index++
 	}
 	switch {
+	case len(t.Events) == 0:
+		return moment
 	case index == len(t.Events):
-		return l.DateRecordEnd(t.Switch)
+		return Moment{append(moment.after, l.getStampBefore(t.Switch, t.CompleteUntil)), moment.before}
 	case index == 0:
-		return NewMomentBetween(Moment{}, l.DateEvent(t.Switch, 0))
 	case t.StartsRun(index):
-		return NewMomentBetween(l.DateEvent(t.Switch, index-1), l.DateEvent(t.Switch, index))
+		moment.after = append(moment.after, l.getStampBefore(t.Switch, t.Events[index-1].Time))
+	default:
+		moment.after = append(moment.after, l.getStampBefore(t.Switch, t.Events[index].Time))
 	}
-	return l.DateEvent(t.Switch, index)
+	return Moment{moment.after, append(moment.before, getStampAfter(t.Switch, t.Events[index].Time))}
 }
 
 // Segment is what the switches around one segment have recorded.
@@ -103,6 +111,10 @@ type Segment struct {
 	Terminals []Terminal
 	// FirstPhase and Phase are the earliest and the latest that a terminal has recorded, or Unmeasured.
 	FirstPhase, Phase int
+	// allTerminals caches the result of ListAllTerminals.
+	allTerminals []Terminal
+	// walkMarks has one bit for each walk in progress that has reached the segment.
+	walkMarks uint64
 }
 
 // maxPhaseCount bounds the history of one segment, whatever loss count a switch reports.
@@ -110,12 +122,13 @@ const maxPhaseCount = 256
 
 // GetSegment returns the record of a segment. The bus of a source has terminals, and is Unmeasured.
 func (l *Timeline) GetSegment(index grid.SegmentIndex) *Segment {
-	s := l.segments[index]
+	s := l.segments.Get(index)
 	if s != nil {
 		return s
 	}
 	terminals := l.listTerminals(index, l.Settings.Laterals.ListOuterSwitches(l.Model, index))
-	s = &Segment{Index: index, Terminals: terminals, FirstPhase: Unmeasured, Phase: Unmeasured}
+	s = &l.segmentSlab.allocate(1)[0]
+	*s = Segment{Index: index, Terminals: terminals, FirstPhase: Unmeasured, Phase: Unmeasured}
 	for _, t := range terminals {
 		if len(t.Events) == 0 || l.IsSource(index) {
 			continue
@@ -125,10 +138,8 @@ func (l *Timeline) GetSegment(index grid.SegmentIndex) *Segment {
 		}
 		s.Phase = max(s.Phase, t.GetLastPhase())
 	}
-	if l.segments == nil {
-		l.segments = map[grid.SegmentIndex]*Segment{}
-	}
-	s.FirstPhase, l.segments[index] = max(s.FirstPhase, s.Phase-maxPhaseCount), s
+	s.FirstPhase = max(s.FirstPhase, s.Phase-maxPhaseCount)
+	l.segments.Set(index, s)
 	return s
 }
 
@@ -144,10 +155,10 @@ func (s *Segment) MayHaveSensor() bool {
 
 // DatePhase returns the moment at which a phase of s began. The phase after the latest begins, if ever, after the end
 // of every record.
-func (l *Timeline) DatePhase(s *Segment, phase int) (moment Moment) {
+func (l *Timeline) DatePhase(s *Segment, phase int) Moment {
+	moment := l.allocateMoment(len(s.Terminals))
 	for _, t := range s.Terminals {
-		own := l.DatePhaseAt(t, phase)
-		moment.after, moment.before = append(moment.after, own.after...), append(moment.before, own.before...)
+		moment = l.narrowToPhase(moment, t, phase)
 	}
 	return moment
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -21,9 +22,16 @@ type Timeline struct {
 	// Window is the most by which one switch's readings of simultaneous changes differ.
 	Window   time.Duration
 	records  Records
-	switches map[grid.SwitchIndex]*Switch
-	segments map[grid.SegmentIndex]*Segment
+	switches indexmap.Map[grid.SwitchIndex, *Switch]
+	segments indexmap.Map[grid.SegmentIndex, *Segment]
 	work     *int
+	// walkCount is the number of walks in progress, since the condition of one may start another.
+	walkCount int
+
+	switchSlab   slab[Switch]
+	segmentSlab  slab[Segment]
+	terminalSlab slab[Terminal]
+	stampSlab    slab[stamp]
 }
 
 // New returns the Timeline of records. It adds to work the number of events and anchors that it reads.
@@ -39,13 +47,11 @@ func New(model *grid.Model, settings Settings, records Records, work *int) *Time
 
 // GetSwitch returns the record of a switch.
 func (l *Timeline) GetSwitch(index grid.SwitchIndex) *Switch {
-	s := l.switches[index]
+	s := l.switches.Get(index)
 	if s == nil {
-		s = &Switch{SwitchRecord: l.records.GetSwitchRecord(index), Index: index, Device: &l.Model.Switches[index]}
-		if l.switches == nil {
-			l.switches = map[grid.SwitchIndex]*Switch{}
-		}
-		l.switches[index] = s
+		s = &l.switchSlab.allocate(1)[0]
+		s.SwitchRecord, s.Index, s.Device = l.records.GetSwitchRecord(index), index, &l.Model.Switches[index]
+		l.switches.Set(index, s)
 		*l.work += 1 + len(s.Events)
 	}
 	return s
@@ -75,14 +81,14 @@ func (l *Timeline) WalkWithLaterals(start grid.SegmentIndex, conducts func(Termi
 
 // ListAllTerminals returns the terminals of s, with those at the switches of ordinary laterals.
 func (l *Timeline) ListAllTerminals(s *Segment) []Terminal {
-	if switches := l.Model.Segments[s.Index].Switches; len(switches) > len(s.Terminals) {
-		return l.listTerminals(s.Index, switches)
+	if s.allTerminals == nil {
+		s.allTerminals = s.Terminals
+		if switches := l.Model.Segments[s.Index].Switches; len(switches) > len(s.Terminals) {
+			s.allTerminals = l.listTerminals(s.Index, switches)
+		}
 	}
-	return s.Terminals
+	return s.allTerminals
 }
-
-// maxScannedSegments is the length of a walk from which a map is faster than a search of its result.
-const maxScannedSegments = 32
 
 func (l *Timeline) walkTerminals(
 	start grid.SegmentIndex, conducts func(Terminal) bool, listTerminals func(*Segment) []Terminal,
@@ -90,31 +96,34 @@ func (l *Timeline) walkTerminals(
 	if l.IsSource(start) {
 		return nil, true
 	}
-	reached = append(reached, l.GetSegment(start))
-	var unscanned map[grid.SegmentIndex]bool
+	const usualLength = 8
+	mark := uint64(1) << l.walkCount
+	l.walkCount++
+	reached = append(make([]*Segment, 0, usualLength), l.GetSegment(start))
+	reached[0].walkMarks |= mark
 	for next := 0; next < len(reached); next++ {
 		for _, t := range listTerminals(reached[next]) {
 			*l.work++
-			far, scanned := t.GetFarSegment(), reached[:min(len(reached), maxScannedSegments)]
-			switch {
-			case unscanned[far] || ContainsSegment(scanned, far) || !conducts(t):
+			far := t.GetFarSegment()
+			switch s := l.segments.Get(far); {
+			case s != nil && s.walkMarks&mark != 0 || !conducts(t):
 			case l.IsSource(far):
 				hasSource = true
 			default:
-				if reached = append(reached, l.GetSegment(far)); len(reached) > maxScannedSegments {
-					if unscanned == nil {
-						unscanned = map[grid.SegmentIndex]bool{}
-					}
-					unscanned[far] = true
-				}
+				s = l.GetSegment(far)
+				s.walkMarks, reached = s.walkMarks|mark, append(reached, s)
 			}
 		}
 	}
+	for _, s := range reached {
+		s.walkMarks &^= mark
+	}
+	l.walkCount--
 	return reached, hasSource
 }
 
 func (l *Timeline) listTerminals(segment grid.SegmentIndex, switches []grid.SwitchIndex) []Terminal {
-	terminals := make([]Terminal, 0, len(switches))
+	terminals := l.terminalSlab.allocate(len(switches))[:0]
 	for _, sw := range switches {
 		if l.Model.Switches[sw].Across(segment) != segment {
 			terminals = append(terminals, l.GetTerminal(sw, segment))

@@ -27,7 +27,8 @@ func (c Component) IsSupplied() bool { return len(c.Breakers) > 0 }
 
 // Walker finds components in time proportional to their size.
 type Walker struct {
-	model *grid.Model
+	model     *grid.Model
+	adjacency *grid.Adjacency
 	// marks holds one set for each level of nested walks, of which depth are in use.
 	marks []*visitMarks
 	depth int
@@ -35,12 +36,16 @@ type Walker struct {
 
 // visitMarks is a set of segments that is emptied in constant time.
 type visitMarks struct {
+	// component holds the buffers of the walk that uses the set.
+	component  Component
 	visited    []uint32
 	generation uint32
 }
 
 // NewWalker returns a Walker for model.
-func NewWalker(model *grid.Model) *Walker { return &Walker{model: model} }
+func NewWalker(model *grid.Model) *Walker {
+	return &Walker{model: model, adjacency: model.GetAdjacency()}
+}
 
 // acquireMarks returns an empty set for a new level of nesting.
 func (w *Walker) acquireMarks() *visitMarks {
@@ -60,51 +65,68 @@ func (w *Walker) acquireMarks() *visitMarks {
 // conducts(switch, far segment) holds. conducts may call Walk. Starts that
 // are a source's segment are ignored.
 func (w *Walker) Walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex) Component {
-	return w.walk(conducts, false, math.MaxInt, starts)
+	return w.walk(conducts, wholeComponent, math.MaxInt, starts).clone()
 }
 
 // WalkAtMost is Walk, but stops once it has more than maxCount segments. It reports whether the component is whole.
 func (w *Walker) WalkAtMost(maxCount int, conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex) (Component, bool) {
-	component := w.walk(conducts, false, maxCount, starts)
+	component := w.walk(conducts, wholeComponent, maxCount, starts).clone()
 	return component, len(component.Segments) <= maxCount
 }
 
 // WalkToSource is Walk, but stops at the nearest source. The component is whole only if it has none.
 func (w *Walker) WalkToSource(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, start grid.SegmentIndex) Component {
-	return w.walk(conducts, true, math.MaxInt, []grid.SegmentIndex{start})
+	return w.walk(conducts, untilSource, math.MaxInt, []grid.SegmentIndex{start}).clone()
 }
 
-func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, stopAtSource bool, maxCount int, starts []grid.SegmentIndex) Component {
+// extent selects what a walk visits.
+type extent uint8
+
+const (
+	wholeComponent extent = iota
+	untilSource
+	// pathsToSource is untilSource without the dead ends.
+	pathsToSource
+)
+
+// walk returns a component that is valid until the next walk.
+func (w *Walker) walk(
+	conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, e extent, maxCount int, starts []grid.SegmentIndex,
+) *Component {
 	marks := w.acquireMarks()
 	defer func() { w.depth-- }()
-	const usualCount = 8
-	component := Component{Segments: make([]grid.SegmentIndex, 0, usualCount), Parents: make([]grid.SwitchIndex, 0, usualCount)}
+	c := &marks.component
+	c.Segments, c.Parents, c.Breakers, c.HasLoop = c.Segments[:0], c.Parents[:0], c.Breakers[:0], false
 	visit := func(segment grid.SegmentIndex, parent grid.SwitchIndex) {
 		marks.visited[segment] = marks.generation
-		component.Segments = append(component.Segments, segment)
-		component.Parents = append(component.Parents, parent)
+		c.Segments, c.Parents = append(c.Segments, segment), append(c.Parents, parent)
 	}
 	for _, start := range starts {
 		if marks.visited[start] != marks.generation && w.model.Segments[start].Source == grid.None {
 			visit(start, grid.None)
 		}
 	}
-	for i := 0; i < len(component.Segments) && len(component.Segments) <= maxCount && (!stopAtSource || !component.IsSupplied()); i++ {
-		segment := component.Segments[i]
-		for _, sw := range w.model.Segments[segment].Switches {
-			far := w.model.Switches[sw].Across(segment)
+	for i := 0; i < len(c.Segments) && len(c.Segments) <= maxCount && (e == wholeComponent || !c.IsSupplied()); i++ {
+		for _, edge := range w.adjacency.ListEdges(c.Segments[i]) {
 			switch {
-			case sw == component.Parents[i] || !conducts(sw, far):
-			case w.model.Segments[far].Source != grid.None:
-				component.Breakers = append(component.Breakers, sw)
-			case marks.visited[far] == marks.generation:
-				component.HasLoop = true
+			case edge.Switch == c.Parents[i] || edge.IsDeadEnd && e == pathsToSource || !conducts(edge.Switch, edge.Far):
+			case edge.IsToSource:
+				c.Breakers = append(c.Breakers, edge.Switch)
+			case marks.visited[edge.Far] == marks.generation:
+				c.HasLoop = true
 			default:
-				visit(far, sw)
+				visit(edge.Far, edge.Switch)
 			}
 		}
 	}
-	return component
+	return c
+}
+
+func (c *Component) clone() Component {
+	return Component{
+		append([]grid.SegmentIndex{}, c.Segments...), append([]grid.SwitchIndex{}, c.Parents...),
+		append([]grid.SwitchIndex(nil), c.Breakers...), c.HasLoop,
+	}
 }
 
 // WalkClosed is Walk with a condition on the switch alone.
@@ -113,7 +135,11 @@ func (w *Walker) WalkClosed(isClosed func(grid.SwitchIndex) bool, starts ...grid
 }
 
 // TracePath returns the switches through which a walk from one start reached segment, nearest to segment first.
-func (w *Walker) TracePath(component Component, segment grid.SegmentIndex) (path []grid.SwitchIndex) {
+func (w *Walker) TracePath(component Component, segment grid.SegmentIndex) []grid.SwitchIndex {
+	return w.appendPath(nil, component, segment)
+}
+
+func (w *Walker) appendPath(path []grid.SwitchIndex, component Component, segment grid.SegmentIndex) []grid.SwitchIndex {
 	for i := len(component.Segments) - 1; i > 0; i-- {
 		if component.Segments[i] == segment {
 			path = append(path, component.Parents[i])
@@ -126,7 +152,8 @@ func (w *Walker) TracePath(component Component, segment grid.SegmentIndex) (path
 // FindSupplyPath returns the switches from segment to its source, nearest first
 // and ending with the feeder breaker, or nil if closed switches reach no source.
 func (w *Walker) FindSupplyPath(isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex) []grid.SwitchIndex {
-	component := w.WalkToSource(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return isClosed(sw) }, segment)
+	conducts := func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return isClosed(sw) }
+	component := *w.walk(conducts, pathsToSource, math.MaxInt, []grid.SegmentIndex{segment})
 	if !component.IsSupplied() {
 		return nil
 	}
@@ -135,7 +162,8 @@ func (w *Walker) FindSupplyPath(isClosed func(grid.SwitchIndex) bool, segment gr
 	if w.model.Segments[current].Source != grid.None {
 		current = w.model.Switches[breaker].Segments[grid.From]
 	}
-	path := append([]grid.SwitchIndex{breaker}, w.TracePath(component, current)...)
+	const usualLength = 8
+	path := w.appendPath(append(make([]grid.SwitchIndex, 0, usualLength), breaker), component, current)
 	slices.Reverse(path)
 	return path
 }

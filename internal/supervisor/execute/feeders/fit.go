@@ -114,7 +114,7 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 		v.fitted[segment] = max(v.LoadScale(segment), minFittedScale)
 	}
 	if breaker := tree.Parents[0]; slices.Contains(meters, breaker) && v.solveFeeder(feeder) == nil {
-		v.fitSegments(feeder, breaker, tree.Segments)
+		v.fitSegments(feeder, breaker, tree.Segments, nil)
 	}
 	v.fitCommonFactor(feeder, tree.Segments, meters)
 	for _, sw := range tree.Parents[1:] {
@@ -123,20 +123,25 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 		}
 	}
 	// Each zone changes the voltage of the others, so a second pass corrects the first.
+	result, sortedMeters := v.solveFeeder(feeder), slices.Sorted(slices.Values(meters))
 	for range 2 {
 		zones, subtrees := map[grid.SegmentIndex][]grid.SegmentIndex{}, map[grid.SegmentIndex][]grid.SegmentIndex{}
 		for i, segment := range slices.Backward(tree.Segments) {
 			sw := tree.Parents[i]
 			parent := v.Model.Switches[sw].Across(segment)
 			zone, subtree := append(zones[segment], segment), append(subtrees[segment], segment)
-			subtrees[parent] = append(subtrees[parent], subtree...)
-			switch {
-			case !slices.Contains(meters, sw):
+			if subtrees[parent] == nil {
+				subtrees[parent] = subtree
+			} else {
+				subtrees[parent] = append(subtrees[parent], subtree...)
+			}
+			switch _, isMeter := slices.BinarySearch(sortedMeters, sw); {
+			case !isMeter:
 				zones[parent] = append(zones[parent], zone...)
 			case slices.ContainsFunc(zone, v.hasLoad):
-				v.fitSegments(feeder, sw, zone)
+				result = v.fitSegments(feeder, sw, zone, result)
 			default:
-				v.fitSegments(feeder, sw, subtree)
+				result = v.fitSegments(feeder, sw, subtree, result)
 			}
 		}
 	}
@@ -215,34 +220,38 @@ func (v presentView) hasLoad(segment grid.SegmentIndex) bool {
 	return v.Model.Segments[segment].KW != 0 || v.Model.Segments[segment].KVAR != 0
 }
 
-// fitSegments multiplies the fitted scales of segments by the factor that gives sw its reported current, if there is one.
-func (v presentView) fitSegments(feeder grid.FeederIndex, sw grid.SwitchIndex, segments []grid.SegmentIndex) {
-	amps := getAmps(v.solveFeeder(feeder), sw)
+// fitSegments multiplies the fitted scales of segments by the factor that gives sw its reported current, if there is
+// one. result is the load flow of the present scales. It returns that of the new ones.
+func (v presentView) fitSegments(
+	feeder grid.FeederIndex, sw grid.SwitchIndex, segments []grid.SegmentIndex, result *powerflow.Result,
+) *powerflow.Result {
+	amps := getAmps(result, sw)
 	target := v.getTargetAmps(sw, amps)
 	if target == amps {
-		return
+		return result
 	}
 	solveScaled := v.newScaler(feeder, segments)
-	applyFactor := func(factor float64) point { return point{factor, getAmps(solveScaled(factor), sw)/target - 1} }
+	applyFactor := func(factor float64) point {
+		result = solveScaled(factor)
+		return point{factor, getAmps(result, sw)/target - 1}
+	}
 	near := point{1, amps/target - 1}
 	// Where capacitors or charging dominate, less load draws more current.
 	if isFalling := applyFactor(1+meterTolerance).residual < near.residual; isFalling == (near.residual < 0) {
 		if far := applyFactor(0); far.isOpposite(near) {
-			applyFactor(findRoot(applyFactor, near, far))
-			return
+			return solveScaled(findRoot(applyFactor, near, far))
 		} else if !isFalling {
-			return
+			return result
 		}
 	}
 	for near.factor < maxFitFactor {
 		far := applyFactor(2 * near.factor)
 		if far.isOpposite(near) {
-			applyFactor(findRoot(applyFactor, near, far))
-			return
+			return solveScaled(findRoot(applyFactor, near, far))
 		}
 		near = far
 	}
-	applyFactor(1)
+	return solveScaled(1)
 }
 
 // point is the error of one or more currents at one factor.

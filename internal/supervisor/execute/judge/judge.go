@@ -9,13 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// segmentsPerTask is how many segments share one worker's counters.
+// segmentsPerTask is how many segments repay the waking of a worker.
 const segmentsPerTask = 32
 
 // Judge examines a segment again only when one of its inputs has changed.
@@ -148,8 +147,10 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 	segments := slices.Compact(j.due)
 	j.due = nil
 	results := make([]examination, len(segments))
-	j.RunOnWorkers((len(segments)+segmentsPerTask-1)/segmentsPerTask, func(own *term.Term, task int) {
-		r := reader{Term: own, reports: map[grid.SwitchIndex]*evidence.Report{}}
+	taskCount := (len(segments) + segmentsPerTask - 1) / segmentsPerTask
+	caches := make([]stepCache, min(taskCount, len(j.WorkerTools)))
+	j.RunOnWorkers(taskCount, func(own *term.Term, task int) {
+		r := reader{own, &caches[own.WorkerIndex]}
 		for index := task * segmentsPerTask; index < min((task+1)*segmentsPerTask, len(segments)); index++ {
 			results[index] = j.examineSegment(r, segments[index])
 		}

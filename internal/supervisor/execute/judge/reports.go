@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -17,17 +18,23 @@ import (
 // reader derives the counters of each switch from its logged events, once. It changes nothing.
 type reader struct {
 	*term.Term
-	reports map[grid.SwitchIndex]*evidence.Report
+	*stepCache
+}
+
+// stepCache holds what one worker has derived in one Step.
+type stepCache struct {
+	reports indexmap.Map[grid.SwitchIndex, *evidence.Report]
+	trees   indexmap.Map[grid.SegmentIndex, []*closedTree]
 }
 
 // getReport returns nil for a switch that has no events.
 func (r reader) getReport(sw grid.SwitchIndex) *evidence.Report {
-	report, isKnown := r.reports[sw]
-	if events := r.Draft.Observation(sw).Events; !isKnown && len(events) > 0 {
+	report := r.reports.Get(sw)
+	if events := r.Draft.Observation(sw).Events; report == nil && len(events) > 0 {
 		report = r.countEvents(r.Draft.Switch(sw).Cabinet, events)
 		report.SampledAt = getCompleteUntil(r.Term, sw)
 		report.SampledAfter, report.ReceivedAt = boundReading(r.Term, sw, report.SampledAt)
-		r.reports[sw] = report
+		r.reports.Set(sw, report)
 	}
 	return report
 }

@@ -122,7 +122,8 @@ func (v zoneView) addInput(sw grid.SwitchIndex) {
 }
 
 // listTerminals returns the terminals of members, but for the switches on path.
-func (v zoneView) listTerminals(members []member, path []grid.SwitchIndex) (terminals []evidence.Terminal) {
+func (v zoneView) listTerminals(members []member, path []grid.SwitchIndex) []evidence.Terminal {
+	terminals := make([]evidence.Terminal, 0, len(v.Draft.Laterals.ListOuterSwitches(v.Model, members[0].segment)))
 	for _, m := range members {
 		for _, sw := range v.Draft.Laterals.ListOuterSwitches(v.Model, m.segment) {
 			if device := &v.Model.Switches[sw]; v.isBoundary(sw) && !slices.Contains(path, sw) &&
@@ -158,7 +159,13 @@ func (v zoneView) buildTerminal(
 		t.IsFarZoneUnfused = !slices.ContainsFunc(beyond, func(m member) bool {
 			return m.section != far.section || v.hasLaterals(m.segment)
 		})
-		t.ListBeyond = func() []evidence.Terminal { return v.listTerminals(beyond, append(slices.Clip(path), sw)) }
+		var terminals []evidence.Terminal
+		t.ListBeyond = func() []evidence.Terminal {
+			if terminals == nil {
+				terminals = v.listTerminals(beyond, append(slices.Clip(path), sw))
+			}
+			return terminals
+		}
 	}
 	return t
 }
@@ -169,19 +176,11 @@ func (r reader) hasLaterals(segment grid.SegmentIndex) bool {
 
 // assignRoles sets until when sw may have brought a supply from far, and may have fed protection there.
 func (v zoneView) assignRoles(t *evidence.Terminal, sw grid.SwitchIndex, far grid.SegmentIndex) {
-	isProtected, isSupplied := t.IsProtective, v.isSource(far)
-	if !isSupplied {
-		isProtected = isProtected || v.hasLaterals(far)
-		isSupplied = v.Walker.WalkToSource(func(other grid.SwitchIndex, next grid.SegmentIndex) bool {
-			conducts := other != sw && !v.Draft.Laterals.Contains(next) && v.wasClosed(other)
-			isProtected = isProtected || conducts && (v.Model.Switches[other].IsProtective() || v.hasLaterals(next))
-			return conducts
-		}, far).IsSupplied()
-	}
+	isSupplied, isProtected := v.examineFarSide(sw, far)
 	if isSupplied {
 		t.SupplyUntil = t.ClosedUntil
 	}
-	if isProtected || isSupplied {
+	if t.IsProtective || isProtected || isSupplied {
 		t.ProtectionUntil = t.ClosedUntil
 	}
 }

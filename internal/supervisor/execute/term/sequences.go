@@ -57,7 +57,7 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 			return sw
 		}
 	}
-	for _, member := range t.FindDeadComponent(segment) {
+	for _, member := range t.findDeadTrunk(segment) {
 		if index := slices.IndexFunc(t.Model.Segments[member].Switches, isInDeadTime); index >= 0 {
 			return t.Model.Segments[member].Switches[index]
 		}
@@ -65,12 +65,23 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	return grid.None
 }
 
+// findDeadTrunk is FindDeadComponent, but enters no ordinary lateral, since those have no controller.
+func (t *Term) findDeadTrunk(segment grid.SegmentIndex) []grid.SegmentIndex {
+	if !t.Draft.IsDead(segment) {
+		return nil
+	}
+	return t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		isEntry := t.Draft.Laterals.Contains(far) && t.Draft.Laterals.GetSupplySwitch(far) == sw
+		return !isEntry && t.Draft.IsClosed(sw) && t.Draft.IsDead(far)
+	}, segment).Segments
+}
+
 // GetTimeSinceSupply returns for how long the dead segment has had no voltage, as far as the reports show.
 // A supply that ended in a trip may be too brief to end the logged outage.
 func (t *Term) GetTimeSinceSupply(segment grid.SegmentIndex) time.Duration {
 	// The wall clock may have gone back, and ChangedBefore follows later moves too.
 	age := max(t.Draft.GetOutageAge(t.Draft.Segment(segment)), t.Now-t.Times[segment].ChangedBefore)
-	for _, member := range t.FindDeadComponent(segment) {
+	for _, member := range t.findDeadTrunk(segment) {
 		for _, sensor := range t.Draft.Laterals.ListOuterSwitches(t.Model, member) {
 			if t.Links.Link(sensor).Status.Cabinet != t.Draft.Switch(sensor).Cabinet {
 				continue

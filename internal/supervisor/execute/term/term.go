@@ -77,11 +77,13 @@ type Progress struct {
 
 // Tools holds the model-sized work areas of one goroutine. They outlive a term, so that a failover allocates little.
 type Tools struct {
-	Walker    *topology.Walker
-	Limits    *limits.Checker
-	Admission *admit.Checker
-	Planner   *plan.Planner
-	Solver    *powerflow.Solver
+	// WorkerIndex is their index in Config.WorkerTools.
+	WorkerIndex int
+	Walker      *topology.Walker
+	Limits      *limits.Checker
+	Admission   *admit.Checker
+	Planner     *plan.Planner
+	Solver      *powerflow.Solver
 
 	timelineWork   int
 	convertedTests map[*statepb.FailedTest]estimate.Test
@@ -91,10 +93,11 @@ type Tools struct {
 
 // NewTools returns the work areas of each worker of pool.
 func NewTools(model *grid.Model, pool workers.Pool) (tools []*Tools) {
-	for range max(1, pool) {
+	for index := range max(1, int(pool)) {
 		checker := limits.NewChecker(model)
 		tools = append(tools, &Tools{
-			Walker: topology.NewWalker(model), Limits: checker, Admission: admit.NewChecker(model, checker), Planner: plan.NewPlanner(model),
+			WorkerIndex: index,
+			Walker:      topology.NewWalker(model), Limits: checker, Admission: admit.NewChecker(model, checker), Planner: plan.NewPlanner(model),
 			Solver: powerflow.NewSolver(model), convertedTests: map[*statepb.FailedTest]estimate.Test{},
 		})
 	}
