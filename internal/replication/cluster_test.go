@@ -112,6 +112,7 @@ type cluster struct {
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
 	hasWitnesses, areControllersDown bool
 	witness                          [2]uint64
+	witnessAddresses                 []uint32
 	// revokedGeneration, unless it is 0, is the revoked generation of their keys.
 	revokedGeneration uint32
 	// History.
@@ -128,7 +129,8 @@ type cluster struct {
 func newCluster(seed uint64, replicaCount int) *cluster {
 	c := &cluster{
 		random: rand.New(rand.NewPCG(seed, 0)), maxDelay: millisecond, snapshotEntries: 20, hasWitnesses: true,
-		hashes: map[uint64]uint64{}, leaders: map[uint64]int{}, counters: map[string]uint64{},
+		witnessAddresses: []uint32{0},
+		hashes:           map[uint64]uint64{}, leaders: map[uint64]int{}, counters: map[string]uint64{},
 	}
 	for index := range replicaCount {
 		c.replicas = append(c.replicas, &replica{store: memstore.New()})
@@ -172,7 +174,7 @@ func (c *cluster) startReplica(index int) {
 	r.node, err = replication.NewNode(replication.Config{
 		Index: index, Count: len(c.replicas), Store: r.store, Machine: r.machine, Seed: c.random.Uint64(), SnapshotEntries: c.snapshotEntries,
 		StartSave:     func(update replication.Update) { r.update, r.savedAt = &update, c.now+r.saveTime },
-		ListWitnesses: func() []uint32 { return []uint32{0} },
+		ListWitnesses: func() []uint32 { return c.witnessAddresses },
 		IsReplaceable: func() bool { return c.isReplaceable },
 		VoteOnlyMask:  c.voteOnlyMask, Format: r.format,
 		RemovedMask: c.removedMask, FounderMask: c.founderMask, ResumedIndex: c.resumedIndex,
@@ -226,8 +228,10 @@ func (c *cluster) enqueuePacket(p packet) {
 func (c *cluster) flushReplica(index int) {
 	r := c.replicas[index]
 	if !c.areControllersDown && r.node.Status().NeedsWitnesses {
-		r.node.ObserveWitness(c.now-r.bootedAt,
-			replication.Witness{Term: c.witness[0], Index: c.witness[1], SampledAfter: c.now - r.bootedAt})
+		for _, address := range c.witnessAddresses {
+			r.node.ObserveWitness(c.now-r.bootedAt,
+				replication.Witness{Address: address, Term: c.witness[0], Index: c.witness[1], SampledAfter: c.now - r.bootedAt})
+		}
 	}
 	if update := r.update; update != nil && r.savedAt <= c.now {
 		r.update = nil

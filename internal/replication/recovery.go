@@ -50,7 +50,7 @@ type recovery struct {
 	isVoteNeeded bool
 	// isBoundByPeers means that reportedFloor covers everything that the replica ever acknowledged. Otherwise its vote needs a quorum of witnesses.
 	isBoundByPeers bool
-	// reportedFloor is floor at the join, and reportedCommits holds the commit position of each report then.
+	// reportedFloor is the longest log reported by the join, or by bindByLateReports. reportedCommits holds the commit position of each report then.
 	reportedFloor   position
 	reportedCommits []position
 	// hasSkippedTerms means that this recovery has skipped terms.
@@ -145,6 +145,7 @@ func (n *Node) advanceRecovery() {
 	r.deadline = n.now + probeInterval
 	n.closeWitnessWindow()
 	if r.hasJoined {
+		n.bindByLateReports()
 		n.handleUnreachableFloor()
 	} else {
 		n.expireForkedReports()
@@ -330,12 +331,7 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	r := &n.recovery
 	var term uint64
 	term, r.floor, r.committed = n.summarizeReports()
-	r.reportedFloor, r.reportedCommits = r.floor, nil
-	for replica := range n.peers {
-		if report := n.peers[replica].report; report != nil {
-			r.reportedCommits = append(r.reportedCommits, position{report.CommitTerm, report.CommitIndex})
-		}
-	}
+	n.saveReportedBounds()
 	if r.hasSkippedTerms = provedFrom == never; r.hasSkippedTerms {
 		term, n.disk.skipDueAt = n.drawTermAfter(term), n.now+skipSaveDelay
 	}
@@ -353,6 +349,32 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	n.logger.Info("joined the group", "outcome", outcome, "term", n.log.term, "floor_index", r.floor.index, "lost_data", r.isLost)
 	if n.restartRaft(); r.hasSkippedTerms {
 		n.announceTerm()
+	}
+}
+
+func (n *Node) saveReportedBounds() {
+	r := &n.recovery
+	_, r.reportedFloor, _ = n.summarizeReports()
+	r.reportedCommits = nil
+	for replica := range n.peers {
+		if report := n.peers[replica].report; report != nil {
+			r.reportedCommits = append(r.reportedCommits, position{report.CommitTerm, report.CommitIndex})
+		}
+	}
+}
+
+// bindByLateReports asks for the reports that were missing at the join, while there is no leader. With every report,
+// a vote needs no quorum of witnesses, as if they had all come before the join. It still counts as unproved.
+func (n *Node) bindByLateReports() {
+	r := &n.recovery
+	if r.isBoundByPeers || r.isLost || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < recoveryTimeout ||
+		n.hasLiveLeader() {
+		return
+	}
+	if n.sendProbes(); n.hasEveryReport() {
+		n.counters["bound_by_late_reports"]++
+		r.isBoundByPeers = true
+		n.saveReportedBounds()
 	}
 }
 
