@@ -45,7 +45,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	routineInterval := routineGatherCount * udpbatch.ChooseGatherTime(len(s.core.Model().Switches))
 	s.core.SetManifest(describeManifest(manifest, cluster.Agreement{}))
 	var routineDue time.Duration // 0 while no heartbeat is held
-	for {
+	for s.loopTimes.startedAt = s.readClock(); ; {
 		routine := s.field.Routine
 		if routineDue > 0 {
 			routine = nil
@@ -68,8 +68,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 			s.handleReports(batch)
 			routineDue = s.readClock() + routineInterval
 		}
-		turnStart := s.readClock()
-		s.stalls.turnStart.Store(int64(turnStart))
+		turnStart := s.beginActivity(activityPeers)
 		drainQueue(s.saver.results, 1, s.finishSave)
 		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
 		manifest = s.applyManifest(manifest) // A manifest arrives before the entry that names it.
@@ -77,7 +76,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 			return ErrTakeover
 		}
 		drainReports(s.field.Urgent, urgentBatchBytes, s.handleUrgentReports)
-		s.urgentRelays.drain(urgentBatchBytes, s.handleCoreMessage)
+		s.urgentRelays.drain(urgentBatchBytes, s.handleRelay)
 		drainQueue(s.writes, writeBatchSize, s.runTask)
 		if routineDue > 0 && turnStart >= routineDue {
 			if drainReports(s.field.Routine, routineBatchBytes, s.handleReports) == 0 {
@@ -86,9 +85,9 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 				routineDue = turnStart + routineInterval
 			}
 		}
-		s.routineRelays.drain(routineBatchBytes, s.handleCoreMessage)
+		s.routineRelays.drain(routineBatchBytes, s.handleRelay)
 		drainQueue(s.reads, readBatchSize, s.runTask)
-		flushStart := s.readClock()
+		flushStart := s.beginActivity(activityFlush)
 		s.core.SetInputDelay(s.measureInputDelay(flushStart))
 		if err := s.sendOutput(s.core.Flush(flushStart, time.Now())); err != nil {
 			return err
@@ -98,7 +97,8 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 				return err
 			}
 		}
-		now := s.readClock()
+		s.publishLoopTimes()
+		now := s.beginActivity(activityIdle)
 		deadline := min(s.core.NextDeadline(), now+maxIdleTime)
 		if routineDue > 0 {
 			deadline = min(deadline, routineDue)
@@ -148,7 +148,7 @@ func (s *Server) handlePeerMessage(message peernet.Message) {
 	}
 	isRelay, isUrgent := replica.ClassifyPeerMessage(message.Data)
 	if !isRelay {
-		s.handleCoreMessage(message)
+		s.core.HandlePeer(s.beginActivity(activityPeers), message.From, message.Data)
 		return
 	}
 	queue := &s.routineRelays
@@ -160,17 +160,17 @@ func (s *Server) handlePeerMessage(message peernet.Message) {
 	}
 }
 
-func (s *Server) handleCoreMessage(message peernet.Message) {
-	s.core.HandlePeer(s.readClock(), message.From, message.Data)
+func (s *Server) handleRelay(message peernet.Message) {
+	s.core.HandlePeer(s.beginActivity(activityStatuses), message.From, message.Data)
 }
 
 func (s *Server) handleReports(batch fieldlink.ReportBatch) {
-	s.core.HandleReports(s.readClock(), batch)
+	s.core.HandleReports(s.beginActivity(activityStatuses), batch)
 }
 
 func (s *Server) runTask(work task) {
 	if work.ctx.Err() == nil {
-		work.run(s.readClock())
+		work.run(s.beginActivity(activityRequests))
 	}
 }
 
@@ -202,9 +202,11 @@ func describeManifest(manifest *cluster.Manifest, agreement cluster.Agreement) r
 // awaitCommit replicates the leader's proposals, and sends their commands if they commit within timeout.
 func (s *Server) awaitCommit(timeout time.Duration) error {
 	for expired := time.After(timeout); ; {
-		if err := s.sendOutput(s.core.FlushCommits(s.readClock())); err != nil || !s.core.IsAwaitingCommit() {
+		err := s.sendOutput(s.core.FlushCommits(s.beginActivity(activityFlush)))
+		if err != nil || !s.core.IsAwaitingCommit() {
 			return err
 		}
+		s.beginActivity(activityCommitWait)
 		select {
 		case <-expired:
 			return nil
@@ -221,6 +223,7 @@ func (s *Server) sendOutput(output *replica.Output, err error) error {
 	if err != nil {
 		return err
 	}
+	s.beginActivity(activitySend)
 	s.followModel()
 	if len(s.directory.Manifest().FieldKeys.AddressSalts) > 0 {
 		s.field.SetGrantRevocation(s.core.BuildGrantRevocation())

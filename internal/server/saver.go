@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"fenmark.example/fenmark/internal/replication"
 )
@@ -14,7 +15,7 @@ type saver struct {
 
 func (s *Server) startSave(update replication.Update) { s.saver.updates <- update }
 
-func (s *Server) finishSave(err error) { s.core.FinishSave(s.readClock(), err) }
+func (s *Server) finishSave(err error) { s.core.FinishSave(s.beginActivity(activityPeers), err) }
 
 func (s *Server) saveUpdates(ctx context.Context) {
 	for {
@@ -22,7 +23,10 @@ func (s *Server) saveUpdates(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case update := <-s.saver.updates:
-			s.saver.results <- s.store.Save(update)
+			startedAt := time.Now()
+			err := s.store.Save(update)
+			s.counters.Add(LogWriteCounter, time.Since(startedAt).Microseconds())
+			s.saver.results <- err
 		}
 	}
 }

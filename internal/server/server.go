@@ -51,6 +51,7 @@ type Server struct {
 	// urgentRelays and routineRelays belong to the event loop.
 	urgentRelays, routineRelays relayQueue
 	inputDelay                  inputDelay
+	loopTimes                   loopTimes
 	// routedVersion is the model and the gateways that field was last given.
 	routedVersion migrate.Version
 	// agreement is what the core was last told about its manifest.
