@@ -6,9 +6,9 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// switchesPerShard trades the cost of wake-ups, which more processes raise,
+// controllersPerShard trades the cost of wake-ups, which more processes raise,
 // against the load on each (journal/field-processes.md).
-const switchesPerShard = 8000
+const controllersPerShard = 8000
 
 // layout assigns every device of the utility to a process. Every host computes the same one.
 type layout struct {
@@ -43,7 +43,7 @@ func newLayout(model *grid.Model, hosts []Host, packed bool) *layout {
 	}
 	for hostIndex, host := range hosts {
 		firstShard, firstGroup := len(l.shards), len(l.groups)
-		shardCount := 1 + countSwitches(model, host.Substations)/switchesPerShard
+		shardCount := 1 + countControllers(model, host.Substations)/controllersPerShard
 		for _, substations := range PartitionSubstations(model, host.Substations, make([]int, shardCount)) {
 			if len(substations) > 0 {
 				l.addShard(model, shard{hostIndex, host.getAddress(len(l.shards) - firstShard)}, substations, packed)
@@ -54,6 +54,17 @@ func newLayout(model *grid.Model, hosts []Host, packed bool) *layout {
 		}
 	}
 	return l
+}
+
+func countControllers(model *grid.Model, substations []grid.SubstationIndex) (count int) {
+	for _, substation := range substations {
+		for _, sw := range model.Substations[substation].Switches {
+			if model.Switches[sw].Remote {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (h *Host) getAddress(portOffset int) netip.AddrPort {
