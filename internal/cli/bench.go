@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fenmark.example/fenmark/internal/check/bench"
-	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
@@ -37,14 +36,16 @@ type benchCommand struct {
 	Seed      *uint64  `placeholder:"N" help:"Seed of the first run's network, storm and radio (default: random)."`
 	Workers   int      `placeholder:"N" help:"Parallel simulations (default: one a core)."`
 	layoutFlag
-	Network  string            `placeholder:"FILE" xor:"network" help:"Use this network instead of generating one."`
-	Feeders  int               `placeholder:"N" xor:"network" help:"Override the number of feeders."`
-	Faults   *int              `placeholder:"N" help:"Override the number of faults."`
-	Duration time.Duration     `help:"Override the time in which the faults begin."`
-	Tail     time.Duration     `help:"Override the quiet time after the storm."`
-	Pacing   map[string]string `placeholder:"NAME=VALUE" help:"With --mode simulate, override a field of the controllers' transmission schedule."`
-	Out      string            `placeholder:"DIR" help:"Keep each run's files in DIR/WORKLOAD-SEED (default: only after a violation or a failure)."`
-	JSON     bool              `help:"Print one JSON object for each workload."`
+	gatewayFlags
+	Network   string            `placeholder:"FILE" xor:"network" help:"Use this network instead of generating one."`
+	Feeders   int               `placeholder:"N" xor:"network" help:"Override the number of feeders."`
+	Faults    *int              `placeholder:"N" help:"Override the number of faults."`
+	Duration  time.Duration     `help:"Override the time in which the faults begin."`
+	Tail      time.Duration     `help:"Override the quiet time after the storm."`
+	Pacing    map[string]string `placeholder:"NAME=VALUE" help:"With --mode simulate, override a field of the controllers' transmission schedule."`
+	Out       string            `placeholder:"DIR" help:"Keep each run's files in DIR/WORKLOAD-SEED (default: only after a violation or a failure)."`
+	Placement string            `placeholder:"FILE" help:"Start nothing, and write into --out the bundle of one run on these hosts."`
+	JSON      bool              `help:"Print one JSON object for each workload."`
 }
 
 // benchInputs is what all the runs of one command share.
@@ -53,6 +54,7 @@ type benchInputs struct {
 	pacing    controller.Pacing
 	model     *grid.Model // nil: each run generates one
 	directory string
+	gateways  launch.Gateways
 }
 
 // Run implements the command.
@@ -71,6 +73,9 @@ func (c *benchCommand) Run(ctx context.Context, console *Console) (err error) {
 	if err != nil {
 		return err
 	}
+	if c.Placement != "" {
+		return c.prepareBundle(console, &workloads[0], inputs)
+	}
 	for i := 0; i < len(workloads) && (err == nil || errors.Is(err, errViolation)); i++ {
 		err = cmp.Or(c.measureWorkload(ctx, console, &workloads[i], inputs), err)
 	}
@@ -82,20 +87,18 @@ func (c *benchCommand) Run(ctx context.Context, console *Console) (err error) {
 }
 
 func (c *benchCommand) selectWorkloads() (selected []bench.Workload, err error) {
-	known := bench.ListWorkloads()
 	for _, name := range c.Workloads {
-		index := slices.IndexFunc(known, func(w bench.Workload) bool { return w.Name == name })
-		if index < 0 {
-			return nil, usageError("unknown workload %q; `fenmark bench` lists them", name)
+		workload, err := bench.FindWorkload(name)
+		if err != nil {
+			return nil, usageError("%w", err)
 		}
-		workload := known[index]
 		workload.Network.FeederCount = cmp.Or(c.Feeders, workload.Network.FeederCount)
 		workload.Storm.Duration = cmp.Or(c.Duration, workload.Storm.Duration)
 		workload.Storm.Tail = cmp.Or(c.Tail, workload.Storm.Tail)
 		if c.Faults != nil {
 			workload.Storm.FaultCount = *c.Faults
 		}
-		selected = append(selected, workload)
+		selected = append(selected, *workload)
 	}
 	return selected, nil
 }
@@ -107,12 +110,18 @@ func (c *benchCommand) prepareInputs() (inputs *benchInputs, err error) {
 	if len(c.Pacing) > 0 && c.Mode != "simulate" {
 		return nil, usageError("--pacing needs --mode simulate; controller processes use the default schedule")
 	}
+	if c.Placement != "" && (c.Mode != "run" || c.Out == "" || len(c.Workloads) != 1) {
+		return nil, usageError("--placement needs one workload, --out and --mode run")
+	}
 	inputs = &benchInputs{firstSeed: rand.Uint64N(1e9), directory: c.Out}
 	if c.Seed != nil {
 		inputs.firstSeed = *c.Seed
 	}
 	if inputs.pacing, err = parsePacing(c.Pacing); err != nil {
 		return nil, usageError("--pacing: %w", err)
+	}
+	if inputs.gateways, err = c.buildGateways(); err != nil {
+		return nil, err
 	}
 	if c.Network != "" {
 		inputs.model, err = grid.Load(c.Network)
@@ -157,16 +166,24 @@ func (c *benchCommand) measureWorkload(ctx context.Context, console *Console, wo
 	return err
 }
 
-func (c *benchCommand) measureRun(ctx context.Context, console *Console, workload *bench.Workload, inputs *benchInputs, seed uint64) (result *bench.Result, err error) {
+func (c *benchCommand) generateRun(workload *bench.Workload, inputs *benchInputs, seed uint64) (launch.Workload, error) {
 	model, played, err := workload.Generate(inputs.model, seed)
 	if err != nil {
-		return nil, usageError("%w", err)
+		return launch.Workload{}, usageError("%w", err)
+	}
+	return launch.Workload{Model: model, Scenario: played, Seed: seed, Packed: c.Layout == "packed", Gateways: inputs.gateways}, nil
+}
+
+func (c *benchCommand) measureRun(ctx context.Context, console *Console, workload *bench.Workload, inputs *benchInputs, seed uint64) (result *bench.Result, err error) {
+	run, err := c.generateRun(workload, inputs, seed)
+	if err != nil {
+		return nil, err
 	}
 	directory := filepath.Join(inputs.directory, fmt.Sprintf("%s-%d", workload.Name, seed))
 	if c.Mode == "simulate" {
-		result, err = measureSimulation(ctx, model, played, virtual.Options{Seed: seed, Pacing: inputs.pacing}, directory)
+		result, err = measureSimulation(ctx, run.Model, run.Scenario, virtual.Options{Seed: seed, Pacing: inputs.pacing}, directory)
 	} else {
-		result, err = measureProcesses(ctx, console, launch.Workload{Model: model, Scenario: played, Seed: seed, Packed: c.Layout == "packed"}, workload.ConsoleCount, directory)
+		result, err = measureProcesses(ctx, console, run, workload.ConsoleCount, directory)
 	}
 	if err != nil {
 		return nil, err
@@ -174,10 +191,14 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 	if c.Out == "" && len(result.Violations) == 0 {
 		return result, os.RemoveAll(directory)
 	}
+	return result, writeSamples(directory, result)
+}
+
+func writeSamples(directory string, result *bench.Result) error {
 	samples := struct {
 		Samples []bench.Sample `json:"samples"`
 	}{result.Samples}
-	return result, os.WriteFile(filepath.Join(directory, samplesFileName), input.EncodeJSON(&samples), 0o644)
+	return os.WriteFile(filepath.Join(directory, samplesFileName), input.EncodeJSON(&samples), 0o644)
 }
 
 func measureSimulation(ctx context.Context, model *grid.Model, played *scenario.Scenario, options virtual.Options, directory string) (*bench.Result, error) {
@@ -201,18 +222,37 @@ func measureProcesses(ctx context.Context, console *Console, workload launch.Wor
 	if err := os.RemoveAll(filepath.Join(directory, "logs")); err != nil {
 		return nil, err
 	}
-	var consoles *bench.Consoles
-	environment.OnReady = func(session *launch.Session) (err error) {
-		consoles, err = bench.StartConsoles(ctx, session.Cluster.ProfilePath(cluster.AdminName), workload.Model, consoleCount, workload.Scenario.Duration())
-		return err
-	}
-	defer func() {
-		if consoles != nil {
-			consoles.Stop(result)
-		}
-	}()
-	if err := launch.Run(ctx, workload, environment); err != nil {
+	err = bench.RunWithConsoles(ctx, consoleCount, &workload, environment, func(environment launch.Environment) error {
+		return launch.Run(ctx, workload, environment)
+	})
+	if err != nil {
 		return nil, err
 	}
-	return bench.AnalyzeRun(workload.Model, workload.Scenario, workload.Seed, directory)
+	return bench.AnalyzeRun(&workload, directory, []string{directory})
+}
+
+// prepareBundle writes the bundle of one run of workload.
+func (c *benchCommand) prepareBundle(console *Console, workload *bench.Workload, inputs *benchInputs) error {
+	run, err := c.generateRun(workload, inputs, inputs.firstSeed)
+	if err != nil {
+		return err
+	}
+	if err := prepareBundle(console, c.Out, run, c.Placement); err != nil {
+		return err
+	}
+	return bench.MarkBundle(c.Out, workload)
+}
+
+// reportMergedRun audits and explains the merged run of a benchmark's bundle.
+func reportMergedRun(console *Console, workload *bench.Workload, run *launch.Workload, directory string, hostDirectories []string) error {
+	result, err := bench.AnalyzeRun(run, directory, hostDirectories)
+	if err != nil {
+		return err
+	}
+	results := []*bench.Result{result}
+	err = errors.Join(writeSamples(directory, result), bench.PrintReport(console.Out, workload, results, bench.PoolResults(results)))
+	if err == nil && len(result.Violations) > 0 {
+		return errViolation
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"fenmark.example/fenmark/internal/check/bench"
 	"fenmark.example/fenmark/internal/check/soak"
 	"fenmark.example/fenmark/internal/sim/launch"
 )
@@ -42,7 +43,7 @@ func prepareBundle(console *Console, directory string, workload launch.Workload,
 }
 
 type hostCommand struct {
-	Bundle string `required:"" placeholder:"DIR" help:"Bundle that prepare or soak --placement wrote."`
+	Bundle string `required:"" placeholder:"DIR" help:"Bundle that prepare, or bench or soak with --placement, wrote."`
 	Name   string `required:"" help:"This host's name in the placement file."`
 	Out    string `required:"" placeholder:"DIR" help:"Directory for this host's trace, resource figures and logs."`
 	State  string `placeholder:"DIR" help:"Directory for the replicas' and controllers' disks (default: --out)."`
@@ -60,9 +61,14 @@ func (c *hostCommand) Run(ctx context.Context, console *Console) error {
 	play := func(environment launch.Environment) error {
 		return bundle.RunHost(ctx, c.Name, cmp.Or(c.State, c.Out), environment)
 	}
-	if soak.IsBundle(c.Bundle) {
+	workload, err := bench.ReadBundleWorkload(c.Bundle)
+	switch {
+	case err != nil:
+	case workload != nil:
+		err = bench.RunWithConsoles(ctx, workload.ConsoleCount, &bundle.Workload, environment, play)
+	case soak.IsBundle(c.Bundle):
 		err = soak.RunHost(ctx, c.Bundle, bundle.Workload, environment, play)
-	} else {
+	default:
 		err = play(environment)
 	}
 	if err != nil {
@@ -73,7 +79,7 @@ func (c *hostCommand) Run(ctx context.Context, console *Console) error {
 }
 
 type mergeCommand struct {
-	Bundle   string   `required:"" placeholder:"DIR" help:"Bundle that prepare or soak --placement wrote."`
+	Bundle   string   `required:"" placeholder:"DIR" help:"Bundle that prepare, or bench or soak with --placement, wrote."`
 	Out      string   `required:"" placeholder:"DIR" help:"Directory for the merged trace and its summary."`
 	External string   `placeholder:"FILE" help:"Failures that were injected from outside, such as power cuts."`
 	Hosts    []string `arg:"" name:"host-directory" help:"The hosts' --out directories."`
@@ -90,8 +96,15 @@ func (c *mergeCommand) Run(ctx context.Context, console *Console) error {
 		}
 		return reportSoak(console, c.Out)
 	}
+	workload, err := bench.ReadBundleWorkload(c.Bundle)
+	if err != nil {
+		return err
+	}
 	if err := bundle.Merge(c.Out, c.Hosts, c.External); err != nil {
 		return err
+	}
+	if workload != nil {
+		return reportMergedRun(console, workload, &bundle.Workload, c.Out, c.Hosts)
 	}
 	return reportRun(ctx, console, c.Out, bundle.Model)
 }

@@ -29,6 +29,9 @@ type commandTiming struct {
 // CommandLog collects the leaders' timing records. The zero value is empty.
 type CommandLog struct {
 	commands map[commandKey]commandTiming
+	// electionTimes and slowTurns, which are the leaders' only, come from runs on real processes.
+	electionTimes []float64
+	slowTurns     []interval
 }
 
 func (c *CommandLog) addRecord(message string, key commandKey, t, planS float64, queueUS int64) {
@@ -73,33 +76,41 @@ type replicaRecord struct {
 	Epoch     uint64    `json:"epoch"`
 	QueueUS   int64     `json:"queue_us"`
 	StepStart time.Time `json:"step_start"`
+	InputsMS  float64   `json:"inputs_ms"`
+	FlushMS   float64   `json:"flush_ms"`
 }
 
-// readReplicaLogs adds the records in the output directory of a run on real
-// processes, and returns the number of elections from time 0 to durationS. The shutdown can cause a later one.
-func (c *CommandLog) readReplicaLogs(
-	directory string, timeZeroUnixS, durationS float64,
-) (electionCount int, err error) {
+// readReplicaLogs adds the records in one host's output directory. It keeps the elections
+// and the slow turns from time 0 to durationS only, since the shutdown can cause later ones.
+func (c *CommandLog) readReplicaLogs(directory string, timeZeroUnixS, durationS float64) error {
 	entries, err := os.ReadDir(filepath.Join(directory, "logs"))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	for _, entry := range entries {
 		data, err := os.ReadFile(filepath.Join(directory, "logs", entry.Name()))
 		if err != nil {
-			return 0, err
+			return err
 		}
+		isLeader := false
 		for line := range bytes.Lines(data) {
 			var record replicaRecord
 			if json.Unmarshal(line, &record) != nil {
 				continue // A kill can truncate a line.
 			}
 			t := float64(record.Time.UnixMicro())/1e6 - timeZeroUnixS
-			if record.Message == "leader changed" && record.Leader == record.Replica && t > 0 && t < durationS {
-				electionCount++
+			switch isInRun := t > 0 && t < durationS; record.Message {
+			case "leader changed":
+				if isLeader = record.Leader == record.Replica; isLeader && isInRun {
+					c.electionTimes = append(c.electionTimes, t)
+				}
+			case "slow turn of the event loop":
+				if isLeader && isInRun {
+					c.slowTurns = append(c.slowTurns, interval{t - (record.InputsMS+record.FlushMS)/1000, t})
+				}
 			}
 			c.addRecord(record.Message, commandKey{record.Switch, record.Epoch}, t, record.Time.Sub(record.StepStart).Seconds(), record.QueueUS)
 		}
 	}
-	return electionCount, nil
+	return nil
 }

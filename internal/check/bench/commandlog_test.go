@@ -17,8 +17,8 @@ func TestOnlyElectionsDuringTheScenarioCount(t *testing.T) {
 	}
 	check(t, os.Mkdir(filepath.Join(directory, "logs"), 0o755))
 	check(t, os.WriteFile(filepath.Join(directory, "logs", "replica-1.log"), []byte(log), 0o644))
-	electionCount, err := new(CommandLog).readReplicaLogs(directory, 10, 20)
-	if check(t, err); electionCount != 1 {
-		t.Errorf("electionCount is %d, expected 1", electionCount)
+	var commands CommandLog
+	if check(t, commands.readReplicaLogs(directory, 10, 20)); len(commands.electionTimes) != 1 {
+		t.Errorf("electionTimes is %v, expected one time", commands.electionTimes)
 	}
 }

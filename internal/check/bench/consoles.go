@@ -10,23 +10,25 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// Consoles loads a cluster as open consoles do. Each has its own connections, streams
+const reopenDelay = time.Second
+
+// consoles loads a cluster as open consoles do. Each has its own connections, streams
 // the overview from one replica, and asks the leader for one feeder after each overview.
-type Consoles struct {
+type consoles struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	// gaps holds each console's longest time without a complete refresh.
 	gaps []time.Duration
 }
 
-// StartConsoles runs count consoles for duration, or until Stop.
-func StartConsoles(ctx context.Context, profilePath string, model *grid.Model, count int, duration time.Duration) (*Consoles, error) {
+// startConsoles runs count consoles for duration, or until stop.
+func startConsoles(ctx context.Context, profilePath string, model *grid.Model, count int, duration time.Duration) (*consoles, error) {
 	ctx, cancel := context.WithTimeout(ctx, duration)
-	c := &Consoles{cancel: cancel, gaps: make([]time.Duration, count)}
+	c := &consoles{cancel: cancel, gaps: make([]time.Duration, count)}
 	for i := range count {
 		api, err := client.Open(profilePath)
 		if err != nil {
-			c.Stop(nil)
+			c.stop()
 			return nil, err
 		}
 		c.workers.Go(func() {
@@ -37,29 +39,34 @@ func StartConsoles(ctx context.Context, profilePath string, model *grid.Model, c
 	return c, nil
 }
 
-// watchCluster returns the longest gap. A stream that fails is not reopened, so the gap shows that.
+// watchCluster returns the longest gap. A stream that fails is reopened at the next replica.
 func watchCluster(ctx context.Context, api *client.Client, replica int, feederID string) (longestGap time.Duration) {
 	refreshedAt := time.Now()
-	if stream, err := api.Replica(replica).WatchOverview(ctx, &fenmarkv1.GetOverviewRequest{}); err == nil {
-		defer stream.Close()
-		for stream.Receive() {
+	for ; ctx.Err() == nil; replica = (replica + 1) % api.ReplicaCount() {
+		stream, err := api.Replica(replica).WatchOverview(ctx, &fenmarkv1.GetOverviewRequest{})
+		for err == nil && stream.Receive() {
 			leader := int(max(0, stream.Msg().GetCluster().GetLeader()))
 			if _, err := api.Replica(leader).GetFeeder(ctx, &fenmarkv1.GetFeederRequest{Feeder: feederID}); err == nil {
 				longestGap, refreshedAt = max(longestGap, time.Since(refreshedAt)), time.Now()
 			}
 		}
+		if err == nil {
+			stream.Close()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(reopenDelay):
+		}
 	}
-	<-ctx.Done()
 	return max(longestGap, time.Since(refreshedAt))
 }
 
-// Stop ends the consoles, and adds their metric to result unless that is nil.
-func (c *Consoles) Stop(result *Result) {
+// stop ends the consoles, and returns each one's longest gap in seconds.
+func (c *consoles) stop() (gapSeconds []float64) {
 	c.cancel()
 	c.workers.Wait()
 	for _, gap := range c.gaps {
-		if result != nil {
-			result.Metrics[metricConsoleGap] = max(result.Metrics[metricConsoleGap], gap.Seconds())
-		}
+		gapSeconds = append(gapSeconds, gap.Seconds())
 	}
+	return gapSeconds
 }

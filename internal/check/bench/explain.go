@@ -124,7 +124,7 @@ func (e *explainer) addOperation(record *trace.Record, start time.Duration) {
 func (e *explainer) addFailure(event *scenario.Event, t float64) {
 	switch event.Type {
 	case scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaPartition, scenario.ReplicaFieldDown:
-		if slices.Contains(event.Replicas, scenario.Leader) {
+		if isLeaderFailure(event) {
 			e.leaderLossT = append(e.leaderLossT, t)
 		} else if len(event.Replicas) > 1 && event.ForS > 0 {
 			e.leaderLossT = append(e.leaderLossT, t+event.ForS) // After a power cut, the time counts from the restart.
@@ -140,6 +140,10 @@ func (e *explainer) addFailure(event *scenario.Event, t float64) {
 			}
 		}
 	}
+}
+
+func isLeaderFailure(event *scenario.Event) bool {
+	return slices.Contains(event.Replicas, scenario.Leader) || slices.Contains(event.Replicas, scenario.LeaderSite)
 }
 
 func (e *explainer) getFeeder(busID string) grid.FeederIndex {

@@ -8,6 +8,7 @@ import (
 // The names of the metrics. For each, higher is worse.
 const (
 	metricRestoreP50      = "restore_p50_s"
+	metricRestoreP90      = "restore_p90_s"
 	metricRestoreP99      = "restore_p99_s"
 	metricRestoreP999     = "restore_p99.9_s"
 	metricRestoreMax      = "restore_max_s"
@@ -30,6 +31,7 @@ const (
 	metricLeaderCores     = "leader_mean_cores"
 	metricLeaderMemory    = "leader_max_rss_mib"
 	metricElections       = "elections"
+	metricLongestTurn     = "leader_longest_turn_ms"
 	metricAuditTime       = "audit_wall_s"
 	metricAvoidable       = "avoidable_customer_minutes"
 	metricCustomerMinutes = "customer_minutes_interrupted"
@@ -43,10 +45,11 @@ const (
 )
 
 var metricNames = []string{
-	metricRestoreP50, metricRestoreP99, metricRestoreP999, metricRestoreMax, metricFloorP50, metricFloorP99, metricOutageP50, metricOutageP99,
+	metricRestoreP50, metricRestoreP90, metricRestoreP99, metricRestoreP999, metricRestoreMax,
+	metricFloorP50, metricFloorP99, metricOutageP50, metricOutageP99,
 	metricIsolateP99, metricFirstClose, metricOperations, metricFailedTests, metricFaultsEnergized,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
-	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricElections, metricAuditTime,
+	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricLongestTurn, metricElections, metricAuditTime,
 	metricOffNormal, metricRestrictions, metricStateGrowth,
 	metricCustomerMinutes, metricAvoidable, metricUnrestored, metricStranded, metricUnsafe, metricViolations,
 }
@@ -131,7 +134,9 @@ func (d *Distribution) summarizeSamples(metrics map[string]float64) {
 			}
 		}
 	}
-	storePercentiles(restoreSeconds, map[string]int{metricRestoreP50: 500, metricRestoreP99: 990, metricRestoreP999: 999, metricRestoreMax: 1000})
+	storePercentiles(restoreSeconds, map[string]int{
+		metricRestoreP50: 500, metricRestoreP90: 900, metricRestoreP99: 990, metricRestoreP999: 999, metricRestoreMax: 1000,
+	})
 	storePercentiles(floorSeconds, map[string]int{metricFloorP50: 500, metricFloorP99: 990})
 	storePercentiles(d.outageSeconds, map[string]int{metricOutageP50: 500, metricOutageP99: 990})
 	storePercentiles(d.isolateSeconds, map[string]int{metricIsolateP99: 990})

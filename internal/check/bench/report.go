@@ -21,6 +21,9 @@ func PrintReport(output io.Writer, workload *Workload, results []*Result, pool *
 		printSlowest(w, pool)
 	}
 	for _, result := range results {
+		printPhases(w, result)
+	}
+	for _, result := range results {
 		listed := listSafetyViolations(result.Violations)
 		if len(listed) == 0 {
 			listed = result.Violations

@@ -37,6 +37,9 @@ type Result struct {
 	// FloorS is the median of the samples' floors.
 	FloorS float64 `json:"floor_s"`
 	Distribution
+	// StartUp and Phases are set for a run on real processes.
+	StartUp launch.StartUp `json:"start_up,omitzero"`
+	Phases  []Phase        `json:"phases,omitempty"`
 }
 
 // AnalyzeTrace audits and explains the run.
@@ -98,7 +101,8 @@ func (r *Run) collectSamples(result *Result, summary *audit.Summary) {
 }
 
 // AnalyzeRun audits and explains the output directory of a run on real processes.
-func AnalyzeRun(model *grid.Model, played *scenario.Scenario, seed uint64, directory string) (*Result, error) {
+// hostDirectories hold the replicas' logs.
+func AnalyzeRun(workload *launch.Workload, directory string, hostDirectories []string) (*Result, error) {
 	records, err := trace.ReadFile(filepath.Join(directory, trace.FileName))
 	if err != nil {
 		return nil, err
@@ -111,13 +115,21 @@ func AnalyzeRun(model *grid.Model, played *scenario.Scenario, seed uint64, direc
 	if err != nil {
 		return nil, err
 	}
-	run := Run{Model: model, Scenario: played, Seed: seed, Records: records, Radio: resources.Radio}
-	electionCount, err := run.Log.readReplicaLogs(directory, resources.TimeZeroUnixS, played.DurationS)
-	if err != nil {
-		return nil, err
+	run := Run{Model: workload.Model, Scenario: workload.Scenario, Seed: workload.Seed, Records: records, Radio: resources.Radio}
+	for _, hostDirectory := range hostDirectories {
+		if err := run.Log.readReplicaLogs(hostDirectory, resources.TimeZeroUnixS, run.Scenario.DurationS); err != nil {
+			return nil, err
+		}
 	}
 	result, summary := run.AnalyzeTrace()
 	result.Metrics[metricLeaderCores], result.Metrics[metricLeaderMemory] = resources.Leader.MeanCores, resources.Leader.MaxRSSMiB
-	result.Metrics[metricElections] = float64(electionCount)
+	result.Metrics[metricElections] = float64(len(run.Log.electionTimes))
+	result.StartUp, result.Phases = resources.StartUp, run.measurePhases(&resources, result.Samples)
+	for _, phase := range result.Phases {
+		result.Metrics[metricLongestTurn] = max(result.Metrics[metricLongestTurn], phase.LongestTurnMS)
+	}
+	if err := addConsoleGap(result, hostDirectories); err != nil {
+		return nil, err
+	}
 	return result, summary.WriteFile(directory)
 }

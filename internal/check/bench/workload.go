@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,6 +51,16 @@ func limitP99(seconds float64) map[string]float64 {
 func ListWorkloads() []Workload {
 	return slices.Concat(listStormWorkloads(), listRadioWorkloads(), listNetworkWorkloads(), listScaleWorkloads(),
 		listReplicaWorkloads(), listWeatherWorkloads())
+}
+
+// FindWorkload returns the workload with that name.
+func FindWorkload(name string) (*Workload, error) {
+	for _, workload := range ListWorkloads() {
+		if workload.Name == name {
+			return &workload, nil
+		}
+	}
+	return nil, fmt.Errorf("unknown workload %.80q; `fenmark bench` lists them", name)
 }
 
 func listStormWorkloads() []Workload {

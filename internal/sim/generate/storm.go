@@ -22,6 +22,10 @@ type StormOptions struct {
 	FaultCount int
 	// Window, unless 0, keeps only that much of a storm of a kind: the part with the most faults.
 	Window time.Duration
+	// EarlierShare, unless 0, starts Window after that share of the permanent faults instead.
+	EarlierShare float64
+	// FaultsPerFeeder, unless 0, replaces the kind's density of permanent faults if FaultCount is AutomaticCount.
+	FaultsPerFeeder float64
 	// Duration holds every fault and failure. The scenario lasts Tail longer.
 	Duration, Tail time.Duration
 	Seed           uint64
@@ -75,6 +79,8 @@ func (o *StormOptions) validate() error {
 	checkRange("repair share", o.RepairShare, 0, 1)
 	checkRange("replica failure count", float64(o.ReplicaFailureCount), AutomaticCount, 1e6)
 	checkRange("window in seconds", o.Window.Seconds(), 0, o.Duration.Seconds())
+	checkRange("earlier share", o.EarlierShare, 0, 1)
+	checkRange("faults per feeder", o.FaultsPerFeeder, 0, 1e6)
 	switch _, isKnown := climates[o.Kind]; {
 	case o.Kind == "" && o.Window != 0:
 		problems = append(problems, errors.New("a window needs a kind of storm"))

@@ -92,7 +92,8 @@ func addWeather(s *scenario.Scenario, model *grid.Model, options *StormOptions) 
 	w.drawFront(r)
 	candidates, cumulativeKM := listExposures(model)
 	if options.FaultCount == AutomaticCount {
-		options.FaultCount = min(w.faultsPerFeeder*len(model.Feeders), len(candidates)/3)
+		density := cmp.Or(options.FaultsPerFeeder, float64(w.faultsPerFeeder))
+		options.FaultCount = min(int(math.Round(density*float64(len(model.Feeders)))), len(candidates)/3)
 	}
 	if options.FaultCount > len(candidates) {
 		return nil, fmt.Errorf("fault count is %d, but the network has only %d buses on feeders",

@@ -1,6 +1,8 @@
 package generate
 
 import (
+	"math"
+
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -11,13 +13,21 @@ const (
 	earlierDamageS = leadInS - weatherRestoreLimitS
 )
 
-// cutWindow reduces s to the options.Window with the most faults, after a lead-in that holds the earlier
+func findWindowStart(faults []fault, options *StormOptions) (startS float64) {
+	switch {
+	case len(faults) == 0:
+		return 0
+	case options.EarlierShare > 0:
+		return faults[min(int(math.Round(options.EarlierShare*float64(len(faults)))), len(faults)-1)].atS
+	}
+	return findBusiestWindow(faults, options.Window.Seconds())
+}
+
+// cutWindow reduces s to options.Window, after a lead-in that holds the earlier
 // events whose effects last. It returns the faults of the window, with their new times.
 func cutWindow(s *scenario.Scenario, faults []fault, options *StormOptions) (kept []fault) {
-	lengthS, startS := options.Window.Seconds(), 0.0
-	if len(faults) > 0 {
-		startS = min(findBusiestWindow(faults, lengthS), options.Duration.Seconds()-lengthS)
-	}
+	lengthS := options.Window.Seconds()
+	startS := min(findWindowStart(faults, options), options.Duration.Seconds()-lengthS)
 	convertTime := func(atS float64) float64 {
 		if atS < startS {
 			return atS / startS * earlierDamageS

@@ -55,6 +55,7 @@ func (h *host) awaitTimeZero(ctx context.Context) error {
 		return err
 	}
 	if h.share.Client {
+		h.resources.StartUp = h.statuses.finishStartUp()
 		timeZero := time.Now().Add(delay)
 		h.timeZero.Store(&timeZero)
 		h.resources.TimeZeroUnixS = float64(timeZero.UnixMicro()) / 1e6

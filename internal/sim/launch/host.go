@@ -222,6 +222,7 @@ func (h *host) reconcileReplicas() error {
 
 func (h *host) watchStatuses(ctx context.Context) {
 	h.statuses.statuses = make([]*fenmarkv1.GetStatusResponse, h.Scenario.Replicas)
+	h.statuses.startedAt = time.Now()
 	for index := range h.Scenario.Replicas {
 		if h.share.Client || h.replicas[index] != nil {
 			h.workers.Go(func() { h.statuses.pollReplica(ctx, index, h.api.Replica(index)) })

@@ -6,8 +6,10 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
+	"fenmark.example/fenmark/internal/server"
 	"fenmark.example/fenmark/internal/sim/radio"
 )
 
@@ -28,6 +30,7 @@ const (
 type Resources struct {
 	// TimeZeroUnixS is time 0 on the client host's wall clock.
 	TimeZeroUnixS float64            `json:"time_zero_unix_s"`
+	StartUp       StartUp            `json:"start_up"`
 	Leader        LeaderResources    `json:"leader"`
 	Replicas      []ReplicaResources `json:"replicas"`
 	Programs      []ProgramSample    `json:"programs"`
@@ -63,6 +66,24 @@ type ReplicaSample struct {
 	Leader bool    `json:"leader"`
 	Cores  float64 `json:"cores"`
 	RSSMiB float64 `json:"rss_mib"`
+	// LoopS divides the event loop's time by activity, and LogWriteS is the time spent writing the log beside it.
+	LoopS     map[string]float64 `json:"loop_s"`
+	LogWriteS float64            `json:"log_write_s"`
+	// ControllersHeard is the number of controllers in contact at T.
+	ControllersHeard int32 `json:"controllers_heard"`
+}
+
+// setTimes takes the replica's counters at the start and at the end of the period.
+func (s *ReplicaSample) setTimes(earlier, later map[string]uint64) {
+	getSeconds := func(name string) float64 {
+		return roundFigure(float64(later[name]-min(earlier[name], later[name])) / 1e6)
+	}
+	s.LoopS, s.LogWriteS = map[string]float64{}, getSeconds(server.LogWriteCounter)
+	for name := range later {
+		if activity, isLoopTime := strings.CutPrefix(name, server.LoopCounterPrefix); isLoopTime {
+			s.LoopS[activity] = getSeconds(name)
+		}
+	}
 }
 
 // ProgramSample describes one host's processes of one program, from a sample of them.
@@ -83,17 +104,21 @@ func (h *host) sampleReplica(ctx context.Context, replica *replicaProcess, resul
 	var previous processStat
 	var previousPID int
 	var previousTime time.Duration
+	var previousCounters map[string]uint64
 	for ; ctx.Err() == nil; sleepFor(ctx, period) {
 		pid, now := replica.getPID(), h.getTime()
 		stat, err := readProcessStat(pid)
+		status := h.statuses.getStatus(replica.index)
 		if err == nil && pid == previousPID {
-			result.Samples = append(result.Samples, ReplicaSample{
-				T: roundFigure(now.Seconds()), Leader: int(h.statuses.getStatus(replica.index).GetLeader()) == replica.index,
+			sample := ReplicaSample{
+				T: roundFigure(now.Seconds()), Leader: int(status.GetLeader()) == replica.index,
 				Cores:  roundFigure((stat.cpuSeconds - previous.cpuSeconds) / (now - previousTime).Seconds()),
-				RSSMiB: roundFigure(stat.residentMiB),
-			})
+				RSSMiB: roundFigure(stat.residentMiB), ControllersHeard: status.GetControllersHeard(),
+			}
+			sample.setTimes(previousCounters, status.GetCounters())
+			result.Samples = append(result.Samples, sample)
 		}
-		previous, previousPID, previousTime = stat, pid, now
+		previous, previousPID, previousTime, previousCounters = stat, pid, now, status.GetCounters()
 	}
 	status := h.statuses.getStatus(replica.index)
 	result.Replica, result.Term, result.Counters = replica.index, status.GetTerm(), status.GetCounters()
@@ -135,7 +160,9 @@ func (r *Resources) addResources(other *Resources) {
 	r.Programs = append(r.Programs, other.Programs...)
 	r.MaxTripDelayS = max(r.MaxTripDelayS, other.MaxTripDelayS)
 	r.Radio.Add(other.Radio)
-	r.TimeZeroUnixS = max(r.TimeZeroUnixS, other.TimeZeroUnixS)
+	if other.TimeZeroUnixS != 0 { // It is the client host.
+		r.TimeZeroUnixS, r.StartUp = other.TimeZeroUnixS, other.StartUp
+	}
 	r.MaxLatenessS = max(r.MaxLatenessS, other.MaxLatenessS)
 	r.MaxClockErrorS = max(r.MaxClockErrorS, other.MaxClockErrorS)
 	var sampleCount, totalCores float64

@@ -20,6 +20,9 @@ type statusWatcher struct {
 	statuses []*fenmarkv1.GetStatusResponse // the latest of each replica, or nil
 	leader   int                            // the last one seen
 	term     uint64                         // the leader's
+	// startedAt is when the polling began, from which the times of startUp count.
+	startedAt time.Time
+	startUp   StartUp
 }
 
 func (w *statusWatcher) pollReplica(ctx context.Context, index int, replica *client.Replica) {
@@ -29,6 +32,7 @@ func (w *statusWatcher) pollReplica(ctx context.Context, index int, replica *cli
 		cancel()
 		if err == nil {
 			w.mutex.Lock()
+			w.startUp.observeStatus(time.Since(w.startedAt), status, w.statuses[index] == nil)
 			w.statuses[index] = status
 			if int(status.Leader) == index && status.Term >= w.term {
 				w.leader, w.term = index, status.Term
@@ -37,6 +41,14 @@ func (w *statusWatcher) pollReplica(ctx context.Context, index int, replica *cli
 		}
 		sleepFor(ctx, statusPollPeriod)
 	}
+}
+
+// finishStartUp returns the times of the start, which ends now.
+func (w *statusWatcher) finishStartUp() StartUp {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.startUp.ReadyS = roundFigure(time.Since(w.startedAt).Seconds())
+	return w.startUp
 }
 
 func (w *statusWatcher) getLeader() int {
