@@ -60,6 +60,7 @@ func (a *Adapter) restoreState(now time.Duration) error {
 			a.durable.BusyUntil = now + a.getSelectBound() + a.points.TravelTime
 		}
 	}
+	a.durable.Reading.Limitations = a.points.GetLimitations()
 	// With no lease, each event that the device still holds counts as late.
 	a.durable.Reading.ValidUntil, a.evidence.isLost = 0, len(a.durable.Events) == 0 || a.durable.HasGap
 	a.evidence.lossReason = "the adapter started with no complete history"

@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/supply"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/wording"
 )
 
@@ -190,6 +191,24 @@ func (s surveyor) addLineTestAlarms() {
 		s.addAlarm(grid.None, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("line-test/", isInModel), Priority: medium, Kind: "line_test_mismatch", Text: fmt.Sprintf(formats[isInModel], wording.JoinNames(ids)),
 			NextAction: advice.Advise("Have an engineer correct the model or the switch. Until then, no close relies on that test."),
+		})
+	}
+}
+
+// addLimitationAlarms raises one alarm for each set of limitations that devices report and the model omits.
+func (s surveyor) addLimitationAlarms() {
+	for limitations, switches := range s.links.undeclared {
+		var ids []string
+		for _, sw := range switches {
+			ids = append(ids, s.model.Switches[sw].ID)
+		}
+		text := fmt.Sprintf("The model lacks %v for %s, so automation is disabled there", limitations, wording.JoinNames(ids))
+		if limitations&switchio.Recloses != 0 {
+			text += ", and no tag within reach of the reclosing is confirmed"
+		}
+		s.addAlarm(grid.None, &fenmarkv1.Alarm{
+			Id: fmt.Sprint("limitations/", uint8(limitations)), Priority: high, Kind: "device_mismatch", Text: text,
+			NextAction: advice.Advise("Have an engineer correct the model or the point map. Then set the feeders' modes again."),
 		})
 	}
 }

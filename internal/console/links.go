@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 const (
@@ -36,13 +37,15 @@ type linkSurvey struct {
 	isFieldUnreachable bool
 	// mismatched holds the switches that disagree with the model on their line test.
 	mismatched []grid.SwitchIndex
+	// undeclared holds the switches whose devices report limitations that the model omits, by those limitations.
+	undeclared map[switchio.Limitations][]grid.SwitchIndex
 	// blocked holds the switches that report their reclosing blocked.
 	blocked      []grid.SwitchIndex
 	lowBatteries []battery // ascending by switch
 }
 
 func newLinkSurvey(model *grid.Model) *linkSurvey {
-	links := &linkSurvey{model: model}
+	links := &linkSurvey{model: model, undeclared: map[switchio.Limitations][]grid.SwitchIndex{}}
 	for i := range model.Substations {
 		links.collectors = append(links.collectors, &fenmarkv1.Collector{Substation: model.Substations[i].ID})
 	}
@@ -92,6 +95,9 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	collector.RoundTripMs = int32(sample.RoundTrip.Milliseconds())
 	if sample.HasLineTestMismatch {
 		l.mismatched = append(l.mismatched, sw)
+	}
+	if limitations := sample.UndeclaredLimitations; limitations != 0 {
+		l.undeclared[limitations] = append(l.undeclared[limitations], sw)
 	}
 	if sample.IsRecloseBlocked {
 		l.blocked = append(l.blocked, sw)

@@ -132,6 +132,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.addUnprovedAlarms()
 	s.addRadioAlarms()
 	s.addLineTestAlarms()
+	s.addLimitationAlarms()
 	s.addBatteryAlarms()
 	s.addUnownedBlockAlarms()
 	s.addLiveLineAlarms()

@@ -21,6 +21,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 func generateModel(t testing.TB, feederCount int) *grid.Model {
@@ -59,12 +60,16 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 			Id: 10 + id, Version: 1, Purpose: statepb.Purpose_PURPOSE_RELIEF, State: statepb.PlanState_PLAN_STATE_APPLIED, CreatedWallMs: now.UnixMilli(), Steps: []*statepb.Step{{}},
 		})
 	}
-	overview := buildSurvey(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: &linkSurvey{model: model, mismatched: []grid.SwitchIndex{0, 1}}}, now).overview
+	links := &linkSurvey{
+		model: model, mismatched: []grid.SwitchIndex{0, 1},
+		undeclared: map[switchio.Limitations][]grid.SwitchIndex{switchio.Recloses: {0, 1}},
+	}
+	overview := buildSurvey(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, now).overview
 	var ids []string
 	for _, alarm := range overview.Alarms {
 		ids = append(ids, fmt.Sprint(int(alarm.Priority), " ", alarm.Kind))
 	}
-	expected := []string{"1 closing_stopped", "1 not_isolated", "1 unrestored", "1 unrestored", "2 held",
+	expected := []string{"1 closing_stopped", "1 device_mismatch", "1 not_isolated", "1 unrestored", "1 unrestored", "2 held",
 		"2 line_test_mismatch", "2 possible_trip", "2 relief", "2 repair", "2 stuck_switch"}
 	isRanked := slices.IsSortedFunc(overview.Alarms, func(a, b *fenmarkv1.Alarm) int { return int(a.Priority - b.Priority) }) && ids[0] == expected[0]
 	if !isRanked || !slices.Equal(slices.Sorted(slices.Values(ids)), expected) {

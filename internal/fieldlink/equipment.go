@@ -10,12 +10,13 @@ import (
 // waits for its peers' evidence. After that its grant does not open it.
 const StartEvidenceTimeout = 3 * time.Second
 
-// Equipment is the state of a switch's reclosing, battery and interlock.
+// Equipment is the state of a switch's reclosing, battery and interlock, and its device's limitations.
 type Equipment struct {
 	// These fields are those of switchio.Reading.
 	Reclose                   switchio.RecloseState
 	RecloseBlocked, OnBattery bool
 	BatteryEmptyAt            time.Duration
+	Limitations               switchio.Limitations
 	// MayStartOpen means that the switch has a start interlock, and that its grant may yet open it in this outage.
 	MayStartOpen bool
 }
@@ -23,7 +24,9 @@ type Equipment struct {
 // SampleEquipment returns the Equipment of reading.
 func SampleEquipment(reading *switchio.Reading, mayStartOpen bool) Equipment {
 	emptyAt := FromMilliseconds(ToMilliseconds(reading.BatteryEmptyAt))
-	return Equipment{reading.Reclose, reading.RecloseBlocked, reading.OnBattery, emptyAt, mayStartOpen}
+	return Equipment{
+		reading.Reclose, reading.RecloseBlocked, reading.OnBattery, emptyAt, reading.Limitations, mayStartOpen,
+	}
 }
 
 const recloseBits, equipmentFlagBits = 2, 3
@@ -31,14 +34,15 @@ const recloseBits, equipmentFlagBits = 2, 3
 // packFields returns 0 only for the zero value.
 func (e Equipment) packFields() uint64 {
 	flags := packBits(e.RecloseBlocked, e.OnBattery, e.MayStartOpen)
-	return (ToMilliseconds(e.BatteryEmptyAt)<<equipmentFlagBits|flags)<<recloseBits | uint64(e.Reclose)
+	packed := ToMilliseconds(e.BatteryEmptyAt)<<switchio.LimitationBits | uint64(e.Limitations)
+	return (packed<<equipmentFlagBits|flags)<<recloseBits | uint64(e.Reclose)
 }
 
 func (d *decoder) readEquipment() (e Equipment) {
 	packed := d.readUvarint()
 	e.Reclose = switchio.RecloseState(d.checkLimit(packed%(1<<recloseBits), uint64(switchio.RecloseLockedOut)))
-	e.BatteryEmptyAt = FromMilliseconds(
-		unpackBits(packed>>recloseBits, &e.RecloseBlocked, &e.OnBattery, &e.MayStartOpen),
-	)
+	packed = unpackBits(packed>>recloseBits, &e.RecloseBlocked, &e.OnBattery, &e.MayStartOpen)
+	e.Limitations = switchio.Limitations(packed % (1 << switchio.LimitationBits))
+	e.BatteryEmptyAt = FromMilliseconds(packed >> switchio.LimitationBits)
 	return e
 }

@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // Observer follows the committed state. Its methods are called from within the
@@ -103,6 +104,8 @@ type LinkSample struct {
 	RoundTrip, Heartbeat time.Duration
 	// HasLineTestMismatch means that the switch and the model disagree on whether it has a line test.
 	HasLineTestMismatch bool
+	// UndeclaredLimitations are those that the device reports, and the model omits.
+	UndeclaredLimitations switchio.Limitations
 	// IsRecloseBlocked and BatteryRemaining are from the newest status. The latter is valid with HasBatteryDeadline.
 	IsRecloseBlocked, HasBatteryDeadline bool
 	BatteryRemaining                     time.Duration
@@ -118,7 +121,7 @@ func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples
 		remaining, hasDeadline := link.GetBatteryRemaining(now)
 		samples[i] = LinkSample{
 			uplinkAge, downlinkAge, now - max(link.ReceivedAt, r.bootedAt), links.RoundTrip(sw),
-			r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw),
+			r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw), links.GetUndeclaredLimitations(sw),
 			link.Status.Equipment.RecloseBlocked, hasDeadline, remaining,
 		}
 	}

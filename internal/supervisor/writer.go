@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/zone"
 )
 
@@ -212,7 +213,21 @@ func (w writer) setMode(r *fenmarkv1.SetModeRequest) (action, *fenmarkv1.Refusal
 	case r.GetSubstation() != "":
 		substation, refusal = findElement(w.draft.Model.SubstationByID, "substation", r.GetSubstation())
 	}
+	if refusal == nil && feeder != grid.None && mode != state.Disabled {
+		refusal = w.checkDeclaredDevices(feeder)
+	}
 	return withoutID(func() { w.leader.SetMode(feeder, substation, mode) }), refusal
+}
+
+// checkDeclaredDevices refuses automation on a feeder with a device that is weaker than the model says.
+func (w writer) checkDeclaredDevices(feeder grid.FeederIndex) *fenmarkv1.Refusal {
+	model := w.draft.Model
+	sw := w.leader.FindUndeclaredDevice(model.Feeders[feeder].Segments, ^switchio.Limitations(0))
+	if sw == grid.None {
+		return nil
+	}
+	return refuseUnsafe(advice.Advise("Have an engineer correct the model or the point map."),
+		"the device of switch %s needs %v in the model", model.Switches[sw].ID, w.leader.Links.GetUndeclaredLimitations(sw))
 }
 
 func (w writer) operateSwitch(r *fenmarkv1.OperateSwitchRequest) (action, *fenmarkv1.Refusal) {

@@ -87,7 +87,9 @@ type Reading struct {
 	Moving   bool
 	Local    bool
 	LineTest bool // the switch tests the line before it closes
-	CurrentA float32
+	// Limitations changes only at an attachment.
+	Limitations Limitations
+	CurrentA    float32
 	// SagCount counts voltage sags.
 	SagCount uint32
 	// RequestID and Outcome describe the latest request that the switch handled.

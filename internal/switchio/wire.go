@@ -7,7 +7,7 @@ import (
 )
 
 // wireVersion is the first byte of every frame.
-const wireVersion = 6
+const wireVersion = 7
 
 // ControllerFrame goes from a controller to its switch. One stream can carry
 // the frames of many switches.

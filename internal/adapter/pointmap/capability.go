@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // HasSignal reports whether a signal is mapped.
@@ -114,6 +115,15 @@ func (m *Map) getIndicator() grid.Indicator {
 		return grid.IndicatorUndirected
 	}
 	return grid.IndicatorNone
+}
+
+// GetLimitations returns what the controller reports of a device with this map.
+func (m *Map) GetLimitations() switchio.Limitations {
+	indicator := m.getIndicator()
+	return switchio.CompletesMoves | switchio.LatchesFlags.If(indicator != grid.IndicatorNone) |
+		switchio.LacksDirection.If(indicator != grid.IndicatorDirectional) |
+		switchio.LacksIndicator.If(indicator == grid.IndicatorNone) |
+		switchio.Trips.If(m.HasSignal(Tripped)) | switchio.Recloses.If(m.isReclosing())
 }
 
 // CheckModel returns an *input.Error with each capability on which the model and the map disagree.

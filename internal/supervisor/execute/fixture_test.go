@@ -90,7 +90,8 @@ type cabinet struct {
 	// lastSequence is that of the latest event, and firstSequence that of the first which the present cabinet retains.
 	firstSequence, lastSequence uint64
 	// clockStart is the time at which the cabinet clock read 0.
-	clockStart time.Duration
+	clockStart  time.Duration
+	limitations switchio.Limitations
 }
 
 type emptyStore struct{ hasFailed bool }
@@ -173,7 +174,7 @@ func (f *fixture) runTick() {
 		if c, reading := &f.cabinets[change.Switch], change.Reading; c.Controller != nil && reading.Event.Sequence >= c.firstSequence {
 			c.lastSequence = reading.Event.Sequence
 			reading.Event.Sequence -= c.firstSequence
-			reading.Cabinet += c.replacementCount
+			reading.Cabinet, reading.Limitations = reading.Cabinet+c.replacementCount, c.limitations
 			reading.Event.LossCounts[grid.From] += c.replacementCount
 			reading.Event.LossCounts[grid.To] += c.replacementCount
 			reading.Event.Time = max(0, reading.Event.Time-c.clockStart)

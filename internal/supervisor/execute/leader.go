@@ -99,6 +99,9 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.releaser.Resume()
 		l.blocker.Resume()
 		l.reviewer.Resume()
+		for sw := range grid.SwitchIndex(len(l.Model.Switches)) {
+			l.DisableFeedersOfUndeclaredDevice(sw)
+		}
 		l.WakeAllAreas()
 		for _, active := range l.Draft().ActivePlans() {
 			l.DuePlans.Schedule(active.Id, now)
@@ -114,6 +117,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.recordConflict(conflict)
 	}
 	for _, sw := range updates {
+		l.DisableFeedersOfUndeclaredDevice(sw)
 		l.releaser.RetainReplacedRecord(sw)
 		l.observer.RecordStatus(sw)
 		l.blocker.RecordStatus(sw)

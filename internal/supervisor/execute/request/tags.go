@@ -123,7 +123,7 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 	if !tag.LiveLine && h.mayHaveLostSource(tag, segment) {
 		return false
 	}
-	return !h.mayBeEnergizedUnseen(tag, segment) && !h.MayCloseThrough(segment) &&
+	return !h.mayBeEnergizedUnseen(tag, segment) && !h.MayCloseThrough(segment) && !h.mayBeReclosedUnblocked(segment) &&
 		(h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
 }
 

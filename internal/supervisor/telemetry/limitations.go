@@ -1,0 +1,19 @@
+package telemetry
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// GetUndeclaredLimitations returns what the device of sw last reported and the model does not declare.
+func (t *Table) GetUndeclaredLimitations(sw grid.SwitchIndex) switchio.Limitations {
+	reported, device := t.links[sw].Status.Equipment.Limitations, &t.model.Switches[sw]
+	if reported == 0 || !device.Remote {
+		return 0
+	}
+	return reported &^ (switchio.LacksDirection.If(device.Indicator != grid.IndicatorDirectional) |
+		switchio.LacksIndicator.If(device.Indicator == grid.IndicatorNone) |
+		switchio.LatchesFlags.If(device.LatchedFlags || device.Indicator == grid.IndicatorNone) |
+		switchio.CompletesMoves.If(device.Interlock == grid.InterlockStart) |
+		switchio.Trips.If(device.IsProtective()) | switchio.Recloses.If(device.HasReclosing()))
+}
