@@ -3,6 +3,7 @@ package console_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,21 +70,28 @@ func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
 	b.saveScreenshot("storm-approval")
 	b.confirmControl("automatic", "the crews are briefed")
 
-	const nextFault = `.queue [data-key^="fault/"]`
-	for repairCount := 0; ; repairCount++ {
-		b.waitForElement(nextFault+", #alarms > .empty", "")
-		key := evaluateScript[string](b, `document.querySelector(%q)?.dataset.key ?? ""`, nextFault)
+	// A tie can supply a repaired segment, as while its own switch is silent. No earlier request may undo that.
+	const nextFault, nextReturn = `.queue [data-key^="fault/"]`, `.queue [data-key^="off-normal/"]`
+	for taskCount := 0; ; taskCount++ {
+		b.waitForElement(nextFault+", "+nextReturn+", #alarms > .empty", "")
+		key := evaluateScript[string](b,
+			`(document.querySelector(%q) ?? document.querySelector(%q))?.dataset.key ?? ""`, nextFault, nextReturn)
 		if key == "" {
-			t.Logf("the queue is empty after %d repairs", repairCount)
+			t.Logf("the queue is empty after %d tasks", taskCount)
 			break
 		}
-		if repairCount == 2*stormFaultCount {
-			t.Fatalf("the queue still has a fault after %d repairs", repairCount)
+		if taskCount == 2*stormFaultCount {
+			t.Fatalf("the queue still has %s after %d tasks", key, taskCount)
 		}
 		b.clickElement(fmt.Sprintf(".queue [data-key=%q] a", key), "")
-		b.repairFault(key[len("fault/"):])
+		if kind, id, _ := strings.Cut(key, "/"); kind == "fault" {
+			b.repairFault(id)
+		} else {
+			b.waitForElement("h1", "Feeder "+id)
+			b.confirmControl("Return to normal", "the repair is complete")
+		}
 		b.waitForElement(fmt.Sprintf("#alarms:not(:has([data-key=%q]))", key), "")
-		b.saveScreenshot(fmt.Sprint("storm-repair-", repairCount))
+		b.saveScreenshot(fmt.Sprint("storm-task-", taskCount))
 	}
 	b.clickElement("nav a", "History")
 	b.waitForElement(`[aria-label="Events"]`, "released tag")
