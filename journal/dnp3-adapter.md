@@ -33,6 +33,14 @@ No device reports a sag, so each loss is given one: without it the loss would co
 response would pass for a new one, and renew the lease. With the number and the sending time kept, at most two numbers
 are in flight. A new process therefore takes its third poll as its first proof.
 
+**A device that is weaker than the model disables its feeders.** Its controller reports six limitations. Taking the weaker
+value of each was considered first. The model's indicator, interlock and reclosing are read in about 50 places, and
+undeclared reclosing has no dead times to plan with. Dropping the switch's statuses would hide it, and leave a tag
+confirmed behind it. The logged mode `disabled` needs no new state, and a mismatch arises at commissioning, not in a storm.
+
+**One voltage sensor is enough while the switch is closed.** Each open ends the history, since the other side may then
+lose its voltage unseen, even within one lease.
+
 ## What was wrong at first
 
 - Held changes were confirmed to the device before they were saved, so a kill could lose a brief outage. The saved state
@@ -67,5 +75,4 @@ it counts load that a merged flag or an ended history leaves unproved as strande
 
 ## Not built
 
-A report of the map's capabilities to the supervisor; devices with a voltage sensor on one side only; line tests; and
-a device's fault counter, which would count what a flag merges.
+Line tests, and a device's fault counter, which would count what a flag merges.

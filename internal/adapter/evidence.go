@@ -64,7 +64,7 @@ func (a *Adapter) getLevel(name pointmap.SignalName) pointmap.State {
 	if name == pointmap.Closed {
 		return a.points.GetPosition(a.image.values)
 	}
-	return a.points.GetCommonState(name, a.image.values)
+	return a.points.GetVoltage(name, a.image.values)
 }
 
 // resumeEvidence compares the first poll of a process with the saved reading.
@@ -96,6 +96,9 @@ func (a *Adapter) collectChanges(now time.Duration) {
 			}
 		}
 		e.isOn[name] = isOn
+	}
+	if !a.points.HasBothVoltages() && a.getLevel(pointmap.Closed) != pointmap.On {
+		a.loseEvidence("the switch is not closed, and one of its sides has no voltage sensor")
 	}
 	for _, name := range levelSignals {
 		state := a.getLevel(name)
@@ -139,6 +142,9 @@ func (a *Adapter) publishChanges(now, provedAt time.Duration) {
 	}
 	if name := a.findUndeterminedLevel(now); name != "" {
 		a.problem, provedAt = string(name)+" is between its states, or its phases disagree", never
+		if !a.points.HasSignal(name) {
+			a.problem = string(name) + " is not mapped, and the switch is not closed"
+		}
 	}
 	isProof := provedAt+a.config.SenseTime > now
 	if len(e.pending) > 0 || e.isLost && !isProof {

@@ -2,6 +2,7 @@ package adapter
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -51,6 +52,36 @@ func TestFlagWithNoDirectionIsUndirected(t *testing.T) {
 	f.advanceTime(time.Second)
 	if f.expectCabinetCount(1); f.groupLastLoss(0).Passage != switchio.Undirected || f.reading.CurrentA != 100 {
 		t.Fatalf("got %+v and %g A", f.events, f.reading.CurrentA)
+	}
+}
+
+func TestDeviceWithOneVoltageSensorIsMonitoredWhileClosed(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.closeAndSupply()
+	points := *f.config.Map
+	points.Signals = maps.Clone(points.Signals)
+	delete(points.Signals, pointmap.ToVoltage)
+	f.config.Map = &points
+	f.restartAdapter()
+	f.advanceTime(time.Second)
+	f.setSignal(pointmap.Fault, pointmap.On)
+	f.advanceTime(80 * ms)
+	for _, state := range []pointmap.State{pointmap.Off, pointmap.On} {
+		f.setSignal(pointmap.FromVoltage, state)
+		f.setSignal(pointmap.ToVoltage, state)
+		f.advanceTime(time.Second)
+	}
+	if f.expectCabinetCount(1); f.groupLastLoss(1).Passage != switchio.Undirected || !f.reading.Local {
+		t.Fatalf("got %+v after %+v, expected a passage on a switch in local mode", f.reading, f.events)
+	}
+	for index, openTime := range []time.Duration{20 * ms, time.Second} {
+		f.device.SetPosition(f.now, pointmap.Off)
+		f.setSignal(pointmap.ToVoltage, pointmap.Off)
+		if f.advanceTime(openTime); openTime > testSenseTime && f.isKnown() {
+			t.Fatalf("the open switch has the reading %+v", f.reading)
+		}
+		f.closeAndSupply()
+		f.expectCabinetCount(index + 2)
 	}
 }
 

@@ -47,7 +47,7 @@ func CheckDevice(output io.Writer, dial Dialer, points *pointmap.Map, senseTime 
 		problems = append(problems, "the inputs show no definite position")
 	}
 	for _, name := range []pointmap.SignalName{pointmap.FromVoltage, pointmap.ToVoltage} {
-		if points.GetCommonState(name, s.values) == pointmap.Undetermined {
+		if points.HasSignal(name) && points.GetCommonState(name, s.values) == pointmap.Undetermined {
 			problems = append(problems, fmt.Sprintf("%s is neither on nor off in all phases", name))
 		}
 	}

@@ -23,11 +23,30 @@ func (m *Map) HasControl(name ControlName) bool {
 	return isMapped
 }
 
+// HasBothVoltages reports whether the voltage of each terminal is mapped.
+func (m *Map) HasBothVoltages() bool { return m.HasSignal(FromVoltage) && m.HasSignal(ToVoltage) }
+
+// GetVoltage returns the state of FromVoltage or ToVoltage. An unmapped one is known only through closed contacts.
+func (m *Map) GetVoltage(name SignalName, values Values) State {
+	switch {
+	case m.HasSignal(name):
+		return m.GetCommonState(name, values)
+	case m.GetPosition(values) != On:
+		return Undetermined
+	case name == FromVoltage:
+		return m.GetCommonState(ToVoltage, values)
+	}
+	return m.GetCommonState(FromVoltage, values)
+}
+
 func (m *Map) checkCompleteness(problems *input.Error) {
-	for _, name := range []SignalName{Closed, FromVoltage, ToVoltage, Current} {
+	for _, name := range []SignalName{Closed, Current} {
 		if !m.HasSignal(name) {
 			problems.Addf("inputs: required signal %q is missing", name)
 		}
+	}
+	if !m.HasSignal(FromVoltage) && !m.HasSignal(ToVoltage) {
+		problems.Addf("inputs: expected %q, %q or both", FromVoltage, ToVoltage)
 	}
 	if m.HasSignal(FaultForward) != m.HasSignal(FaultReverse) || m.HasSignal(Fault) && m.HasSignal(FaultForward) {
 		problems.Addf("inputs: expected either %q alone, or both %q and %q", Fault, FaultForward, FaultReverse)
@@ -79,7 +98,7 @@ func (m *Map) checkSharedPoints(problems *input.Error) {
 
 // ListControlGaps names what the map lacks for moving the switch. With any gap, the device is monitored only.
 func (m *Map) ListControlGaps() (gaps []string) {
-	signals, controls := []SignalName{Local}, []ControlName{OpenControl, CloseControl}
+	signals, controls := []SignalName{FromVoltage, ToVoltage, Local}, []ControlName{OpenControl, CloseControl}
 	if !slices.ContainsFunc(m.Signals[Closed].Points, func(p application.Point) bool {
 		return p.Kind == application.DoubleBit
 	}) {

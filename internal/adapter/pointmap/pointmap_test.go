@@ -61,7 +61,7 @@ func TestEveryProblemIsReportedAtOnce(t *testing.T) {
 		`"inverted"`,
 		`"invert"`,
 	).Replace(readExample(t, "motor-switch"))))
-	expectProblems(t, err, `unknown name "load_voltage"`, `"to_voltage" is missing`, "select_timeout_ms is 30000",
+	expectProblems(t, err, `unknown name "load_voltage"`, "select_timeout_ms is 30000",
 		`inputs.closed: type is "dual"`, "inputs.from_voltage: off_below is 0.9", "the same code and the index 0",
 		`both "fault_forward" and "fault_reverse"`, `unknown field "invert"`)
 }
