@@ -27,6 +27,11 @@ The references are solutions of DSS C-API 0.14.5 at constant power, with the tap
 
 The OpenDSS engine itself was not available. So geometries, cables, open deltas, generators, inverters and storage follow its documentation and source, and were checked only by the tests' own equations and by the comparison of the two solvers.
 
+Shortened forms of the IEEE 34 and 37-node feeders, with their regulators, open delta and step-down transformer, and the whole 4-node delta-wye case import and pass the
+comparison of the two solvers. Lines that are given by `spacing` and `wires`, as in one export of the 9500-node feeder, are refused by name.
+
+With a device table, three generated storms of four faults on each of IEEE 123 and 8500 passed `run` at `9cb67f62`, with no stranded load, at a load average near 80 on 32 cores.
+
 ## Decisions that a first attempt got wrong or left open
 
 - Three of the 8500-node feeder's five ties end on a phase that their bus lacks. They were first dropped with the dead conductors. They are real open points, so the format now accepts them, and no close may use them.

@@ -33,12 +33,35 @@ one-phase lateral raises the current of another phase by up to 6 A. So `limits` 
 
 The adverse subsets come from a linear estimate with one impedance matrix for the whole model. Solving each segment's effect separately would be exact to first order, but costs a load flow a segment.
 
+## Planning time on the 8500-node feeder
+
+The goal is 20 ms for one fault. Most faults need 2 to 9 load flows. Where a limit binds, the search runs to its work limit: up to 27 load flows, with 688 sweeps of
+2,561 buses. Sweeps took only half of that time. The rest listed the buses, summed their constants and filled in the results.
+
+`ccc4360f` compiles each segment once, and sweeps one-phase laterals as scalars. Every plan, and every count of sweeps, stayed the same.
+These are new `fenmark plan` processes for 44 faults, on an idle 32-core AMD EPYC, in three alternate runs:
+
+| | median fault, ms | worst fault, ms |
+| --- | --- | --- |
+| `38e36748` | 16.0, 16.6, 18.9 | 102, 137, 118 |
+| `9cb67f62` | 9.1, 9.6, 10.5 | 53, 53, 61 |
+
+So the goal holds for the median, and not for the worst. On another machine, in a warm process, the worst took 30 ms as the best of ten, and sweeps were 60% of it.
+
+The roofline of exact solutions is about 13 ms at 3 GHz. That is an estimate: 60,000 cycles for a sweep's scalar arithmetic, times 688 sweeps, with nothing else.
+Three ways below it were estimated and not built:
+
+| idea | estimate |
+| --- | --- |
+| A one-phase lateral's power, voltage and current depend only on its load scale over the square of its supply voltage, so one polynomial can replace it | The three-phase buses have most of the arithmetic, so it gains under 2 times. |
+| A coarse first solution, which settles the clear violations | It saves 45% of a refused check, and adds 55% to an accepted one. |
+| One load for each phase of a zone, with bounds | This alone would make the cost follow the zones. But the binding limit here is a current's normal value, which the coupling exceeds by at most 6 A. The bounds would have to be that tight, or each such check would be solved in full as well. |
+
 ## What remains
 
 - Further opens are not covered, so a trip or an isolation can take another phase past a limit.
-- A check still costs in proportion to the buses. Planning one fault on the 8500-node feeder took up to 28 ms, and 55 to 138 ms for the 10 of 39 faults where a limit binds (two runs), on the busy machine.
-  The next step is to reduce each zone's laterals to one load for each phase, with a bound on their drop and their loss, and to solve them in full only near a limit. `buildPhaseNodes` is where the reduced tree belongs.
-- Those 10 faults strand up to 500 kW because the feeder's file gives most lines no rating. Its trunk is then above OpenDSS's default of 400 A, and is held to its normal current, which the coupling exceeds.
+- A check still costs in proportion to the buses.
+- The 10 faults of the 8500-node feeder where a limit binds strand up to 500 kW because the feeder's file gives most lines no rating. Its trunk is then above OpenDSS's default of 400 A, and is held to its normal current, which the coupling exceeds.
 - With the final check, 13,440 unbalanced seeds with the load and rating features broke no limit, and 3 left load dead that the audit could restore. One of them fails on the balanced network too.
   The other two have a rising forecast and heavy cold load, like an earlier seed that an unconfirmed exception blocked. Their cause was not traced.
 - Switched capacitors keep their normal state, and regulators of one bank are at the same edge of their bands.
