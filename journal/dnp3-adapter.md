@@ -73,6 +73,10 @@ With that rule, 200 further seeds had no unsafe close, and 16 failed: 13 strand 
 that the estimate excludes, and one clears a fault (seed 1152, not traced). The auditor takes each indicator as ideal, so
 it counts load that a merged flag or an ended history leaves unproved as stranded.
 
+Three simulated storms had 60 faults in two minutes on 100 ordinary feeders, with the leader killed, at `d343ace6`. None broke a safety promise. One kept all,
+with a p50 of 27.47 s against 27.36 s on native devices. Each of the others stranded one zone, of 292 and 2,222 kW: a fuse blew, and its breaker tripped 0.2 or 1.4 s
+later, while the flags were still set. A flag cannot show whether the second fault passed it.
+
 ## Not built
 
 Line tests, and a device's fault counter, which would count what a flag merges.
