@@ -15,10 +15,25 @@ func init() {
 	register("repairs", "List the open faults in the order in which to repair them.", &repairsCommand{})
 }
 
-type alarmsCommand struct{ remoteFlags }
+// pageFlags select a part of a ranked list.
+type pageFlags struct {
+	Offset uint32 `placeholder:"N" help:"Skip this many rows."`
+	Limit  uint32 `placeholder:"N" help:"Print at most this many rows."`
+}
+
+type alarmsCommand struct {
+	remoteFlags
+	pageFlags
+	All      bool   `help:"Print every alarm. With no flag that selects alarms, a selection of 200 follows the totals."`
+	Incident uint64 `placeholder:"ID" help:"Print only the alarms of this incident."`
+	Trunk    bool   `help:"Print only the faults that may lie outside the fused laterals."`
+}
 
 func (c *alarmsCommand) Run(ctx context.Context, console *Console) error {
 	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
+		if c.All || c.Trunk || c.Incident != 0 || c.pageFlags != (pageFlags{}) {
+			return c.printList(ctx, console, cluster)
+		}
 		overview, err := cluster.GetOverview(ctx, &fenmarkv1.GetOverviewRequest{})
 		if err != nil {
 			return err
@@ -31,12 +46,32 @@ func (c *alarmsCommand) Run(ctx context.Context, console *Console) error {
 			if overview.CustomersUnknown > 0 {
 				fmt.Fprintf(table, "the supply of %d more customers is unknown\n", overview.CustomersUnknown)
 			}
-			printRow(table, "PRIORITY", "KIND", "INCIDENT", "SUBSTATION", "FEEDER", "CUSTOMERS", "TEXT")
-			for _, alarm := range overview.Alarms {
-				printAlarm(table, alarm)
+			if len(overview.Alarms) < int(overview.AlarmCount) {
+				fmt.Fprintf(table, "--all lists every alarm, and --trunk the %d trunk faults\n", overview.TrunkFaultCount)
 			}
+			printAlarms(table, overview.Alarms)
 		})
 	})
+}
+
+func (c *alarmsCommand) printList(ctx context.Context, console *Console, cluster *client.Client) error {
+	response, err := cluster.ListAlarms(ctx, &fenmarkv1.ListAlarmsRequest{
+		Offset: c.Offset, Limit: c.Limit, Incident: c.Incident, TrunkFaultsOnly: c.Trunk,
+	})
+	if err != nil {
+		return err
+	}
+	return c.printResponse(console, response, func(table io.Writer) {
+		fmt.Fprintf(table, "%d of %d alarms\n", len(response.Alarms), response.TotalCount)
+		printAlarms(table, response.Alarms)
+	})
+}
+
+func printAlarms(table io.Writer, alarms []*fenmarkv1.Alarm) {
+	printRow(table, "PRIORITY", "KIND", "INCIDENT", "SUBSTATION", "FEEDER", "CUSTOMERS", "TEXT")
+	for _, alarm := range alarms {
+		printAlarm(table, alarm)
+	}
 }
 
 func printAlarm(table io.Writer, alarm *fenmarkv1.Alarm) {
@@ -53,15 +88,21 @@ func printAlarm(table io.Writer, alarm *fenmarkv1.Alarm) {
 	}
 }
 
-type repairsCommand struct{ remoteFlags }
+type repairsCommand struct {
+	remoteFlags
+	pageFlags
+}
 
 func (c *repairsCommand) Run(ctx context.Context, console *Console) error {
 	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
-		response, err := cluster.ListRepairs(ctx, &fenmarkv1.ListRepairsRequest{})
+		response, err := cluster.ListRepairs(ctx, &fenmarkv1.ListRepairsRequest{Offset: c.Offset, Limit: c.Limit})
 		if err != nil {
 			return err
 		}
 		return c.printResponse(console, response, func(table io.Writer) {
+			if len(response.Repairs) < int(response.TotalCount) {
+				fmt.Fprintf(table, "%d of %d repairs\n", len(response.Repairs), response.TotalCount)
+			}
 			printRow(table, "RANK", "SEGMENTS", "FEEDER", "SINCE", "RESTORES WEIGHT", "KW", "CUSTOMERS", "TOGETHER WITH",
 				"OTHERS OUT", "ALSO WAITS FOR")
 			for _, repair := range response.Repairs {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 )
@@ -21,47 +22,62 @@ type outagesCommand struct {
 	ReturnToNormal returnToNormalCommand `cmd:"" help:"Return a feeder's switches to their normal positions."`
 }
 
-type listOutagesCommand struct{ remoteFlags }
+type listOutagesCommand struct {
+	remoteFlags
+	Limit     uint32 `placeholder:"N" help:"Print one page of about this many rows. It holds whole feeders."`
+	PageToken string `placeholder:"TOKEN" help:"Start where an earlier page ended."`
+}
 
 func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
-	return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.ListOutagesRequest{}, func(table io.Writer, response *fenmarkv1.ListOutagesResponse) {
-		printRow(table, "SEGMENT", "FEEDER", "KW", "CUSTOMERS", "SINCE", "CAUSE", "DETAIL")
-		for _, segment := range response.Segments {
-			since := "unknown"
-			if segment.DeadSinceUnixMs != 0 {
-				since = formatTime(segment.DeadSinceUnixMs)
-			}
-			printRow(table, segment.Id, segment.Feeder, fmt.Sprintf("%.0f", segment.Kw), segment.Customers, since, segment.Cause, segment.Detail)
-			for _, tie := range segment.RejectedTies {
-				printRow(table, "", "", "", "", "", "", tie)
-			}
-			switch {
-			case segment.DeadSinceUnixMs == 0: // Its detail says that it may be live.
-			case segment.MayBeLive:
-				printRow(table, "", "", "", "", "", "", "warning: it "+advice.UnsensedSupplyWarning)
-			case segment.Unknown:
-				printRow(table, "", "", "", "", "", "", "warning: no controller reports its voltage, so it is only last known to be dead, or inferred to be")
-			}
-			if segment.Held && segment.Cause != "held" {
-				printRow(table, "", "", "", "", "", "", "it is also held")
-			}
-			if segment.NextAction != nil {
-				printRow(table, "", "", "", "", "", "", formatNextAction(segment.NextAction))
-			}
+	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
+		response, err := cluster.ListOutages(ctx, &fenmarkv1.ListOutagesRequest{PageSize: c.Limit, PageToken: c.PageToken})
+		if err != nil {
+			return err
 		}
-		for _, lost := range response.LostSources {
-			printRow(table, "source "+lost.Source, "", "", "", formatTime(lost.SinceUnixMs),
-				advice.CauseSourceLost, lost.Text)
-			printRow(table, "", "", "", "", "", "", formatNextAction(lost.NextAction))
-		}
-		for _, incident := range response.LateralIncidents {
-			customers := fmt.Sprintf("%d-%d", incident.MinCustomers, incident.MaxCustomers)
-			printRow(table, fmt.Sprint("incident ", incident.Id), incident.Feeder, "", customers,
-				formatTime(incident.SinceUnixMs),
-				advice.CausePossibleTrip, incident.Text)
-			printRow(table, "", "", "", "", "", "", formatNextAction(incident.NextAction))
-		}
+		return c.printResponse(console, response, func(table io.Writer) { printOutages(table, response) })
 	})
+}
+
+func printOutages(table io.Writer, response *fenmarkv1.ListOutagesResponse) {
+	printRow(table, "SEGMENT", "FEEDER", "KW", "CUSTOMERS", "SINCE", "CAUSE", "DETAIL")
+	for _, segment := range response.Segments {
+		since := "unknown"
+		if segment.DeadSinceUnixMs != 0 {
+			since = formatTime(segment.DeadSinceUnixMs)
+		}
+		printRow(table, segment.Id, segment.Feeder, fmt.Sprintf("%.0f", segment.Kw), segment.Customers, since, segment.Cause, segment.Detail)
+		for _, tie := range segment.RejectedTies {
+			printRow(table, "", "", "", "", "", "", tie)
+		}
+		switch {
+		case segment.DeadSinceUnixMs == 0: // Its detail says that it may be live.
+		case segment.MayBeLive:
+			printRow(table, "", "", "", "", "", "", "warning: it "+advice.UnsensedSupplyWarning)
+		case segment.Unknown:
+			printRow(table, "", "", "", "", "", "", "warning: no controller reports its voltage, so it is only last known to be dead, or inferred to be")
+		}
+		if segment.Held && segment.Cause != "held" {
+			printRow(table, "", "", "", "", "", "", "it is also held")
+		}
+		if segment.NextAction != nil {
+			printRow(table, "", "", "", "", "", "", formatNextAction(segment.NextAction))
+		}
+	}
+	for _, lost := range response.LostSources {
+		printRow(table, "source "+lost.Source, "", "", "", formatTime(lost.SinceUnixMs),
+			advice.CauseSourceLost, lost.Text)
+		printRow(table, "", "", "", "", "", "", formatNextAction(lost.NextAction))
+	}
+	for _, incident := range response.LateralIncidents {
+		customers := fmt.Sprintf("%d-%d", incident.MinCustomers, incident.MaxCustomers)
+		printRow(table, fmt.Sprint("incident ", incident.Id), incident.Feeder, "", customers,
+			formatTime(incident.SinceUnixMs),
+			advice.CausePossibleTrip, incident.Text)
+		printRow(table, "", "", "", "", "", "", formatNextAction(incident.NextAction))
+	}
+	if response.NextPageToken != "" {
+		fmt.Fprintf(table, "more feeders follow: --page-token %s\n", response.NextPageToken)
+	}
 }
 
 type segmentWriteFlags struct {

@@ -3,15 +3,14 @@ package console
 import (
 	"cmp"
 	"fmt"
-	"math"
-	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/supply"
 	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/wording"
 )
@@ -20,109 +19,38 @@ const (
 	high   = fenmarkv1.Alarm_PRIORITY_HIGH
 	medium = fenmarkv1.Alarm_PRIORITY_MEDIUM
 	low    = fenmarkv1.Alarm_PRIORITY_LOW
-
-	maxAlarms = 200
 )
 
 // addAlarm raises alarm on feeder, which may be grid.None.
 func (s surveyor) addAlarm(feeder grid.FeederIndex, alarm *fenmarkv1.Alarm) {
 	if feeder != grid.None {
-		alarm.Feeder, alarm.Substation = s.model.Feeders[feeder].ID, s.model.Substations[s.getSubstation(feeder)].ID
+		s.feeders[feeder] = proto.CloneOf(s.feeders[feeder]) // Later surveys share the feeder's own.
+		raisePriority(s.feeders[feeder], alarm.Priority)
+		raisePriority(s.getSubstationSummary(getSubstation(s.model, feeder)), alarm.Priority)
 	}
-	s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { raisePriority(summary, alarm.Priority) })
-	s.alarms = append(s.alarms, alarm)
+	s.alarms.entries = append(s.alarms.entries, newAlarmEntry(s.model, feeder, alarm))
+}
+
+// addApprovalAlarms raises an alarm for each proposed plan that the alarm of no outage names.
+func (s surveyor) addApprovalAlarms() {
+	hasAlarm := map[uint64]bool{}
+	for _, part := range s.parts {
+		for _, id := range part.awaitedPlanIDs {
+			hasAlarm[id] = true
+		}
+	}
+	for _, proposed := range s.current.ActivePlans() {
+		if proposed.State == statepb.PlanState_PLAN_STATE_PROPOSED && !hasAlarm[proposed.Id] {
+			s.addAlarm(s.model.Switches[proposed.Steps[0].Switch].Feeder, &fenmarkv1.Alarm{
+				Id: fmt.Sprint("plan/", proposed.Id), Priority: high, Kind: "approval", SinceUnixMs: proposed.CreatedWallMs,
+				Text: fmt.Sprintf("Plan %d waits for approval", proposed.Id), NextAction: advice.AdviseApproval(proposed),
+			})
+		}
+	}
 }
 
 func raisePriority(summary *fenmarkv1.AreaSummary, priority fenmarkv1.Alarm_Priority) {
 	summary.Priority = min(cmp.Or(summary.Priority, priority), priority)
-}
-
-// rankAlarms puts dangers first. Within a priority, alarms on the whole system come first,
-// then faults by the rank of their repair, then those with the most customers, then the oldest.
-func (s surveyor) rankAlarms() {
-	getUrgency := func(alarm *fenmarkv1.Alarm) fenmarkv1.Alarm_Priority {
-		if alarm.Danger {
-			return 0
-		}
-		return alarm.Priority
-	}
-	getRank := func(alarm *fenmarkv1.Alarm) int32 { return cmp.Or(alarm.Repair.GetRank(), math.MaxInt32) }
-	slices.SortFunc(s.alarms, func(a, b *fenmarkv1.Alarm) int {
-		return cmp.Or(cmp.Compare(getUrgency(a), getUrgency(b)), cmp.Compare(min(len(a.Substation), 1), min(len(b.Substation), 1)),
-			cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.Customers, a.Customers), cmp.Compare(a.SinceUnixMs, b.SinceUnixMs), cmp.Compare(a.Id, b.Id))
-	})
-	s.overview.Alarms, s.overview.AlarmCount = s.alarms[:min(len(s.alarms), maxAlarms)], int32(len(s.alarms))
-}
-
-func (s surveyor) addDangerAlarms() {
-	for _, danger := range s.advisor.ListLiveTagged() {
-		id := s.model.SegmentID(danger.Segment)
-		s.addAlarm(s.model.Segments[danger.Segment].Feeder, &fenmarkv1.Alarm{
-			Id: "live/" + id, Priority: high, Danger: true, Kind: "tagged_live", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
-		})
-	}
-	for _, danger := range s.advisor.ListUnobservedTagged() {
-		id := s.model.SegmentID(danger.Segment)
-		s.addAlarm(s.model.Segments[danger.Segment].Feeder, &fenmarkv1.Alarm{
-			Id: "unknown/" + id, Priority: high, Kind: "tagged_unknown", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
-		})
-	}
-	for _, danger := range s.advisor.ListUnknownSupplies() {
-		id := s.model.SegmentID(danger.Segment)
-		s.addAlarm(s.model.Segments[danger.Segment].Feeder, &fenmarkv1.Alarm{
-			Id: "supply/" + id, Priority: high, Kind: "unknown_supply", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
-		})
-	}
-	for _, danger := range s.advisor.ListParallels() {
-		tie := &s.model.Switches[danger.Switch]
-		s.addAlarm(tie.Feeder, &fenmarkv1.Alarm{
-			Id: "parallel/" + tie.ID, Priority: high, Danger: true, Kind: "paralleled", Switch: tie.ID, Text: danger.Text, NextAction: danger.NextAction,
-		})
-	}
-}
-
-// addUnprovedAlarms raises one alarm for each feeder with segments that count as live, and yet need a line test.
-func (s surveyor) addUnprovedAlarms() {
-	for feeder := range grid.FeederIndex(len(s.model.Feeders)) {
-		if text, action := s.advisor.ExplainLiveUnproved(feeder); action != nil {
-			s.addAlarm(feeder, &fenmarkv1.Alarm{Id: "unproved/" + s.model.Feeders[feeder].ID, Priority: medium, Kind: advice.CauseUnproved, Segment: action.Bus, Text: text, NextAction: action})
-		}
-	}
-}
-
-// addLateralAlarms raises one alarm for each lateral incident whose fuse is still sought.
-func (s surveyor) addLateralAlarms() {
-	for _, incident := range s.advisor.ListLateralIncidents() {
-		s.addAlarm(s.model.FeederByID[incident.Feeder], &fenmarkv1.Alarm{
-			Id: fmt.Sprint("lateral/", incident.Id), Priority: medium, Kind: advice.CausePossibleTrip, Incident: incident.Id,
-			Switch: incident.Candidates[0].Switch, SinceUnixMs: incident.SinceUnixMs, Text: incident.Text,
-			NextAction: incident.NextAction, LateralIncident: incident,
-		})
-	}
-}
-
-func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
-	device, record := &s.model.Switches[sw], s.current.Switch(sw)
-	if record.Stuck {
-		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
-			Id: "stuck/" + device.ID, Priority: medium, Kind: "stuck_switch", Switch: device.ID,
-			Text: "Switch " + device.ID + " did not move when commanded", NextAction: s.advisor.AdviseOnStuckSwitch(sw),
-		})
-	}
-	if record.DiskFailed {
-		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
-			Id: "disk/" + device.ID, Priority: medium, Kind: "controller_disk", Switch: device.ID,
-			Text: "The controller of " + device.ID + " cannot write its state to disk, so it refuses every close", NextAction: s.advisor.AdviseOnFailedDisk(sw),
-		})
-	}
-	// Automation never closes a switch with no controller, so its hold changes nothing.
-	if record.Held && device.Remote {
-		s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.HeldSwitchCount++ })
-		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
-			Id: "held/" + device.ID, Priority: medium, Kind: "held_switch", Switch: device.ID,
-			Text: "Switch " + device.ID + " is held open, so no restoration can use it", NextAction: s.advisor.AdviseOnHeldSwitch(sw),
-		})
-	}
 }
 
 // addRadioAlarms raises at most one alarm for each collector.
@@ -130,24 +58,20 @@ func (s surveyor) addRadioAlarms() {
 	if s.links.isFieldUnreachable {
 		return
 	}
-	longestSilence := map[grid.SubstationIndex]time.Duration{}
-	emptyCounts := map[grid.SubstationIndex]int32{}
-	for _, controller := range s.links.silent {
-		substation := s.model.Switches[controller.sw].Substation
-		if s.links.hasEmptyBattery(controller.sw) {
-			emptyCounts[substation]++
+	unobservedCounts := make([]int, len(s.model.Substations))
+	for feeder, part := range s.parts {
+		if part.unobservedCustomerCount > 0 {
+			unobservedCounts[getSubstation(s.model, grid.FeederIndex(feeder))] += part.unobservedCustomerCount
 		}
-		longestSilence[substation] = max(longestSilence[substation], controller.silentFor)
 	}
-	unobservedCounts := s.countUnobservedCustomers()
-	for substation, silentFor := range longestSilence {
+	for substation, silence := range s.links.silenceBySubstation {
 		collector := s.links.collectors[substation]
 		alarm := &fenmarkv1.Alarm{
 			Id: "radio/" + collector.Substation, Priority: low, Kind: "controllers_silent", Substation: collector.Substation,
-			Text: fmt.Sprintf("%d of %d controllers are silent", collector.SilentCount, collector.ControllerCount), SinceUnixMs: s.takenAt.Add(-silentFor).UnixMilli(),
+			Text: fmt.Sprintf("%d of %d controllers are silent", collector.SilentCount, collector.ControllerCount), SinceUnixMs: s.takenAt.Add(-silence.longest).UnixMilli(),
 			NextAction: advice.Advise("Have the radio links checked. The health view lists them."),
 		}
-		if emptyCount := emptyCounts[substation]; emptyCount > 0 {
+		if emptyCount := silence.emptyBatteryCount; emptyCount > 0 {
 			alarm.Text += fmt.Sprintf(" (%d with an empty battery)", emptyCount)
 			if emptyCount == collector.SilentCount {
 				alarm.NextAction = advice.Advise("Restore the power of their cabinets. The health view lists them.")
@@ -162,21 +86,6 @@ func (s surveyor) addRadioAlarms() {
 		s.addAlarm(grid.None, alarm)
 		raisePriority(s.getSubstationSummary(substation), alarm.Priority)
 	}
-}
-
-// countUnobservedCustomers returns, by substation, the customers whose supply is unknown only because of silence.
-func (s surveyor) countUnobservedCustomers() map[grid.SubstationIndex]int {
-	counts := map[grid.SubstationIndex]int{}
-	if len(s.links.silent) == 0 {
-		return counts
-	}
-	for _, index := range s.advisor.Supply.ListPossiblyDead(s.links.listSilent()) {
-		segment := &s.model.Segments[index]
-		if segment.Feeder != grid.None && s.advisor.Supply.GetSupply(index).Doubt == supply.Unobserved {
-			counts[s.getSubstation(segment.Feeder)] += segment.Customers
-		}
-	}
-	return counts
 }
 
 // addLineTestAlarms raises one alarm for each direction of disagreement, since a wrong model concerns many switches.

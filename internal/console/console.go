@@ -2,11 +2,13 @@
 //
 // The replica's event loop gives only what is not in the log: its own condition,
 // the radio links, and the detail of one feeder. Everything that concerns the
-// whole utility is computed from the history Recorder's copy of the state. Each
+// whole utility is computed from the history Recorder's copy of the state, one
+// feeder at a time, and again only for the feeders that a change affects. Each
 // result is cached briefly, so the loop's cost does not grow with the number of consoles.
 package console
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -18,7 +20,6 @@ import (
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/repair"
 	"fenmark.example/fenmark/internal/replica"
-	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
@@ -53,6 +54,8 @@ type Host struct {
 	ListAlarms func() []*fenmarkv1.Alarm
 	// BeginEventPage waits until few other calls read a page of the history. The call of ctx counts as one until it ends.
 	BeginEventPage func(ctx context.Context, request *fenmarkv1.ListEventsRequest) error
+	// BeginList waits until few other calls hold a long list, if one of rowCount rows is long.
+	BeginList func(ctx context.Context, rowCount int) error
 	// LimitWork runs work, which builds and sends one message of the stream of ctx, once few other streams do.
 	LimitWork func(ctx context.Context, work func() error) error
 }
@@ -71,8 +74,11 @@ type Service struct {
 	ranker      *repair.Ranker
 	rankedModel *grid.Model
 
-	indexMutex sync.Mutex
-	index      *searchIndex
+	// index belongs to the callbacks of the recorder, which exclude each other.
+	index *feederIndex
+
+	searchMutex sync.Mutex
+	searchIndex *searchIndex
 }
 
 // NewService returns a Service. It does no work while nobody calls it.
@@ -114,13 +120,13 @@ func (s *Service) getFreshSurvey(ctx context.Context) (*survey, error) {
 
 // GetSession implements the RPC.
 func (s *Service) GetSession(ctx context.Context, _ *fenmarkv1.GetSessionRequest) (*fenmarkv1.GetSessionResponse, error) {
-	var model *grid.Model
+	var layout *feederLayout
 	var digest uint64
-	s.recorder.ReadState(func(current *state.State) { model, digest = current.Model, current.ModelDigest() })
-	caller := s.host.GetCaller(ctx)
+	s.readIndex(func(current *state.State) { layout, digest = s.index.feederLayout, current.ModelDigest() })
+	caller, model := s.host.GetCaller(ctx), layout.model
 	response := &fenmarkv1.GetSessionResponse{
 		Caller: caller.Name, Role: caller.Role, Network: model.Name, ModelDigest: digest,
-		FeederCount: int32(len(model.Feeders)), SwitchCount: int32(len(model.Switches)), CustomerCount: int64(report.CountCustomers(model)),
+		FeederCount: int32(len(model.Feeders)), SwitchCount: int32(len(model.Switches)), CustomerCount: int64(layout.customerCount),
 	}
 	for i := range model.Substations {
 		response.Substations = append(response.Substations, model.Substations[i].ID)
@@ -128,8 +134,8 @@ func (s *Service) GetSession(ctx context.Context, _ *fenmarkv1.GetSessionRequest
 	return response, nil
 }
 
-// GetOverview implements the RPC. Its survey follows the request, since a crew reads the advice just before it closes a switch.
-func (s *Service) GetOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest) (*fenmarkv1.Overview, error) {
+// getNextSurvey returns a survey that follows the call, since a crew reads the advice just before it closes a switch.
+func (s *Service) getNextSurvey(ctx context.Context) (*survey, error) {
 	requestedAt := time.Now()
 	current, err := s.getFreshSurvey(ctx)
 	if err == nil && current.takenAt.Before(requestedAt) {
@@ -137,6 +143,12 @@ func (s *Service) GetOverview(ctx context.Context, _ *fenmarkv1.GetOverviewReque
 			current, err = s.getFreshSurvey(ctx)
 		}
 	}
+	return current, err
+}
+
+// GetOverview implements the RPC.
+func (s *Service) GetOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest) (*fenmarkv1.Overview, error) {
+	current, err := s.getNextSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +163,7 @@ func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewReq
 		if err != nil {
 			return err
 		}
-		if sent == nil || current.overview.Version != sent.overview.Version || current.takenAt.Sub(sent.takenAt) > keepaliveInterval-refreshInterval {
+		if sent == nil || current.isDueAfter(sent) {
 			if err := stream.Send(current.overview); err != nil {
 				return err
 			}
@@ -161,6 +173,12 @@ func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewReq
 			return err
 		}
 	}
+}
+
+// isDueAfter reports that a stream whose last overview was that of sent must send this one.
+func (s *survey) isDueAfter(sent *survey) bool {
+	age := s.takenAt.Sub(sent.takenAt)
+	return s.overview.Version != sent.overview.Version && age >= sent.streamInterval || age > keepaliveInterval-refreshInterval
 }
 
 // waitForRefresh waits until a result of the time takenAt has expired. It fails if
@@ -185,11 +203,11 @@ func (s *Service) GetSubstation(ctx context.Context, request *fenmarkv1.GetSubst
 	if !ok {
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_NOT_FOUND, "no substation has the id %q", request.Substation)
 	}
-	response := &fenmarkv1.GetSubstationResponse{Version: current.overview.Version, Summary: findSummary(current.substations, index, request.Substation)}
+	response := &fenmarkv1.GetSubstationResponse{Version: current.overview.Version, Summary: cmp.Or(current.substations[index], newSummary(request.Substation))}
 	for _, source := range model.Substations[index].Sources {
 		response.Sources = append(response.Sources, current.sources[source])
 		for _, feeder := range model.Sources[source].Feeders {
-			response.Feeders = append(response.Feeders, findSummary(current.feeders, feeder, model.Feeders[feeder].ID))
+			response.Feeders = append(response.Feeders, current.feeders[feeder])
 		}
 	}
 	return response, nil

@@ -18,7 +18,7 @@ func findAlarmText(model *grid.Model, entry *statepb.Entry, sample replica.LinkS
 	input := surveyInput{cluster: &fenmarkv1.ClusterView{}, links: newLinkSurvey(model)}
 	input.links.addSample(model.Feeders[0].Breaker, sample)
 	entry.Policy = &statepb.Policy{}
-	alarms := buildSurvey(state.Restore(model, 0, 1, entry), input, time.UnixMilli(0)).overview.Alarms
+	alarms := surveyState(state.Restore(model, 0, 1, entry), input, time.UnixMilli(0)).overview.Alarms
 	if index := slices.IndexFunc(alarms, func(alarm *fenmarkv1.Alarm) bool { return alarm.Kind == kind }); index >= 0 {
 		return alarms[index].Text
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -65,7 +64,16 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	// The tags are read before the voltages, so that a segment is called dead only after its tag's confirmation.
 	var tags []*statepb.Tag
 	var tagModel *grid.Model
-	s.recorder.ReadState(func(current *state.State) { tags, tagModel = current.Tags(), current.Model })
+	feeder, exists := current.model.FeederByID[id]
+	s.recorder.ReadState(func(mirror *state.State) {
+		if tagModel = mirror.Model; exists && tagModel == current.model {
+			tags = listNearbyTags(mirror, feeder)
+		}
+	})
+	changedModelError := s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "the network model has just changed")
+	if !exists || tagModel != current.model {
+		return nil, changedModelError
+	}
 	var response *fenmarkv1.GetFeederResponse
 	var refusal *fenmarkv1.Refusal
 	var mask supervisor.PlanMask
@@ -78,58 +86,73 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	if refusal != nil {
 		return nil, s.host.ConvertRefusal(refusal)
 	}
-	s.recorder.ReadState(func(current *state.State) {
+	s.readIndex(func(current *state.State) {
 		if current.Model != tagModel {
-			err = s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "the network model has just changed")
+			err = changedModelError
 			return
 		}
-		addTagsAndFinishedPlans(current, tags, mask, response)
+		addTags(current, s.index.getAdvisor(&linkSurvey{}), tags, response)
+		addFinishedPlans(current.Model, s.index.listFinishedPlans(feeder), mask, response)
 	})
 	if err != nil {
 		return nil, err
 	}
-	response.Summary = findSummary(current.feeders, current.model.FeederByID[id], id)
-	for _, alarm := range current.alarms {
-		if alarm.Feeder == id || alarm.Feeder == "" && alarm.Substation == response.Substation &&
-			(response.Summary.SilentCount > 0 || alarm.Kind == advice.CauseSourceLost) {
-			response.Alarms = append(response.Alarms, alarm)
+	response.Summary = current.feeders[feeder]
+	for _, entry := range current.alarms.entries {
+		if entry.feeder == feeder || entry.feeder == grid.None && entry.alarm.Substation == response.Substation &&
+			(response.Summary.SilentCount > 0 || entry.alarm.Kind == advice.CauseSourceLost) {
+			response.Alarms = append(response.Alarms, current.alarms.describeAlarm(entry))
 		}
 	}
 	return response, nil
 }
 
-// addTagsAndFinishedPlans does the part of a feeder's detail that needs a scan, off the event loop.
-func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, mask supervisor.PlanMask, response *fenmarkv1.GetFeederResponse) {
-	model := current.Model
-	switches, segments := map[int32]bool{}, map[string]*fenmarkv1.SegmentDetail{}
-	for _, detail := range response.Switches {
-		if sw, ok := model.SwitchByID[detail.State.Id]; ok {
-			switches[int32(sw)] = true
+// listDrawnSwitches returns the switches in the detail of feeder.
+func listDrawnSwitches(model *grid.Model, feeder grid.FeederIndex) []grid.SwitchIndex {
+	switches := []grid.SwitchIndex{model.Feeders[feeder].Breaker}
+	for _, segment := range model.Feeders[feeder].Segments {
+		switches = append(switches, model.Segments[segment].Switches...)
+	}
+	slices.Sort(switches)
+	return slices.Compact(switches)
+}
+
+// listNearbyTags returns the tags on the switches in the detail of feeder, and on their sides, in order of id.
+func listNearbyTags(current *state.State, feeder grid.FeederIndex) (tags []*statepb.Tag) {
+	for _, sw := range listDrawnSwitches(current.Model, feeder) {
+		tags = append(tags, current.ListSwitchTags(sw)...)
+		for _, side := range current.Model.Switches[sw].Segments {
+			tags = append(tags, current.ListSegmentTags(side)...)
 		}
 	}
+	slices.SortFunc(tags, func(a, b *statepb.Tag) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.Compact(tags)
+}
+
+func addTags(current *state.State, advisor *advice.Advisor, tags []*statepb.Tag, response *fenmarkv1.GetFeederResponse) {
+	model := current.Model
+	segments := map[string]*fenmarkv1.SegmentDetail{}
 	for _, detail := range response.Segments {
 		segments[detail.Id] = detail
 	}
-	getAdvisor := sync.OnceValue(func() *advice.Advisor { return newLinkSurvey(model).newAdvisor(current) })
 	isProvedDead := func(segment grid.SegmentIndex) bool {
 		detail := segments[model.SegmentID(segment)]
-		return detail.Tagged && detail.Dead && !detail.Unknown && !getAdvisor().MayGainSupply(segment)
+		return detail.GetTagged() && detail.Dead && !detail.Unknown && !advisor.MayGainSupply(segment)
 	}
 	for _, tag := range tags {
-		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] != nil {
-			response.Tags = append(response.Tags, supervisor.DescribeTag(model, tag, getAdvisor().IsLive, isProvedDead))
-		}
+		response.Tags = append(response.Tags, supervisor.DescribeTag(model, tag, advisor.IsLive, isProvedDead))
 	}
+}
+
+func addFinishedPlans(
+	model *grid.Model, finished []*statepb.Plan, mask supervisor.PlanMask, response *fenmarkv1.GetFeederResponse,
+) {
 	limit := len(response.Plans) + maxFinishedPlans
-	for _, plan := range slices.Backward(current.FinishedPlans(0)) {
+	for _, plan := range slices.Backward(finished) {
 		// A later plan may still be listed as unfinished.
-		if plan.Version <= response.Version && slices.ContainsFunc(plan.Steps, func(step *statepb.Step) bool { return switches[step.Switch] }) {
-			described := mask.MaskPlan(supervisor.DescribePlan(model, plan))
-			if described == nil {
-				continue
-			}
-			if response.Plans = append(response.Plans, described); len(response.Plans) == limit {
-				break
+		if plan.Version <= response.Version && len(response.Plans) < limit {
+			if described := mask.MaskPlan(supervisor.DescribePlan(model, plan)); described != nil {
+				response.Plans = append(response.Plans, described)
 			}
 		}
 	}

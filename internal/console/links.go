@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 
 const (
 	linkInterval = time.Second
-	// linkBatchSize bounds one turn on the event loop to about 50 µs.
-	linkBatchSize = 4096
+	// linkBatchSize controllers take the event loop under a millisecond.
+	linkBatchSize = 16384
 	// A collector is down when more than this share of its controllers is silent.
 	collectorDownShare = 0.5
 )
@@ -42,10 +43,20 @@ type linkSurvey struct {
 	// blocked holds the switches that report their reclosing blocked.
 	blocked      []grid.SwitchIndex
 	lowBatteries []battery // ascending by switch
+	// silenceBySubstation has the collectors with a silent controller.
+	silenceBySubstation map[grid.SubstationIndex]collectorSilence
+}
+
+type collectorSilence struct {
+	longest           time.Duration
+	emptyBatteryCount int32
 }
 
 func newLinkSurvey(model *grid.Model) *linkSurvey {
-	links := &linkSurvey{model: model, undeclared: map[switchio.Limitations][]grid.SwitchIndex{}}
+	links := &linkSurvey{
+		model: model, undeclared: map[switchio.Limitations][]grid.SwitchIndex{},
+		silenceBySubstation: map[grid.SubstationIndex]collectorSilence{},
+	}
 	for i := range model.Substations {
 		links.collectors = append(links.collectors, &fenmarkv1.Collector{Substation: model.Substations[i].ID})
 	}
@@ -53,20 +64,19 @@ func newLinkSurvey(model *grid.Model) *linkSurvey {
 }
 
 func (s *Service) surveyLinks(ctx context.Context) (*linkSurvey, error) {
-	model := s.getModel()
-	links := newLinkSurvey(model)
-	buffer := make([]replica.LinkSample, linkBatchSize)
-	for first := 0; first < len(model.Switches); first += linkBatchSize {
-		samples := buffer[:min(linkBatchSize, len(model.Switches)-first)]
+	layout := s.getLayout()
+	model, links := layout.model, newLinkSurvey(layout.model)
+	for switches := range slices.Chunk(layout.controllers, linkBatchSize) {
+		samples := make([]replica.LinkSample, len(switches))
 		if err := s.host.InspectAtOnce(ctx, func(now time.Duration, core *replica.Replica) {
 			if core.Model() == model {
-				core.SampleLinks(now, grid.SwitchIndex(first), samples)
+				core.SampleLinks(now, switches, samples)
 			}
 		}); err != nil {
 			return nil, err
 		}
 		for i, sample := range samples {
-			links.addSample(grid.SwitchIndex(first+i), sample)
+			links.addSample(switches[i], sample)
 		}
 	}
 	var cluster *fenmarkv1.ClusterView
@@ -86,9 +96,6 @@ func (l *linkSurvey) judgeCollectors(cluster *fenmarkv1.ClusterView) {
 
 func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	device := &l.model.Switches[sw]
-	if !device.Remote {
-		return
-	}
 	collector := l.collectors[device.Substation]
 	l.controllerCount++
 	collector.ControllerCount++
@@ -107,13 +114,38 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	}
 	if advice.IsSilent(sample.UplinkAge, sample.DownlinkAge, sample.Heartbeat) {
 		collector.SilentCount++
-		l.silent = append(l.silent, silentController{sw, advice.GetSilenceDuration(sample.StatusAge, sample.DownlinkAge, sample.Heartbeat)})
+		silentFor := advice.GetSilenceDuration(sample.StatusAge, sample.DownlinkAge, sample.Heartbeat)
+		l.silent = append(l.silent, silentController{sw, silentFor})
+		silence := l.silenceBySubstation[device.Substation]
+		if silence.longest = max(silence.longest, silentFor); sample.HasBatteryDeadline && sample.BatteryRemaining == 0 {
+			silence.emptyBatteryCount++
+		}
+		l.silenceBySubstation[device.Substation] = silence
 	}
 }
 
+func (l *linkSurvey) findSilent(sw grid.SwitchIndex) (index int, isFound bool) {
+	return slices.BinarySearchFunc(l.silent, sw, func(controller silentController, target grid.SwitchIndex) int {
+		return int(controller.sw - target)
+	})
+}
+
 func (l *linkSurvey) isSilent(sw grid.SwitchIndex) bool {
-	_, found := slices.BinarySearchFunc(l.silent, sw, func(controller silentController, target grid.SwitchIndex) int { return int(controller.sw - target) })
-	return found
+	_, isFound := l.findSilent(sw)
+	return isFound
+}
+
+// getSilence returns 0 for a controller that is not silent.
+func (l *linkSurvey) getSilence(sw grid.SwitchIndex) time.Duration {
+	if index, isFound := l.findSilent(sw); isFound {
+		return l.silent[index].silentFor
+	}
+	return 0
+}
+
+func (l *linkSurvey) isRecloseBlocked(sw grid.SwitchIndex) bool {
+	_, isFound := slices.BinarySearch(l.blocked, sw)
+	return isFound
 }
 
 // matchModel returns l, or an empty survey if the model has changed since l was taken.
@@ -124,23 +156,56 @@ func (l *linkSurvey) matchModel(model *grid.Model) *linkSurvey {
 	return l
 }
 
-func (l *linkSurvey) newAdvisor(current *state.State) *advice.Advisor {
+func (l *linkSurvey) newAdvisor(current *state.State, walker *topology.Walker) *advice.Advisor {
 	links := l.matchModel(current.Model)
-	advisor := advice.New(current, topology.NewWalker(current.Model), links.isSilent)
+	advisor := advice.New(current, walker, links.isSilent)
 	advisor.HasEmptyBattery = links.hasEmptyBattery
 	return advisor
 }
 
-func (l *linkSurvey) hasEmptyBattery(sw grid.SwitchIndex) bool {
-	index, found := slices.BinarySearchFunc(l.lowBatteries, sw, func(b battery, target grid.SwitchIndex) int {
+func (l *linkSurvey) findLowBattery(sw grid.SwitchIndex) (low battery, isLow bool) {
+	index, isLow := slices.BinarySearchFunc(l.lowBatteries, sw, func(b battery, target grid.SwitchIndex) int {
 		return int(b.sw - target)
 	})
-	return found && l.lowBatteries[index].remaining == 0
+	if isLow {
+		low = l.lowBatteries[index]
+	}
+	return low, isLow
 }
 
-func (l *linkSurvey) listSilent() (switches []grid.SwitchIndex) {
-	for _, controller := range l.silent {
-		switches = append(switches, controller.sw)
+func (l *linkSurvey) hasEmptyBattery(sw grid.SwitchIndex) bool {
+	low, isLow := l.findLowBattery(sw)
+	return isLow && low.remaining == 0
+}
+
+// visitChanges calls visit for each switch of which a feeder's survey reads something else in l than in previous.
+func (l *linkSurvey) visitChanges(previous *linkSurvey, visit func(grid.SwitchIndex)) {
+	visitDifferences(l.silent, previous.silent, visit, func(c silentController) (grid.SwitchIndex, int) { return c.sw, 0 })
+	visitDifferences(l.blocked, previous.blocked, visit, func(sw grid.SwitchIndex) (grid.SwitchIndex, int) { return sw, 0 })
+	visitDifferences(l.lowBatteries, previous.lowBatteries, visit, func(b battery) (grid.SwitchIndex, int) {
+		return b.sw, b.countMinutes()
+	})
+}
+
+// visitDifferences takes two lists that ascend by switch, and visits the switches that one lacks or has another value for.
+func visitDifferences[T any](a, b []T, visit func(grid.SwitchIndex), split func(T) (sw grid.SwitchIndex, value int)) {
+	splitFirst := func(list []T) (grid.SwitchIndex, int) {
+		if len(list) == 0 {
+			return math.MaxInt32, 0
+		}
+		return split(list[0])
 	}
-	return switches
+	for len(a)+len(b) > 0 {
+		switchA, valueA := splitFirst(a)
+		switchB, valueB := splitFirst(b)
+		if switchA != switchB || valueA != valueB {
+			visit(min(switchA, switchB))
+		}
+		if switchA <= switchB {
+			a = a[1:]
+		}
+		if switchB <= switchA {
+			b = b[1:]
+		}
+	}
 }

@@ -23,7 +23,7 @@ func TestOffNormalAlarmNamesAnAutomaticOpenThatNoReturnCovers(t *testing.T) {
 		c.record.Index = int32(model.Feeders[0].Breaker)
 		entry := &statepb.Entry{Policy: &statepb.Policy{}, Switches: []*statepb.Switch{&c.record}}
 		input := surveyInput{cluster: &fenmarkv1.ClusterView{}, links: newLinkSurvey(model)}
-		alarms := buildSurvey(state.Restore(model, 0, 1, entry), input, time.UnixMilli(0)).overview.Alarms
+		alarms := surveyState(state.Restore(model, 0, 1, entry), input, time.UnixMilli(0)).overview.Alarms
 		hasAlarm := slices.ContainsFunc(alarms, func(alarm *fenmarkv1.Alarm) bool {
 			return alarm.Kind == "off_normal" && alarm.Feeder == model.Feeders[0].ID
 		})

@@ -28,27 +28,26 @@ type outageRow struct {
 
 // surveyOutages counts each dead segment in exactly one alarm, and adds the alarms up to every other count.
 // It lists no alarm for segments that a reclose may yet supply, since most such faults are temporary.
-func (s surveyor) surveyOutages() {
-	repairs := map[string]*fenmarkv1.Repair{}
-	for _, repair := range s.ranking.GetRepairs() {
-		repairs[repair.Segments[0]] = repair
-	}
-	hasAlarm := map[uint64]bool{} // by plan id
+func (s feederSurveyor) surveyOutages() {
 	for _, row := range s.groupDeadSegments() {
 		first := row.segments[0]
 		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)), SinceUnixMs: state.GetInterruptionStartMS(s.current.Segment(first))}
 		for _, segment := range row.segments {
 			alarm.Customers += int32(s.model.Segments[segment].Customers)
-			s.overview.KwOut += s.model.Segments[segment].KW
+			s.kwOut += s.model.Segments[segment].KW
 			if s.isUnobserved(segment) {
-				s.overview.CustomersInferred += int32(s.model.Segments[segment].Customers)
+				s.inferredCustomerCount += int32(s.model.Segments[segment].Customers)
 			}
 		}
-		var faultCount int32
 		startMS := max(alarm.SinceUnixMs, s.advisor.FindRestoringPlan(first).GetCreatedWallMs())
-		if isRecent := s.wallTime.Sub(time.UnixMilli(startMS)) < restorationTime; row.fault != nil {
+		recentUntil := time.UnixMilli(startMS).Add(restorationTime)
+		isRecent := s.wallTime.Before(recentUntil)
+		if isRecent {
+			s.expireBy(recentUntil)
+		}
+		if row.fault != nil {
 			s.describeFault(alarm, row, isRecent)
-			alarm.Repair, faultCount = repairs[alarm.Segment], 1
+			s.summary.FaultCount++
 		} else {
 			s.describeOutage(alarm, row, isRecent)
 		}
@@ -57,66 +56,49 @@ func (s surveyor) surveyOutages() {
 			alarm.Text += ". Joined to a source, and may be LIVE: " + s.advisor.NameSegments(joined)
 		}
 		if alarm.Kind == "approval" {
-			hasAlarm[alarm.NextAction.Id] = true
+			s.awaitedPlanIDs = append(s.awaitedPlanIDs, alarm.NextAction.Id)
 		}
-		feeder := s.model.Segments[first].Feeder
 		if alarm.Cause != advice.CauseReclosing {
-			s.addAlarm(feeder, alarm)
+			s.addAlarm(alarm)
 		}
-		s.overview.CustomersOut += alarm.Customers
-		s.overview.FaultCount += faultCount
-		s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) {
-			summary.CustomersOut += alarm.Customers
-			summary.FaultCount += faultCount
-		})
+		s.summary.CustomersOut += alarm.Customers
 	}
-	s.countIncidents()
-	for _, proposed := range s.current.ActivePlans() {
-		if proposed.State == statepb.PlanState_PLAN_STATE_PROPOSED && !hasAlarm[proposed.Id] {
-			s.addAlarm(s.model.Switches[proposed.Steps[0].Switch].Feeder, &fenmarkv1.Alarm{
-				Id: fmt.Sprint("plan/", proposed.Id), Priority: high, Kind: "approval", SinceUnixMs: proposed.CreatedWallMs,
-				Text: fmt.Sprintf("Plan %d waits for approval", proposed.Id), NextAction: advice.AdviseApproval(proposed),
-			})
+	for _, segment := range s.deadSegments {
+		if incident := state.GetIncident(s.current.Segment(segment)); incident != 0 && !slices.Contains(s.incidents, incident) {
+			s.incidents = append(s.incidents, incident)
 		}
 	}
+	s.summary.IncidentCount = int32(len(s.incidents))
 }
 
 // isUnobserved reports that every controller which senses the voltage of segment is silent.
-func (s surveyor) isUnobserved(segment grid.SegmentIndex) bool {
+func (s feederSurveyor) isUnobserved(segment grid.SegmentIndex) bool {
 	return !s.advisor.IsObserved(segment, func(sw grid.SwitchIndex) bool { return !s.links.isSilent(sw) })
 }
 
 // groupDeadSegments gives each fault its own row. Healthy segments that only a repair can
 // restore join the row of a fault on their feeder, and the others are grouped by their reason.
-func (s surveyor) groupDeadSegments() (rows []*outageRow) {
+func (s feederSurveyor) groupDeadSegments() (rows []*outageRow) {
 	faultRows := map[grid.SegmentIndex]*outageRow{}
-	for _, fault := range s.advisor.ListFaults() {
+	for _, fault := range s.advisor.ListFaults(s.feeder) {
 		rows = append(rows, &outageRow{fault: fault, segments: slices.Clone(fault)})
 		for _, segment := range fault {
 			faultRows[segment] = rows[len(rows)-1]
 		}
 	}
 	type rowKey struct {
-		feeder   grid.FeederIndex
 		incident uint64
 		detail   string
 	}
 	healthyRows := map[rowKey]*outageRow{}
-	for _, segment := range s.current.DeadSegments() {
+	for _, segment := range s.deadSegments {
 		if faultRows[segment] != nil {
 			continue
 		}
-		reason := s.advisor.ExplainSegment(segment)
-		if answer, ok := s.answers[buildLeaderQuery(s.current, segment, reason)]; ok {
-			inputs := admissionInputs{s.current.Model, s.advisor.DigestAdmissionInputs(reason)}
-			reason = s.advisor.CompleteReason(segment, reason, answer.reason)
-			if reason.NeedsAdmission && s.takenAt.Sub(answer.answeredAt) < maxAnswerAge && answer.inputs == inputs {
-				reason.NextAction = answer.nextAction
-			}
-		}
-		key := rowKey{s.model.Segments[segment].Feeder, s.current.Segment(segment).Incident, reason.Detail}
+		reason := s.explainSegment(segment)
+		key := rowKey{s.current.Segment(segment).Incident, reason.Detail}
 		row := healthyRows[key]
-		index := slices.IndexFunc(reason.Faults, func(faulted grid.SegmentIndex) bool { return s.model.Segments[faulted].Feeder == key.feeder })
+		index := slices.IndexFunc(reason.Faults, func(faulted grid.SegmentIndex) bool { return s.model.Segments[faulted].Feeder == s.feeder })
 		if index >= 0 && (reason.Cause == plan.CauseNoPath || reason.HasNoOtherSupply) {
 			row = faultRows[reason.Faults[index]]
 		} else if row == nil {
@@ -128,8 +110,11 @@ func (s surveyor) groupDeadSegments() (rows []*outageRow) {
 	return rows
 }
 
-func (s surveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {
+func (s feederSurveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {
 	alarm.Id, alarm.Priority, alarm.Kind, alarm.Cause = "fault/"+alarm.Segment, medium, "repair", advice.CauseFaulted
+	alarm.TrunkFault = slices.ContainsFunc(row.fault, func(segment grid.SegmentIndex) bool {
+		return !s.current.Laterals.Contains(segment)
+	})
 	alarm.Text, alarm.NextAction = "Fault in ", s.advisor.AdviseRepair(row.fault...)
 	if s.current.Segment(row.fault[0]).Condition == statepb.Condition_CONDITION_DOUBTFUL {
 		alarm.Text = "Possible fault in "
@@ -159,7 +144,7 @@ func (s surveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, isRecent
 	alarm.Text, alarm.NextAction = alarm.Text+". Not isolated: "+isolation.Detail, isolation.NextAction
 }
 
-func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {
+func (s feederSurveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {
 	reason := row.reason
 	alarm.Id, alarm.Cause = "outage/"+alarm.Segment, reason.Cause
 	alarm.Text = fmt.Sprintf("No supply in %s: %s", s.advisor.NameSegments(row.segments),
@@ -183,36 +168,5 @@ func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecen
 		alarm.Priority, alarm.Kind = low, "restoring"
 	default:
 		alarm.Priority, alarm.Kind = high, "unrestored"
-	}
-}
-
-// countIncidents counts an incident in every area in which it has a dead segment.
-func (s surveyor) countIncidents() {
-	type areaIncident struct {
-		area     *fenmarkv1.AreaSummary // nil for the whole utility
-		incident uint64
-	}
-	isCounted := map[areaIncident]bool{}
-	countOnce := func(key areaIncident, count *int32) {
-		if !isCounted[key] {
-			isCounted[key] = true
-			*count++
-		}
-	}
-	for _, source := range s.current.ListLostSources() {
-		incident := s.current.GetSourceLoss(source).Incident
-		summary := s.getSubstationSummary(s.model.Sources[source].Substation)
-		countOnce(areaIncident{nil, incident}, &s.overview.IncidentCount)
-		countOnce(areaIncident{summary, incident}, &summary.IncidentCount)
-	}
-	for _, segment := range s.current.DeadSegments() {
-		incident := state.GetIncident(s.current.Segment(segment))
-		if incident == 0 {
-			continue
-		}
-		countOnce(areaIncident{nil, incident}, &s.overview.IncidentCount)
-		s.updateSummaries(s.model.Segments[segment].Feeder, func(summary *fenmarkv1.AreaSummary) {
-			countOnce(areaIncident{summary, incident}, &summary.IncidentCount)
-		})
 	}
 }

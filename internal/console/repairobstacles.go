@@ -30,22 +30,34 @@ var (
 	pendingObstacle = advice.RepairObstacle{Cause: advice.CauseRestoring, Phrase: "a plan that needs no repair, for"}
 )
 
-func findRepairObstacles(current *state.State, advisor *advice.Advisor) repairObstacles {
-	found := repairObstacles{
+func newRepairObstacles() repairObstacles {
+	return repairObstacles{
 		ofSegments: map[grid.SegmentIndex]advice.RepairObstacle{},
 		ofReleases: map[grid.SegmentIndex]advice.RepairObstacle{},
 		ofSwitches: map[grid.SwitchIndex]advice.RepairObstacle{},
 	}
-	for _, segment := range current.DeadSegments() {
-		putObstacle(found.ofSegments, segment, advisor.FindSegmentObstacle(segment))
-		putObstacle(found.ofReleases, segment, advisor.FindReleaseObstacle(segment))
-		for _, sw := range current.Model.Segments[segment].Switches {
-			putObstacle(found.ofSwitches, sw, advisor.FindSwitchObstacle(sw))
+}
+
+func (s feederSurveyor) findRepairObstacles() repairObstacles {
+	if len(s.deadSegments) == 0 && !s.current.IsSourceLost(s.model.Feeders[s.feeder].Source) {
+		return repairObstacles{}
+	}
+	found := newRepairObstacles()
+	for _, segment := range s.deadSegments {
+		putObstacle(found.ofSegments, segment, s.advisor.FindSegmentObstacle(segment))
+		putObstacle(found.ofReleases, segment, s.advisor.FindReleaseObstacle(segment))
+		for _, sw := range s.model.Segments[segment].Switches {
+			if device := &s.model.Switches[sw]; device.Remote || device.Heads != grid.None {
+				putObstacle(found.ofSwitches, sw, s.advisor.FindSwitchObstacle(sw))
+			}
 		}
 	}
-	for _, source := range current.ListLostSources() {
-		for _, breaker := range current.Model.Segments[current.Model.Sources[source].Segment].Switches {
-			putObstacle(found.ofSwitches, breaker, advisor.FindSwitchObstacle(breaker))
+	if feeder := &s.model.Feeders[s.feeder]; s.current.IsSourceLost(feeder.Source) {
+		putObstacle(found.ofSwitches, feeder.Breaker, s.advisor.FindSwitchObstacle(feeder.Breaker))
+	}
+	for _, segment := range s.deadSegments {
+		if s.leaderCauses[segment] == advice.CauseOrder && !s.current.IsUnderOrder(segment) {
+			found.addReservation(s.current, segment)
 		}
 	}
 	return found
@@ -85,9 +97,9 @@ func (o repairObstacles) removeObstacles(actual repair.State) *repair.State {
 }
 
 // describeWaiting sets the waiting customers and the obstacles of described, which is the repair of entry.
-func (input rankingInput) describeWaiting(model *grid.Model, entry repair.Entry, described *fenmarkv1.Repair) {
+func (input *rankingInput) describeWaiting(model *grid.Model, entry repair.Entry, described *fenmarkv1.Repair) {
 	var found []advice.RepairObstacle
-	fault := input.faults[entry.Fault]
+	fault := input.faults[entry.Fault].segments
 	addSwitches := func(segments []grid.SegmentIndex, isRelevant func(grid.SwitchIndex) bool) {
 		for _, segment := range segments {
 			for _, sw := range model.Segments[segment].Switches {
@@ -103,7 +115,7 @@ func (input rankingInput) describeWaiting(model *grid.Model, entry repair.Entry,
 		}
 	}
 	addSwitches(slices.Concat(fault, entry.Unrestored), func(sw grid.SwitchIndex) bool {
-		return !input.isClosed[sw] && !model.Switches[sw].NormallyOpen
+		return !input.isClosed(sw) && !model.Switches[sw].NormallyOpen
 	})
 	if len(found) == 0 {
 		addSwitches(entry.Unrestored, func(grid.SwitchIndex) bool { return true })

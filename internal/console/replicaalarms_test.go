@@ -28,7 +28,7 @@ func TestCollectorsAreBlamedOnlyWhileAReplicaReachesTheField(t *testing.T) {
 		}
 		links.judgeCollectors(cluster)
 		var kinds []string
-		for _, alarm := range buildSurvey(state.New(model, 0), surveyInput{cluster: cluster, links: links}, time.Now()).overview.Alarms {
+		for _, alarm := range surveyState(state.New(model, 0), surveyInput{cluster: cluster, links: links}, time.Now()).overview.Alarms {
 			kinds = append(kinds, alarm.Kind)
 		}
 		if kinds = slices.Compact(kinds); !slices.Equal(kinds, c.expected) {

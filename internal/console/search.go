@@ -37,12 +37,12 @@ func sortKeys[Index ~int32](byID map[string]Index) []searchKey {
 // getSearchIndex builds the index at the first search of a model.
 func (s *Service) getSearchIndex() *searchIndex {
 	model := s.getModel()
-	s.indexMutex.Lock()
-	defer s.indexMutex.Unlock()
-	if s.index == nil || s.index.model != model {
-		s.index = &searchIndex{model, sortKeys(model.SubstationByID), sortKeys(model.FeederByID), sortKeys(model.SwitchByID), sortKeys(model.BusByID)}
+	s.searchMutex.Lock()
+	defer s.searchMutex.Unlock()
+	if s.searchIndex == nil || s.searchIndex.model != model {
+		s.searchIndex = &searchIndex{model, sortKeys(model.SubstationByID), sortKeys(model.FeederByID), sortKeys(model.SwitchByID), sortKeys(model.BusByID)}
 	}
-	return s.index
+	return s.searchIndex
 }
 
 // Search implements the RPC.

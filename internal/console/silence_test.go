@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // surveySilentSwitch returns the alarms by kind, and the links, of a feeder whose switch s1 has sample and is silent.
@@ -28,7 +29,7 @@ func surveySilentSwitch(
 	sample.UplinkAge, entry.Policy = time.Hour, &statepb.Policy{}
 	input.links.addSample(model.SwitchByID["s1"], sample)
 	current, alarms := state.Restore(model, 0, 1, entry), map[string]*fenmarkv1.Alarm{}
-	for _, alarm := range buildSurvey(current, input, time.UnixMilli(0)).overview.Alarms {
+	for _, alarm := range surveyState(current, input, time.UnixMilli(0)).overview.Alarms {
 		alarms[alarm.Kind] = alarm
 	}
 	return alarms, input.links, current
@@ -50,7 +51,7 @@ func TestSilenceIsNotBlamedForALateralIncident(t *testing.T) {
 func TestEmptyBatteryIsNotCalledARadioFailure(t *testing.T) {
 	alarms, links, current := surveySilentSwitch(t, replica.LinkSample{HasBatteryDeadline: true},
 		func(*grid.Model) *statepb.Entry { return &statepb.Entry{} })
-	obstacle := links.newAdvisor(current).FindSwitchObstacle(current.Model.SwitchByID["s1"])
+	obstacle := links.newAdvisor(current, topology.NewWalker(current.Model)).FindSwitchObstacle(current.Model.SwitchByID["s1"])
 	for name, text := range map[string]string{
 		"the action of controllers_silent": alarms["controllers_silent"].GetNextAction().GetText(),
 		"the action of battery_low":        alarms["battery_low"].GetNextAction().GetText(),

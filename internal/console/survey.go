@@ -1,51 +1,46 @@
 package console
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
-	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 const (
 	maxProblems = 500
+	// streamBytesPerSecond, in protobuf, spaces the long overviews of a large storm, up to keepaliveInterval.
+	streamBytesPerSecond = 256 << 10
 	// optionalInputTimeout bounds a survey's wait for the first ranking and the leader's first answers.
 	optionalInputTimeout = 500 * time.Millisecond
 )
 
-// survey is one pass over the whole utility. It does not change once it is built.
+// survey is the condition of the whole utility. It does not change once it is built.
 type survey struct {
 	model    *grid.Model
 	takenAt  time.Time
 	overview *fenmarkv1.Overview
-	health   *fenmarkv1.GetHealthResponse
-	// alarms is the whole list, of which the overview has the first maxAlarms.
-	alarms []*fenmarkv1.Alarm
-	// substations and feeders hold the areas that are not in their normal state.
-	substations map[grid.SubstationIndex]*fenmarkv1.AreaSummary
-	feeders     map[grid.FeederIndex]*fenmarkv1.AreaSummary
-	sources     []*fenmarkv1.GetSubstationResponse_Source // by index
-}
-
-func findSummary[Index comparable](summaries map[Index]*fenmarkv1.AreaSummary, index Index, id string) *fenmarkv1.AreaSummary {
-	if summary := summaries[index]; summary != nil {
-		return summary
-	}
-	return &fenmarkv1.AreaSummary{Id: id, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}
+	// streamInterval is the least time between this overview and the next on a stream.
+	streamInterval time.Duration
+	health         *fenmarkv1.GetHealthResponse
+	alarms         alarmList
+	// feeders and substations are by index. A substation in its normal state is nil.
+	feeders, substations []*fenmarkv1.AreaSummary
+	sources              []*fenmarkv1.GetSubstationResponse_Source // by index
 }
 
 // surveyInput is what a survey needs besides the state.
 type surveyInput struct {
 	// wallTime is the present on the clock that dates the log.
 	wallTime time.Time
+	// provedAt precedes the proof of the view.
+	provedAt time.Time
 	cluster  *fenmarkv1.ClusterView
 	links    *linkSurvey
 	// ranking and answers may lag behind the state, and may be nil.
@@ -56,8 +51,8 @@ type surveyInput struct {
 
 func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 	return s.surveys.getValue(ctx, refreshInterval, func(ctx context.Context) (result *survey, err error) {
-		var input surveyInput
-		if input.links, err = s.getLinks(ctx); err != nil {
+		input, err := s.readSurveyInput(ctx)
+		if err != nil {
 			return nil, err
 		}
 		// The alarms are correct without these two, so a failure or a delay leaves them out.
@@ -69,19 +64,29 @@ func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 			input.hostAlarms = s.host.ListAlarms()
 		}
 		// The state is read after the proof, so it is at least as fresh as the proof says.
-		takenAt := time.Now()
+		input.provedAt = time.Now()
 		if input.cluster, err = s.describeCluster(ctx); err != nil {
 			return nil, err
 		}
 		input.wallTime = s.recorder.ReadClock()
 		trend, gaps := s.recorder.GetTrend(input.wallTime), s.recorder.ListRetainedGaps()
-		s.recorder.ReadState(func(current *state.State) { result = buildSurvey(current, input, takenAt) })
+		s.readFeeders(input, func(current *state.State, feeders []*feederSurvey) {
+			result = buildSurvey(current, feeders, s.index.getAdvisor(input.links), input)
+		})
+		result.rankAlarms(input.ranking)
 		result.overview.Trend, result.health.HistoryGaps = trend, gaps
+		result.streamInterval = time.Duration(proto.Size(result.overview)) * time.Second / streamBytesPerSecond
 		if !input.cluster.Serving {
 			result.overview = &fenmarkv1.Overview{Cluster: input.cluster}
 		}
 		return result, nil
 	})
+}
+
+// readSurveyInput returns the links and the times.
+func (s *Service) readSurveyInput(ctx context.Context) (surveyInput, error) {
+	links, err := s.getLinks(ctx)
+	return surveyInput{links: links, wallTime: s.recorder.ReadClock(), provedAt: time.Now()}, err
 }
 
 func (s *Service) getLinks(ctx context.Context) (*linkSurvey, error) {
@@ -96,20 +101,23 @@ func (s *Service) describeCluster(ctx context.Context) (*fenmarkv1.ClusterView, 
 	return cluster, nil
 }
 
-// surveyor builds a survey.
+// surveyor adds up the feeders' surveys, and adds what concerns no single feeder.
 type surveyor struct {
 	*survey
 	surveyInput
 	current *state.State
 	advisor *advice.Advisor
+	parts   []*feederSurvey
 }
 
-func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *survey {
-	input.links, input.wallTime = input.links.matchModel(current.Model), cmp.Or(input.wallTime, takenAt)
+// buildSurvey takes time in proportion to the feeders and the alarms. The result needs rankAlarms.
+func buildSurvey(current *state.State, parts []*feederSurvey, advisor *advice.Advisor, input surveyInput) *survey {
+	input.links = input.links.matchModel(current.Model)
 	model, cluster, links := current.Model, input.cluster, input.links
-	s := surveyor{current: current, surveyInput: input, advisor: links.newAdvisor(current), survey: &survey{
-		model: model, takenAt: takenAt,
-		substations: map[grid.SubstationIndex]*fenmarkv1.AreaSummary{}, feeders: map[grid.FeederIndex]*fenmarkv1.AreaSummary{},
+	s := surveyor{current: current, surveyInput: input, advisor: advisor, parts: parts, survey: &survey{
+		model: model, takenAt: input.provedAt,
+		feeders:     make([]*fenmarkv1.AreaSummary, len(model.Feeders)),
+		substations: make([]*fenmarkv1.AreaSummary, len(model.Substations)),
 		overview: &fenmarkv1.Overview{
 			Cluster: cluster, Version: current.Version, UnixMs: input.wallTime.UnixMilli(), ModelDigest: current.ModelDigest(),
 			Mode: fenmarkv1.Mode(current.SystemMode()), ClosingStopped: current.Policy().ClosingStopped, TagCount: int32(current.TagCount()),
@@ -119,110 +127,110 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 			ControllerCount: int32(links.controllerCount), SilentCount: int32(len(links.silent)),
 		},
 	}}
-	s.surveySwitches()
-	s.surveySettings()
-	s.surveySources()
-	s.surveyOutages()
-	s.countUnknownCustomers()
-	s.addDangerAlarms()
-	s.addSourceAlarms()
-	s.addOrderAlarms()
-	s.addRemovedControllerAlarms()
-	s.addLateralAlarms()
-	s.addUnprovedAlarms()
-	s.addRadioAlarms()
-	s.addLineTestAlarms()
-	s.addLimitationAlarms()
-	s.addBatteryAlarms()
-	s.addUnownedBlockAlarms()
-	s.addLiveLineAlarms()
-	s.addPlanAlarms()
-	s.addOffNormalAlarms()
-	s.addOverloadAlarms()
-	s.addSystemAlarms()
-	s.rankAlarms()
-	for _, index := range slices.Sorted(maps.Keys(s.substations)) {
-		s.overview.Substations = append(s.overview.Substations, s.substations[index])
+	for feeder, part := range parts {
+		s.addFeeder(grid.FeederIndex(feeder), part)
 	}
-	return s.survey
-}
-
-func (s surveyor) getSubstation(feeder grid.FeederIndex) grid.SubstationIndex {
-	return s.model.Sources[s.model.Feeders[feeder].Source].Substation
-}
-
-func (s surveyor) getSubstationSummary(index grid.SubstationIndex) *fenmarkv1.AreaSummary {
-	s.substations[index] = findSummary(s.substations, index, s.model.Substations[index].ID)
-	return s.substations[index]
-}
-
-// updateSummaries applies update to the summaries of feeder and of its substation.
-func (s surveyor) updateSummaries(feeder grid.FeederIndex, update func(*fenmarkv1.AreaSummary)) {
-	if feeder == grid.None {
-		return
+	for _, alarm := range listDangerAlarms(current, advisor, grid.None) {
+		s.addAlarm(grid.None, alarm)
 	}
-	s.feeders[feeder] = findSummary(s.feeders, feeder, s.model.Feeders[feeder].ID)
-	update(s.feeders[feeder])
-	update(s.getSubstationSummary(s.getSubstation(feeder)))
-}
-
-func (s surveyor) surveySwitches() {
-	silent := s.links.silent
-	for i := range s.model.Switches {
-		sw := grid.SwitchIndex(i)
-		device, record := &s.model.Switches[sw], s.current.Switch(sw)
-		if record.Closed == device.NormallyOpen {
-			s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.OffNormalCount++ })
-		}
-		var silentFor time.Duration
-		if len(silent) > 0 && silent[0].sw == sw {
-			silentFor, silent = silent[0].silentFor, silent[1:]
-			s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.SilentCount++ })
-		}
-		s.addSwitchAlarms(sw)
-		s.addBlockAlarm(sw)
-		if silentFor == 0 && !record.Stuck && !record.DiskFailed && !record.Local && !record.IndicatorBad {
-			continue
-		}
-		if s.health.ProblemCount++; s.health.ProblemCount <= maxProblems {
-			s.health.Problems = append(s.health.Problems, &fenmarkv1.SwitchProblem{
-				Switch: device.ID, Feeder: supervisor.GetFeederID(s.model, device.Feeder), SilentS: int32(silentFor.Seconds()),
-				Stuck: record.Stuck, DiskFailed: record.DiskFailed, Local: record.Local, IndicatorBad: record.IndicatorBad,
-			})
-		}
-	}
-}
-
-// surveySettings adds the tags and the modes.
-func (s surveyor) surveySettings() {
-	for _, tag := range s.current.Tags() {
-		var feeder grid.FeederIndex
-		if tag.Bus != grid.None {
-			feeder = s.model.Segments[s.model.Buses[tag.Bus].Segment].Feeder
-		} else {
-			feeder = s.model.Switches[tag.Switch].Feeder
-		}
-		s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { summary.TagCount++ })
-	}
-	for i, mode := range s.current.Policy().SubstationModes {
+	for i, mode := range current.Policy().SubstationModes {
 		if state.Mode(mode) > state.Automatic {
 			s.getSubstationSummary(grid.SubstationIndex(i)).Mode = fenmarkv1.Mode(mode)
 		}
 	}
-	for i := range s.model.Feeders {
-		feeder := grid.FeederIndex(i)
-		if mode := s.current.Feeder(feeder).Mode; state.Mode(mode) > state.Automatic {
-			s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { summary.RestrictedFeederCount++ })
-			s.feeders[feeder].Mode, s.feeders[feeder].RestrictedFeederCount = fenmarkv1.Mode(mode), 0
+	s.surveySources()
+	s.countIncidents()
+	s.addApprovalAlarms()
+	s.addSourceAlarms()
+	s.addOrderAlarms()
+	s.addRemovedAddressAlarms()
+	s.addRadioAlarms()
+	s.addLineTestAlarms()
+	s.addLimitationAlarms()
+	s.addPlanAlarms()
+	s.addOverloadAlarms()
+	s.addSystemAlarms()
+	for _, summary := range s.substations {
+		if summary != nil {
+			s.overview.Substations = append(s.overview.Substations, summary)
 		}
+	}
+	return s.survey
+}
+
+func getSubstation(model *grid.Model, feeder grid.FeederIndex) grid.SubstationIndex {
+	return model.Sources[model.Feeders[feeder].Source].Substation
+}
+
+func newSummary(id string) *fenmarkv1.AreaSummary {
+	return &fenmarkv1.AreaSummary{Id: id, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}
+}
+
+func (s surveyor) getSubstationSummary(index grid.SubstationIndex) *fenmarkv1.AreaSummary {
+	if s.substations[index] == nil {
+		s.substations[index] = newSummary(s.model.Substations[index].ID)
+	}
+	return s.substations[index]
+}
+
+func (s surveyor) addFeeder(feeder grid.FeederIndex, part *feederSurvey) {
+	own := part.summary
+	if s.feeders[feeder] = own; part.isNormal {
+		return
+	}
+	total := s.getSubstationSummary(getSubstation(s.model, feeder))
+	total.CustomersOut += own.CustomersOut
+	total.CustomersUnknown += own.CustomersUnknown
+	total.FaultCount += own.FaultCount
+	total.TagCount += own.TagCount
+	total.OffNormalCount += own.OffNormalCount
+	total.SilentCount += own.SilentCount
+	total.HeldSwitchCount += own.HeldSwitchCount
+	if own.Mode != fenmarkv1.Mode_MODE_AUTOMATIC {
+		total.RestrictedFeederCount++
+	}
+	if len(part.alarms) > 0 {
+		raisePriority(total, own.Priority)
+	}
+	s.overview.CustomersOut += own.CustomersOut
+	s.overview.CustomersUnknown += own.CustomersUnknown
+	s.overview.FaultCount += own.FaultCount
+	s.overview.CustomersInferred += part.inferredCustomerCount
+	s.overview.KwOut += part.kwOut
+	s.alarms.entries = append(s.alarms.entries, part.alarms...)
+	s.health.ProblemCount += int32(len(part.problemSwitches))
+	for _, sw := range part.problemSwitches[:min(len(part.problemSwitches), maxProblems-len(s.health.Problems))] {
+		record := s.current.Switch(sw)
+		s.health.Problems = append(s.health.Problems, &fenmarkv1.SwitchProblem{
+			Switch: s.model.Switches[sw].ID, Feeder: own.Id, SilentS: int32(s.links.getSilence(sw).Seconds()),
+			Stuck: record.Stuck, DiskFailed: record.DiskFailed, Local: record.Local, IndicatorBad: record.IndicatorBad,
+		})
 	}
 }
 
-// countUnknownCustomers adds the segments that count as live, and whose supply is unknown.
-func (s surveyor) countUnknownCustomers() {
-	for _, index := range s.advisor.Supply.ListPossiblyDead(s.links.listSilent()) {
-		segment := &s.model.Segments[index]
-		s.overview.CustomersUnknown += int32(segment.Customers)
-		s.updateSummaries(segment.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.CustomersUnknown += int32(segment.Customers) })
+// countIncidents counts an incident in every substation in which it has a dead segment or a lost source.
+func (s surveyor) countIncidents() {
+	type areaIncident struct {
+		substation grid.SubstationIndex // grid.None for the whole utility
+		incident   uint64
+	}
+	isCounted := map[areaIncident]bool{}
+	countOnce := func(key areaIncident, count *int32) {
+		if !isCounted[key] {
+			isCounted[key] = true
+			*count++
+		}
+	}
+	addIncident := func(substation grid.SubstationIndex, incident uint64) {
+		countOnce(areaIncident{grid.None, incident}, &s.overview.IncidentCount)
+		countOnce(areaIncident{substation, incident}, &s.getSubstationSummary(substation).IncidentCount)
+	}
+	for _, source := range s.current.ListLostSources() {
+		addIncident(s.model.Sources[source].Substation, s.current.GetSourceLoss(source).Incident)
+	}
+	for feeder, part := range s.parts {
+		for _, incident := range part.incidents {
+			addIncident(getSubstation(s.model, grid.FeederIndex(feeder)), incident)
+		}
 	}
 }

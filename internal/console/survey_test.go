@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -30,6 +32,18 @@ func generateModel(t testing.TB, feederCount int) *grid.Model {
 	model, err := network.Build()
 	clustertest.Check(t, err)
 	return model
+}
+
+// surveyState surveys every feeder of current at the time now.
+func surveyState(current *state.State, input surveyInput, now time.Time) *survey {
+	return surveyIndex(newFeederIndex(current, changes.NewTracker(current)), input, now)
+}
+
+func surveyIndex(index *feederIndex, input surveyInput, now time.Time) *survey {
+	input.wallTime, input.provedAt = cmp.Or(input.wallTime, now), now
+	result := buildSurvey(index.current, index.refreshFeeders(input), index.getAdvisor(input.links), input)
+	result.rankAlarms(input.ranking)
+	return result
 }
 
 // addIncident makes the first segment of feeder dead and isolated, with the fields of record.
@@ -64,7 +78,7 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 		model: model, mismatched: []grid.SwitchIndex{0, 1},
 		undeclared: map[switchio.Limitations][]grid.SwitchIndex{switchio.Recloses: {0, 1}},
 	}
-	overview := buildSurvey(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, now).overview
+	overview := surveyState(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, now).overview
 	var ids []string
 	for _, alarm := range overview.Alarms {
 		ids = append(ids, fmt.Sprint(int(alarm.Priority), " ", alarm.Kind))
@@ -93,7 +107,7 @@ func TestLiveUnprovedSegmentHasAnAlarmUntilItIsSensedOrRepaired(t *testing.T) {
 				links.silent = append(links.silent, silentController{sw, time.Minute})
 			}
 		}
-		overview := buildSurvey(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
+		overview := surveyState(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
 		hasAlarm := slices.ContainsFunc(overview.Alarms, func(alarm *fenmarkv1.Alarm) bool {
 			return alarm.Kind == "unproved" && alarm.NextAction.Bus == model.SegmentID(segment)
 		})
@@ -111,7 +125,7 @@ func TestOverviewSeparatesOutagesThatNoControllerConfirms(t *testing.T) {
 	for _, sw := range unobserved.Switches {
 		links.silent = append(links.silent, silentController{sw, time.Minute})
 	}
-	overview := buildSurvey(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
+	overview := surveyState(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
 	if count := overview.CustomersInferred; int(count) != unobserved.Customers || count == 0 || count >= overview.CustomersOut {
 		t.Errorf("customers_inferred is %d of %d, expected %d", count, overview.CustomersOut, unobserved.Customers)
 	}
@@ -162,7 +176,8 @@ func TestCountsAgreeAndEveryAlarmHasANextActionInRandomStates(t *testing.T) {
 	for seed := range uint64(1000) {
 		model := models[seed%2]
 		current, links := drawState(model, rand.New(rand.NewPCG(seed, 0)))
-		result := buildSurvey(current, surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(1_000_000))
+		index := newFeederIndex(current, changes.NewTracker(current))
+		result := surveyIndex(index, surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(1_000_000))
 		expected, alarmed, summarized, isListed := map[string]int32{}, map[string]int32{}, map[string]int32{}, map[string]bool{}
 		for _, segment := range current.DeadSegments() {
 			expected[model.Feeders[model.Segments[segment].Feeder].ID] += int32(model.Segments[segment].Customers)
@@ -170,7 +185,7 @@ func TestCountsAgreeAndEveryAlarmHasANextActionInRandomStates(t *testing.T) {
 		for _, summary := range result.feeders {
 			summarized[summary.Id] = summary.CustomersOut
 		}
-		for _, alarm := range result.alarms {
+		for _, alarm := range result.alarms.describeAlarms(result.alarms.entries) {
 			if alarm.NextAction.GetText() == "" || isListed[alarm.Id] {
 				t.Fatalf("seed %d: the alarm %v has no next action, or repeats an id", seed, alarm)
 			}
@@ -181,10 +196,10 @@ func TestCountsAgreeAndEveryAlarmHasANextActionInRandomStates(t *testing.T) {
 				t.Fatalf("seed %d: %s has %d customers out in its alarms and %d in its summary, expected %d", seed, id, alarmed[id], summarized[id], expected[id])
 			}
 		}
-		if input := copyRepairState(current, links, nil).buildState(supervisor.DefaultSettings(), time.UnixMilli(1_000_000)); len(input.Faults) > 0 && len(repair.NewRanker(model).RankFaults(input)) != int(result.overview.FaultCount) {
+		if input := newRankingSource(current, index.parts, 0).combineFeeders().buildState(supervisor.DefaultSettings(), time.UnixMilli(1_000_000)); len(input.Faults) > 0 && len(repair.NewRanker(model).RankFaults(input)) != int(result.overview.FaultCount) {
 			t.Fatalf("seed %d: the ranking does not have one entry for each of %d faults", seed, result.overview.FaultCount)
 		}
-		checkAdviceOnWrites(t, current, links.newAdvisor(current))
+		checkAdviceOnWrites(t, current, index.getAdvisor(links))
 	}
 }
 
@@ -234,9 +249,9 @@ func BenchmarkReadModels(b *testing.B) {
 			}
 		})
 		b.Run(fmt.Sprint("links/", feederCount), func(b *testing.B) {
-			samples := make([]replica.LinkSample, len(model.Switches))
+			samples, switches := make([]replica.LinkSample, len(model.Switches)), newFeederLayout(model).controllers
 			for b.Loop() {
-				core.SampleLinks(now, 0, samples)
+				core.SampleLinks(now, switches, samples)
 			}
 		})
 		entry := &statepb.Entry{}
@@ -246,7 +261,7 @@ func BenchmarkReadModels(b *testing.B) {
 		current := state.Restore(model, 0, 1, entry)
 		b.Run(fmt.Sprint("survey/", feederCount), func(b *testing.B) {
 			for b.Loop() {
-				buildSurvey(current, surveyInput{cluster: &fenmarkv1.ClusterView{}, links: &linkSurvey{model: model}}, time.Now())
+				surveyState(current, surveyInput{cluster: &fenmarkv1.ClusterView{}, links: &linkSurvey{model: model}}, time.Now())
 			}
 		})
 	}

@@ -18,6 +18,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -60,6 +61,8 @@ type Recorder struct {
 
 	mutex  sync.Mutex
 	mirror *state.State
+	// tracker follows mirror.
+	tracker *changes.Tracker
 	// wallMS is the wall time of the last entry, which was observed at wallObservedAt.
 	wallMS         int64
 	wallObservedAt time.Time
@@ -82,7 +85,8 @@ type Recorder struct {
 
 // NewRecorder returns a Recorder at the start of the log.
 func NewRecorder(config Config) *Recorder {
-	return &Recorder{Config: config, mirror: state.New(config.Model, 0), inbox: make(chan peerMessage, inboxCapacity)}
+	mirror, inbox := state.New(config.Model, 0), make(chan peerMessage, inboxCapacity)
+	return &Recorder{Config: config, mirror: mirror, tracker: changes.NewTracker(mirror), inbox: inbox}
 }
 
 // ObserveEntry implements replica.Observer.
@@ -120,6 +124,11 @@ func (r *Recorder) ReadState(read func(*state.State)) {
 	read(r.mirror)
 }
 
+// ReadChanges is ReadState with the state's Tracker, which read may retain for use in a later call.
+func (r *Recorder) ReadChanges(read func(*state.State, *changes.Tracker)) {
+	r.ReadState(func(current *state.State) { read(current, r.tracker) })
+}
+
 func (r *Recorder) applyObservation(observed observation) {
 	if observed.progress != nil {
 		r.applyProgress(*observed.progress)
@@ -150,6 +159,7 @@ func (r *Recorder) applyObservation(observed observation) {
 		isDerived = r.tryDerivation(func() { batch.Events = deriveModelEvents(before, r.mirror, observed.index, entry) })
 	case len(observed.data) > 0:
 		isDerived = r.tryDerivation(func() { batch.Events = deriveEvents(r.mirror, observed.index, entry) })
+		r.tracker.NoteEntry(entry)
 		r.mirror.Apply(0, entry)
 		r.wallMS, r.wallObservedAt = entry.WallMs, observed.at
 		r.trend.addEvents(batch.Events)
@@ -185,6 +195,6 @@ func (r *Recorder) endGapAt(version uint64) {
 
 func (r *Recorder) replaceMirror(observed observation, whole *statepb.Entry) {
 	r.mirror, r.wallMS = state.Restore(observed.model, 0, observed.index, whole), whole.WallMs
-	r.wallObservedAt = observed.at
+	r.wallObservedAt, r.tracker = observed.at, changes.NewTracker(r.mirror)
 	r.trend.recountCustomers(r.wallMS, r.mirror)
 }

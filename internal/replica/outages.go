@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -9,46 +10,58 @@ import (
 	"fenmark.example/fenmark/internal/supervisor"
 )
 
-// maxExplainedAreasPerFlush bounds the searches of the planner that reads add to one Flush.
-const maxExplainedAreasPerFlush = 4
+// outageCostPerFlush bounds the work that lists of outages add to one Flush, to about 2 ms.
+const outageCostPerFlush = 2000
 
-// outageRead is a ListOutages whose view is proved, and whose dead areas are being explained.
+// outageRead is a ListOutages whose view is proved, and whose rows are being described.
 type outageRead struct {
-	query  *supervisor.OutageQuery
-	answer func(proto.Message, *fenmarkv1.Refusal)
+	id    uint64
+	query *supervisor.OutageQuery
 }
 
-// startRead has a later Flush pass the result of ServeRead to answer, under a new proof of the view.
-func (r *Replica) startRead(request proto.Message, answer func(proto.Message, *fenmarkv1.Refusal)) {
+// startRead has a later Flush answer the request with that id, under a new proof of the view.
+func (r *Replica) startRead(id uint64, request proto.Message) {
 	r.AwaitView(r.now, func(now time.Duration) {
 		if list, isOutageList := request.(*fenmarkv1.ListOutagesRequest); isOutageList {
-			r.reads.outages = append(r.reads.outages, outageRead{&supervisor.OutageQuery{Request: list}, answer})
+			r.reads.outages = append(r.reads.outages, outageRead{id, &supervisor.OutageQuery{Request: list}})
 		} else {
-			answer(r.ServeRead(now, request))
+			message, refusal := r.ServeRead(now, request)
+			r.respond(id, message, refusal)
 		}
 	})
 }
 
+// CancelRead ends the work on the list of outages with that request id, which then gets no Response.
+func (r *Replica) CancelRead(id uint64) {
+	r.reads.outages = slices.DeleteFunc(r.reads.outages, func(read outageRead) bool { return read.id == id })
+}
+
+// serveOutageReads takes the lists in turn, so that a short one does not wait for a long one.
 func (r *Replica) serveOutageReads() {
-	areaCount := maxExplainedAreasPerFlush
-	for range min(len(r.reads.outages), maxReadsPerFlush) {
+	budget := outageCostPerFlush
+	for count := min(len(r.reads.outages), maxReadsPerFlush); count > 0 && budget > 0; count-- {
 		read := r.reads.outages[0]
-		if r.supervisor.Leader != nil {
-			if areaCount -= r.supervisor.PrepareOutages(r.now, read.query, areaCount); areaCount == 0 {
-				return
-			}
-		}
 		r.reads.outages = r.reads.outages[1:]
-		read.answer(r.listOutages(read.query))
+		switch refusal := r.checkOutageRead(); {
+		case refusal != nil:
+			r.respond(read.id, nil, refusal)
+		case !r.supervisor.AdvanceOutages(r.now, read.query, &budget):
+			r.reads.outages = append(r.reads.outages, read)
+		case read.query.Refusal != nil:
+			r.respond(read.id, nil, read.query.Refusal)
+		default:
+			response := Response{ID: read.id, Message: read.query.Response, complete: read.query.CompleteResponse}
+			r.output.Responses = append(r.output.Responses, response)
+		}
 	}
 }
 
-func (r *Replica) listOutages(query *supervisor.OutageQuery) (proto.Message, *fenmarkv1.Refusal) {
+func (r *Replica) checkOutageRead() *fenmarkv1.Refusal {
 	switch {
 	case !r.isServing():
-		return nil, RefuseAsStale(r.config.Index)
+		return RefuseAsStale(r.config.Index)
 	case r.supervisor.Leader == nil:
-		return nil, r.refuseAsFollower()
+		return r.refuseAsFollower()
 	}
-	return r.supervisor.ListOutages(r.now, query)
+	return nil
 }

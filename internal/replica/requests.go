@@ -129,7 +129,7 @@ func (r *Replica) serveRequest(q request) {
 	case isStatus:
 		r.respond(q.id, r.describeStatus(), nil)
 	case !isWrite && !isListTags:
-		r.startRead(q.message, func(message proto.Message, refusal *fenmarkv1.Refusal) { r.respond(q.id, message, refusal) })
+		r.startRead(q.id, q.message)
 	case r.GetActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
@@ -195,7 +195,10 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 	case *fenmarkv1.GetSettingsRequest:
 		return r.supervisor.GetSettings(r.now), nil
 	case *fenmarkv1.ListOutagesRequest:
-		return r.listOutages(&supervisor.OutageQuery{Request: read})
+		if refusal := r.checkOutageRead(); refusal != nil {
+			return nil, refusal
+		}
+		return r.supervisor.ListOutages(r.now, read)
 	}
 	return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "unknown request %s", message.ProtoReflect().Descriptor().Name())
 }

@@ -111,11 +111,10 @@ type LinkSample struct {
 	BatteryRemaining                     time.Duration
 }
 
-// SampleLinks fills samples for the switches from index first on.
-func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples []LinkSample) {
+// SampleLinks fills samples with one for each of switches.
+func (r *Replica) SampleLinks(now time.Duration, switches []grid.SwitchIndex, samples []LinkSample) {
 	links := r.supervisor.Links
-	for i := range samples {
-		sw := first + grid.SwitchIndex(i)
+	for i, sw := range switches {
 		uplinkAge, downlinkAge := r.supervisor.GetLinkAges(now, sw)
 		link := links.Link(sw)
 		remaining, hasDeadline := link.GetBatteryRemaining(now)

@@ -35,6 +35,10 @@ type admission struct {
 	writeBodyBytes                            httplimit.Budget
 	stateAnswers, historyAnswers              *httplimit.FairSemaphore
 	feederAnswers, pageAnswers, streamBatches *httplimit.FairSemaphore
+	// listPages holds the short pages of outages, which the event loop serves in turn.
+	listPages *httplimit.FairSemaphore
+	// rankedAnswers holds the long lists of alarms and of repairs.
+	rankedAnswers *httplimit.FairSemaphore
 	// encoders keeps the other answers from occupying every core, which would starve the event loop.
 	encoders *httplimit.FairSemaphore
 	// largeReads and largeWrites each admit one request to the event loop.
@@ -51,6 +55,7 @@ func newAdmission() *admission {
 		feederAnswers: httplimit.NewFairSemaphore(feederSlotCount), pageAnswers: httplimit.NewFairSemaphore(pageSlotCount), streamBatches: httplimit.NewFairSemaphore(pageSlotCount),
 		writeBodyBytes: newBudget(maxTotalBodyBytes), encoders: httplimit.NewFairSemaphore(max(1, runtime.GOMAXPROCS(0)/2)),
 		largeReads: httplimit.NewFairSemaphore(1), largeWrites: httplimit.NewFairSemaphore(1),
+		listPages: httplimit.NewFairSemaphore(pageSlotCount), rankedAnswers: httplimit.NewFairSemaphore(answerSlotCount),
 	}
 }
 

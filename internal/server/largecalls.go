@@ -16,6 +16,8 @@ const (
 	// A read above maxSmallRowCount, or a write above maxSmallWriteBytes, is large: a turn of the event loop serves at most one of each.
 	maxSmallRowCount   = 256
 	maxSmallWriteBytes = 4 << 10
+	// A page of at most maxShortPageRows outages does not wait for a whole list.
+	maxShortPageRows = 2000
 	// maxConsoleRequestBytes fits any id or search text, which a refusal repeats.
 	maxConsoleRequestBytes = 16 << 10
 	// After a large read, the next one waits for pausePerRow, which is about the time that it took.
@@ -42,10 +44,19 @@ func (s *Server) callWithinLimits(ctx context.Context, request proto.Message) (p
 	return s.Call(ctx, getCaller(ctx), request)
 }
 
+// isShortPage takes the most rows that a request allows, or 0 for a whole list.
+func isShortPage(rowCount int) bool { return rowCount > 0 && rowCount <= maxShortPageRows }
+
 // callRead serves a small read at once. Only the event loop knows the size, so a large one visits it twice.
 func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Message, error) {
 	supervisor.RemoveRepeatedIDs(request)
 	caller, rowCount := getCaller(ctx), 0
+	if list, isList := request.(*fenmarkv1.ListOutagesRequest); isList && isShortPage(int(list.PageSize)+len(list.Buses)) {
+		if err := s.beginAnswer(ctx, s.admission.listPages); err != nil {
+			return nil, err
+		}
+		return s.Call(ctx, caller, request)
+	}
 	response, err := s.awaitResponse(ctx, s.reads, func(now time.Duration, id uint64) {
 		if rowCount = s.core.EstimateRowCount(request); rowCount > maxSmallRowCount {
 			s.pending.complete(replica.Response{ID: id})
@@ -92,4 +103,12 @@ func (s *Server) beginEventPage(ctx context.Context, request *fenmarkv1.ListEven
 		return s.beginLargeAnswer(ctx, s.admission.historyAnswers)
 	}
 	return s.beginAnswer(ctx, s.admission.pageAnswers)
+}
+
+// beginList implements console.Host.BeginList.
+func (s *Server) beginList(ctx context.Context, rowCount int) error {
+	if rowCount > maxSmallRowCount {
+		return s.beginLargeAnswer(ctx, s.admission.rankedAnswers)
+	}
+	return nil
 }

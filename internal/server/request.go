@@ -132,6 +132,7 @@ func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func
 		return response.Message, nil
 	case <-ctx.Done():
 		if queue == s.reads {
+			_ = s.enqueueTask(queue, task{context.WithoutCancel(ctx), func(time.Duration) { s.core.CancelRead(id) }})
 			return nil, convertReadError(ctx.Err())
 		}
 		return nil, newRetryableRefusal(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,

@@ -66,24 +66,58 @@ func TestTagListIsCompletedFromTheStateAtItsVersion(t *testing.T) {
 	t.Logf("complete took %v", time.Since(startedAt))
 }
 
-func TestLongOutageListIsDescribedInParts(t *testing.T) {
-	s := newDeadSupervisor(t, 1500)
+func TestLongOutageListIsDescribedInPartsAndFollowsChanges(t *testing.T) {
+	const budgetPerCall, feederCount = 2000, 1500
+	s := newDeadSupervisor(t, feederCount)
 	s.Lead(0, 1, false)
-	query, longest := &OutageQuery{Request: &fenmarkv1.ListOutagesRequest{}}, time.Duration(0)
-	for isPrepared := false; !isPrepared; {
-		rowCount, startedAt := len(query.rows), time.Now()
-		if isPrepared = s.PrepareOutages(0, query, 4) < 4; len(query.rows)-rowCount > maxOutageRowsPerCall {
-			t.Fatalf("one call described %d rows", len(query.rows)-rowCount)
+	query, callCount := &OutageQuery{Request: &fenmarkv1.ListOutagesRequest{}}, 0
+	for hasEnded := false; !hasEnded; callCount++ {
+		budget := budgetPerCall
+		if hasEnded = s.AdvanceOutages(0, query, &budget); budget < -budgetPerCall {
+			t.Fatalf("one call cost %d, expected at most one feeder more than %d", budgetPerCall-budget, budgetPerCall)
 		}
-		longest = max(longest, time.Since(startedAt))
+		if callCount == 10 { // The first segment, which is described already, regains its supply.
+			entry := &statepb.Entry{Segments: []*statepb.Segment{{Index: int32(s.Committed.Model.Feeders[0].Segments[0])}}}
+			s.tracker.NoteEntry(entry)
+			s.Leader.Draft().Apply(0, entry)
+		}
 	}
-	startedAt := time.Now()
-	prepared, _ := s.ListOutages(0, query)
-	longest, startedAt = max(longest, time.Since(startedAt)), time.Now()
-	expected, _ := s.ListOutages(0, &OutageQuery{Request: query.Request})
-	t.Logf("the longest part took %v, and the whole list %v", longest, time.Since(startedAt))
-	if len(prepared.Segments) != 12_000 || len(prepared.Segments)-len(query.rows) > maxOutageRowsPerCall || !proto.Equal(prepared, expected) {
-		t.Errorf("%d of %d rows were prepared, expected all but %d of the same 12,000 as with no preparation", len(query.rows), len(prepared.Segments), maxOutageRowsPerCall)
+	query.CompleteResponse()
+	expected, _ := s.ListOutages(0, query.Request)
+	if rowCount := len(query.Response.Segments); callCount < 50 || rowCount != 8*feederCount-1 ||
+		!proto.Equal(query.Response, expected) {
+		t.Errorf("%d calls gave %d rows, expected over 50 calls, and the %d rows of one call", callCount, rowCount,
+			len(expected.Segments))
+	}
+}
+
+func TestPagesOfOutagesMakeUpTheListAtACostThatDoesNotGrowWithIt(t *testing.T) {
+	var costs []int
+	for _, feederCount := range []int{30, 1500} {
+		s := newDeadSupervisor(t, feederCount)
+		s.Lead(0, 1, false)
+		joined, request := &fenmarkv1.ListOutagesResponse{}, &fenmarkv1.ListOutagesRequest{PageSize: 100}
+		for isFirst := true; isFirst || request.PageToken != ""; isFirst = false {
+			page, refusal := s.ListOutages(0, request)
+			if refusal != nil || len(page.Segments) > 104 {
+				t.Fatalf("a page has %d rows and the refusal %v, expected at most 104", len(page.GetSegments()), refusal)
+			}
+			if joined.Segments, request.PageToken = append(joined.Segments, page.Segments...), page.NextPageToken; isFirst {
+				s.ListOutages(0, &fenmarkv1.ListOutagesRequest{Buses: []string{"b29-3"}})
+				costs = append(costs, s.readCost)
+			}
+		}
+		if whole, _ := s.ListOutages(0, &fenmarkv1.ListOutagesRequest{}); !proto.Equal(joined, whole) {
+			t.Errorf("the pages have %d rows, expected the %d of the whole list", len(joined.Segments), len(whole.Segments))
+		}
+		for _, token := range []string{"x", "0000000000000001-3", fmt.Sprintf(pageTokenFormat, s.Committed.ModelDigest(), -1)} {
+			if _, refusal := s.ListOutages(0, &fenmarkv1.ListOutagesRequest{PageToken: token}); refusal == nil {
+				t.Errorf("the page_token %q was accepted", token)
+			}
+		}
+	}
+	if costs[0] != costs[1] {
+		t.Errorf("a page and one bus cost %v with 30 and 1,500 outages, expected the same", costs)
 	}
 }
 
@@ -105,11 +139,11 @@ func TestPossibleOutagesAreSelectedByBusAndCountAsRows(t *testing.T) {
 	s.Committed.Apply(0, &entry)
 	s.Lead(0, 1, false)
 	request := &fenmarkv1.ListOutagesRequest{Buses: []string{"b3-2", "b7-0"}}
-	if list, _ := s.ListOutages(time.Minute, &OutageQuery{Request: request}); len(list.Segments) != 2 ||
+	if list, _ := s.ListOutages(time.Minute, request); len(list.Segments) != 2 ||
 		list.Segments[0].Id != "b3-2" || list.Segments[1].Id != "b7-0" {
 		t.Errorf("the rows are %v, expected those of %v", list.Segments, request.Buses)
 	}
-	if rowCount := s.EstimateRowCount(request); rowCount < feederCount*rowsPerOutage {
+	if rowCount := s.EstimateRowCount(&fenmarkv1.ListOutagesRequest{}); rowCount < feederCount*rowsPerOutage {
 		t.Errorf("the estimate is %d rows, expected at least %d", rowCount, feederCount*rowsPerOutage)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -139,5 +140,6 @@ func (s *Supervisor) replaceState(now time.Duration, index uint64, snapshot *sta
 	}
 	restored := state.Restore(model, now, index, snapshot)
 	s.Committed, s.Leader, s.proposedModel = restored, nil, migrate.Version{}
+	s.tracker = changes.NewTracker(restored)
 	return nil
 }

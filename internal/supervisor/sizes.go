@@ -27,7 +27,9 @@ func CheckSize(request proto.Message) *fenmarkv1.Refusal {
 	case *fenmarkv1.GetSwitchStatesRequest:
 		refusal = cmp.Or(checkIDCount("switches", len(r.Switches), maxQueryIDs), checkIDCount("feeders", len(r.Feeders), maxQueryIDs))
 	case *fenmarkv1.ListOutagesRequest:
-		refusal = checkIDCount("buses", len(r.Buses), maxQueryIDs)
+		if refusal = checkIDCount("buses", len(r.Buses), maxQueryIDs); len(r.Buses) > 0 && (r.PageSize > 0 || r.PageToken != "") {
+			refusal = refuseInvalid("set either buses, or page_size and page_token")
+		}
 	case *fenmarkv1.ListTagsRequest:
 		refusal = checkIDCount("ids", len(r.Ids), maxQueryIDs)
 	case *fenmarkv1.ReportRepairRequest:
@@ -94,9 +96,10 @@ func (s *Supervisor) EstimateRowCount(request proto.Message) int {
 	case *fenmarkv1.ListTagsRequest:
 		return cmp.Or(len(r.Ids), committed.TagCount())
 	case *fenmarkv1.ListOutagesRequest:
-		deadCount := committed.CountDeadSegments()
-		return max(len(r.Buses), rowsPerOutage*min(deadCount, cmp.Or(len(r.Buses), deadCount))) +
-			rowsPerOutage*committed.CountCandidates()
+		if len(r.Buses) > 0 {
+			return rowsPerOutage * len(r.Buses)
+		}
+		return rowsPerOutage*(committed.CountDeadSegments()+committed.CountCandidates()) + len(model.Feeders)
 	case *fenmarkv1.GetSettingsRequest:
 		return len(committed.Policy().Forecast)
 	case *fenmarkv1.ListOrdersRequest:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -60,6 +61,10 @@ type Supervisor struct {
 	config Config
 	tools  []*term.Tools
 	grants grantCount
+	// tracker follows Committed.
+	tracker *changes.Tracker
+	// readCost sums the work of the reads so far, in the unit of EstimateRowCount.
+	readCost int
 	// settings combines config.Settings with the committed ones.
 	settings Settings
 	// initialWitnesses is the set of witnesses of config.Model.
@@ -92,10 +97,11 @@ type Supervisor struct {
 // New returns a Supervisor with an empty log.
 func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
+	committed := state.New(config.Model, now)
 	return &Supervisor{
 		config: config, settings: config.Settings, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
 		confirmedAt: map[grid.SegmentIndex]time.Duration{}, initialWitnesses: witnessset.ChooseInitial(config.Model),
-		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
+		Committed: committed, tracker: changes.NewTracker(committed), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
 }
 
@@ -117,6 +123,7 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 		err = s.replaceState(now, index, entry)
 	default:
 		if err = checkDigest(entry.ModelDigest, s.Committed.ModelDigest()); err == nil {
+			s.tracker.NoteEntry(entry)
 			s.Committed.Apply(now, entry)
 		}
 	}

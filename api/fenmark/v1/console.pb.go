@@ -161,7 +161,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{24, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type GetReportRequest_Format int32
@@ -211,7 +211,7 @@ func (x GetReportRequest_Format) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReportRequest_Format.Descriptor instead.
 func (GetReportRequest_Format) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{29, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type GetSessionRequest struct {
@@ -533,7 +533,8 @@ type Overview struct {
 	ModelDigest uint64 `protobuf:"fixed64,10,opt,name=model_digest,json=modelDigest,proto3" json:"model_digest,omitempty"`
 	// Only the substations that are not in their normal state.
 	Substations []*AreaSummary `protobuf:"bytes,11,rep,name=substations,proto3" json:"substations,omitempty"`
-	// The most urgent first; at most 200 of alarm_count.
+	// The most urgent first; at most 200 of alarm_count. If there are more, it keeps up to 100 for trunk faults, and
+	// prefers those among the first 3 of their incident. ListAlarms has them all.
 	Alarms     []*Alarm `protobuf:"bytes,12,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	AlarmCount int32    `protobuf:"varint,13,opt,name=alarm_count,json=alarmCount,proto3" json:"alarm_count,omitempty"`
 	Trend      *Trend   `protobuf:"bytes,14,opt,name=trend,proto3" json:"trend,omitempty"`
@@ -542,8 +543,10 @@ type Overview struct {
 	CustomersUnknown int32 `protobuf:"varint,16,opt,name=customers_unknown,json=customersUnknown,proto3" json:"customers_unknown,omitempty"`
 	// The part of customers_out around whom every controller is silent. They may have supply.
 	CustomersInferred int32 `protobuf:"varint,40,opt,name=customers_inferred,json=customersInferred,proto3" json:"customers_inferred,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The alarms with trunk_fault set.
+	TrunkFaultCount int32 `protobuf:"varint,41,opt,name=trunk_fault_count,json=trunkFaultCount,proto3" json:"trunk_fault_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -691,6 +694,13 @@ func (x *Overview) GetCustomersUnknown() int32 {
 func (x *Overview) GetCustomersInferred() int32 {
 	if x != nil {
 		return x.CustomersInferred
+	}
+	return 0
+}
+
+func (x *Overview) GetTrunkFaultCount() int32 {
+	if x != nil {
+		return x.TrunkFaultCount
 	}
 	return 0
 }
@@ -926,8 +936,12 @@ type Alarm struct {
 	Repair *Repair `protobuf:"bytes,15,opt,name=repair,proto3" json:"repair,omitempty"`
 	// For the kind possible_trip.
 	LateralIncident *LateralIncident `protobuf:"bytes,30,opt,name=lateral_incident,json=lateralIncident,proto3" json:"lateral_incident,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A fault that may lie outside the fused laterals.
+	TrunkFault bool `protobuf:"varint,31,opt,name=trunk_fault,json=trunkFault,proto3" json:"trunk_fault,omitempty"`
+	// The number of alarms of its incident, itself included; 0 with no incident.
+	IncidentAlarmCount int32 `protobuf:"varint,32,opt,name=incident_alarm_count,json=incidentAlarmCount,proto3" json:"incident_alarm_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Alarm) Reset() {
@@ -1072,15 +1086,163 @@ func (x *Alarm) GetLateralIncident() *LateralIncident {
 	return nil
 }
 
+func (x *Alarm) GetTrunkFault() bool {
+	if x != nil {
+		return x.TrunkFault
+	}
+	return false
+}
+
+func (x *Alarm) GetIncidentAlarmCount() int32 {
+	if x != nil {
+		return x.IncidentAlarmCount
+	}
+	return 0
+}
+
+type ListAlarmsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of alarms to skip, and the most to return. With a limit of 0, all the others are returned.
+	Offset uint32 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Limit  uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, only the alarms of this incident.
+	Incident        uint64 `protobuf:"varint,3,opt,name=incident,proto3" json:"incident,omitempty"`
+	TrunkFaultsOnly bool   `protobuf:"varint,4,opt,name=trunk_faults_only,json=trunkFaultsOnly,proto3" json:"trunk_faults_only,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListAlarmsRequest) Reset() {
+	*x = ListAlarmsRequest{}
+	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAlarmsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAlarmsRequest) ProtoMessage() {}
+
+func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
+func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListAlarmsRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ListAlarmsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListAlarmsRequest) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *ListAlarmsRequest) GetTrunkFaultsOnly() bool {
+	if x != nil {
+		return x.TrunkFaultsOnly
+	}
+	return false
+}
+
+type ListAlarmsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Alarms  []*Alarm               `protobuf:"bytes,2,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	// The number of matching alarms on all pages.
+	TotalCount    int32 `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAlarmsResponse) Reset() {
+	*x = ListAlarmsResponse{}
+	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAlarmsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAlarmsResponse) ProtoMessage() {}
+
+func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
+func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListAlarmsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
+func (x *ListAlarmsResponse) GetTotalCount() int32 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
+}
+
 type ListRepairsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ListAlarmsRequest.
+	Offset        uint32 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRepairsRequest) Reset() {
 	*x = ListRepairsRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	mi := &file_fenmark_v1_console_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1254,7 @@ func (x *ListRepairsRequest) String() string {
 func (*ListRepairsRequest) ProtoMessage() {}
 
 func (x *ListRepairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	mi := &file_fenmark_v1_console_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,21 +1267,37 @@ func (x *ListRepairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRepairsRequest.ProtoReflect.Descriptor instead.
 func (*ListRepairsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{8}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListRepairsRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ListRepairsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 type ListRepairsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the state that was ranked.
-	Version       uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Repairs       []*Repair `protobuf:"bytes,2,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Version uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Repairs []*Repair `protobuf:"bytes,2,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	// The number of repairs on all pages.
+	TotalCount    int32 `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRepairsResponse) Reset() {
 	*x = ListRepairsResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	mi := &file_fenmark_v1_console_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1309,7 @@ func (x *ListRepairsResponse) String() string {
 func (*ListRepairsResponse) ProtoMessage() {}
 
 func (x *ListRepairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	mi := &file_fenmark_v1_console_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1322,7 @@ func (x *ListRepairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRepairsResponse.ProtoReflect.Descriptor instead.
 func (*ListRepairsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{9}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRepairsResponse) GetVersion() uint64 {
@@ -1159,6 +1337,13 @@ func (x *ListRepairsResponse) GetRepairs() []*Repair {
 		return x.Repairs
 	}
 	return nil
+}
+
+func (x *ListRepairsResponse) GetTotalCount() int32 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
 }
 
 // Repair is an open fault, with what its repair lets the planner restore after the repairs ranked before it.
@@ -1187,7 +1372,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[10]
+	mi := &file_fenmark_v1_console_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1384,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[10]
+	mi := &file_fenmark_v1_console_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1397,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{10}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Repair) GetRank() int32 {
@@ -1301,7 +1486,7 @@ type GetSubstationRequest struct {
 
 func (x *GetSubstationRequest) Reset() {
 	*x = GetSubstationRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[11]
+	mi := &file_fenmark_v1_console_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1498,7 @@ func (x *GetSubstationRequest) String() string {
 func (*GetSubstationRequest) ProtoMessage() {}
 
 func (x *GetSubstationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[11]
+	mi := &file_fenmark_v1_console_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1511,7 @@ func (x *GetSubstationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSubstationRequest.ProtoReflect.Descriptor instead.
 func (*GetSubstationRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{11}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetSubstationRequest) GetSubstation() string {
@@ -1348,7 +1533,7 @@ type GetSubstationResponse struct {
 
 func (x *GetSubstationResponse) Reset() {
 	*x = GetSubstationResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[12]
+	mi := &file_fenmark_v1_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1545,7 @@ func (x *GetSubstationResponse) String() string {
 func (*GetSubstationResponse) ProtoMessage() {}
 
 func (x *GetSubstationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[12]
+	mi := &file_fenmark_v1_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1558,7 @@ func (x *GetSubstationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSubstationResponse.ProtoReflect.Descriptor instead.
 func (*GetSubstationResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{12}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetSubstationResponse) GetVersion() uint64 {
@@ -1415,7 +1600,7 @@ type GetFeederRequest struct {
 
 func (x *GetFeederRequest) Reset() {
 	*x = GetFeederRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[13]
+	mi := &file_fenmark_v1_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1612,7 @@ func (x *GetFeederRequest) String() string {
 func (*GetFeederRequest) ProtoMessage() {}
 
 func (x *GetFeederRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[13]
+	mi := &file_fenmark_v1_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1625,7 @@ func (x *GetFeederRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeederRequest.ProtoReflect.Descriptor instead.
 func (*GetFeederRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{13}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetFeederRequest) GetFeeder() string {
@@ -1486,7 +1671,7 @@ type GetFeederResponse struct {
 
 func (x *GetFeederResponse) Reset() {
 	*x = GetFeederResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[14]
+	mi := &file_fenmark_v1_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1683,7 @@ func (x *GetFeederResponse) String() string {
 func (*GetFeederResponse) ProtoMessage() {}
 
 func (x *GetFeederResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[14]
+	mi := &file_fenmark_v1_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1696,7 @@ func (x *GetFeederResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeederResponse.ProtoReflect.Descriptor instead.
 func (*GetFeederResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{14}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetFeederResponse) GetVersion() uint64 {
@@ -1644,7 +1829,7 @@ type SegmentDetail struct {
 
 func (x *SegmentDetail) Reset() {
 	*x = SegmentDetail{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[15]
+	mi := &file_fenmark_v1_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1841,7 @@ func (x *SegmentDetail) String() string {
 func (*SegmentDetail) ProtoMessage() {}
 
 func (x *SegmentDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[15]
+	mi := &file_fenmark_v1_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1854,7 @@ func (x *SegmentDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDetail.ProtoReflect.Descriptor instead.
 func (*SegmentDetail) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{15}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SegmentDetail) GetId() string {
@@ -1825,7 +2010,7 @@ type SwitchDetail struct {
 
 func (x *SwitchDetail) Reset() {
 	*x = SwitchDetail{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[16]
+	mi := &file_fenmark_v1_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2022,7 @@ func (x *SwitchDetail) String() string {
 func (*SwitchDetail) ProtoMessage() {}
 
 func (x *SwitchDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[16]
+	mi := &file_fenmark_v1_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2035,7 @@ func (x *SwitchDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchDetail.ProtoReflect.Descriptor instead.
 func (*SwitchDetail) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{16}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SwitchDetail) GetState() *SwitchState {
@@ -1959,7 +2144,7 @@ type FeederLoading struct {
 
 func (x *FeederLoading) Reset() {
 	*x = FeederLoading{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[17]
+	mi := &file_fenmark_v1_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2156,7 @@ func (x *FeederLoading) String() string {
 func (*FeederLoading) ProtoMessage() {}
 
 func (x *FeederLoading) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[17]
+	mi := &file_fenmark_v1_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2169,7 @@ func (x *FeederLoading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeederLoading.ProtoReflect.Descriptor instead.
 func (*FeederLoading) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{17}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FeederLoading) GetFeeder() string {
@@ -2023,7 +2208,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[18]
+	mi := &file_fenmark_v1_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2220,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[18]
+	mi := &file_fenmark_v1_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2233,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{18}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{20}
 }
 
 type GetHealthResponse struct {
@@ -2069,7 +2254,7 @@ type GetHealthResponse struct {
 
 func (x *GetHealthResponse) Reset() {
 	*x = GetHealthResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[19]
+	mi := &file_fenmark_v1_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2266,7 @@ func (x *GetHealthResponse) String() string {
 func (*GetHealthResponse) ProtoMessage() {}
 
 func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[19]
+	mi := &file_fenmark_v1_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2279,7 @@ func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{19}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHealthResponse) GetCluster() *ClusterView {
@@ -2167,7 +2352,7 @@ type Collector struct {
 
 func (x *Collector) Reset() {
 	*x = Collector{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[20]
+	mi := &file_fenmark_v1_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2364,7 @@ func (x *Collector) String() string {
 func (*Collector) ProtoMessage() {}
 
 func (x *Collector) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[20]
+	mi := &file_fenmark_v1_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2377,7 @@ func (x *Collector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collector.ProtoReflect.Descriptor instead.
 func (*Collector) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{20}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Collector) GetSubstation() string {
@@ -2246,7 +2431,7 @@ type SwitchProblem struct {
 
 func (x *SwitchProblem) Reset() {
 	*x = SwitchProblem{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[21]
+	mi := &file_fenmark_v1_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2443,7 @@ func (x *SwitchProblem) String() string {
 func (*SwitchProblem) ProtoMessage() {}
 
 func (x *SwitchProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[21]
+	mi := &file_fenmark_v1_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2456,7 @@ func (x *SwitchProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProblem.ProtoReflect.Descriptor instead.
 func (*SwitchProblem) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{21}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SwitchProblem) GetSwitch() string {
@@ -2332,7 +2517,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[22]
+	mi := &file_fenmark_v1_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2529,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[22]
+	mi := &file_fenmark_v1_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2542,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{22}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -2377,7 +2562,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[23]
+	mi := &file_fenmark_v1_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2574,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[23]
+	mi := &file_fenmark_v1_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2587,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{23}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SearchResponse) GetMatches() []*SearchResponse_Match {
@@ -2451,7 +2636,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[24]
+	mi := &file_fenmark_v1_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2648,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[24]
+	mi := &file_fenmark_v1_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2661,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{24}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -2640,7 +2825,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[25]
+	mi := &file_fenmark_v1_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2837,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[25]
+	mi := &file_fenmark_v1_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2850,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{25}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListEventsRequest) GetIncident() uint64 {
@@ -2731,7 +2916,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[26]
+	mi := &file_fenmark_v1_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2928,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[26]
+	mi := &file_fenmark_v1_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2941,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{26}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -2797,7 +2982,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[27]
+	mi := &file_fenmark_v1_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2994,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[27]
+	mi := &file_fenmark_v1_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3007,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{27}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchEventsRequest) GetAfterVersion() uint64 {
@@ -2846,7 +3031,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[28]
+	mi := &file_fenmark_v1_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3043,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[28]
+	mi := &file_fenmark_v1_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3056,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{28}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -2909,7 +3094,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[29]
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3106,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[29]
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3119,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{29}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetReportRequest) GetFromUnixMs() int64 {
@@ -2989,7 +3174,7 @@ type GetReportResponse struct {
 
 func (x *GetReportResponse) Reset() {
 	*x = GetReportResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[30]
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3186,7 @@ func (x *GetReportResponse) String() string {
 func (*GetReportResponse) ProtoMessage() {}
 
 func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[30]
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3199,7 @@ func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
 func (*GetReportResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{30}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetReportResponse) GetDocument() string {
@@ -3120,7 +3305,7 @@ type Repair_Obstacle struct {
 
 func (x *Repair_Obstacle) Reset() {
 	*x = Repair_Obstacle{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	mi := &file_fenmark_v1_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3317,7 @@ func (x *Repair_Obstacle) String() string {
 func (*Repair_Obstacle) ProtoMessage() {}
 
 func (x *Repair_Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	mi := &file_fenmark_v1_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3330,7 @@ func (x *Repair_Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair_Obstacle.ProtoReflect.Descriptor instead.
 func (*Repair_Obstacle) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{10, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Repair_Obstacle) GetCause() string {
@@ -3174,7 +3359,7 @@ type GetSubstationResponse_Source struct {
 
 func (x *GetSubstationResponse_Source) Reset() {
 	*x = GetSubstationResponse_Source{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	mi := &file_fenmark_v1_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3371,7 @@ func (x *GetSubstationResponse_Source) String() string {
 func (*GetSubstationResponse_Source) ProtoMessage() {}
 
 func (x *GetSubstationResponse_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	mi := &file_fenmark_v1_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3384,7 @@ func (x *GetSubstationResponse_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSubstationResponse_Source.ProtoReflect.Descriptor instead.
 func (*GetSubstationResponse_Source) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{12, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *GetSubstationResponse_Source) GetId() string {
@@ -3238,7 +3423,7 @@ type SearchResponse_Match struct {
 
 func (x *SearchResponse_Match) Reset() {
 	*x = SearchResponse_Match{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[33]
+	mi := &file_fenmark_v1_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3435,7 @@ func (x *SearchResponse_Match) String() string {
 func (*SearchResponse_Match) ProtoMessage() {}
 
 func (x *SearchResponse_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[33]
+	mi := &file_fenmark_v1_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3448,7 @@ func (x *SearchResponse_Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse_Match.ProtoReflect.Descriptor instead.
 func (*SearchResponse_Match) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{23, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *SearchResponse_Match) GetKind() string {
@@ -3331,7 +3516,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\tdisk_full\x18\t \x01(\bR\bdiskFull\x125\n" +
 	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\x12%\n" +
 	"\x0ecritical_sites\x18* \x03(\tR\rcriticalSites\"\x14\n" +
-	"\x12GetOverviewRequest\"\x8f\x05\n" +
+	"\x12GetOverviewRequest\"\xbb\x05\n" +
 	"\bOverview\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.fenmark.v1.ClusterViewR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -3352,7 +3537,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vfault_count\x18\x0f \x01(\x05R\n" +
 	"faultCount\x12+\n" +
 	"\x11customers_unknown\x18\x10 \x01(\x05R\x10customersUnknown\x12-\n" +
-	"\x12customers_inferred\x18( \x01(\x05R\x11customersInferred\"\xe3\x03\n" +
+	"\x12customers_inferred\x18( \x01(\x05R\x11customersInferred\x12*\n" +
+	"\x11trunk_fault_count\x18) \x01(\x05R\x0ftrunkFaultCount\"\xe3\x03\n" +
 	"\vAreaSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rcustomers_out\x18\x02 \x01(\x05R\fcustomersOut\x12%\n" +
@@ -3372,7 +3558,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x05R\n" +
 	"intervalMs\x12#\n" +
-	"\rcustomers_out\x18\x03 \x03(\x05R\fcustomersOut\"\xfa\x04\n" +
+	"\rcustomers_out\x18\x03 \x03(\x05R\fcustomersOut\"\xcd\x05\n" +
 	"\x05Alarm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x1a.fenmark.v1.Alarm.PriorityR\bpriority\x12\x12\n" +
@@ -3393,16 +3579,33 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x06switch\x18\r \x01(\tR\x06switch\x12\x14\n" +
 	"\x05cause\x18\x0e \x01(\tR\x05cause\x12*\n" +
 	"\x06repair\x18\x0f \x01(\v2\x12.fenmark.v1.RepairR\x06repair\x12F\n" +
-	"\x10lateral_incident\x18\x1e \x01(\v2\x1b.fenmark.v1.LateralIncidentR\x0flateralIncident\"^\n" +
+	"\x10lateral_incident\x18\x1e \x01(\v2\x1b.fenmark.v1.LateralIncidentR\x0flateralIncident\x12\x1f\n" +
+	"\vtrunk_fault\x18\x1f \x01(\bR\n" +
+	"trunkFault\x120\n" +
+	"\x14incident_alarm_count\x18  \x01(\x05R\x12incidentAlarmCount\"^\n" +
 	"\bPriority\x12\x18\n" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPRIORITY_HIGH\x10\x01\x12\x13\n" +
 	"\x0fPRIORITY_MEDIUM\x10\x02\x12\x10\n" +
-	"\fPRIORITY_LOW\x10\x03\"\x14\n" +
-	"\x12ListRepairsRequest\"]\n" +
+	"\fPRIORITY_LOW\x10\x03\"\x89\x01\n" +
+	"\x11ListAlarmsRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1a\n" +
+	"\bincident\x18\x03 \x01(\x04R\bincident\x12*\n" +
+	"\x11trunk_faults_only\x18\x04 \x01(\bR\x0ftrunkFaultsOnly\"z\n" +
+	"\x12ListAlarmsResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
+	"\x06alarms\x18\x02 \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\x12\x1f\n" +
+	"\vtotal_count\x18\x03 \x01(\x05R\n" +
+	"totalCount\"B\n" +
+	"\x12ListRepairsRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"~\n" +
 	"\x13ListRepairsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
-	"\arepairs\x18\x02 \x03(\v2\x12.fenmark.v1.RepairR\arepairs\"\xce\x03\n" +
+	"\arepairs\x18\x02 \x03(\v2\x12.fenmark.v1.RepairR\arepairs\x12\x1f\n" +
+	"\vtotal_count\x18\x03 \x01(\x05R\n" +
+	"totalCount\"\xce\x03\n" +
 	"\x06Repair\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\tR\bsegments\x12\x16\n" +
@@ -3629,12 +3832,14 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	" \x01(\x03R\x12sustainedCustomers\x12/\n" +
 	"\x13momentary_customers\x18\v \x01(\x03R\x12momentaryCustomers\x12*\n" +
 	"\x04gaps\x18\f \x03(\v2\x16.fenmark.v1.HistoryGapR\x04gaps\x12+\n" +
-	"\x11carried_customers\x18\r \x01(\x03R\x10carriedCustomers2\xcf\x06\n" +
+	"\x11carried_customers\x18\r \x01(\x03R\x10carriedCustomers2\x9c\a\n" +
 	"\x0eConsoleService\x12K\n" +
 	"\n" +
 	"GetSession\x12\x1d.fenmark.v1.GetSessionRequest\x1a\x1e.fenmark.v1.GetSessionResponse\x12C\n" +
 	"\vGetOverview\x12\x1e.fenmark.v1.GetOverviewRequest\x1a\x14.fenmark.v1.Overview\x12G\n" +
-	"\rWatchOverview\x12\x1e.fenmark.v1.GetOverviewRequest\x1a\x14.fenmark.v1.Overview0\x01\x12T\n" +
+	"\rWatchOverview\x12\x1e.fenmark.v1.GetOverviewRequest\x1a\x14.fenmark.v1.Overview0\x01\x12K\n" +
+	"\n" +
+	"ListAlarms\x12\x1d.fenmark.v1.ListAlarmsRequest\x1a\x1e.fenmark.v1.ListAlarmsResponse\x12T\n" +
 	"\rGetSubstation\x12 .fenmark.v1.GetSubstationRequest\x1a!.fenmark.v1.GetSubstationResponse\x12H\n" +
 	"\tGetFeeder\x12\x1c.fenmark.v1.GetFeederRequest\x1a\x1d.fenmark.v1.GetFeederResponse\x12N\n" +
 	"\vListRepairs\x12\x1e.fenmark.v1.ListRepairsRequest\x1a\x1f.fenmark.v1.ListRepairsResponse\x12H\n" +
@@ -3658,7 +3863,7 @@ func file_fenmark_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_fenmark_v1_console_proto_goTypes = []any{
 	(Alarm_Priority)(0),                  // 0: fenmark.v1.Alarm.Priority
 	(Event_Kind)(0),                      // 1: fenmark.v1.Event.Kind
@@ -3671,113 +3876,118 @@ var file_fenmark_v1_console_proto_goTypes = []any{
 	(*AreaSummary)(nil),                  // 8: fenmark.v1.AreaSummary
 	(*Trend)(nil),                        // 9: fenmark.v1.Trend
 	(*Alarm)(nil),                        // 10: fenmark.v1.Alarm
-	(*ListRepairsRequest)(nil),           // 11: fenmark.v1.ListRepairsRequest
-	(*ListRepairsResponse)(nil),          // 12: fenmark.v1.ListRepairsResponse
-	(*Repair)(nil),                       // 13: fenmark.v1.Repair
-	(*GetSubstationRequest)(nil),         // 14: fenmark.v1.GetSubstationRequest
-	(*GetSubstationResponse)(nil),        // 15: fenmark.v1.GetSubstationResponse
-	(*GetFeederRequest)(nil),             // 16: fenmark.v1.GetFeederRequest
-	(*GetFeederResponse)(nil),            // 17: fenmark.v1.GetFeederResponse
-	(*SegmentDetail)(nil),                // 18: fenmark.v1.SegmentDetail
-	(*SwitchDetail)(nil),                 // 19: fenmark.v1.SwitchDetail
-	(*FeederLoading)(nil),                // 20: fenmark.v1.FeederLoading
-	(*GetHealthRequest)(nil),             // 21: fenmark.v1.GetHealthRequest
-	(*GetHealthResponse)(nil),            // 22: fenmark.v1.GetHealthResponse
-	(*Collector)(nil),                    // 23: fenmark.v1.Collector
-	(*SwitchProblem)(nil),                // 24: fenmark.v1.SwitchProblem
-	(*SearchRequest)(nil),                // 25: fenmark.v1.SearchRequest
-	(*SearchResponse)(nil),               // 26: fenmark.v1.SearchResponse
-	(*Event)(nil),                        // 27: fenmark.v1.Event
-	(*ListEventsRequest)(nil),            // 28: fenmark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),           // 29: fenmark.v1.ListEventsResponse
-	(*WatchEventsRequest)(nil),           // 30: fenmark.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),          // 31: fenmark.v1.WatchEventsResponse
-	(*GetReportRequest)(nil),             // 32: fenmark.v1.GetReportRequest
-	(*GetReportResponse)(nil),            // 33: fenmark.v1.GetReportResponse
-	(*Repair_Obstacle)(nil),              // 34: fenmark.v1.Repair.Obstacle
-	(*GetSubstationResponse_Source)(nil), // 35: fenmark.v1.GetSubstationResponse.Source
-	(*SearchResponse_Match)(nil),         // 36: fenmark.v1.SearchResponse.Match
-	(Role)(0),                            // 37: fenmark.v1.Role
-	(*ReplicaHealth)(nil),                // 38: fenmark.v1.ReplicaHealth
-	(Mode)(0),                            // 39: fenmark.v1.Mode
-	(*NextAction)(nil),                   // 40: fenmark.v1.NextAction
-	(*LateralIncident)(nil),              // 41: fenmark.v1.LateralIncident
-	(*Plan)(nil),                         // 42: fenmark.v1.Plan
-	(*Tag)(nil),                          // 43: fenmark.v1.Tag
-	(Supply)(0),                          // 44: fenmark.v1.Supply
-	(*SwitchState)(nil),                  // 45: fenmark.v1.SwitchState
-	(*HistoryGap)(nil),                   // 46: fenmark.v1.HistoryGap
+	(*ListAlarmsRequest)(nil),            // 11: fenmark.v1.ListAlarmsRequest
+	(*ListAlarmsResponse)(nil),           // 12: fenmark.v1.ListAlarmsResponse
+	(*ListRepairsRequest)(nil),           // 13: fenmark.v1.ListRepairsRequest
+	(*ListRepairsResponse)(nil),          // 14: fenmark.v1.ListRepairsResponse
+	(*Repair)(nil),                       // 15: fenmark.v1.Repair
+	(*GetSubstationRequest)(nil),         // 16: fenmark.v1.GetSubstationRequest
+	(*GetSubstationResponse)(nil),        // 17: fenmark.v1.GetSubstationResponse
+	(*GetFeederRequest)(nil),             // 18: fenmark.v1.GetFeederRequest
+	(*GetFeederResponse)(nil),            // 19: fenmark.v1.GetFeederResponse
+	(*SegmentDetail)(nil),                // 20: fenmark.v1.SegmentDetail
+	(*SwitchDetail)(nil),                 // 21: fenmark.v1.SwitchDetail
+	(*FeederLoading)(nil),                // 22: fenmark.v1.FeederLoading
+	(*GetHealthRequest)(nil),             // 23: fenmark.v1.GetHealthRequest
+	(*GetHealthResponse)(nil),            // 24: fenmark.v1.GetHealthResponse
+	(*Collector)(nil),                    // 25: fenmark.v1.Collector
+	(*SwitchProblem)(nil),                // 26: fenmark.v1.SwitchProblem
+	(*SearchRequest)(nil),                // 27: fenmark.v1.SearchRequest
+	(*SearchResponse)(nil),               // 28: fenmark.v1.SearchResponse
+	(*Event)(nil),                        // 29: fenmark.v1.Event
+	(*ListEventsRequest)(nil),            // 30: fenmark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),           // 31: fenmark.v1.ListEventsResponse
+	(*WatchEventsRequest)(nil),           // 32: fenmark.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),          // 33: fenmark.v1.WatchEventsResponse
+	(*GetReportRequest)(nil),             // 34: fenmark.v1.GetReportRequest
+	(*GetReportResponse)(nil),            // 35: fenmark.v1.GetReportResponse
+	(*Repair_Obstacle)(nil),              // 36: fenmark.v1.Repair.Obstacle
+	(*GetSubstationResponse_Source)(nil), // 37: fenmark.v1.GetSubstationResponse.Source
+	(*SearchResponse_Match)(nil),         // 38: fenmark.v1.SearchResponse.Match
+	(Role)(0),                            // 39: fenmark.v1.Role
+	(*ReplicaHealth)(nil),                // 40: fenmark.v1.ReplicaHealth
+	(Mode)(0),                            // 41: fenmark.v1.Mode
+	(*NextAction)(nil),                   // 42: fenmark.v1.NextAction
+	(*LateralIncident)(nil),              // 43: fenmark.v1.LateralIncident
+	(*Plan)(nil),                         // 44: fenmark.v1.Plan
+	(*Tag)(nil),                          // 45: fenmark.v1.Tag
+	(Supply)(0),                          // 46: fenmark.v1.Supply
+	(*SwitchState)(nil),                  // 47: fenmark.v1.SwitchState
+	(*HistoryGap)(nil),                   // 48: fenmark.v1.HistoryGap
 }
 var file_fenmark_v1_console_proto_depIdxs = []int32{
-	37, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
-	38, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
+	39, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
+	40, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
 	5,  // 2: fenmark.v1.Overview.cluster:type_name -> fenmark.v1.ClusterView
-	39, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
+	41, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
 	8,  // 4: fenmark.v1.Overview.substations:type_name -> fenmark.v1.AreaSummary
 	10, // 5: fenmark.v1.Overview.alarms:type_name -> fenmark.v1.Alarm
 	9,  // 6: fenmark.v1.Overview.trend:type_name -> fenmark.v1.Trend
-	39, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
+	41, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
 	0,  // 8: fenmark.v1.AreaSummary.priority:type_name -> fenmark.v1.Alarm.Priority
 	0,  // 9: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
-	40, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
-	13, // 11: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
-	41, // 12: fenmark.v1.Alarm.lateral_incident:type_name -> fenmark.v1.LateralIncident
-	13, // 13: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
-	34, // 14: fenmark.v1.Repair.obstacles:type_name -> fenmark.v1.Repair.Obstacle
-	8,  // 15: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
-	8,  // 16: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
-	35, // 17: fenmark.v1.GetSubstationResponse.sources:type_name -> fenmark.v1.GetSubstationResponse.Source
-	39, // 18: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
-	39, // 19: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
-	18, // 20: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
-	19, // 21: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
-	20, // 22: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
-	42, // 23: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
-	43, // 24: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
-	8,  // 25: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
-	10, // 26: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
-	40, // 27: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
-	44, // 28: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
-	45, // 29: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
-	5,  // 30: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
-	23, // 31: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
-	24, // 32: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	46, // 33: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	36, // 34: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
-	1,  // 35: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
-	27, // 36: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	46, // 37: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	27, // 38: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	46, // 39: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	2,  // 40: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	46, // 41: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 42: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 43: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 44: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	14, // 45: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	16, // 46: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	11, // 47: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
-	21, // 48: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	25, // 49: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	28, // 50: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	30, // 51: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	32, // 52: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 53: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 54: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 55: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	15, // 56: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	17, // 57: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	12, // 58: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
-	22, // 59: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	26, // 60: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	29, // 61: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	31, // 62: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	33, // 63: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	53, // [53:64] is the sub-list for method output_type
-	42, // [42:53] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	42, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
+	15, // 11: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
+	43, // 12: fenmark.v1.Alarm.lateral_incident:type_name -> fenmark.v1.LateralIncident
+	10, // 13: fenmark.v1.ListAlarmsResponse.alarms:type_name -> fenmark.v1.Alarm
+	15, // 14: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
+	36, // 15: fenmark.v1.Repair.obstacles:type_name -> fenmark.v1.Repair.Obstacle
+	8,  // 16: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
+	8,  // 17: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
+	37, // 18: fenmark.v1.GetSubstationResponse.sources:type_name -> fenmark.v1.GetSubstationResponse.Source
+	41, // 19: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
+	41, // 20: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
+	20, // 21: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
+	21, // 22: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
+	22, // 23: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
+	44, // 24: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
+	45, // 25: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
+	8,  // 26: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
+	10, // 27: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
+	42, // 28: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
+	46, // 29: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
+	47, // 30: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
+	5,  // 31: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
+	25, // 32: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
+	26, // 33: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
+	48, // 34: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	38, // 35: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	1,  // 36: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
+	29, // 37: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
+	48, // 38: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	29, // 39: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
+	48, // 40: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	2,  // 41: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	48, // 42: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 43: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 44: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 45: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	11, // 46: fenmark.v1.ConsoleService.ListAlarms:input_type -> fenmark.v1.ListAlarmsRequest
+	16, // 47: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	18, // 48: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	13, // 49: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	23, // 50: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	27, // 51: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	30, // 52: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	32, // 53: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	34, // 54: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 55: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 56: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 57: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	12, // 58: fenmark.v1.ConsoleService.ListAlarms:output_type -> fenmark.v1.ListAlarmsResponse
+	17, // 59: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	19, // 60: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	14, // 61: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	24, // 62: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	28, // 63: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	31, // 64: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	33, // 65: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	35, // 66: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	55, // [55:67] is the sub-list for method output_type
+	43, // [43:55] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }
@@ -3786,16 +3996,16 @@ func file_fenmark_v1_console_proto_init() {
 		return
 	}
 	file_fenmark_v1_types_proto_init()
-	file_fenmark_v1_console_proto_msgTypes[24].OneofWrappers = []any{}
-	file_fenmark_v1_console_proto_msgTypes[27].OneofWrappers = []any{}
-	file_fenmark_v1_console_proto_msgTypes[32].OneofWrappers = []any{}
+	file_fenmark_v1_console_proto_msgTypes[26].OneofWrappers = []any{}
+	file_fenmark_v1_console_proto_msgTypes[29].OneofWrappers = []any{}
+	file_fenmark_v1_console_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_console_proto_rawDesc), len(file_fenmark_v1_console_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1173,7 +1173,12 @@ func (x *ListTagsResponse) GetUnacknowledged() bool {
 type ListOutagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If any are given, only the segments of these buses.
-	Buses         []string `protobuf:"bytes,1,rep,name=buses,proto3" json:"buses,omitempty"`
+	Buses []string `protobuf:"bytes,1,rep,name=buses,proto3" json:"buses,omitempty"`
+	// Unless 0, the answer ends with the feeder that brings its segments and lateral incidents to this number.
+	// Not with buses.
+	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// The next_page_token of the previous page. After a change of the model, it is refused as invalid.
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,15 +1220,32 @@ func (x *ListOutagesRequest) GetBuses() []string {
 	return nil
 }
 
+func (x *ListOutagesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListOutagesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListOutagesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Every segment that may be dead.
 	Segments         []*DeadSegment     `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
 	LateralIncidents []*LateralIncident `protobuf:"bytes,30,rep,name=lateral_incidents,json=lateralIncidents,proto3" json:"lateral_incidents,omitempty"`
-	LostSources      []*LostSource      `protobuf:"bytes,40,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only on the first page.
+	LostSources []*LostSource `protobuf:"bytes,40,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
+	// Empty on the last page, and in a whole list.
+	NextPageToken string `protobuf:"bytes,41,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListOutagesResponse) Reset() {
@@ -1282,6 +1304,13 @@ func (x *ListOutagesResponse) GetLostSources() []*LostSource {
 		return x.LostSources
 	}
 	return nil
+}
+
+func (x *ListOutagesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type GetSettingsRequest struct {
@@ -3127,14 +3156,18 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\x04tags\x18\x02 \x03(\v2\x0f.fenmark.v1.TagR\x04tags\x12&\n" +
 	"\x0eunacknowledged\x18\n" +
-	" \x01(\bR\x0eunacknowledged\"*\n" +
+	" \x01(\bR\x0eunacknowledged\"f\n" +
 	"\x12ListOutagesRequest\x12\x14\n" +
-	"\x05buses\x18\x01 \x03(\tR\x05buses\"\xe9\x01\n" +
+	"\x05buses\x18\x01 \x03(\tR\x05buses\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x91\x02\n" +
 	"\x13ListOutagesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bsegments\x18\x02 \x03(\v2\x17.fenmark.v1.DeadSegmentR\bsegments\x12H\n" +
 	"\x11lateral_incidents\x18\x1e \x03(\v2\x1b.fenmark.v1.LateralIncidentR\x10lateralIncidents\x129\n" +
-	"\flost_sources\x18( \x03(\v2\x16.fenmark.v1.LostSourceR\vlostSources\"\x14\n" +
+	"\flost_sources\x18( \x03(\v2\x16.fenmark.v1.LostSourceR\vlostSources\x12&\n" +
+	"\x0fnext_page_token\x18) \x01(\tR\rnextPageToken\"\x14\n" +
 	"\x12GetSettingsRequest\"\xc9\x04\n" +
 	"\x13GetSettingsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +

@@ -100,12 +100,11 @@ func (m *Monitor) exemptEarlyMarks(f *fault) (exemptions []exemption) {
 }
 
 // listPossiblyDead returns, by the leader's indexes, the outages that it lists besides the segments logged as dead.
-func (c comparison) listPossiblyDead() []grid.SegmentIndex {
-	var silent []grid.SwitchIndex
-	for sw := range grid.SwitchIndex(len(c.leader.Model.Switches)) {
-		if c.leader.Model.Switches[sw].Remote && c.leader.Contacts.IsSilent(sw) {
-			silent = append(silent, sw)
-		}
+func (c comparison) listPossiblyDead() (segments []grid.SegmentIndex) {
+	view := supply.NewView(c.leader.Draft.State, c.leader.Walker, c.leader.Contacts.IsSilent)
+	for feeder := range grid.FeederIndex(len(c.leader.Model.Feeders)) {
+		segments = append(segments, view.ListPossiblyDead(feeder)...)
 	}
-	return supply.NewView(c.leader.Draft.State, c.leader.Walker, c.leader.Contacts.IsSilent).ListPossiblyDead(silent)
+	slices.Sort(segments)
+	return segments
 }

@@ -52,6 +52,8 @@ type Advisor struct {
 	regionReasons  map[grid.SegmentIndex]*Reason
 	closeConflicts map[grid.SourceIndex]map[grid.SwitchIndex]error
 	sourceDigests  map[grid.SourceIndex]uint64
+
+	displacingFeeders map[string][]grid.FeederIndex
 }
 
 // New returns an Advisor. isSilent is called only for switches that have a controller.

@@ -71,8 +71,8 @@ func (a *Advisor) describeLiveness(segment grid.SegmentIndex) string {
 }
 
 // ListLiveTagged returns the segments that have supply under a do-not-energize tag.
-func (a *Advisor) ListLiveTagged() (dangers []Danger) {
-	for _, segment := range a.current.ListTaggedSegments() {
+func (a *Advisor) ListLiveTagged(feeders ...grid.FeederIndex) (dangers []Danger) {
+	for _, segment := range a.SelectSegments(a.current.IsSegmentTagged, feeders...) {
 		tags := a.current.ListSegmentTags(segment)
 		if !a.MayBeLive(segment) || a.current.HasOnlyLiveLineTags(segment) {
 			continue
@@ -90,8 +90,8 @@ func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 
 // ListUnobservedTagged returns the tagged segments that are logged as dead, and whose controllers are all silent,
 // or to which an open order may have given supply.
-func (a *Advisor) ListUnobservedTagged() (dangers []Danger) {
-	for _, segment := range a.current.ListTaggedSegments() {
+func (a *Advisor) ListUnobservedTagged(feeders ...grid.FeederIndex) (dangers []Danger) {
+	for _, segment := range a.SelectSegments(a.current.IsSegmentTagged, feeders...) {
 		if a.current.HasOnlyLiveLineTags(segment) {
 			continue
 		}
@@ -135,12 +135,13 @@ func (a *Advisor) adviseOpen(switches []grid.SwitchIndex) *fenmarkv1.NextAction 
 
 // ListParallels returns the closed ties that join two supplies or close a live loop.
 // The normal state is radial, so every loop holds one.
-func (a *Advisor) ListParallels() (dangers []Danger) {
-	for i := range a.model.Switches {
-		tie, device := grid.SwitchIndex(i), &a.model.Switches[i]
-		if !device.NormallyOpen || !a.current.IsClosed(tie) || slices.ContainsFunc(device.Segments[:], a.current.IsDead) {
-			continue
-		}
+func (a *Advisor) ListParallels(feeders ...grid.FeederIndex) (dangers []Danger) {
+	isClosedLiveTie := func(sw grid.SwitchIndex) bool {
+		device := &a.model.Switches[sw]
+		return device.NormallyOpen && a.current.IsClosed(sw) && !slices.ContainsFunc(device.Segments[:], a.current.IsDead)
+	}
+	for _, tie := range a.selectSwitches(isClosedLiveTie, feeders) {
+		device := &a.model.Switches[tie]
 		var supplies []*grid.Feeder
 		for _, side := range device.Segments {
 			if a.model.Segments[side].Source != grid.None {

@@ -58,9 +58,9 @@ func (a *Advisor) ListReported(fault []grid.SegmentIndex) []grid.SegmentIndex {
 }
 
 // ListFaults returns each fault that needs a crew, as FindFault gives it.
-func (a *Advisor) ListFaults() (faults [][]grid.SegmentIndex) {
-	for _, segment := range a.current.DeadSegments() {
-		if fault := a.FindFault(segment); fault != nil && fault[0] == segment {
+func (a *Advisor) ListFaults(feeders ...grid.FeederIndex) (faults [][]grid.SegmentIndex) {
+	for _, segment := range a.SelectSegments(a.holdsFault, feeders...) {
+		if fault := a.FindFault(segment); fault[0] == segment {
 			faults = append(faults, fault)
 		}
 	}

@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -198,10 +199,22 @@ func (a *Advisor) describeCandidates(described *fenmarkv1.LateralIncident, open 
 	return text + "; that affects " + customers
 }
 
-// ListLateralIncidents returns each result of DescribeLateralIncident that is not nil, oldest first.
-func (a *Advisor) ListLateralIncidents() (incidents []*fenmarkv1.LateralIncident) {
-	for _, incident := range a.current.ListLateralIncidents() {
-		if described := a.DescribeLateralIncident(incident); described != nil {
+// ListIncidentsWithCandidates returns the lateral incidents that have a candidate on feeder, in order of id.
+func (a *Advisor) ListIncidentsWithCandidates(feeder grid.FeederIndex) (incidents []*statepb.LateralIncident) {
+	if a.current.CountCandidates() == 0 {
+		return nil
+	}
+	for _, sw := range a.model.Feeders[feeder].Switches {
+		incidents = append(incidents, a.current.ListIncidentsOfSwitch(sw)...)
+	}
+	slices.SortFunc(incidents, func(x, y *statepb.LateralIncident) int { return cmp.Compare(x.Id, y.Id) })
+	return slices.Compact(incidents)
+}
+
+// ListLateralIncidents describes the lateral incidents that need a person, and whose first open candidate is on feeder.
+func (a *Advisor) ListLateralIncidents(feeder grid.FeederIndex) (incidents []*fenmarkv1.LateralIncident) {
+	for _, incident := range a.ListIncidentsWithCandidates(feeder) {
+		if described := a.DescribeLateralIncident(incident); described.GetFeeder() == a.model.Feeders[feeder].ID {
 			incidents = append(incidents, described)
 		}
 	}

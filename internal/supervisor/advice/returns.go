@@ -88,26 +88,37 @@ type OffNormalFeeder struct {
 
 // ListOffNormalFeeders returns the feeders on which automation has left a switch open
 // that no return covers, apart from those with a lost source or an outage, or that one has displaced.
-func (a *Advisor) ListOffNormalFeeders() (feeders []OffNormalFeeder) {
-	servesOutage := map[string]bool{}
-	for feeder := range grid.FeederIndex(len(a.model.Feeders)) {
-		if a.current.IsSourceLost(a.model.Feeders[feeder].Source) ||
-			slices.ContainsFunc(a.model.Feeders[feeder].Segments, a.current.IsDead) {
-			servesOutage[a.model.Feeders[feeder].ID] = true
-			for _, id := range a.current.Feeder(feeder).DisplacedFeeders {
-				servesOutage[id] = true
-			}
+func (a *Advisor) ListOffNormalFeeders(feeders ...grid.FeederIndex) (found []OffNormalFeeder) {
+	for _, feeder := range a.listScope(feeders) {
+		if feeder == grid.None {
+			continue
 		}
-	}
-	for feeder := range grid.FeederIndex(len(a.model.Feeders)) {
-		id := a.model.Feeders[feeder].ID
-		if open := a.current.ListUncoveredOpens(feeder); len(open) > 0 && !servesOutage[id] {
+		id, open := a.model.Feeders[feeder].ID, a.current.ListUncoveredOpens(feeder)
+		if len(open) > 0 && !a.hasOutage(feeder) && !slices.ContainsFunc(a.listDisplacingFeeders(id), a.hasOutage) {
 			text := fmt.Sprintf("Feeder %s is off normal: automation has left %s open, and no return covers that",
 				id, a.nameSwitches(open))
 			action := Advise("Request its return with `fenmark outages return-to-normal %s`. "+
 				"That briefly interrupts the customers of each tie.", id)
-			feeders = append(feeders, OffNormalFeeder{feeder, text, action})
+			found = append(found, OffNormalFeeder{feeder, text, action})
 		}
 	}
-	return feeders
+	return found
+}
+
+func (a *Advisor) hasOutage(feeder grid.FeederIndex) bool {
+	return a.current.IsSourceLost(a.model.Feeders[feeder].Source) ||
+		slices.ContainsFunc(a.model.Feeders[feeder].Segments, a.current.IsDead)
+}
+
+// listDisplacingFeeders returns the feeders whose restoration has moved load of the feeder with that id.
+func (a *Advisor) listDisplacingFeeders(id string) []grid.FeederIndex {
+	if a.displacingFeeders == nil {
+		a.displacingFeeders = map[string][]grid.FeederIndex{}
+		for feeder := range grid.FeederIndex(len(a.model.Feeders)) {
+			for _, displaced := range a.current.Feeder(feeder).DisplacedFeeders {
+				a.displacingFeeders[displaced] = append(a.displacingFeeders[displaced], feeder)
+			}
+		}
+	}
+	return a.displacingFeeders[id]
 }

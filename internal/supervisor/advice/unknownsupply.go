@@ -8,26 +8,23 @@ import (
 )
 
 // ListUnknownSupplies returns one Danger for each section that a controller reports as live, although no
-// switch that may be closed joins it to a source. Each such section borders an open switch that is normally closed.
-func (a *Advisor) ListUnknownSupplies() (dangers []Danger) {
-	isListed := map[grid.SegmentIndex]bool{}
-	for i := range a.model.Switches {
-		if a.model.Switches[i].NormallyOpen || a.current.MayBeClosed(grid.SwitchIndex(i)) {
-			continue
-		}
-		for _, side := range a.model.Switches[i].Segments {
-			if isListed[side] || a.model.Segments[side].Source != grid.None || a.current.IsDead(side) || a.MayGainSupply(side) {
-				continue
-			}
-			section := slices.Clone(a.walker.WalkClosed(a.current.MayBeClosed, side).Segments)
-			for _, segment := range section {
-				isListed[segment] = true
-			}
-			// With a dead member, the reports of a loss of supply are still arriving.
-			if !slices.ContainsFunc(section, a.current.IsDead) && slices.ContainsFunc(section, a.isSensedLive) {
-				text := fmt.Sprintf("Segment %s is reported LIVE, but no closed switch joins it to a source", a.model.SegmentID(side))
-				dangers = append(dangers, Danger{side, grid.None, text, Advise("Treat it as live. Have its manual and silent switches and its generators inspected, and mark each manual switch's position.")})
-			}
+// switch that may be closed joins it to a source. Each such section borders an open switch that is normally closed,
+// and belongs to its first segment that does.
+func (a *Advisor) ListUnknownSupplies(feeders ...grid.FeederIndex) (dangers []Danger) {
+	isCutOff := func(segment grid.SegmentIndex) bool {
+		return a.model.Segments[segment].Source == grid.None && !a.current.IsDead(segment) &&
+			slices.ContainsFunc(a.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+				return !a.model.Switches[sw].NormallyOpen && !a.current.MayBeClosed(sw)
+			}) && !a.MayGainSupply(segment)
+	}
+	for _, side := range a.SelectSegments(isCutOff, feeders...) {
+		section := a.walker.WalkClosed(a.current.MayBeClosed, side).Segments
+		isEarlier := func(segment grid.SegmentIndex) bool { return segment < side && isCutOff(segment) }
+		// With a dead member, the reports of a loss of supply are still arriving.
+		if !slices.ContainsFunc(section, a.current.IsDead) && !slices.ContainsFunc(section, isEarlier) &&
+			slices.ContainsFunc(section, a.isSensedLive) {
+			text := fmt.Sprintf("Segment %s is reported LIVE, but no closed switch joins it to a source", a.model.SegmentID(side))
+			dangers = append(dangers, Danger{side, grid.None, text, Advise("Treat it as live. Have its manual and silent switches and its generators inspected, and mark each manual switch's position.")})
 		}
 	}
 	return dangers

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -41,11 +40,6 @@ func (s *State) updateTagLists(tag *statepb.Tag, update func(tagList, *statepb.T
 		segment := s.Model.Buses[tag.Bus].Segment
 		s.segmentTags[segment] = update(s.segmentTags[segment], tag)
 	}
-}
-
-// ListTaggedSegments returns the segments under a do-not-energize tag in ascending order.
-func (s *State) ListTaggedSegments() []grid.SegmentIndex {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.segmentTags)), func(segment grid.SegmentIndex) bool { return !s.IsSegmentTagged(segment) })
 }
 
 // ListSegmentTags returns the do-not-energize tags of segment in order of id. The result is valid until the next change of a tag.

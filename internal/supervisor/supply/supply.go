@@ -226,37 +226,32 @@ func (v *View) markBehind(doubtful grid.SwitchIndex, start grid.SegmentIndex, do
 	}
 }
 
-// ListPossiblyDead returns, in ascending order, the segments that count as live and whose supply is Unknown.
-// silent lists the switches for which the View's isSilent holds.
-func (v *View) ListPossiblyDead(silent []grid.SwitchIndex) (segments []grid.SegmentIndex) {
-	for _, sw := range silent {
-		for _, side := range v.model.Switches[sw].Segments {
-			v.GetSupply(side)
+// ListPossiblyDead returns, in ascending order, the segments of feeder that count as live and whose supply is Unknown.
+func (v *View) ListPossiblyDead(feeder grid.FeederIndex) (segments []grid.SegmentIndex) {
+	for _, segment := range v.model.Feeders[feeder].Segments {
+		if v.mayCauseDoubt(segment) {
+			v.GetSupply(segment)
 		}
 	}
-	for _, incident := range v.current.ListLateralIncidents() {
-		for _, candidate := range incident.Candidates {
-			for _, side := range v.model.Switches[candidate.Switch].Segments {
-				v.GetSupply(side)
-			}
-			for _, segment := range candidate.Segments {
-				v.GetSupply(grid.SegmentIndex(segment))
-			}
-		}
-	}
-	for _, order := range v.current.ListOrders() {
-		for _, segment := range order.Segments {
-			v.GetSupply(grid.SegmentIndex(segment))
-		}
-	}
-	for _, segment := range v.current.DeadSegments() {
-		v.GetSupply(segment)
-	}
-	for segment, answer := range v.answers {
-		if answer.Supply == Unknown && !v.current.IsDead(segment) {
+	for _, segment := range v.model.Feeders[feeder].Segments {
+		if v.answers[segment].Supply == Unknown && !v.current.IsDead(segment) {
 			segments = append(segments, segment)
 		}
 	}
 	slices.Sort(segments)
 	return segments
+}
+
+// mayCauseDoubt holds for some segment, on each of its feeders, of every zone with an Unknown supply.
+func (v *View) mayCauseDoubt(segment grid.SegmentIndex) bool {
+	hasCandidates := v.current.CountCandidates() > 0
+	return v.current.IsDead(segment) || hasCandidates && len(v.current.ListIncidentsOfSegment(segment)) > 0 ||
+		slices.ContainsFunc(v.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			device := &v.model.Switches[sw]
+			if device.Remote {
+				return v.isSilent(sw)
+			}
+			return device.NormallyOpen && v.current.IsClosed(sw) || v.current.IsUnsettled(sw) ||
+				hasCandidates && v.current.MayHaveTripped(sw)
+		})
 }

@@ -42,6 +42,9 @@ const (
 	// ConsoleServiceWatchOverviewProcedure is the fully-qualified name of the ConsoleService's
 	// WatchOverview RPC.
 	ConsoleServiceWatchOverviewProcedure = "/fenmark.v1.ConsoleService/WatchOverview"
+	// ConsoleServiceListAlarmsProcedure is the fully-qualified name of the ConsoleService's ListAlarms
+	// RPC.
+	ConsoleServiceListAlarmsProcedure = "/fenmark.v1.ConsoleService/ListAlarms"
 	// ConsoleServiceGetSubstationProcedure is the fully-qualified name of the ConsoleService's
 	// GetSubstation RPC.
 	ConsoleServiceGetSubstationProcedure = "/fenmark.v1.ConsoleService/GetSubstation"
@@ -76,6 +79,8 @@ type ConsoleServiceClient interface {
 	// Sends an overview after each change, at most 5 and at least 1 a second.
 	// While the replica cannot prove its view, only Overview.cluster is set.
 	WatchOverview(context.Context, *v1.GetOverviewRequest) (*connect.ServerStreamForClient[v1.Overview], error)
+	// Returns the alarms, or a page of them, in the order of Overview.alarms.
+	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	GetSubstation(context.Context, *v1.GetSubstationRequest) (*v1.GetSubstationResponse, error)
 	// Returns a feeder with its ties, evidence, loading, plans and tags.
 	GetFeeder(context.Context, *v1.GetFeederRequest) (*v1.GetFeederResponse, error)
@@ -120,6 +125,12 @@ func NewConsoleServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ConsoleServiceWatchOverviewProcedure,
 			connect.WithSchema(consoleServiceMethods.ByName("WatchOverview")),
+			connect.WithClientOptions(opts...),
+		),
+		listAlarms: connect.NewClient[v1.ListAlarmsRequest, v1.ListAlarmsResponse](
+			httpClient,
+			baseURL+ConsoleServiceListAlarmsProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("ListAlarms")),
 			connect.WithClientOptions(opts...),
 		),
 		getSubstation: connect.NewClient[v1.GetSubstationRequest, v1.GetSubstationResponse](
@@ -178,6 +189,7 @@ type consoleServiceClient struct {
 	getSession    *connect.Client[v1.GetSessionRequest, v1.GetSessionResponse]
 	getOverview   *connect.Client[v1.GetOverviewRequest, v1.Overview]
 	watchOverview *connect.Client[v1.GetOverviewRequest, v1.Overview]
+	listAlarms    *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
 	getSubstation *connect.Client[v1.GetSubstationRequest, v1.GetSubstationResponse]
 	getFeeder     *connect.Client[v1.GetFeederRequest, v1.GetFeederResponse]
 	listRepairs   *connect.Client[v1.ListRepairsRequest, v1.ListRepairsResponse]
@@ -209,6 +221,15 @@ func (c *consoleServiceClient) GetOverview(ctx context.Context, req *v1.GetOverv
 // WatchOverview calls fenmark.v1.ConsoleService.WatchOverview.
 func (c *consoleServiceClient) WatchOverview(ctx context.Context, req *v1.GetOverviewRequest) (*connect.ServerStreamForClient[v1.Overview], error) {
 	return c.watchOverview.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ListAlarms calls fenmark.v1.ConsoleService.ListAlarms.
+func (c *consoleServiceClient) ListAlarms(ctx context.Context, req *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error) {
+	response, err := c.listAlarms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetSubstation calls fenmark.v1.ConsoleService.GetSubstation.
@@ -288,6 +309,8 @@ type ConsoleServiceHandler interface {
 	// Sends an overview after each change, at most 5 and at least 1 a second.
 	// While the replica cannot prove its view, only Overview.cluster is set.
 	WatchOverview(context.Context, *v1.GetOverviewRequest, *connect.ServerStream[v1.Overview]) error
+	// Returns the alarms, or a page of them, in the order of Overview.alarms.
+	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	GetSubstation(context.Context, *v1.GetSubstationRequest) (*v1.GetSubstationResponse, error)
 	// Returns a feeder with its ties, evidence, loading, plans and tags.
 	GetFeeder(context.Context, *v1.GetFeederRequest) (*v1.GetFeederResponse, error)
@@ -328,6 +351,12 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 		ConsoleServiceWatchOverviewProcedure,
 		svc.WatchOverview,
 		connect.WithSchema(consoleServiceMethods.ByName("WatchOverview")),
+		connect.WithHandlerOptions(opts...),
+	)
+	consoleServiceListAlarmsHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceListAlarmsProcedure,
+		svc.ListAlarms,
+		connect.WithSchema(consoleServiceMethods.ByName("ListAlarms")),
 		connect.WithHandlerOptions(opts...),
 	)
 	consoleServiceGetSubstationHandler := connect.NewUnaryHandlerSimple(
@@ -386,6 +415,8 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 			consoleServiceGetOverviewHandler.ServeHTTP(w, r)
 		case ConsoleServiceWatchOverviewProcedure:
 			consoleServiceWatchOverviewHandler.ServeHTTP(w, r)
+		case ConsoleServiceListAlarmsProcedure:
+			consoleServiceListAlarmsHandler.ServeHTTP(w, r)
 		case ConsoleServiceGetSubstationProcedure:
 			consoleServiceGetSubstationHandler.ServeHTTP(w, r)
 		case ConsoleServiceGetFeederProcedure:
@@ -421,6 +452,10 @@ func (UnimplementedConsoleServiceHandler) GetOverview(context.Context, *v1.GetOv
 
 func (UnimplementedConsoleServiceHandler) WatchOverview(context.Context, *v1.GetOverviewRequest, *connect.ServerStream[v1.Overview]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.ConsoleService.WatchOverview is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.ConsoleService.ListAlarms is not implemented"))
 }
 
 func (UnimplementedConsoleServiceHandler) GetSubstation(context.Context, *v1.GetSubstationRequest) (*v1.GetSubstationResponse, error) {
