@@ -21,6 +21,7 @@ type area struct {
 	// limitedKeys lists the gains that a limit has reduced.
 	limitedKeys []candidateKey
 	best        candidate
+	heapIndex   int
 }
 
 type part struct {
@@ -211,12 +212,4 @@ func (a *area) applyCandidate(result plan.Result) ([]Entry, []grid.SegmentIndex)
 	}
 	a.faults = slices.DeleteFunc(a.faults, func(fault int) bool { return fault == c.fault || fault == c.partner })
 	return entries, affected
-}
-
-// containsAny reports whether one of segments was in the area at the last call of findParts.
-func (a *area) containsAny(segments []grid.SegmentIndex) bool {
-	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
-		_, exists := a.partOf[segment]
-		return exists
-	})
 }

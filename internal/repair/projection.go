@@ -27,6 +27,8 @@ type projection struct {
 	faultCounts []int32
 	// wasFaulted marks the segments of every fault, repaired or not.
 	wasFaulted []bool
+	// digests is by unit of the planCache. Every method that the planner calls notes what it reads.
+	digests []uint64
 }
 
 func newProjection(r *Ranker, state State) *projection {
@@ -35,9 +37,12 @@ func newProjection(r *Ranker, state State) *projection {
 	p := &projection{
 		Ranker: r, state: state, walker: topology.NewWalker(r.model), closed: make([]bool, len(r.model.Switches)),
 		live: make([]bool, segmentCount), faultCounts: make([]int32, segmentCount), wasFaulted: make([]bool, segmentCount),
+		digests: make([]uint64, len(r.isRead)),
 	}
-	for index := range p.closed {
-		p.closed[index] = state.IsClosed(grid.SwitchIndex(index))
+	for index := range grid.SwitchIndex(len(p.closed)) {
+		if state.IsClosed(index) {
+			p.setClosed(index, true)
+		}
 	}
 	for _, source := range r.model.Sources {
 		p.markLive(source.Segment)
@@ -45,11 +50,15 @@ func newProjection(r *Ranker, state State) *projection {
 	for fault := range state.Faults {
 		p.countFault(fault, 1)
 	}
+	p.digestFixedFacts()
 	return p
 }
 
 // markLive marks segment as live, with the dead segments that closed switches join to it.
 func (p *projection) markLive(segment grid.SegmentIndex) {
+	if !p.live[segment] {
+		p.addSegmentFact(factLive, segment, 1)
+	}
 	p.live[segment] = true
 	for _, index := range p.model.Segments[segment].Switches {
 		if across := p.model.Switches[index].Across(segment); p.closed[index] && !p.live[across] {
@@ -64,6 +73,7 @@ func (p *projection) countFault(fault int, delta int32) {
 		for _, segment := range p.state.Faults[fault] {
 			p.faultCounts[segment] += delta
 			p.wasFaulted[segment] = true
+			p.addSegmentFact(factFaulted, segment, delta)
 		}
 	}
 }
@@ -86,10 +96,10 @@ func (p *projection) groupFaults() (groups [][]int) {
 	return groups
 }
 
-func (p *projection) planOutage(outage []grid.SegmentIndex) plan.Result {
+func (p *projection) searchPlan(outage []grid.SegmentIndex) plan.Result {
 	options := plan.Options{PeakScale: p.state.LoadScale, MoveLiveLoad: true, WorkLimit: workLimit}
-	if needsLineTest := func(segment grid.SegmentIndex) bool { return p.state.NeedsLineTest[segment] }; slices.ContainsFunc(outage, needsLineTest) {
-		options.Conditions = &plan.Conditions{NeedsLineTest: needsLineTest}
+	if slices.ContainsFunc(outage, p.needsLineTest) {
+		options.Conditions = &plan.Conditions{NeedsLineTest: p.needsLineTest}
 	}
 	if len(p.state.RestrictedFeeders) > 0 {
 		options.CanResupply = func(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
@@ -97,6 +107,11 @@ func (p *projection) planOutage(outage []grid.SegmentIndex) plan.Result {
 		}
 	}
 	return p.planner.Plan(p, outage, options)
+}
+
+func (p *projection) needsLineTest(segment grid.SegmentIndex) bool {
+	p.noteSegment(segment)
+	return p.state.NeedsLineTest[segment]
 }
 
 // canTransferAt reports that a transfer of live load may move a switch. If a restricted feeder has or supplies
@@ -114,17 +129,20 @@ func (p *projection) canTransferAt(index grid.SwitchIndex) bool {
 
 // isReturning reports a switch that is off normal, once a repair and its return to normal are assumed.
 func (p *projection) isReturning(index grid.SwitchIndex) bool {
-	return p.liveBeforeRepairs != nil && p.closed[index] == p.model.Switches[index].NormallyOpen
+	return p.liveBeforeRepairs != nil && p.IsClosed(index) == p.model.Switches[index].NormallyOpen
 }
 
 func (p *projection) isRestricted(segment grid.SegmentIndex) bool {
+	p.noteSegment(segment)
 	return p.state.RestrictedFeeders[p.model.Segments[segment].Feeder]
 }
 
 // applyPlan applies result, and returns an Entry with the totals that it restores.
 func (p *projection) applyPlan(result plan.Result) Entry {
 	for _, step := range result.Steps {
-		p.closed[step.Switch] = step.Close
+		if p.closed[step.Switch] != step.Close {
+			p.setClosed(step.Switch, step.Close)
+		}
 		for _, side := range p.model.Switches[step.Switch].Segments {
 			if step.Close && p.live[side] {
 				p.markLive(side)
@@ -160,9 +178,13 @@ func (p *projection) restoreHealthy(seeds []grid.SegmentIndex) Entry {
 	return p.applyPlan(p.planOutage(p.walker.Walk(p.isRestorable, seeds...).Segments))
 }
 
-func (p *projection) IsClosed(index grid.SwitchIndex) bool { return p.closed[index] }
+func (p *projection) IsClosed(index grid.SwitchIndex) bool {
+	p.noteSwitch(index)
+	return p.closed[index]
+}
 
 func (p *projection) CanOpen(index grid.SwitchIndex) bool {
+	p.noteSwitch(index)
 	return p.model.Switches[index].Remote && p.state.IsOperable(index)
 }
 
@@ -173,10 +195,13 @@ func (p *projection) CanOpenUnderLoad(index grid.SwitchIndex) bool {
 // CanClose counts on a repair's crew to close the normally closed switches with no controller, such as fuses, at its fault.
 func (p *projection) CanClose(index grid.SwitchIndex) bool {
 	sw := &p.model.Switches[index]
+	p.noteSegment(sw.Segments[grid.From])
+	p.noteSegment(sw.Segments[grid.To])
 	return p.CanOpen(index) || !sw.Remote && !sw.NormallyOpen && (p.wasFaulted[sw.Segments[grid.From]] || p.wasFaulted[sw.Segments[grid.To]])
 }
 
 func (p *projection) CanEnergize(segment grid.SegmentIndex) bool {
+	p.noteSegment(segment)
 	return p.faultCounts[segment] == 0 && !p.state.IsTagged(segment)
 }
 
@@ -189,6 +214,7 @@ func (p *projection) InterruptedScale(segment grid.SegmentIndex) float64 {
 }
 
 func (p *projection) WarmScale(segment grid.SegmentIndex) float64 {
+	p.noteSegment(segment)
 	return max(p.state.LoadScale, p.state.MeasuredScales[segment])
 }
 

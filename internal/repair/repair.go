@@ -4,6 +4,7 @@ package repair
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -48,16 +49,18 @@ type Entry struct {
 type Ranker struct {
 	model   *grid.Model
 	planner *plan.Planner
+	planCache
 }
 
 // NewRanker returns a Ranker for model.
 func NewRanker(model *grid.Model) *Ranker {
-	return &Ranker{model: model, planner: plan.NewPlanner(model)}
+	return &Ranker{model: model, planner: plan.NewPlanner(model), planCache: newPlanCache(model)}
 }
 
 // RankFaults returns one Entry for each fault, best first. It repeatedly selects the fault, or
 // the pair of faults, that restores the most weight per repair. Ties go to the older fault.
 func (r *Ranker) RankFaults(state State) []Entry {
+	r.previous, r.current = r.current, make(map[uint64][]*cachedPlan, len(r.current))
 	p := newProjection(r, *cmp.Or(state.Unobstructed, &state))
 	entries := orderFaults(p.createAreas())
 	if state.Unobstructed != nil {
@@ -81,25 +84,61 @@ func (p *projection) createAreas() (areas []*area) {
 	return areas
 }
 
+// areaHeap orders the areas that have unranked faults by their best candidate. It implements heap.Interface.
+type areaHeap []*area
+
+func (h areaHeap) Len() int           { return len(h) }
+func (h areaHeap) Less(i, j int) bool { return compareCandidates(h[i].best, h[j].best) < 0 }
+
+func (h areaHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *areaHeap) Push(a any) {
+	a.(*area).heapIndex, *h = len(*h), append(*h, a.(*area))
+}
+
+func (h *areaHeap) Pop() (last any) {
+	last, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
+	return last
+}
+
 func orderFaults(areas []*area) (entries []Entry) {
+	queue, areasBySegment := &areaHeap{}, map[grid.SegmentIndex][]*area{}
 	for _, a := range areas {
 		a.selectCandidate()
+		heap.Push(queue, a)
+		for segment := range a.partOf {
+			areasBySegment[segment] = append(areasBySegment[segment], a)
+		}
 	}
-	for len(areas) > 0 {
-		next := slices.MinFunc(areas, func(a, b *area) int { return compareCandidates(a.best, b.best) })
+	for queue.Len() > 0 {
+		next := (*queue)[0]
 		// A repair since the gain was cached may have taken the room on a shared backup.
 		result := next.planCandidate(&next.best)
 		if result.RestoredWeight < next.best.gain {
 			next.selectCandidate()
+			heap.Fix(queue, 0)
 			continue
 		}
 		applied, affected := next.applyCandidate(result)
-		entries = append(entries, applied...)
-		areas = slices.DeleteFunc(areas, func(a *area) bool { return len(a.faults) == 0 })
-		for _, a := range areas {
-			if a == next || a.containsAny(affected) {
+		if entries = append(entries, applied...); len(next.faults) == 0 {
+			heap.Pop(queue)
+		}
+		outdated := []*area{next}
+		for _, segment := range affected {
+			for _, a := range areasBySegment[segment] {
+				if _, isMember := a.partOf[segment]; isMember && !slices.Contains(outdated, a) {
+					outdated = append(outdated, a)
+				}
+			}
+		}
+		for _, a := range outdated {
+			if len(a.faults) > 0 {
 				a.discardLimitedGains()
 				a.selectCandidate()
+				heap.Fix(queue, a.heapIndex)
 			}
 		}
 	}

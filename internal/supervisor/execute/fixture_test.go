@@ -205,6 +205,7 @@ func (f *fixture) runTick() {
 	f.checkError(err)
 	f.sendDatagrams(output.Datagrams)
 	for _, f.response = range output.Responses {
+		f.response.CompleteMessage()
 	}
 }
 

@@ -71,7 +71,6 @@ func (f *fixture) expectTagSupply(expected string) {
 		f.advanceTime(time.Second)
 		f.sendWrite(&fenmarkv1.ListTagsRequest{}, "")
 	}
-	f.response.CompleteMessage()
 	tag := f.response.Message.(*fenmarkv1.ListTagsResponse).Tags[0]
 	names := map[[2]bool]string{{false, false}: "dead", {true, false}: "live", {true, true}: "unknown"}
 	expectEqual(f.t, "the supply of the tagged segment", names[[2]bool{tag.Live, tag.SupplyUnknown}], expected)
