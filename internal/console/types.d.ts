@@ -16,7 +16,7 @@ interface ClusterView {
 interface Overview {
   cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;
   incidentCount: number; faultCount: number; customersUnknown: number; customersInferred: number;
-  tagCount: number; modelDigest: string; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trend: Trend;
+  tagCount: number; modelDigest: string; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trunkFaultCount: number; trend: Trend;
 }
 interface AreaSummary {
   id: string; customersOut: number; incidentCount: number; tagCount: number; offNormalCount: number; silentCount: number;
@@ -24,6 +24,7 @@ interface AreaSummary {
 }
 interface Trend { startUnixMs: string; intervalMs: number; customersOut: number[] }
 interface Alarm {
+  trunkFault: boolean; incidentAlarmCount: number;
   id: string; priority: Priority; kind: string; text: string; substation: string; feeder: string; incident: string; customers: number; sinceUnixMs: string;
   danger: boolean; segment: string; switch: string; nextAction?: NextAction; repair?: Repair;
 }
@@ -89,7 +90,7 @@ type Child = VirtualNode | string | number | false | null | undefined | Child[];
 interface ExportedFile { document: string; gaps: HistoryGap[] }
 
 /** The parameters in the URL's fragment. */
-type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before" | "filter" | "page" | "tilePage", string>>;
+type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before" | "filter" | "page" | "tilePage" | "alarmPage" | "trunk", string>>;
 
 /** What a view may read besides its own data. */
 interface Context { route: Route; session: Session; overview: Overview; isStale: boolean; canOperate: boolean }

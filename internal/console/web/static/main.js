@@ -1,6 +1,6 @@
 // Connects to the replica, loads the data of the current view, and draws the page.
 
-import { renderDangers, renderQueue } from "./alarms.js";
+import { alarmsView, renderDangers, renderQueue } from "./alarms.js";
 import { ApiError, callConsole, describeError, waitFor, watchOverview } from "./api.js";
 import { closeDialog, updateConfirmation } from "./confirmation.js";
 import { scrollDiagram } from "./diagram.js";
@@ -22,7 +22,7 @@ const streamTimeoutMs = 2500;
 const slowDelayMs = 1000, reconnectDelayMs = 150, clockIntervalMs = 250;
 
 /** @type {Map<string | undefined, View<any>>} */
-const views = new Map(Object.entries({ substation: substationView, feeder: feederView, tags: tagsView, orders: ordersView, history: historyView, health: healthView }));
+const views = new Map(Object.entries({ alarms: alarmsView, substation: substationView, feeder: feederView, tags: tagsView, orders: ordersView, history: historyView, health: healthView }));
 
 /** @type {Session | null} */
 let session = null;
@@ -31,7 +31,7 @@ let cluster = null;
 /** The newest proved overview. @type {Overview} */
 let overview = {
   cluster: /** @type {ClusterView} */ ({}), version: "0", unixMs: "0", mode: "MODE_AUTOMATIC", closingStopped: false, customersOut: 0, kwOut: 0, incidentCount: 0,
-  faultCount: 0, customersUnknown: 0, customersInferred: 0, tagCount: 0, modelDigest: "0", substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
+  faultCount: 0, trunkFaultCount: 0, customersUnknown: 0, customersInferred: 0, tagCount: 0, modelDigest: "0", substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
 };
 /** When that overview was true, by performance.now(). */
 let provedAt = -Infinity;

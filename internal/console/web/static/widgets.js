@@ -19,23 +19,31 @@ export function renderTable(headings, rows, emptyText, keys) {
 }
 
 /** The page size of each kind of list, by the route parameter that holds its page number. Every refresh patches all rendered items. */
-const pageSizes = { page: 200, tilePage: 1000 };
+const pageSizes = { page: 200, tilePage: 1000, alarmPage: 200 };
+
+/** Returns the items of the page that route selects. @param {Route} route @param {keyof typeof pageSizes} parameter @param {number} [itemCount] */
+export function getPageRange(route, parameter, itemCount = 2 ** 31) {
+  const limit = pageSizes[parameter];
+  const current = Math.max(1, Math.min(Math.ceil(itemCount / limit), Math.trunc(Number(route[parameter])) || 1));
+  return { offset: (current - 1) * limit, limit };
+}
+
+/** Renders the links to the other pages of a list. @param {Route} route @param {keyof typeof pageSizes} parameter @param {number} itemCount @param {{offset: number, limit: number}} [range] */
+export function renderPagination(route, parameter, itemCount, { offset, limit } = getPageRange(route, parameter)) {
+  const pageCount = Math.ceil(itemCount / limit), current = offset / limit + 1;
+  const links = Object.entries({ First: 1, Previous: current - 1, Next: current + 1, Last: pageCount }).map(([label, target]) =>
+    target !== current && target >= 1 && target <= pageCount && node("a", { "data-key": label, href: formatRoute({ ...route, [parameter]: String(target) }) }, label));
+  return Math.max(pageCount, current) > 1 && node("div.pagination", { "data-key": parameter },
+    offset < itemCount && `${formatCount(offset + 1)} to ${formatCount(Math.min(offset + limit, itemCount))} of ${formatCount(itemCount)}`, node("div.selector", null, links));
+}
 
 /**
  * Renders the page of items that route selects, after links to the other pages.
  * @template T @param {Route} route @param {keyof typeof pageSizes} parameter @param {T[]} items @param {(pageItems: T[]) => Child} renderItems
  */
 export function renderPagedList(route, parameter, items, renderItems) {
-  const pageSize = pageSizes[parameter], pageCount = Math.ceil(items.length / pageSize);
-  const current = Math.max(1, Math.min(pageCount, Math.trunc(Number(route[parameter])) || 1));
-  const start = (current - 1) * pageSize, pageItems = items.slice(start, start + pageSize);
-  const links = Object.entries({ First: 1, Previous: current - 1, Next: current + 1, Last: pageCount }).map(([label, target]) =>
-    target !== current && target >= 1 && target <= pageCount && node("a", { "data-key": label, href: formatRoute({ ...route, [parameter]: String(target) }) }, label));
-  return [
-    pageCount > 1 && node("div.pagination", { "data-key": parameter },
-      `${formatCount(start + 1)} to ${formatCount(start + pageItems.length)} of ${formatCount(items.length)}`, node("div.selector", null, links)),
-    renderItems(pageItems),
-  ];
+  const range = getPageRange(route, parameter, items.length);
+  return [renderPagination(route, parameter, items.length, range), renderItems(items.slice(range.offset, range.offset + range.limit))];
 }
 
 /** @param {[string, Child][]} figures */
