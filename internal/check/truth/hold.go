@@ -18,6 +18,7 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 		actual.suppliedHoldMS = actual.draftHoldMS
 	}
 	if record.Held {
+		actual.heldDeadSinceMS = record.DeadSinceWallMs
 		if actual.heldTerm = c.leader.Number; record.HeldMs != actual.heldMS {
 			if actual.heldMS, actual.heldOutage = record.HeldMs, 0; c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs == record.HeldMs &&
 				record.HeldMs != actual.suppliedHoldMS && record.HeldMs != actual.endedHoldMS {
@@ -37,17 +38,21 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 	if record.Origin == statepb.Origin_ORIGIN_RELEASED {
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeReleased(segment, at) })
 	}
-	// No person has de-energized it, and no command can supply it. Only the mark of its fuse has held it.
-	if actual.isTripped && record.RepairedMs != 0 && !c.isJoinedToController(segment) {
+	// No person has de-energized it, and no command could supply it. Only the mark of its fuse has held it. The mark of
+	// that fuse's replacement can be committed together with the report.
+	if actual.isTripped && record.RepairedMs != 0 {
+		isJoined, moves := c.isJoinedToController(segment), c.exemptBorderingMoves([]grid.SegmentIndex{segment}, c.now)
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool {
-			return evidence.MayBeReportedRepaired(segment, at)
+			return evidence.MayBeReportedRepaired(segment, at) &&
+				(!isJoined || difference{at: at, exemptions: moves}.isExempt(evidence))
 		})
 	}
 	if c.leader.UnprovedElection && c.leader.Number != actual.heldTerm {
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayLoseEntries(lostAt, at) })
 	}
 	// Only the marked positions tell whether a segment with no controller has supply.
-	if !record.Dead && len(c.listSensors(segment)) == 0 {
+	// That supply can be committed together with its end.
+	if (!record.Dead || record.DeadSinceWallMs != actual.heldDeadSinceMS) && len(c.listSensors(segment)) == 0 {
 		exemptions = append(exemptions, c.exemptBorderingMoves(c.listJoined(segment), c.now)...)
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeMarkedSupplied(segment, at) })
 	}

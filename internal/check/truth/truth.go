@@ -66,6 +66,8 @@ type segmentState struct {
 	// heldMS is the log time of the latest committed hold, and heldOutage the number of its outage, or 0 if that is unknown.
 	heldMS     uint64
 	heldOutage uint32
+	// heldDeadSinceMS is the logged start of the outage that the latest committed hold covered.
+	heldDeadSinceMS int64
 	// suppliedHoldMS is the log time of the hold that the leader had at its last step while the plant supplied the segment after an outage.
 	suppliedHoldMS uint64
 	// draftHoldMS is the log time of the hold in the leader's draft, and endedHoldMS its value at the latest return of supply.
