@@ -36,24 +36,32 @@ func (t *Takeover) GetIndex() uint64 {
 	return t.Index
 }
 
+// GetSkips returns nil for nil.
+func (t *Takeover) GetSkips() []replication.Skip {
+	if t == nil {
+		return nil
+	}
+	return t.Skips
+}
+
 // HashState returns the value of Takeover.StateSHA256 for state.
 func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
 
 // SignTakeover makes the directory's manifest one in which only survivors remain, and resume from log. It does
 // not store it, since a later command would deliver a stored one: call AdoptManifest once a survivor has it.
 func (d *Directory) SignTakeover(survivors []int, log *Backup, now time.Time) error {
-	state := log.GetSnapshot()
 	d.Manifest.foundGroup(survivors)
-	d.Manifest.Takeover = describeTakeover(state, now)
-	d.Manifest.Takeover.Skips = replication.ExtendSkips(log.Skips, state, replication.AdvanceSnapshot(state, now))
+	d.Manifest.Takeover = describeTakeover(log, now)
 	return d.signSuccessor(nil)
 }
 
-// describeTakeover returns the record of a cluster that resumes from state at the time now.
-func describeTakeover(state replication.Snapshot, now time.Time) *Takeover {
+// describeTakeover returns the record of a cluster that resumes from log at the time now.
+func describeTakeover(log *Backup, now time.Time) *Takeover {
+	state := log.GetSnapshot()
 	resumed := replication.AdvanceSnapshot(state, now)
 	return &Takeover{
 		Time: now.UTC(), Term: resumed.Term, Index: resumed.Index, StateSHA256: HashState(state.Data),
+		Skips: replication.ExtendSkips(log.Skips, state, resumed),
 	}
 }
 

@@ -30,8 +30,9 @@ type Config struct {
 	Index, Count int
 	// The masks are as in replication.Config.
 	RemovedMask, FounderMask, VoteOnlyMask uint32
-	// ResumedIndex is as in replication.Config.
+	// ResumedIndex and ResumedSkips are as in replication.Config.
 	ResumedIndex uint64
+	ResumedSkips []replication.Skip
 	Model        *grid.Model
 	Keys         *fieldlink.Keyring
 	Store        replication.Store
@@ -116,7 +117,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
 		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
 		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask, Format: state.Format,
-		FounderMask: config.FounderMask, ResumedIndex: config.ResumedIndex,
+		FounderMask: config.FounderMask, ResumedIndex: config.ResumedIndex, ResumedSkips: config.ResumedSkips,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -185,7 +186,7 @@ func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
 	if err := r.flushInputs(now); err != nil {
 		return nil, err
 	}
-	if leader := r.GetActiveLeader(); leader != nil && !r.status.HistoryConflict { // Only a step logs the stop that a conflict needs.
+	if leader := r.GetActiveLeader(); leader != nil && !r.hasUnloggedConflict() { // Only a step logs its stop.
 		leader.SendCommitted(now)
 	}
 	r.gateway.collectDatagrams()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -45,6 +46,13 @@ func (r *Replica) isWitnessRevoked(witness replication.Witness) bool {
 func (r *Replica) isLossSecured(term, index uint64) bool {
 	committed := r.supervisor.Committed
 	return committed.IsLossLogged(term, index) && r.status.SecuredIndex >= committed.Policy().ConflictVersion
+}
+
+// hasUnloggedConflict reports a known loss of entries for which the committed state has not stopped closing.
+func (r *Replica) hasUnloggedConflict() bool {
+	return r.status.HistoryConflict && slices.ContainsFunc(r.node.ListConflicts(), func(c replication.Conflict) bool {
+		return !r.supervisor.Committed.IsLossLogged(c.Term, c.Index)
+	})
 }
 
 // checkStoredWitnesses compares the statuses that arrived before this replica led with its log.

@@ -97,7 +97,7 @@ func (r *recovery) acceptsWitnesses() bool { return !r.isTrusted && r.provedFrom
 func (n *Node) contradictsLog(witness position) bool {
 	// A leader's log holds every entry committed in its own or an earlier term.
 	isMissing := n.status.Leading && witness.term <= n.log.term && witness.index > n.log.commit
-	return isMissing || n.log.contradictsCommitted(witness)
+	return isMissing || n.log.contradictsCommitted(witness) || skipList(n.config.ResumedSkips).excludes(witness)
 }
 
 func (n *Node) openWitnessWindow() {
@@ -158,7 +158,7 @@ type Conflict struct {
 func (n *Node) ListConflicts() (conflicts []Conflict) {
 	for _, lost := range n.conflicts {
 		if n.contradictsLog(lost) {
-			skip, _ := n.log.skips.findExcluding(lost)
+			skip, _ := skipList(slices.Concat(n.config.ResumedSkips, n.log.skips)).findExcluding(lost)
 			conflicts = append(conflicts, Conflict{lost.term, lost.index, skip.LastIndex + 1})
 		}
 	}

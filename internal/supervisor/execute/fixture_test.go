@@ -63,6 +63,9 @@ func removeLineTests(network *grid.Network) {
 // fixture runs one replica against real controllers, the plant and a lossless radio. Unlike a story,
 // a test can stop at any state of the leader, read its records, and replace a switch's electronics.
 type fixture struct {
+	// resumedSkips is the field of replica.Config.
+	resumedSkips []replication.Skip
+
 	t        *testing.T
 	model    *grid.Model
 	now      time.Duration
@@ -138,7 +141,7 @@ func (f *fixture) restartReplica() {
 	if *printsLog {
 		logger = slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
-	core, err := replica.New(replica.Config{Logger: logger, Count: 1, Model: f.model, Keys: f.keys, Store: f.store, Seed: f.lastID, Settings: supervisor.DefaultSettings()}, f.now)
+	core, err := replica.New(replica.Config{Logger: logger, Count: 1, Model: f.model, Keys: f.keys, Store: f.store, Seed: f.lastID, Settings: supervisor.DefaultSettings(), ResumedSkips: f.resumedSkips}, f.now)
 	f.checkError(err)
 	f.replica = core
 }

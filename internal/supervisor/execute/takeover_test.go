@@ -40,6 +40,11 @@ func takeOver(f *fixture, ids ...string) *splitField { return takeOverFrom(f, f.
 
 // takeOverFrom is takeOver with a survivor whose log ends with backup.
 func takeOverFrom(f *fixture, backup replication.Snapshot, ids ...string) *splitField {
+	return splitCluster(f, backup, false, ids...)
+}
+
+// splitCluster is takeOverFrom or, with isRestore, the same with a new cluster that is restored from backup.
+func splitCluster(f *fixture, backup replication.Snapshot, isRestore bool, ids ...string) *splitField {
 	s := &splitField{fixture: f, earlier: f.replica, earlierIDs: ids, hiddenIDs: ids}
 	now := time.Unix(1.8e9, 0)
 	var err error
@@ -50,7 +55,11 @@ func takeOverFrom(f *fixture, backup replication.Snapshot, ids ...string) *split
 	kept := backup
 	backup = replication.AdvanceSnapshot(backup, now)
 	f.store, f.divertDatagram = memstore.New(), s.routeDatagram
-	f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup, replication.ExtendSkips(nil, kept, backup)))
+	if f.resumedSkips = replication.ExtendSkips(nil, kept, backup); isRestore {
+		f.checkError(replication.InitializeFromSnapshot(f.store, 1, kept, now))
+	} else {
+		f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup, f.resumedSkips))
+	}
 	f.keys = &fieldlink.Keyring{Secrets: f.keys.Secrets, AddressSalts: []fieldlink.AddressSalt{{FirstAddress: 1000}}}
 	s.fence = execute.Fence{Term: backup.Term, Index: backup.Index}
 	s.restartNewCluster()
@@ -160,6 +169,18 @@ func TestTagThatTheEarlierClusterConfirmsStopsClosingOnceItsControllerIsHeard(t 
 	s.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
 	s.runBothClusters(time.Minute)
 	s.expectDead("a1")
+}
+
+func TestTagThatTheClusterFromBeforeARestoreConfirmsStopsClosing(t *testing.T) {
+	f := startFixture(t)
+	s := splitCluster(f, f.takeBackup(), true, "ac")
+	s.playFault("a1")
+	s.sendToEarlierCluster(&fenmarkv1.PlaceTagRequest{Switch: "ac"})
+	expectEqual(t, "the stop of closing before ac is heard", s.getTerm().Committed.Policy().ClosingStopped, false)
+	s.earlierIDs, s.hiddenIDs = nil, nil
+	s.runBothClusters(time.Minute)
+	expectEqual(t, "the stop of closing", s.getTerm().Committed.Policy().ClosingStopped, true)
+	s.expectDead("a1 a2 a3 a4")
 }
 
 func TestFinishedTakeoverEndsTheDoubtAboutASilentTie(t *testing.T) {
