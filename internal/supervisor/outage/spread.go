@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // passesSupply reports a switch that is known to be closed, and that has not blown since.
@@ -18,6 +19,8 @@ func (v *View) spreadSupply(section []*member) {
 	type front struct {
 		member, witness *member
 		isBehindSuspect bool
+		// isBehindFuse means that the supply has passed a fuse since witness.
+		isBehindFuse bool
 	}
 	isLiveBreaker := func(t timeline.Terminal) bool {
 		return t.IsKnownClosed() && v.timeline.IsSource(t.GetFarSegment()) && !v.facts.IsSourceLost(t.GetFarSegment())
@@ -37,17 +40,22 @@ func (v *View) spreadSupply(section []*member) {
 			if far == nil || far.isLive || !passesSupply(t.Switch) {
 				continue
 			}
+			// A fuse may have blown before the outage of witness, and the report of far will tell.
+			isBehindFuse := fronts[next].isBehindFuse || zone.IsFuse(t.Device)
+			if isBehindFuse && timeline.IsDeadPhase(far.Phase) && far.HasSensor() {
+				continue
+			}
 			// Behind a suspect the supply is unproved, so it ends no fault or failed test.
 			mayPass := !isBehindSuspect ||
 				far.Phase == timeline.Unmeasured && !v.facts.HasOpenTest(far.Index) &&
 					!v.facts.MayBeSuspected(far.Index)
 			switch {
 			case mayPass && !v.keepsFault(far, t, witness) && v.receivesSupply(far, t, witness):
-				far.isLive, fronts = true, append(fronts, front{far, witness, isBehindSuspect})
+				far.isLive, fronts = true, append(fronts, front{far, witness, isBehindSuspect, isBehindFuse})
 			case !far.HasSensor() && !t.Device.Remote && !t.Device.IsProtective() && (t.Sighting != nil || isBehindSuspect) &&
 				(v.facts.MayBeSuspected(far.Index) || v.hasFailedTestBehindMark(far)) &&
 				!slices.ContainsFunc(fronts, func(f front) bool { return f.member == far }):
-				fronts = append(fronts, front{far, witness, true})
+				fronts = append(fronts, front{far, witness, true, isBehindFuse})
 			}
 		}
 	}
