@@ -78,6 +78,9 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath pathFil
 		return Faulted
 	}
 	r := record.Restriction
+	if record.IsDead && slices.ContainsFunc(record.Candidates, func(c Candidate) bool { return c.WasFoundOpen }) {
+		r.Imposed = max(r.Imposed, InZone)
+	}
 	if len(r.Trippers) > 0 && r.Counted <= Provisional && !slices.ContainsFunc(r.Trippers, func(sw int32) bool {
 		s := e.Timeline.GetSwitch(grid.SwitchIndex(sw))
 		return !s.IsKnownClosed() || s.Command != nil || s.Device.HasReclosing() || !isOnPath(s) ||

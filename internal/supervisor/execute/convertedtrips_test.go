@@ -1,11 +1,10 @@
 package execute_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/knownbug"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -25,10 +24,10 @@ func TestPossibleTripsOfFormat3WithNoPassageBecomeOneIncident(t *testing.T) {
 	f.waitUntil(func() bool { return f.replica.GetActiveLeader() != nil && f.getTerm().Draft.CountCandidates() > 0 })
 	f.advanceTime(compactionTime)
 	expectEqual(t, "the number of candidates", f.getTerm().Draft.CountCandidates(), 2)
-	knownbug.ExpectFailure(t, "upgrade-splits-possible-trip", func() error {
-		if count := len(f.getTerm().Draft.ListLateralIncidents()); count != 1 {
-			return fmt.Errorf("the log has %d lateral incidents, expected 1", count)
-		}
-		return nil
-	})
+	expectEqual(t, "the number of incidents", len(f.getTerm().Draft.ListLateralIncidents()), 1)
+
+	f.reportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "x")
+	draft = f.getTerm().Draft
+	expectEqual(t, "whether s-x has blown", draft.HasBlown(f.model.SwitchByID["s-x"]), true)
+	expectEqual(t, "whether s-y may have tripped", draft.MayHaveTripped(f.model.SwitchByID["s-y"]), true)
 }

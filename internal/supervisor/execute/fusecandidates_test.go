@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
@@ -40,7 +39,7 @@ func TestFusesInSeriesAreInspectedFromTheInnerOne(t *testing.T) {
 
 func TestOpenMarkBehindASuppliedSuspectLeavesItLive(t *testing.T) {
 	const text = "a1-a3:fuse a3-a4:manual a4-a5:remote | false | fault a4, repair a4, close a1-a3, open a3-a4"
-	knownbug.ExpectFailure(t, "open-mark-reinstates-supplied-suspect", func() error {
-		return playCrewCase(t, parseCrewCase(text))
-	})
+	if err := playCrewCase(t, parseCrewCase(text)); err != nil {
+		t.Error(err)
+	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
 const mainLineFuseNetwork = "a1-a2:remote a2-a3:fuse a3-a4:remote a4-a5:remote b1-b2:remote a4-b2:tie a5-a1:tie"
@@ -39,9 +39,9 @@ func TestReportAfterAnOpenMarkClearsTheSegmentBeyondItsSwitch(t *testing.T) {
 	restoreRadio := p.cutRadio("a3-a4")
 	p.playFault("a3")
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	p.advanceTime(time.Minute)
+	expectEqual(t, "the verdict of a4 before the report", p.getVerdict("a4"), estimate.InZone)
 	restoreRadio()
 	p.advanceTime(time.Minute)
-	knownbug.ExpectFailure(t, "open-mark-before-late-report-leaves-suspect", func() error {
-		return p.checkListedCause("a4", "held")
-	})
+	p.expectOutages("a3:faulted")
 }

@@ -88,6 +88,20 @@ func (x Examiner) mayBeMarkedAfter(t timeline.Terminal, c current) bool {
 		!x.timeline.IsBefore(timeline.NewLogInstant(t.Sighting.LogTime), c.moment)
 }
 
+// isLoopContradicted reports that a mark of the switch of t closes a loop, and that a controller beyond it lost voltage
+// at c while the entry of c kept it. Either the mark preceded the close, or a switch between the two has cleared c. The
+// exits and trips beyond it may come from the other supply.
+func (x Examiner) isLoopContradicted(t timeline.Terminal, c current) bool {
+	if t.Device.Remote || t.Sighting == nil || !x.hasStayedLiveThrough(c.entry.GetNearSegment(), c) {
+		return false
+	}
+	_, hasOtherSupply := x.timeline.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
+		return other.Switch != t.Switch && position.MayBeClosedAt(x.timeline, other.Switch, c.moment)
+	})
+	return hasOtherSupply &&
+		x.hasSensedLoss(Candidate{Switch: t.Index, Segments: []grid.SegmentIndex{t.GetFarSegment()}}, c)
+}
+
 // listCandidates returns the switches in the zone that conducts bounds which may have cleared c.
 func (x Examiner) listCandidates(c current, conducts func(timeline.Terminal) bool) (candidates []Candidate) {
 	l := x.timeline

@@ -21,6 +21,8 @@ type Candidate struct {
 	IsMarked bool
 	// HasBlown means that the observations single it out.
 	HasBlown bool
+	// WasFoundOpen means that a person has marked it open since that current. ExaminePassages does not set it.
+	WasFoundOpen bool
 	// Segments are those whose nearest protection it was. Only ExaminePassages sets them.
 	Segments []grid.SegmentIndex
 }
@@ -65,6 +67,7 @@ const maxBurstGap = 500 * time.Millisecond
 // The other controllers have up to reportTime to explain a passage.
 func (x Examiner) ExaminePassages(sw grid.SwitchIndex, reportTime time.Duration) (result Examination) {
 	s := x.timeline.GetSwitch(sw)
+	var outlasted [2]examinedEntries
 	for _, burst := range listUnexaminedBursts(s) {
 		last := burst[len(burst)-1]
 		if age := s.CompleteUntil - s.Events[last].Time; age <= x.timeline.Window {
@@ -80,13 +83,46 @@ func (x Examiner) ExaminePassages(sw grid.SwitchIndex, reportTime time.Duration)
 			if len(entries) == 0 || x.timeline.IsSource(entry.GetNearSegment()) {
 				continue
 			}
-			result.Passages = append(result.Passages, x.examineBurst(entry, entries)...)
+			found := x.examineBurst(entry, entries)
+			added := x.recountEntries(entry, entries, found, &outlasted[entry.Side])
+			result.Passages = slices.Concat(result.Passages, found, added)
 			if len(result.Passages) > 0 || x.hasUnindicatedSwitch(entry.GetNearSegment()) {
 				result.ExaminedSequence = s.Events[last].Sequence
 			}
 		}
 	}
 	return result
+}
+
+// examinedEntries holds the event indexes of the passages that cost one side of a switch no supply, and the sequence
+// numbers of those that are lateral incidents.
+type examinedEntries struct {
+	indexes   []int
+	sequences []uint64
+}
+
+// recountEntries adds the burst at indexes, whose incidents are found, to earlier. It returns the further incidents
+// that a count over all of those passages shows. With no leader, nothing relates the clocks of two switches, so one exit
+// can seem to explain each of several bursts.
+func (x Examiner) recountEntries(
+	entry timeline.Terminal, indexes []int, found []Passage, earlier *examinedEntries,
+) (added []Passage) {
+	hasEarlierBurst := len(earlier.indexes) > 0
+	earlier.indexes = append(earlier.indexes, slices.DeleteFunc(slices.Clone(indexes),
+		func(index int) bool { return !x.timeline.HasOutlastedEvent(entry, index) })...)
+	for _, passage := range found {
+		earlier.sequences = append(earlier.sequences, passage.Sequence)
+	}
+	if !hasEarlierBurst {
+		return nil
+	}
+	counted := x.examineBurst(entry, earlier.indexes)
+	for _, passage := range counted {
+		if len(earlier.sequences) < len(counted) && !slices.Contains(earlier.sequences, passage.Sequence) {
+			added, earlier.sequences = append(added, passage), append(earlier.sequences, passage.Sequence)
+		}
+	}
+	return added
 }
 
 // isEntry reports fault current into the segment of t. An undirected flag has the direction away from the source.
@@ -182,7 +218,8 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 		}
 		// A trip beyond a switch that may have been open all along explains nothing.
 		hasConducted := func(t timeline.Terminal) bool {
-			return conducts(t) && (!t.Device.Remote || t.IsKnownClosed() || t.Sighting != nil || t.WasEverClosed())
+			return conducts(t) && !x.isLoopContradicted(t, c) &&
+				(!t.Device.Remote || t.IsKnownClosed() || t.Sighting != nil || t.WasEverClosed())
 		}
 		count := min(len(cleared), len(indexes)-x.countExplanations(c, hasConducted))
 		if count <= 0 {

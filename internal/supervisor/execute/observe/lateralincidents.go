@@ -79,8 +79,11 @@ func (o *Observer) examinePassages(sw grid.SwitchIndex) {
 
 func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPassage, drop telemetry.CurrentDrop) {
 	incident := &statepb.LateralIncident{
-		Id: o.Draft.AllocateID(), BeforeMs: o.boundPassageTime(sw, passage),
-		WallMs: o.Draft.WallMS() - passage.Age.Milliseconds(),
+		BeforeMs: o.boundPassageTime(sw, passage), WallMs: o.Draft.WallMS() - passage.Age.Milliseconds(),
+	}
+	if incident.Id = o.findSavingIncident(passage.Entry, incident.WallMs); incident.Id == 0 ||
+		o.Draft.GetLateralIncident(incident.Id) != nil {
+		incident.Id = o.Draft.AllocateID()
 	}
 	if kw, isMeasured := o.measureLoadDrop(sw, passage, drop, o.Draft.HasBlown); isMeasured {
 		incident.LoadDropKw = &kw
@@ -113,7 +116,7 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 	for _, found := range passage.Candidates {
 		record, candidate := o.Draft.Switch(found.Switch), state.FindCandidate(incident, found.Switch)
 		// A fuse that is recorded open can have cleared the current only after a close with no mark.
-		if found.IsMarked || found.HasBlown && !record.Closed {
+		if candidate != nil && (found.IsMarked || found.HasBlown && !record.Closed) {
 			age := o.Draft.LogTime(o.Now) - term.FromMS(record.Inferred.GetLogTimeMs())
 			o.applyMark(incident, candidate, mark{record.Closed, o.Draft.WallMS() - age.Milliseconds()}, true)
 		}
@@ -184,7 +187,7 @@ func (o *Observer) putIncident(incident *statepb.LateralIncident) {
 		return candidate.State == state.CandidateClosed && incident.Explained
 	})
 	restricts := func(candidate *state.Candidate) bool {
-		return state.AwaitsMark(candidate) ||
+		return state.AwaitsMark(candidate) || o.awaitsLateReport(incident, candidate) ||
 			candidate.State == state.CandidateClosed && len(o.listSuspects(incident, candidate)) > 0
 	}
 	if slices.ContainsFunc(incident.Candidates, restricts) {
@@ -227,6 +230,7 @@ func (o *Observer) listSuspects(incident *statepb.LateralIncident, candidate *st
 // recordBlownFuse notes in incident that candidate has cleared it, and logs the outage behind it from the time of the
 // passage.
 func (o *Observer) recordBlownFuse(incident *statepb.LateralIncident, candidate *state.Candidate) {
+	o.splitUncountedIncident(incident, candidate)
 	candidate.State, incident.Explained = state.CandidateBlown, true
 	o.startUnsensedOutages(o.listSegmentsBehind(candidate), incident.Id, incident.WallMs)
 }
@@ -280,7 +284,7 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 			}
 			for _, member := range o.listSuspects(incident, candidate) {
 				if hasSupply(int32(member)) && !e.IsMeasured(member) {
-					o.recordAssumedSupply(member) // The open of a switch between it and its sensor may await its mark.
+					o.recordUnsensedSupply(e, member) // An open between it and its sensor may await its mark.
 				}
 			}
 			candidate.Segments = slices.DeleteFunc(candidate.Segments, hasSupply)
@@ -315,35 +319,5 @@ func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 		incident.Candidates = slices.DeleteFunc(incident.Candidates,
 			func(other *state.Candidate) bool { return other == candidate })
 		o.putIncident(incident)
-	}
-}
-
-// convertPossibleTrip replaces the possible trip that format 3 logged for sw by an incident of its own.
-// That format did not count the passages, so a finding at one switch may release no other.
-func (o *Observer) convertPossibleTrip(sw grid.SwitchIndex) {
-	record := *o.Draft.Switch(sw)
-	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-		record.MayHaveTripped, record.TripZone, record.TripBeforeMs = false, nil, 0
-	})
-	candidate := &state.Candidate{Switch: int32(sw), Segments: record.TripZone}
-	candidate.Kw = o.sumNominalKW(o.listSegmentsBehind(candidate))
-	age := o.Draft.LogTime(o.Now) - term.FromMS(record.TripBeforeMs)
-	o.putIncident(&statepb.LateralIncident{
-		Id: o.Draft.AllocateID(), BeforeMs: record.TripBeforeMs, WallMs: o.Draft.WallMS() - age.Milliseconds(),
-		Candidates: []*state.Candidate{candidate},
-	})
-}
-
-// absorbConvertedTrips ends the results of convertPossibleTrip that the retained passage of incident accounts for.
-func (o *Observer) absorbConvertedTrips(incident *statepb.LateralIncident) {
-	for _, candidate := range incident.Candidates {
-		for _, other := range o.Draft.ListIncidentsOfSwitch(grid.SwitchIndex(candidate.Switch)) {
-			only := other.Candidates[0]
-			if len(other.Candidates) == 1 && len(incident.Candidates) > 1 && only.State == state.CandidateUninspected &&
-				!other.Explained && other.WallMs >= incident.WallMs && slices.Equal(only.Segments, candidate.Segments) {
-				incident.BeforeMs = max(incident.BeforeMs, other.BeforeMs)
-				o.Draft.Remove(other.Id)
-			}
-		}
 	}
 }

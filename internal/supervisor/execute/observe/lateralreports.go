@@ -39,12 +39,31 @@ func (o *Observer) applyMark(incident *statepb.LateralIncident, candidate *state
 		}
 		// A finding outlasts the incident, and forbids every close.
 		candidate.State = state.CandidateOpened
+		remote := o.listRemoteSuspects(incident, candidate)
 		for _, segment := range o.listSuspects(incident, candidate) {
-			if !o.NewEstimate().IsSensedLive(segment) {
+			if !o.NewEstimate().IsSensedLive(segment) && !slices.Contains(remote, segment) {
 				o.markInZone(segment)
 			}
 		}
 	}
+}
+
+// listRemoteSuspects returns the dead suspects of candidate that a controller separates from its switch. That
+// controller was silent, and its late report may clear them, so the incident itself keeps their restriction.
+func (o *Observer) listRemoteSuspects(
+	incident *statepb.LateralIncident, candidate *state.Candidate,
+) []grid.SegmentIndex {
+	suspects := o.listSuspects(incident, candidate)
+	isManual := func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote }
+	own := o.Walker.WalkClosed(isManual, o.Model.Switches[candidate.Switch].Segments[:]...).Segments
+	return slices.DeleteFunc(suspects, func(segment grid.SegmentIndex) bool {
+		return slices.Contains(own, segment) || !o.Draft.IsDead(segment)
+	})
+}
+
+// awaitsLateReport reports a candidate that was found open, and that has remote suspects.
+func (o *Observer) awaitsLateReport(incident *statepb.LateralIncident, candidate *state.Candidate) bool {
+	return candidate.State == state.CandidateOpened && len(o.listRemoteSuspects(incident, candidate)) > 0
 }
 
 // findLikeliestIncident returns the one of incidents that candidate sw accounts for, or nil.
@@ -167,10 +186,14 @@ func (o *Observer) showsClearing(
 // may have failed to clear the current, so the candidates on its supply side still await their marks.
 func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate, finding RepairFinding) {
 	isReleased := func(other *state.Candidate) bool {
+		if o.awaitsLateReport(incident, other) {
+			return false
+		}
 		behind := o.Draft.ListSegmentsBehind(o.Walker, other, func(grid.SwitchIndex) bool { return true })
 		return other != found && (found.State == state.CandidateOpened || !state.AwaitsMark(other) ||
 			!slices.Contains(behind, grid.SegmentIndex(found.Segments[0])))
 	}
+	o.splitUncountedIncident(incident, found)
 	switch found.State {
 	case state.CandidateUninspected:
 		o.recordBlownFuse(incident, found)

@@ -61,6 +61,26 @@ func (o *Observer) findSequenceIncident(segment grid.SegmentIndex) uint64 {
 	return 0
 }
 
+// findSavingIncident returns the incident of the fuse-saving trip whose reclose sent fault current into segment at the
+// wall time passageMS, or 0. The same fault caused both.
+func (o *Observer) findSavingIncident(segment grid.SegmentIndex, passageMS int64) uint64 {
+	record := o.Draft.Segment(segment)
+	incident, startMS := state.GetIncident(record), state.GetOutageStartMS(record)
+	if last := record.LastInterruption; areClose(last.GetEndWallMs(), passageMS) {
+		incident, startMS = last.GetIncident(), last.GetStartWallMs()
+	} else if !record.Dead {
+		return 0
+	}
+	elapsed := time.Duration(passageMS-startMS) * time.Millisecond
+	for _, sw := range o.Walker.FindSupplyPath(o.Draft.MayBeClosed, segment) {
+		if device := &o.Model.Switches[sw]; device.FuseSaving && device.HasReclosing() &&
+			(elapsed-device.ListDeadTimes()[0]).Abs() < shotReportTime {
+			return incident
+		}
+	}
+	return 0
+}
+
 // isShot reports that a supply from the wall time fromMS to toMS was no longer than a close onto a fault.
 func isShot(fromMS, toMS int64) bool { return toMS-fromMS < report.MaxShotTime.Milliseconds() }
 

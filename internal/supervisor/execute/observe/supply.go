@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // deriveSupply logs the outages and the restrictions that the changes so far imply. Each can change the other, since a
@@ -264,13 +265,28 @@ func (o *Observer) recordAssumedSupply(segment grid.SegmentIndex) {
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.AssumedSupplyMs = nowMS })
 }
 
+// recordUnsensedSupply is recordAssumedSupply, unless a controller has measured a lasting supply that can only have
+// passed segment. No later mark refutes that one. A switch with no controller counts as closed, whatever its record.
+func (o *Observer) recordUnsensedSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
+	bypasses := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return far != segment && (!o.Model.Switches[sw].Remote || e.Timeline.MayHaveJoined(e.Timeline.GetSwitch(sw)))
+	}
+	if slices.ContainsFunc(zone.Find(o.Model, o.Draft.IsClosed, segment).Segments, func(sensor grid.SegmentIndex) bool {
+		return e.IsSensedLive(sensor) && e.IsSettled(sensor) && !o.Walker.WalkToSource(bypasses, sensor).IsSupplied()
+	}) {
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.AssumedSupplyMs = 0 })
+	} else {
+		o.recordAssumedSupply(segment)
+	}
+}
+
 // markLive ends the outage of segment.
 func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsMeasuredLive(segment) {
 		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
 	}
 	if o.Draft.HoldsKnownFault(segment) && !e.IsSensed(segment) {
-		o.recordAssumedSupply(segment)
+		o.recordUnsensedSupply(e, segment)
 	}
 	// A closed mark may precede its close, so the next outage needs the line test that this one did.
 	o.Judge.NoteSegment(segment)

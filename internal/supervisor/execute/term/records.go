@@ -94,7 +94,7 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 	for _, candidate := range r.Draft.ListSuspectingCandidates(segment) {
 		record.Candidates = append(record.Candidates, estimate.Candidate{
 			Switch: grid.SwitchIndex(candidate.Switch), IsMarked: !state.AwaitsMark(candidate),
-			HasBlown: candidate.State == state.CandidateBlown,
+			HasBlown: candidate.State == state.CandidateBlown, WasFoundOpen: candidate.State == state.CandidateOpened,
 		})
 	}
 	return record

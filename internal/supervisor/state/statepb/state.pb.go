@@ -3173,6 +3173,8 @@ type LateralIncident struct {
 	Explained bool `protobuf:"varint,6,opt,name=explained,proto3" json:"explained,omitempty"`
 	// load_drop_kw if every candidate of an earlier incident was open already, or 0.
 	MinLoadDropKw float64 `protobuf:"fixed64,7,opt,name=min_load_drop_kw,json=minLoadDropKw,proto3" json:"minLoadDropKw,omitempty"`
+	// It comes from format 3, and may stand for several passages.
+	Uncounted bool `protobuf:"varint,8,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 }
 
 func (x *LateralIncident) Reset() {
@@ -3228,6 +3230,13 @@ func (x *LateralIncident) GetMinLoadDropKw() float64 {
 		return x.MinLoadDropKw
 	}
 	return 0
+}
+
+func (x *LateralIncident) GetUncounted() bool {
+	if x != nil {
+		return x.Uncounted
+	}
+	return false
 }
 
 type ForecastStep struct {
@@ -4768,6 +4777,7 @@ func (m *LateralIncident) CloneVT() *LateralIncident {
 	r.WallMs = m.WallMs
 	r.Explained = m.Explained
 	r.MinLoadDropKw = m.MinLoadDropKw
+	r.Uncounted = m.Uncounted
 	r.Candidates = protobuf_go_lite.CloneVTSlice(m.Candidates)
 	r.LoadDropKw = protobuf_go_lite.ClonePtr(m.LoadDropKw)
 	if len(m.unknownFields) > 0 {
@@ -7970,6 +7980,11 @@ func (m *LateralIncident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Uncounted {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Uncounted)
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MinLoadDropKw != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.MinLoadDropKw))))
 		i--
@@ -9537,6 +9552,7 @@ func (m *LateralIncident) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Ptr(1, m.LoadDropKw)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Explained)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.MinLoadDropKw)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Uncounted)
 	n += len(m.unknownFields)
 	return n
 }
@@ -14569,6 +14585,16 @@ func (m *LateralIncident) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(_v64)
 			m.MinLoadDropKw = float64(math.Float64frombits(v))
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncounted", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Uncounted = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
