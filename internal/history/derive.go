@@ -176,7 +176,7 @@ func describeMove(previous, record *statepb.Switch) string {
 		return "tripped"
 	case command != nil && command.Close == record.Closed:
 		return fmt.Sprintf("%s under plan %d", verb, command.Plan)
-	case record.Closed && previous.InSequence:
+	case record.Closed && (previous.InSequence || record.MovedByAutomation && command == nil):
 		return "reclosed"
 	case record.Closed || record.Held || record.Inferred != nil:
 		return verb + " without a command"

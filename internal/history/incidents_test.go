@@ -9,7 +9,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
@@ -145,15 +144,12 @@ func TestIncidentsOfDenseStormsAreExact(t *testing.T) {
 
 // In these storms, a segment with a late controller still counts as dead when a new fault trips its supply.
 func TestTripAfterAnUnreportedSupplyHasItsOwnIncident(t *testing.T) {
-	knownbug.ExpectFailure(t, "trip-after-unreported-supply-misfiles-incident", func() error {
-		for _, seed := range []uint64{11, 38} {
-			_, actual, expected := playStorm(t, seed)
-			if err := checkSameIncidents(actual, expected); err != nil {
-				return fmt.Errorf("seed %d: %w", seed, err)
-			}
+	for _, seed := range []uint64{11, 38} {
+		_, actual, expected := playStorm(t, seed)
+		if err := checkSameIncidents(actual, expected); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
-		return nil
-	})
+	}
 }
 
 // The controllers that sense c are down for the whole outage, and return with empty disks.

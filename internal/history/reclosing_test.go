@@ -49,6 +49,33 @@ func TestPermanentFaultIsOneIncident(t *testing.T) {
 	}
 }
 
+func TestRecloseWithNoLeaderIsListedAsAReclose(t *testing.T) {
+	network := strings.Replace(twoFeedersText, `"id": "fb",`, `"id": "fb", "reclose_s": [0.5],`, 1)
+	f, _ := playEvents(t, network, `{"at_s": 0.5, "type": "replica_kill", "replicas": [0, 1, 2], "for_s": 6},
+		{"at_s": 1, "type": "fault", "bus": "f2", "clears_after": 1}`)
+	if !f.hasText("", "fb reclosed") {
+		t.Errorf("the events are %q, expected a reclose of fb", f.listTexts(""))
+	}
+	check(t, f.checkTextAbsent("without a command"))
+}
+
+// The fuse of x blows at the first reclose. A later fault on y blows its own, since the sequence has not been reset.
+func TestFuseSavingTripSharesItsIncidentOnlyWithItsOwnFuse(t *testing.T) {
+	network := strings.NewReplacer(
+		`"id": "fb",`, `"id": "fb", "fuse_saving": true, "line_test": false, "reclose_s": [2, 5],`,
+		`{"id": "f1",`, `{"id": "x", "kw": 9, "customers": 1}, {"id": "y", "kw": 9, "customers": 1}, {"id": "f1",`,
+		`{"id": "f12",`, `{"id": "fx", "kind": "fuse", "from": "f2", "to": "x"},
+			{"id": "fy", "kind": "fuse", "from": "f3", "to": "y"}, {"id": "f12",`).Replace(twoFeedersText)
+	for events, expectedCount := range map[string]int{
+		`{"at_s": 1, "type": "fault", "bus": "x"}`:                                           1,
+		`{"at_s": 1, "type": "fault", "bus": "x"}, {"at_s": 7, "type": "fault", "bus": "y"}`: 2,
+	} {
+		if _, built := playEvents(t, network, events); len(built.Incidents) != expectedCount {
+			t.Errorf("with the events %s, the rows are %+v, expected %d incidents", events, built.Rows, expectedCount)
+		}
+	}
+}
+
 func TestLiveLineTagIsNotAuditedAsADoNotEnergizeTag(t *testing.T) {
 	f, _ := playEvents(t, twoFeedersText, `{"at_s": 1, "type": "tag", "bus": "f2", "kind": "live_line"}`)
 	if !f.hasText("", "placed live-line tag") {

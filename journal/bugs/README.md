@@ -39,7 +39,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
 | [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
-| [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | Bypass takes removed controller record (open) |
+| [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | A bypass took the record of a removed controller |
 | [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
 | [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
 | [certificates-from-a-clock-that-was-ahead](certificates-from-a-clock-that-was-ahead.md) | Certificates from a clock that was years ahead locked operators out |

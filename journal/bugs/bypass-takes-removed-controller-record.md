@@ -1,5 +1,7 @@
-# Bypass takes removed controller record (open)
+# A bypass took the record of a removed controller
 
-Found by a tester (a model) on real processes. If a change renames a switch as manual and adds its bypass, the unreachable controller is recorded on the bypass, and opens the switch under a confirmed do-not-operate tag (a case that 20309d4 missed).
+Found by a tester (a model) on real processes. If a change renamed a switch as manual and added its bypass, the unreachable controller was recorded on the bypass, and opened the switch under a confirmed do-not-operate tag (a case that 20309d4 missed).
 
-**Open.** No fix was tried. It has no test yet.
+**Fix.** [Device ids](../device-ids.md): a model change never matches switches by their buses.
+
+**Tests.** `TestRemovedControllerIsNotMatchedToABypass` and `TestTagOnASwitchThatTakesTheBusesOfARemovedControllerIsConfirmedAgain`.

@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // assignIncident returns the incident of the loss of voltage with which the present outage of segment began.
@@ -48,21 +49,50 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 	}
 	if incident != 0 {
 		o.shareLoss(segment, joined, incident)
-	} else {
-		mayEnergizeFault := func(sw grid.SwitchIndex) bool {
-			record := o.Draft.Switch(sw)
-			return o.Draft.MayBeClosed(sw) && (!record.Pending.GetClose() || !o.Links.HasLineTest(sw))
-		}
-		for _, member := range listJoined(mayEnergizeFault) {
-			if o.mayHoldIncidentFault(member) {
-				incident = max(incident, o.Draft.Segment(member).Incident)
-			}
-		}
+	} else if !o.hasHadUnloggedSupply(e, segment) {
+		incident = o.findEnergizedIncident(listJoined(func(sw grid.SwitchIndex) bool {
+			return o.Draft.MayBeClosed(sw) && (!o.Draft.Switch(sw).Pending.GetClose() || !o.Links.HasLineTest(sw))
+		}))
 	}
 	if incident == 0 {
 		incident = o.Draft.AllocateID()
 	}
 	o.Times[segment].AssignedAt = o.Now
+	return incident
+}
+
+// hasHadUnloggedSupply reports that segment is still logged as dead, and that the supply before its latest loss has
+// outlasted a trip. So no earlier fault in it has caused that loss.
+func (o *Observer) hasHadUnloggedSupply(e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	s := e.Timeline.GetSegment(segment)
+	return o.Draft.IsDead(segment) && timeline.IsDeadPhase(s.Phase) && e.Timeline.FindLastingSupply(s) == s.Phase-1
+}
+
+// findEnergizedIncident returns the incident, or 0, whose fault a new supply of members, the segments of a trip, may
+// have energized. A suspect that nothing has supplied since the start of its outage was only assumed to be dead.
+func (o *Observer) findEnergizedIncident(members []grid.SegmentIndex) (incident uint64) {
+	suppliedBefore := state.Never
+	for _, member := range members {
+		if o.Draft.Segment(member).Origin == statepb.Origin_ORIGIN_SOURCE {
+			suppliedBefore = o.Now
+		}
+		for _, sw := range o.Model.Segments[member].Switches {
+			switch record := o.Draft.Switch(sw); {
+			case !record.Closed && !o.Draft.MayBeClosed(sw) && !slices.Contains(o.MovedSwitches, sw):
+			case record.Closed && record.ClosedFromMs != 0:
+				suppliedBefore = max(suppliedBefore, o.ToLocalTime(record.ClosedFromMs)+o.GetCloseDelay())
+			case record.Pending.GetClose() || record.ClosedUntilMs != 0 ||
+				record.Closed == o.Model.Switches[sw].NormallyOpen:
+				suppliedBefore = o.Now // Nothing dates its close.
+			}
+		}
+	}
+	for _, member := range members {
+		record := o.Draft.Segment(member)
+		if o.mayHoldIncidentFault(member) && o.Now-o.Draft.GetOutageAge(record) <= suppliedBefore {
+			incident = max(incident, record.Incident)
+		}
+	}
 	return incident
 }
 
@@ -85,10 +115,13 @@ func (o *Observer) findIncidentAcrossCloses(members []grid.SegmentIndex, segment
 	return incident
 }
 
-// reassignIncident follows a trip that ended a supply of segment before that supply was logged.
+// reassignIncident follows a loss that ended a supply of segment before that supply was logged.
 func (o *Observer) reassignIncident(e *estimate.Estimate, segment grid.SegmentIndex) {
-	if !e.IsDead(segment) || o.mayHoldIncidentFault(segment) || !o.wasAssignedBeforeLoss(segment, segment) ||
-		newOriginFinder(o.Term, e.Timeline, nil).GetOrigin(segment) != origin.Trip {
+	if !e.IsDead(segment) || !o.wasAssignedBeforeLoss(segment, segment) {
+		return
+	}
+	if !o.hasHadUnloggedSupply(e, segment) &&
+		(o.mayHoldIncidentFault(segment) || newOriginFinder(o.Term, e.Timeline, nil).GetOrigin(segment) != origin.Trip) {
 		return
 	}
 	if incident := o.assignIncident(e, segment); incident != o.Draft.Segment(segment).Incident {
@@ -130,11 +163,13 @@ func (o *Observer) noteLoggedOutage(record *statepb.Segment) {
 	o.loggedOutages[segment] = append(logged[max(0, len(logged)-maxLoggedOutages+1):], noted)
 }
 
-// findLoggedIncident returns the incident of the logged outage of segment that began close to startMS. Of several, it
-// takes the one whose start and end are nearest.
+// findLoggedIncident returns the incident of the logged outage of segment that began close to startMS, or that late
+// reports have dated between it and endMS. Of several, it takes the one whose start and end are nearest.
 func (o *Observer) findLoggedIncident(segment grid.SegmentIndex, startMS, endMS int64) (incident uint64, isFound bool) {
 	candidates := slices.DeleteFunc(slices.Clone(o.loggedOutages[segment]),
-		func(logged loggedOutage) bool { return !areClose(logged.startMS, startMS) })
+		func(logged loggedOutage) bool {
+			return !areClose(logged.startMS, startMS) && (logged.startMS < startMS || logged.startMS > endMS)
+		})
 	if len(candidates) == 0 {
 		return 0, false
 	}
