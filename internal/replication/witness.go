@@ -152,6 +152,8 @@ type Conflict struct {
 	Term, Index uint64
 	// FirstIndex is a lower bound on the index of every entry that was lost with it.
 	FirstIndex uint64
+	// FollowsBackup means that the entry was lost in a restore.
+	FollowsBackup bool
 }
 
 // ListConflicts returns the positions, shown by witnesses or other replicas since this boot, that contradict the present log.
@@ -159,7 +161,10 @@ func (n *Node) ListConflicts() (conflicts []Conflict) {
 	for _, lost := range n.conflicts {
 		if n.contradictsLog(lost) {
 			skip, _ := skipList(slices.Concat(n.config.ResumedSkips, n.log.skips)).findExcluding(lost)
-			conflicts = append(conflicts, Conflict{lost.term, lost.index, skip.LastIndex + 1})
+			conflicts = append(conflicts, Conflict{
+				Term: lost.term, Index: lost.index, FirstIndex: skip.LastIndex + 1,
+				FollowsBackup: skipList(n.config.ResumedSkips).excludes(lost) && !n.log.skips.excludes(lost),
+			})
 		}
 	}
 	return conflicts

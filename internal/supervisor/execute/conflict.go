@@ -2,6 +2,7 @@ package execute
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -9,20 +10,29 @@ import (
 
 const lostEntriesReason = "committed log entries were lost; check the tags, holds, modes, marks and model before resuming"
 
+// firstReportTime is how long after the first election of a restored cluster the controllers in contact take to report.
+// The loss that they show is the one for which the restore has stopped closing, so a resume in that time covers it.
+const firstReportTime = 10 * time.Second
+
 // recordConflict stops all closing, unless the log already records that loss. So a resume outlasts elections and model changes.
 func (l *Leader) recordConflict(conflict replication.Conflict) {
 	if l.Draft().IsLossLogged(conflict.Term, conflict.Index) {
 		return
 	}
-	l.SetClosingStopped(true, lostEntriesReason)
+	isAnnounced := conflict.FollowsBackup && l.Draft().Policy().UnprovedTerm == l.shared.Number &&
+		l.shared.Now < l.shared.Since+firstReportTime
 	l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		if !policy.EntriesLost || conflict.FirstIndex < policy.LostFrom {
 			policy.LostFrom = conflict.FirstIndex
 		}
-		policy.EntriesLost, policy.ConflictVersion = true, l.Draft().Version
+		policy.EntriesLost, policy.ConflictVersion = policy.EntriesLost || !isAnnounced, l.Draft().Version
 		policy.LostPositions = append(slices.DeleteFunc(policy.LostPositions, func(lost *statepb.LogPosition) bool { return lost.Term == conflict.Term }),
 			&statepb.LogPosition{Term: conflict.Term, Index: conflict.Index})
 	})
+	if isAnnounced {
+		return
+	}
+	l.SetClosingStopped(true, lostEntriesReason)
 	l.observer.AssumeLostTests()
 	l.Logger.Error("committed log entries were lost; all closing is stopped", "term", conflict.Term, "index", conflict.Index)
 }

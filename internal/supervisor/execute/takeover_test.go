@@ -183,6 +183,28 @@ func TestTagThatTheClusterFromBeforeARestoreConfirmsStopsClosing(t *testing.T) {
 	s.expectDead("a1 a2 a3 a4")
 }
 
+func TestResumeAtTheStartOfARestoredClusterCoversTheFirstReports(t *testing.T) {
+	f := startFixture(t)
+	backup, restoredAt := f.takeBackup(), time.Unix(1.8e9, 0)
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.advanceTime(settleTime)
+	var err error
+	backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.Index, restoredAt)
+	f.checkError(err)
+	f.store = memstore.New()
+	f.resumedSkips = replication.ExtendSkips(nil, backup, replication.AdvanceSnapshot(backup, restoredAt))
+	f.checkError(replication.InitializeFromSnapshot(f.store, 1, backup, restoredAt))
+	f.divertDatagram = func(fieldlink.Datagram) bool { return true }
+	f.restartReplica()
+	f.waitUntil(func() bool { return f.replica.GetActiveLeader() != nil })
+	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+	expectEqual(t, "the number of losses before any report", len(f.getTerm().Committed.Policy().LostPositions), 0)
+	f.divertDatagram = nil
+	f.advanceTime(time.Minute)
+	expectEqual(t, "the number of losses", len(f.getTerm().Committed.Policy().LostPositions), 1)
+	expectEqual(t, "the stop of closing", f.getTerm().Committed.Policy().ClosingStopped, false)
+}
+
 func TestFinishedTakeoverEndsTheDoubtAboutASilentTie(t *testing.T) {
 	s := strandLoad(t)
 	s.fence.IsEarlierClusterStopped = true
