@@ -88,6 +88,29 @@ func TestReturnToNormalIsNoIncident(t *testing.T) {
 	}
 }
 
+// The far controller of a transfer often reports its loss before the switch reports its open.
+func TestTransferThatWasListedAsAnIncidentSaysSoInThatTimeline(t *testing.T) {
+	f, built, _ := playStorm(t, 37)
+	textsByIncident := map[uint64]string{}
+	for _, event := range f.listAllEvents() {
+		if event.Kind == fenmarkv1.Event_KIND_SUPPLY_LOST || strings.Contains(event.Text, "no incident") {
+			textsByIncident[event.Incident] += event.Text + "\n"
+		}
+	}
+	delete(textsByIncident, 0)
+	for _, incident := range built.Incidents {
+		delete(textsByIncident, incident.ID)
+	}
+	if len(textsByIncident) == 0 {
+		t.Error("every incident of the history is in the report, expected some that became transfers")
+	}
+	for id, texts := range textsByIncident {
+		if strings.Count(texts, "lost supply") != strings.Count(texts, "is out for a transfer") {
+			t.Errorf("incident %d is not in the report, and its events are %q", id, texts)
+		}
+	}
+}
+
 // A close by hand onto the isolated fault trips the backup.
 func TestSecondTripOfOneFaultStaysInItsIncident(t *testing.T) {
 	network := strings.ReplaceAll(twoFeedersText, `"from"`, `"line_test": false, "from"`)

@@ -47,7 +47,11 @@ func (d *derivation) compareSupply(previous, record *statepb.Segment) {
 func (d *derivation) compareIncident(previous, record *statepb.Segment) {
 	index, earlier, later := grid.SegmentIndex(record.Index), state.GetIncident(previous), state.GetIncident(record)
 	if before := d.before.Segment(index); !before.Dead || !previous.Dead || !record.Dead ||
-		earlier == later || earlier == 0 || later == 0 {
+		earlier == later || earlier == 0 {
+		return
+	}
+	if later == 0 { // Its loss was reported before the open that caused it.
+		d.addSupplyEvent(fenmarkv1.Event_KIND_CONDITION, index, earlier, "is out for a transfer, which is no incident")
 		return
 	}
 	d.addSupplyEvent(fenmarkv1.Event_KIND_CONDITION, index, earlier, fmt.Sprint("now belongs to incident ", later))
