@@ -6,7 +6,7 @@ raised an alarm for each fuse, a wrong guess ended a restriction, and the flags 
 **Choice.** One passage with no exit and no trip opens one logged incident, with its candidates. It restricts two things separately: a candidate may be
 open until its mark, and its segments may hold a fault until their repair report or a measured supply. A close ignores the restriction if its supply
 must pass the candidate and nobody has marked it, because the fault is then behind an open fuse. The drop in the controller's current ranks the candidates,
-and no decision reads that ranking. Possible trips in a log of format 3 become incidents with one candidate each, which merge if their passage is still in the log.
+and no decision reads that ranking. The possible trips that format 3 logged together on one feeder become one incident, in which a finding releases no other candidate.
 
 | Evidence | Effect | Why |
 | --- | --- | --- |
@@ -34,7 +34,6 @@ the regression case `fuse-behind-missed-indicator-that-opens`.
   A drop of over four times the found lateral's load now opens a second incident. The factor allows for a lateral on one phase and for cold load, and the drop is bounded
   from below, with every earlier candidate taken as open. Below that factor, the limit stays.
 - A fault that begins and is repaired in an outage of the trunk, but is reported only after it, ends the search unless the report gives its time. With no time, it equals the ordinary report.
-- `open-mark-before-late-report-leaves-suspect`: an open mark makes a suspect of a segment beyond a silent controller, and the controller's later report does not clear it.
 - A closed mark of a candidate can block its trunk: see [the faults behind fuses](bugs/faults-behind-fuses.md).
 - An incident with several candidates is not in the repair queue, since nothing is known to be dead.
 

@@ -21,15 +21,13 @@ At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practi
 | Admission counts a closed switch as open | 20280209, 20280751, 20281437, 20282121, 20282579 |
 | A shown fault is cleared | 20280174, 20280346 |
 | A wrong extent of a failed test | 20280897, 20281535, 20281765, 20281829 |
-| An unlisted lateral, an ended hold, too little cold load | 20282281, 20282557, 20280192 |
+| Too little cold load | 20280192 |
 
 - With `--devices dnp3`, seed 1152 cleared a fault. One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restores one segment, which the old estimator did.
 - A failover in a reclosing sequence can strand load, and a soak with `--ordinary` stranded 4.7 MW around its takeovers.
 - Admission does not count an open by grant during a close, so the partial pickup is unchecked for high voltage and phase limits.
 - A recloser that returns as a new cabinet before it is found silent gets no assumed failed shots.
-- After a restore, a tag that a still running old majority confirms does not stop closing.
-- A reclose with no leader is listed as "closed without a command". With fuse saving on DNP3 devices, a trip and its fuse's outage were once two incidents.
 
 ## Neither reproduced nor refuted
 
@@ -57,4 +55,4 @@ At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practi
 | With fuses in series, the next action of a faulted lateral had no command. | Gone; it names the inner fuse. | `TestFusesInSeriesAreInspectedFromTheInnerOne` |
 | A closed mark just after an election extends no finding across a silent controller. | Harmless in 16 variants: the segment beyond inherits the loss. | `TestClosedMarkExtendsAFaultAcrossASilentController` |
 | No alarm names a removed controller, and a moved id forgets it. | Fixed by [device ids](device-ids.md). | |
-| A live segment with no sensor stays a suspect. | Reproduced, as `open-mark-reinstates-supplied-suspect`. An open mark may be late, so it voids the supply that had cleared the segment. The list gives its supply as unknown. | `TestOpenMarkBehindASuppliedSuspectLeavesItLive`, expected to fail |
+| A live segment with no sensor stays a suspect. | [Fixed](bugs/lateral-incidents-missed-or-kept.md). | `TestOpenMarkBehindASuppliedSuspectLeavesItLive` |

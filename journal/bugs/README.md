@@ -269,6 +269,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [later-trip-clears-possible-trip-zone](later-trip-clears-possible-trip-zone.md) | A later trip cleared a segment in the zone of a possible trip |
 | [later-trip-explains-crew-outage](later-trip-explains-crew-outage.md) | After new cabinets, a later trip explained a crew's outage |
 | [later-trip-hides-open-by-hand](later-trip-hides-open-by-hand.md) | A later trip hid a crew's open |
+| [lateral-incidents-missed-or-kept](lateral-incidents-missed-or-kept.md) | Lateral incidents that were missed, split or kept |
 | [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
 | [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
 | [leads-on-keys-and-shutdown](leads-on-keys-and-shutdown.md) | Four leads on keys and shutdown were real |
@@ -538,6 +539,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [sync-supersedes-logged-revocation](sync-supersedes-logged-revocation.md) | `admin sync` superseded a confirmed revocation |
 | [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
 | [tag-calls-ordered-segment-dead](tag-calls-ordered-segment-dead.md) | A confirmed tag called a segment dead that an open order had supplied |
+| [tag-of-cluster-before-restore](tag-of-cluster-before-restore.md) | A tag of the cluster before a restore did not stop closing |
 | [tag-page-freezes-console](tag-page-freezes-console.md) | Thousands of tags freeze the console's list of tags |
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
 | [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
@@ -554,6 +556,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [trip-before-failure-is-seen](trip-before-failure-is-seen.md) | An operator's open stayed `failed`, although its switch had opened before anyone saw that |
 | [trip-beyond-open-tie-hides-blown-fuse](trip-beyond-open-tie-hides-blown-fuse.md) | A trip on another feeder explained a blown fuse's current |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
+| [trip-filed-under-earlier-incident](trip-filed-under-earlier-incident.md) | A trip was filed under an earlier incident |
 | [trip-just-after-new-cabinets-beside-hold](trip-just-after-new-cabinets-beside-hold.md) | Clock drift raises a verdict 32 s after new cabinets |
 | [trip-raises-capacitor-current](trip-raises-capacitor-current.md) | A trip and a falling forecast overload a capacitor's line |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
