@@ -160,7 +160,7 @@ type Conflict struct {
 func (n *Node) ListConflicts() (conflicts []Conflict) {
 	for _, lost := range n.conflicts {
 		if n.contradictsLog(lost) {
-			skip, _ := skipList(slices.Concat(n.config.ResumedSkips, n.log.skips)).findExcluding(lost)
+			skip, _ := slices.Concat(skipList(n.config.ResumedSkips), n.log.skips).findExcluding(lost)
 			conflicts = append(conflicts, Conflict{
 				Term: lost.term, Index: lost.index, FirstIndex: skip.LastIndex + 1,
 				FollowsBackup: skipList(n.config.ResumedSkips).excludes(lost) && !n.log.skips.excludes(lost),
