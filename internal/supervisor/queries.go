@@ -234,25 +234,19 @@ const grantCountLifetimePerSwitch = 4 * time.Microsecond
 func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusResponse) {
 	if switches := s.Committed.Model.Switches; now >= s.grants.expiresAt || s.grants.maxGrantVersion != s.Committed.GetMaxGrantVersion() {
 		s.grants = grantCount{expiresAt: now + time.Duration(len(switches))*grantCountLifetimePerSwitch, maxGrantVersion: s.Committed.GetMaxGrantVersion()}
-		var fastSilentCount atomic.Int32 // of the controllers that hold their grants
 		s.config.Workers.RunRanges(len(switches), func(start, end int) {
 			var count grantCount
 			for sw := grid.SwitchIndex(start); int(sw) < end; sw++ {
 				if link := s.Links.Link(sw); switches[sw].Remote {
 					count.controllers++
-					isInContact := link.IsHeard() && !s.isSilent(now, sw)
-					if isInContact {
+					if link.IsHeard() && !s.isSilent(now, sw) {
 						count.heard++
 					} else if !link.IsHeard() || !s.isBrieflySilent(now, sw) {
 						continue
 					}
 					if version := link.Status.GrantVersion; version == contact.GetGrantVersion(s.Committed, sw) && !s.Committed.IsIndexReused(version) &&
 						link.Status.GrantConflict.InhibitVersion == 0 {
-						if isInContact || s.Links.UsualRoundTrip(sw) >= slowRoundTrip {
-							count.granted++
-						} else {
-							fastSilentCount.Add(1)
-						}
+						count.granted++
 					}
 				}
 			}
@@ -260,9 +254,6 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 			atomic.AddInt32(&s.grants.heard, count.heard)
 			atomic.AddInt32(&s.grants.granted, count.granted)
 		})
-		if fastSilentCount.Load() <= s.grants.controllers/usualSilenceDivisor {
-			s.grants.granted += fastSilentCount.Load()
-		}
 	}
 	status.ControllerCount, status.ControllersGranted = s.grants.controllers, s.grants.granted
 	status.ControllersHeard = s.grants.heard

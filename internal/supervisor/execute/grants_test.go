@@ -8,6 +8,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -63,6 +64,22 @@ func TestSilentControllerIsNotGranted(t *testing.T) {
 	restoreRadio()
 	f.advanceTime(settleTime)
 	f.expectLocalIsolation()
+}
+
+// The downlink of an idle controller is already several heartbeats old when its silence begins.
+func TestBriefSilenceOfASlowLinkKeepsTheClusterReady(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Second, 10 * time.Second} {
+		f := startFixture(t)
+		f.beginEvent(scenario.Event{
+			Type: scenario.RadioDelay, Substation: f.model.Substations[0].ID, Direction: scenario.DirectionBoth, DelayS: 0.5,
+		})
+		f.advanceTime(time.Minute + delay)
+		f.cutRadio("a23")
+		f.advanceTime(25 * time.Second)
+		expectEqual(t, "ready after a silence of 25 s", f.getStatus().Ready, true)
+		f.advanceTime(10 * time.Second)
+		expectEqual(t, "ready after a silence of 35 s", f.getStatus().Ready, false)
+	}
 }
 
 func TestControllersIsolateAZoneWithFusesAndManualSwitches(t *testing.T) {
