@@ -67,6 +67,7 @@ type flow struct {
 	// enters each segment, keyed by segment. A slot holds the node index plus 1.
 	reached      []int32
 	reachedCount int
+	prefetcher   prefetcher
 }
 
 // buildTree collects the buses that closed switches join to the scope's source.
@@ -75,6 +76,7 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 	f.model, f.source = model, source
 	f.nodes, f.loops, f.collapsed, f.hasSupport, f.isWidened = f.nodes[:0], f.loops[:0], f.collapsed[:0], model.Phases != nil, false
 	f.resizeReached(64)
+	f.prefetcher.beginTree(in)
 	root := f.appendNode(grid.None, source.Bus, source.Segment, grid.None, element{SourceRating, int32(in.source)}, source.RatingKVA)
 	root.r, root.x = source.ROhm, source.XOhm
 	f.markReached(0)
@@ -82,6 +84,7 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 	// Until a node is visited, its ownP holds its segment's load scale.
 	root.ownP = getScale(source.Segment)
 	for i := int32(0); int(i) < len(f.nodes); i++ {
+		f.prefetcher.prefetchAhead(model, f.nodes, int(i))
 		n := &f.nodes[i]
 		bus := &model.Buses[n.bus]
 		scale, busIndex, segment, feeder, incoming := n.ownP, n.bus, n.segment, n.feeder, n.branch
