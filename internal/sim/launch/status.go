@@ -34,8 +34,8 @@ func (w *statusWatcher) pollReplica(ctx context.Context, index int, replica *cli
 			w.mutex.Lock()
 			w.startUp.observeStatus(time.Since(w.startedAt), status, w.statuses[index] == nil)
 			w.statuses[index] = status
-			if int(status.Leader) == index && status.Term >= w.term {
-				w.leader, w.term = index, status.Term
+			if status.Leader >= 0 && status.Term >= w.term { // A busy leader may not answer, but its followers do.
+				w.leader, w.term = int(status.Leader), status.Term
 			}
 			w.mutex.Unlock()
 		}
