@@ -58,7 +58,7 @@ func applyFlag[T any](option, flag *T) {
 
 type generateStormCommand struct {
 	Network          string              `required:"" placeholder:"FILE" help:"Network file."`
-	Kind             *generate.StormKind `enum:"hurricane,derecho,ice,grid-loss" placeholder:"KIND" help:"hurricane, derecho, ice or grid-loss: place faults by line length, with temporary faults, lost sources and lost masts."`
+	Kind             *generate.StormKind `enum:"hurricane,derecho,ice,grid-loss,grid-return" placeholder:"KIND" help:"hurricane, derecho, ice, grid-loss or grid-return: place faults by line length, with temporary faults, lost sources and lost masts."`
 	Faults           *int                `placeholder:"N" help:"Number of permanent faults (default: 400, or the kind's)."`
 	Duration         *time.Duration      `placeholder:"TIME" help:"Time in which the faults and failures begin (default: 90m, or the kind's)."`
 	Worst            time.Duration       `placeholder:"TIME" help:"With --kind, keep only the worst part of this length, after 10 minutes that hold the earlier damage."`

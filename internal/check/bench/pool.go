@@ -18,6 +18,7 @@ const (
 	metricOutageP99       = "outage_p99_s"
 	metricIsolateP99      = "isolate_located_p99_s"
 	metricFirstClose      = "first_close_after_kill_s"
+	metricBlockCurrent    = "block_current_s"
 	metricOperations      = "operations_per_fault"
 	metricFailedTests     = "line_tests_failed"
 	metricFaultsEnergized = "faults_energized"
@@ -47,7 +48,7 @@ const (
 var metricNames = []string{
 	metricRestoreP50, metricRestoreP90, metricRestoreP99, metricRestoreP999, metricRestoreMax,
 	metricFloorP50, metricFloorP99, metricOutageP50, metricOutageP99,
-	metricIsolateP99, metricFirstClose, metricOperations, metricFailedTests, metricFaultsEnergized,
+	metricIsolateP99, metricFirstClose, metricBlockCurrent, metricOperations, metricFailedTests, metricFaultsEnergized,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
 	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricLongestTurn, metricElections, metricAuditTime,
 	metricOffNormal, metricRestrictions, metricStateGrowth,

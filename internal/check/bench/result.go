@@ -64,6 +64,9 @@ func (r *Run) AnalyzeTrace() (*Result, *audit.Summary) {
 	if summary.Faults > 0 {
 		result.Metrics[metricOperations] = float64(summary.SwitchOperations) / float64(summary.Faults)
 	}
+	if seconds := r.measureBlocks(); len(seconds) > 0 {
+		result.Metrics[metricBlockCurrent] = slices.Max(seconds)
+	}
 	r.measureResidue(result.Metrics)
 	r.collectSamples(result, summary)
 	result.summarizeSamples(result.Metrics)

@@ -45,6 +45,11 @@ func listWeatherWorkloads() []Workload {
 			}),
 		defineWeather("grid-loss", "200 ordinary feeders, 3 groups of substations lost in 2 h; for --mode simulate",
 			generate.KindGridLoss, func(*Workload) {}),
+		defineWeather("grid-return", "25,000 ordinary feeders, every source lost, and returning in 50 blocks",
+			generate.KindGridReturn, func(w *Workload) {
+				useFullFleet(w)
+				w.ChangeScenario, w.Targets = placeReplicasAtSites, map[string]float64{metricBlockCurrent: 20, metricElections: 0}
+			}),
 	}
 }
 

@@ -18,10 +18,11 @@ type StormKind string
 
 // The kinds of weather.
 const (
-	KindHurricane StormKind = "hurricane"
-	KindDerecho   StormKind = "derecho"
-	KindIce       StormKind = "ice"
-	KindGridLoss  StormKind = "grid-loss"
+	KindHurricane  StormKind = "hurricane"
+	KindDerecho    StormKind = "derecho"
+	KindIce        StormKind = "ice"
+	KindGridLoss   StormKind = "grid-loss"
+	KindGridReturn StormKind = "grid-return"
 )
 
 const (
@@ -45,7 +46,9 @@ type climate struct {
 	sourceLossShare, mastLossShare float64
 	// lossGroupCount is the number of groups of neighboring substations that lose supply together.
 	lossGroupCount int
-	hasCrews       bool
+	// returnBlockCount, unless 0, has every source lost, and return in that many blocks.
+	returnBlockCount int
+	hasCrews         bool
 }
 
 var climates = map[StormKind]climate{
@@ -61,7 +64,8 @@ var climates = map[StormKind]climate{
 		duration: 72 * time.Hour, faultsPerFeeder: 6, temporaryCount: 1,
 		damageEnd: 0.3, crossingTime: 0.2, deviation: 0.15, sourceLossShare: 0.05, mastLossShare: 0.2, hasCrews: true,
 	},
-	KindGridLoss: {duration: 2 * time.Hour, temporaryCount: 3, damageEnd: 1, deviation: 0.2, lossGroupCount: 3},
+	KindGridLoss:   {duration: 2 * time.Hour, temporaryCount: 3, damageEnd: 1, deviation: 0.2, lossGroupCount: 3},
+	KindGridReturn: {duration: 10 * time.Minute, damageEnd: 1, deviation: 0.2, returnBlockCount: 50},
 }
 
 // GetWeatherOptions returns the usual storm of a kind.
@@ -121,7 +125,8 @@ func addWeather(s *scenario.Scenario, model *grid.Model, options *StormOptions) 
 		s.Events = append(s.Events, event)
 	}
 	s.RestoreLimitS = weatherRestoreLimitS
-	s.Events = slices.Concat(s.Events, w.drawRadios(&s.Radio), w.drawDefects(), w.drawSourceLosses(), w.drawLossGroups())
+	s.Events = slices.Concat(s.Events, w.drawRadios(&s.Radio), w.drawDefects(), w.drawSourceLosses(), w.drawLossGroups(),
+		w.drawGridReturn())
 	if w.hasCrews {
 		s.Events = append(s.Events, w.drawCrews(permanent, temporary)...)
 	} else {
