@@ -127,7 +127,7 @@ func (c comparison) readSwitchInputs() (silence string) {
 		}
 		hasMark = hasMark || record.IndicatorBad != s.badMarks[sw]
 		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw], s.records[sw] = input, record.Sequence, record.IndicatorBad, c.getLoggedEvidence(index)
-		if c.leader.Contacts.IsSilent(index) || !c.leader.IsLogged(index) {
+		if c.isUnheard(index) || !c.leader.IsLogged(index) {
 			key[sw] = 1
 		}
 	}
@@ -135,6 +135,12 @@ func (c comparison) readSwitchInputs() (silence string) {
 		s.marks = append(s.marks, observation{c.now, audit.Evidence.MayMarkIndicator})
 	}
 	return string(key)
+}
+
+// isUnheard reports a silent controller, or one that has yet to answer since its collector's return ended its silence.
+func (c comparison) isUnheard(sw grid.SwitchIndex) bool {
+	return c.leader.Contacts.IsSilent(sw) ||
+		c.leader.Contacts.GetSilentSince(sw) > max(c.leader.Links.Link(sw).ReceivedAt, c.leader.Since)
 }
 
 // readSegmentInputs notes the repair reports and the answers to line tests that the log has gained.
