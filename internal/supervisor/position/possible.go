@@ -2,6 +2,7 @@ package position
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
@@ -106,6 +107,8 @@ func mayHaveOpenedAlone(l *timeline.Timeline, s *timeline.Switch) bool {
 		return false
 	case l.Settings.Laterals.ContainsSwitch(s.Device):
 		return true // Nothing senses it.
+	case !s.Device.Remote && isBypassed(l, s):
+		return true // No supply shows that it has not blown.
 	}
 	return slices.ContainsFunc([]timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}},
 		func(t timeline.Terminal) bool {
@@ -116,9 +119,30 @@ func mayHaveOpenedAlone(l *timeline.Timeline, s *timeline.Switch) bool {
 		})
 }
 
-// listControllers returns the terminals with a controller around the zone of segment.
-func listControllers(l *timeline.Timeline, segment grid.SegmentIndex) (controllers []timeline.Terminal) {
-	zone, _ := l.Walk(segment, func(t timeline.Terminal) bool { return !t.Device.Remote && t.MayBeClosed() })
+// isBypassed reports that each side of s is joined to a source by other switches.
+func isBypassed(l *timeline.Timeline, s *timeline.Switch) bool {
+	isSupplied := func(side grid.Side) bool {
+		_, hasSource := l.Walk(s.Device.Segments[side], func(t timeline.Terminal) bool {
+			return t.Switch != s && t.IsKnownClosed()
+		})
+		return hasSource
+	}
+	return isSupplied(grid.To) && isSupplied(grid.From)
+}
+
+// isManualJoint reports a switch with no controller that may be closed.
+func isManualJoint(t timeline.Terminal) bool { return !t.Device.Remote && t.MayBeClosed() }
+
+// mayHaveMovedByHand reports a switch with no controller that has a mark or a switching order.
+func mayHaveMovedByHand(t timeline.Terminal) bool {
+	return !t.Device.Remote && (t.Sighting != nil || t.IsUnsettled)
+}
+
+// listControllers returns the terminals with a controller around the segments that joins connects to segment.
+func listControllers(
+	l *timeline.Timeline, segment grid.SegmentIndex, joins func(timeline.Terminal) bool,
+) (controllers []timeline.Terminal) {
+	zone, _ := l.Walk(segment, joins)
 	for _, member := range zone {
 		for _, t := range member.Terminals {
 			if t.Device.Remote {
@@ -146,7 +170,7 @@ func lacksOutage(l *timeline.Timeline, t timeline.Terminal) bool {
 // mayHaveBlown reports whether a fuse of the zone of segment may have blown with an outage that no lasting supply has
 // followed. It has not if a single trip began that outage, and the zone's indicators flagged none of its current.
 func mayHaveBlown(l *timeline.Timeline, segment grid.SegmentIndex) bool {
-	controllers := listControllers(l, segment)
+	controllers := listControllers(l, segment, isManualJoint)
 	index := slices.IndexFunc(controllers, func(c timeline.Terminal) bool {
 		return !l.IsSettled(l.GetSegment(c.GetNearSegment()))
 	})
@@ -186,13 +210,13 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 	}
 	// After a move by hand, the grants may still name the controllers of another zone, which lacks an exit.
 	balance, maxExitCount := 0, 1
-	l.Walk(t.GetNearSegment(), func(other timeline.Terminal) bool {
-		if !other.Device.Remote && (other.Sighting != nil || other.IsUnsettled) {
+	controllers := listControllers(l, t.GetNearSegment(), func(other timeline.Terminal) bool {
+		if mayHaveMovedByHand(other) {
 			maxExitCount = 0
 		}
-		return !other.Device.Remote && other.MayBeClosed()
+		return isManualJoint(other) || mayHaveMovedByHand(other) && mayPrecedeMark(l, t.Switch, other.Switch)
 	})
-	for _, c := range listControllers(l, t.GetNearSegment()) {
+	for _, c := range controllers {
 		phase := l.GetSegment(c.GetNearSegment()).Phase
 		loss, isRecorded := l.ReadLoss(c, phase)
 		switch {
@@ -208,6 +232,15 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 		}
 	}
 	return balance > 0
+}
+
+// grantRenewalTime bounds the time from a mark until a controller in contact has finished an open under its earlier grant.
+const grantRenewalTime = 5 * time.Second
+
+// mayPrecedeMark reports that s may still act, unreported, on a grant from before the mark of marked.
+func mayPrecedeMark(l *timeline.Timeline, s, marked *timeline.Switch) bool {
+	return marked.Sighting != nil &&
+		!l.IsCompleteBeyond(s, timeline.NewLogInstant(marked.Sighting.LogTime+grantRenewalTime))
 }
 
 // hasCommandEndedGrant reports a commanded move of the switch of t in its present outage, with no close by hand after it.
