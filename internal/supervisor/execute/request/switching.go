@@ -25,7 +25,11 @@ func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 				h.observer.HoldSegment(segment)
 			}
 		}
-		dropped = slices.DeleteFunc(dropped, h.Draft.IsDead)
+		// If only an unreported trip of sw explains their outage, this open cannot be ordered after it.
+		sides := h.Model.Switches[sw].Segments
+		if !h.Model.Switches[sw].IsProtective() || h.Draft.IsDead(sides[grid.From]) == h.Draft.IsDead(sides[grid.To]) {
+			dropped = slices.DeleteFunc(dropped, h.Draft.IsDead)
+		}
 	}
 	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_OPERATOR, []plan.Step{{Switch: sw, Close: closing, UnderLoad: !closing}}, dropped)
 }
