@@ -4,15 +4,6 @@ Testers and reviewers (models) noted these.
 
 ## Reproduced, with no test
 
-At `a542aace`, none is traced. `fenmark fuzz --seed N --seeds 1` plays each.
-
-| what | seeds |
-| --- | --- |
-| A line test against a located fault | 20282194, 20284191 |
-| A shown fault is cleared | 20271622, 20277257 |
-| A restriction ends or falls with no observation | 20272279, 20274266, 20283099, 20284377, 20271888, 20281883, 20282515, 20281081 |
-| The estimate excludes an open | 20273983, 20274213 |
-
 At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practices`. Of its 17 closes onto faults, eight were played again: seven are fixed, and one has a case. These were not played again:
 
 | what | seeds |

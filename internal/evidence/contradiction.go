@@ -1,10 +1,6 @@
 package evidence
 
-import (
-	"slices"
-
-	"fenmark.example/fenmark/internal/switchio"
-)
+import "slices"
 
 // survey follows the outage of one loss through every zone that shared it.
 type survey struct {
@@ -24,6 +20,9 @@ func (r *reference) isContradicted(terminals []Terminal) bool {
 // visitZone looks for a flag with no sag, and for an exit from a zone with no entry. The other parameters
 // describe the switch through which the survey has come.
 func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int, mayHaveEntry, hasExit bool) {
+	if supplierCount+r.sumFlows(terminals, wholeZone).supplierCount > 1 {
+		terminals, _ = r.narrowSuppliers(terminals)
+	}
 	for index := range terminals {
 		t := &terminals[index]
 		own := r.readTerminal(t, wholeZone)
@@ -36,7 +35,7 @@ func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int
 			continue
 		}
 		s.hasWrongFlag = s.hasWrongFlag || own.loss.HasFalseFlag && t.Section == r.section
-		s.mayHaveTwoTrips = s.mayHaveTwoTrips || r.countRecentFlags(own.loss) > 1
+		s.mayHaveTwoTrips = s.mayHaveTwoTrips || len(own.loss.ListRecentFlags(r.settings)) > 1
 		if own.loss.HasTripped || len(own.tripAges) > 0 {
 			s.tripCount++
 		} else if far := r.crossSwitch(t, &own); far != nil && own.loss.WasClosed {
@@ -51,12 +50,6 @@ func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int
 	}
 	s.mayHaveTwoTrips = s.mayHaveTwoTrips || supplierCount > 1
 	s.hasWrongFlag = s.hasWrongFlag || hasExit && !mayHaveEntry
-}
-
-func (r *reference) countRecentFlags(loss *Loss) int {
-	return len(slices.DeleteFunc(slices.Clone(loss.Passages), func(p Passage) bool {
-		return p.Direction == switchio.NoPassage || loss.LostAt-p.SensedAt > overlapWindowCount*r.settings.getWindow()
-	}))
 }
 
 // isOutlastedBy reports that other has since had a supply for longer than protection usually takes.

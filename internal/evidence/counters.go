@@ -62,6 +62,13 @@ type Loss struct {
 	HasFalseFlag bool
 }
 
+// ListRecentFlags returns the flags among l.Passages that are recent enough to belong to a trip which overlaps l's own.
+func (l *Loss) ListRecentFlags(settings Settings) []Passage {
+	return slices.DeleteFunc(slices.Clone(l.Passages), func(p Passage) bool {
+		return p.Direction == switchio.NoPassage || l.LostAt-p.SensedAt > overlapWindowCount*settings.getWindow()
+	})
+}
+
 // Passage is a flag of the indicator, or a trip of the switch itself.
 type Passage struct {
 	SensedAt time.Duration

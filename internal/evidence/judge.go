@@ -104,6 +104,8 @@ type Judgement struct {
 	Trippers []int
 	// AwaitsReport means that a newer report of a switch that is not silent could lower Reason.
 	AwaitsReport bool
+	// HasWrongFlag means that the flags or the positions at one loss gave Contradiction, and not a later supply.
+	HasWrongFlag bool
 }
 
 // Assess returns the highest reason among the unsettled losses of segment, which must be dead and belong to the zone.
@@ -127,6 +129,8 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 			result = z.assessBehindSilence(section)
 		}
 	}
+	awaitsOwnReport := !isSensed &&
+		slices.ContainsFunc(z.Terminals, func(t Terminal) bool { return t.Segment == segment && !t.IsSilent })
 	for _, h := range histories {
 		for index := h.findFirstUnsettled(); index < len(h.Losses) && (h.Segment == segment || !isSensed); index++ {
 			loss := newReference(h, index)
@@ -134,11 +138,17 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 				continue
 			}
 			judgement := loss.judgeLoss(z)
+			judgement.HasWrongFlag = judgement.Reason == Contradiction
 			isPlaced := judgement.Reason == EntryLeftOver || judgement.Reason == EntryBesideSilence
 			if isPlaced && slices.ContainsFunc(histories, func(other history) bool {
 				return loss.isOutlastedBy(other) || loss.isBypassedLater(other, z.Terminals)
 			}) {
 				judgement.Reason = Contradiction
+			} else if isPlaced && awaitsOwnReport && h.Segment != segment {
+				// That report may show that the segment did not share the loss.
+				result.Reason, result.AwaitsReport = max(result.Reason, OutageUnreported), true
+				result.LossReason = max(result.LossReason, judgement.Reason)
+				continue
 			}
 			result.add(judgement)
 		}
@@ -148,7 +158,7 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 
 func (j *Judgement) add(other Judgement) {
 	j.Reason, j.AwaitsReport = max(j.Reason, other.Reason), j.AwaitsReport || other.AwaitsReport
-	j.LossReason = max(j.LossReason, other.Reason)
+	j.LossReason, j.HasWrongFlag = max(j.LossReason, other.Reason), j.HasWrongFlag || other.HasWrongFlag
 	j.Trippers = slices.Compact(slices.Sorted(slices.Values(append(j.Trippers, other.Trippers...))))
 	if j.Reason != UnseenTrip {
 		j.Trippers = nil

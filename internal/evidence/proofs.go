@@ -29,7 +29,8 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 	}
 	window, own := r.settings.getWindow(), r.sumFlows(terminals, ownSection)
 	isLoop := false
-	if own.supplierCount > 1 && !own.isBalanced(window) {
+	// With no entry, a supplier that is only possible would clear a zone that a switch with no controller has supplied.
+	if own.supplierCount > 1 && !own.isBalanced(window) || !isEnclosed && own.supplierCount > 0 && !own.hasEntry {
 		terminals, isLoop = r.narrowSuppliers(terminals)
 		own = r.sumFlows(terminals, ownSection)
 	}
@@ -187,7 +188,9 @@ func (r *reference) isBalancedByWitnesses(terminals []Terminal, sum flow) bool {
 	for index := range terminals {
 		t := &terminals[index]
 		own := r.readTerminal(t, ownSection)
-		own.countTripsAsExits(slices.Sorted(slices.Values(r.listTripAges(t))), window)
+		if len(own.entryAges) == 0 { // Otherwise it has supplied, whatever the positions say.
+			own.countTripsAsExits(slices.Sorted(slices.Values(r.listTripAges(t))), window)
+		}
 		sum.add(&own.indications, own.crossing)
 	}
 	return sum.isBalanced(window)

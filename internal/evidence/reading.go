@@ -15,6 +15,9 @@ type reference struct {
 	bound interval
 	// lead is the most by which it may precede the judged loss, if that is another segment's.
 	lead time.Duration
+	// isBehindLateReport means that the way from the judged segment crosses a switch whose report is yet to come. Times
+	// alone then show no switch to have been spared the loss, since the caller's clock may have stood still.
+	isBehindLateReport bool
 	*inquiry
 }
 
@@ -49,12 +52,14 @@ func (r *reference) crossSwitch(t *Terminal, own *reading) *reference {
 	if r.crossingCount++; t.ListBeyond == nil || r.isExhausted() {
 		return nil
 	} else if own.loss == nil {
-		return r
+		far := *r
+		far.isBehindLateReport = r.isBehindLateReport || own.gap == ReportMissing
+		return &far
 	}
 	far := &Terminal{Side: 1 - t.Side, Segment: t.FarSegment, Report: t.Report, IsNumbered: t.IsNumbered}
 	h := far.getHistory(r.settings)
 	if index := h.findLossAt(own.loss.LostAt); index > 0 {
-		return &reference{h, index, h.boundLoss(index), own.lead, r.inquiry}
+		return &reference{h, index, h.boundLoss(index), own.lead, r.isBehindLateReport, r.inquiry}
 	}
 	r.awaitsReport = r.awaitsReport || !own.isFinal && !t.IsSilent
 	return nil
@@ -128,14 +133,14 @@ func (r *reference) readTerminal(t *Terminal, s scope) reading {
 
 // readHistory sets own to what h has sensed, and returns the reason if that is not all.
 func (r *reference) readHistory(own *reading, h history, s scope) Reason {
-	if h.Segment != r.Segment &&
-		h.findOutage(func(i interval) bool { return i.contains(interval{r.since, r.bound.last}) }) >= 0 {
+	comparesTimes := h.Segment != r.Segment && !r.isBehindLateReport
+	if comparesTimes && h.findOutage(func(i interval) bool { return i.contains(interval{r.since, r.bound.last}) }) >= 0 {
 		return NoReason
 	}
 	if h.Section != r.section && s == ownSection && !planted.IsActive(planted.InnerTripIgnored) {
 		return InnerTrip
 	}
-	if h.Segment != r.Segment && h.findSupply(func(i interval) bool { return i.contains(r.bound) }) > 0 {
+	if comparesTimes && h.findSupply(func(i interval) bool { return i.contains(r.bound) }) > 0 {
 		return NoReason
 	}
 	index, gap := r.matchLoss(h)
@@ -174,10 +179,12 @@ func (r *reference) matchLoss(h history) (index int, gap Reason) {
 		return 0, ReportMissing
 	case index == 1 && h.mayHaveStartedInTrip():
 		return 0, HistoryMissing
-	case !h.boundLoss(index).overlaps(r.bound) && !r.hasSameNumber(r.index, h, index):
-		return 0, LossesDiffer
+	case h.boundLoss(index).overlaps(r.bound) || r.hasSameNumber(r.index, h, index):
+		return index, NoReason
+	case !h.IsSilent && index == h.getLastIndex() && h.boundOutage(index).last < r.bound.last:
+		return 0, ReportMissing // Its next report may show that it has been dead throughout.
 	}
-	return index, NoReason
+	return 0, LossesDiffer
 }
 
 // mayHaveStartedInTrip reports that the counters may have started between a passage and the first loss. A cabinet

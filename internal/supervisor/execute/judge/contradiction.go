@@ -19,3 +19,32 @@ func (x *examination) mayMixTrips() bool {
 		})
 	})
 }
+
+// isBalancedLoop reports a section with several suppliers and one unsettled loss, in which as many passages left as
+// entered. The trips of a loop overlap, so their passages may have been paired wrongly.
+func isBalancedLoop(z *evidence.Zone, section int) bool {
+	supplierCount, entryCount, exitCount := 0, 0, 0
+	for _, t := range z.Terminals {
+		if t.Section != section || t.ClosedUntil == evidence.Never {
+			continue
+		}
+		if t.Report == nil || t.Report.Sides[t.Side].LossCount != t.Baseline.LossCount+1 {
+			return false
+		}
+		if t.SupplyUntil != evidence.Never {
+			supplierCount++
+		}
+		flags := getLastLoss(&t).ListRecentFlags(z.Settings)
+		if len(flags) == 0 && hasTripped(&t) {
+			return false // Its trip stands for a passage that no flag counts.
+		}
+		for _, flag := range flags {
+			if flag.Direction == getExitDirection(&t) {
+				exitCount++
+			} else {
+				entryCount++
+			}
+		}
+	}
+	return supplierCount > 1 && exitCount > 0 && exitCount == entryCount
+}

@@ -20,6 +20,8 @@ type count struct {
 	// isBesideSilence means that only silent switches could show where the current of a trip ended, and isCutByTrip
 	// that one of those, which supplied the zone, is known to have tripped.
 	isBesideSilence, isCutByTrip bool
+	// hasWrongFlag means that a contradiction rests on the flags of several switches at one trip.
+	hasWrongFlag bool
 }
 
 // applyCounts judges the outages of the restriction, and ends them if their counts balance.
@@ -27,15 +29,14 @@ func (x *examination) applyCounts() {
 	result := x.countPassages(zoneView{})
 	// The time bounds widen with age, so only an observation changes a verdict that awaits none.
 	logged := x.next.Restriction.Counted
-	isFinal := !x.isRaised && !x.hasNewEvents && !x.awaitsStatus && logged != cleared && logged != pending &&
-		logged != provisional
+	isFinal := !x.isRaised && !x.hasNewEvents && !x.awaitsStatus && isFinalVerdict(logged)
 	if isFinal && !x.hasNewMarks {
 		return
 	}
 	// Current that ended in a zone with silent switches may have ended anywhere in it.
-	if result.verdict > cleared && result.verdict < inZone &&
+	if result.verdict > cleared && result.verdict < inZone && result.reason != evidence.OutageUnreported &&
 		(result.isCutByTrip || result.isBesideSilence && x.isInSilentZoneWithEntry()) {
-		result = count{verdict: inZone, reason: evidence.EntryBesideSilence}
+		result = count{verdict: inZone, reason: evidence.EntryBesideSilence, awaited: result.awaited}
 	}
 	// A mark lowers no verdict. A suspect that it adds holds a fault only if an indicator is wrong.
 	if slices.ContainsFunc(x.inputs, func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }) &&
@@ -95,8 +96,8 @@ func (x *examination) keepsVerdict(result count) bool {
 	switch {
 	case logged >= inZone && result.verdict < logged:
 		return isLost || x.isRaised || result.verdict == pending ||
-			logged == faulted && (result.reason != evidence.Contradiction || x.mayMixTrips())
-	case x.isRaised || logged == pending || logged == provisional || logged == cleared:
+			logged == faulted && (result.reason != evidence.Contradiction || result.hasWrongFlag && x.mayMixTrips())
+	case x.isRaised || !isFinalVerdict(logged):
 		return false
 	case logged == doubtful:
 		return isLost || result.verdict == pending
@@ -130,10 +131,11 @@ func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 		members := view.listMembers(member{segment: x.segment, fuse: grid.None})
 		z.Terminals, z.IsEnclosed = view.listTerminals(members, nil), view.isEnclosed(members)
 		for index := range z.Terminals {
-			x.assignBaseline(&z.Terminals[index])
+			x.assignBaseline(&z.Terminals[index], view.joinsSilent)
 		}
 		since, until := boundLosses(&z)
 		view.since, view.until = min(since, view.since), max(until, x.ToLocalTime(x.next.Restriction.RaisedMs))
+		view.untilMS = view.boundLoggedLosses(&z)
 	}
 	return z
 }
@@ -143,8 +145,10 @@ func (x *examination) endsLive() bool {
 	return slices.ContainsFunc(x.sides, func(s side) bool { return s.IsLive && s.LossCount == x.lastOutage })
 }
 
-// assignBaseline sets the losses of t that the proofs for the segment have settled.
-func (x *examination) assignBaseline(t *evidence.Terminal) {
+// assignBaseline sets the losses of t that the proofs for the segment have settled. A loss of another segment is
+// settled if it was reported before the last proof or, with settlesLateReports, if it may have preceded that proof.
+// The second suits only a count that can do no more than raise a verdict.
+func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bool) {
 	if t.Report == nil {
 		return
 	}
@@ -155,6 +159,12 @@ func (x *examination) assignBaseline(t *evidence.Terminal) {
 	} else if grid.SegmentIndex(t.Segment) != x.segment {
 		provedBy := max(findLoggedCabinetTime(x.Term, s.sw, x.next.ProvedMs),
 			boundCabinetTime(x.Term, s.sw, x.next.RepairedMs)+x.Settings.TripTime)
+		for _, loss := range s.Losses[1:] {
+			if settlesLateReports && x.next.ProvedMs != 0 &&
+				x.boundChange(s.report, loss.LostAt) <= x.ToLocalTime(x.next.ProvedMs) {
+				provedBy = max(provedBy, loss.LostAt)
+			}
+		}
 		if number, isSettled = s.findLastLossBefore(provedBy); !isSettled {
 			// The segment had no restriction when the record began.
 			number = s.getLossNumber(0)
@@ -192,7 +202,7 @@ func (x *examination) countPassages(view zoneView) (result count) {
 
 func (x *examination) countSection(z *evidence.Zone, section int) count {
 	judgement := z.Assess(int(x.segment), section)
-	result := count{reason: judgement.Reason, trippers: judgement.Trippers}
+	result := count{reason: judgement.Reason, trippers: judgement.Trippers, hasWrongFlag: judgement.HasWrongFlag}
 	if slices.Contains(result.trippers, grid.None) {
 		result.trippers = nil
 	}
@@ -207,8 +217,8 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		!hasFlag(z, false) {
 		result.reason = evidence.EntryLeftOver
 	}
-	if result.reason == evidence.EntryLeftOver && (isBalancedLoop(z, section) || x.hasMissedExit(z)) {
-		result.reason = evidence.Contradiction
+	if result.reason == evidence.EntryLeftOver && isBalancedLoop(z, section) {
+		result.reason, result.hasWrongFlag = evidence.Contradiction, true
 	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
@@ -275,61 +285,6 @@ func (x *examination) lacksWitness(z *evidence.Zone) (isLacking bool) {
 	return isLacking
 }
 
-// isProtectedByFuse reports that a fault in the segment would have blown a fuse on its supply path, and that no passage
-// is left over for that. A fuse that fails to open is the subject of the repair report for the trunk.
-func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
-	since := min(
-		z.FindEarliestLoss(),
-		x.ToLocalTime(x.next.Restriction.OpenedMs)-x.Settings.GetMaxTripTime()-time.Second,
-	)
-	suppliers := listSuppliers(z.Terminals)
-	if len(suppliers) != 1 || suppliers[0].Fuse == grid.None || x.Model.Switches[suppliers[0].Fuse].Remote {
-		return false
-	}
-	switch result.reason {
-	case evidence.UnseenTrip:
-		if hasFlag(z, false) || x.countPassagesSince(&suppliers[0], since) != 0 {
-			return false
-		}
-		// An indicator can miss, so no switch up to the one that tripped may have flagged a second passage.
-		for t := &suppliers[0]; !hasTripped(t) && !isLiveBeyond(t) && t.ListBeyond != nil; t = &suppliers[0] {
-			if suppliers = listSuppliers(t.ListBeyond()); len(suppliers) != 1 {
-				break
-			}
-			if t = &suppliers[0]; t.IsSilent || !t.HasIndicator {
-				continue
-			}
-			if passageCount := x.countPassagesSince(t, since); passageCount < 0 || passageCount > 1 {
-				return false
-			}
-		}
-		return true
-	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
-		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
-			t := &suppliers[0]
-			if hasTripped(t) || t.ListBeyond == nil {
-				return hasTripped(t) && !x.Model.Switches[t.Switch].FuseSaving
-			}
-			suppliers = listSuppliers(t.ListBeyond())
-		}
-	default:
-	}
-	return false
-}
-
-// hasTripped reports that t has tripped with the latest loss of its side.
-func hasTripped(t *evidence.Terminal) bool {
-	if t.Report == nil {
-		return false
-	}
-	losses := t.Report.Sides[t.Side].Losses
-	return losses[len(losses)-1].HasTripped
-}
-
-func isLiveBeyond(t *evidence.Terminal) bool {
-	return t.Report != nil && !t.IsSilent && t.Report.Sides[1-t.Side].IsLive
-}
-
 func listSuppliers(terminals []evidence.Terminal) []evidence.Terminal {
 	return slices.DeleteFunc(slices.Clone(terminals),
 		func(t evidence.Terminal) bool { return t.SupplyUntil == evidence.Never })
@@ -362,75 +317,21 @@ func hasFlag(z *evidence.Zone, isEntry bool) bool {
 		if t.Report == nil || t.Report.Sides[t.Side].LossCount <= t.Baseline.LossCount {
 			return false
 		}
-		losses, entry := t.Report.Sides[t.Side].Losses, switchio.Reverse-switchio.Direction(t.Side)
-		return slices.ContainsFunc(losses[len(losses)-1].Passages, func(p evidence.Passage) bool {
-			return p.Direction != switchio.NoPassage && (p.Direction == entry) == isEntry
+		entry := switchio.Reverse - switchio.Direction(t.Side)
+		return slices.ContainsFunc(getLastLoss(&t).ListRecentFlags(z.Settings), func(flag evidence.Passage) bool {
+			return (flag.Direction == entry) == isEntry
 		})
 	})
 }
 
-// isBalancedLoop reports a section with several suppliers and one unsettled loss, in which as many passages left as
-// entered. The trips of a loop overlap, so their passages may have been paired wrongly.
-func isBalancedLoop(z *evidence.Zone, section int) bool {
-	supplierCount, surplus := 0, 0
-	for _, t := range z.Terminals {
-		if t.Section != section || t.ClosedUntil == evidence.Never {
-			continue
-		}
-		if t.Report == nil || t.Report.Sides[t.Side].LossCount != t.Baseline.LossCount+1 {
-			return false
-		}
-		if t.SupplyUntil != evidence.Never {
-			supplierCount++
-		}
-		losses := t.Report.Sides[t.Side].Losses
-		for _, passage := range losses[len(losses)-1].Passages {
-			switch passage.Direction {
-			case switchio.NoPassage:
-			case switchio.Forward + switchio.Direction(t.Side):
-				surplus--
-			default:
-				surplus++
-			}
-		}
-	}
-	return supplierCount > 1 && surplus == 0
-}
-
-// hasMissedExit reports a closed terminal of z with no flag, although fault current has left the zone beyond it, and
-// entered that by no other switch.
-func (x *examination) hasMissedExit(z *evidence.Zone) bool {
-	since := z.FindEarliestLoss()
-	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
-		if t.ClosedUntil == evidence.Never || t.ListBeyond == nil || x.countPassagesSince(&t, since) != 0 {
-			return false
-		}
-		if losses := t.Report.Sides[t.Side].Losses; !losses[len(losses)-1].WasClosed {
-			return false
-		}
-		hasExit := false
-		for _, far := range t.ListBeyond() {
-			if far.Switch == t.Switch || far.ClosedUntil == evidence.Never {
-				continue
-			}
-			passageCount := x.countPassagesSince(&far, since)
-			isExit := passageCount == 1 && hasExitWithSag(&far)
-			if passageCount != 0 && !isExit && far.SupplyUntil != evidence.Never {
-				return false
-			}
-			hasExit = hasExit || isExit
-		}
-		return hasExit
-	})
-}
-
-// hasExitWithSag reports that t flagged an exit, and sensed a sag, with its latest loss.
-func hasExitWithSag(t *evidence.Terminal) bool {
+// getLastLoss returns the latest loss of t, which must have a report.
+func getLastLoss(t *evidence.Terminal) *evidence.Loss {
 	losses := t.Report.Sides[t.Side].Losses
-	loss := &losses[len(losses)-1]
-	return loss.HasSag && !loss.HasFalseFlag && slices.ContainsFunc(loss.Passages, func(p evidence.Passage) bool {
-		return p.Direction == switchio.Forward+switchio.Direction(t.Side)
-	})
+	return &losses[len(losses)-1]
+}
+
+func getExitDirection(t *evidence.Terminal) switchio.Direction {
+	return switchio.Forward + switchio.Direction(t.Side)
 }
 
 // hasEveryLoss reports that each terminal of z that may have been closed holds the event of its latest loss.
@@ -443,7 +344,7 @@ func hasEveryLoss(z *evidence.Zone) bool {
 // mayHidePassage reports that fault current may have entered z that no lateral incident accounts for yet.
 func (x *examination) mayHidePassage(z *evidence.Zone) bool {
 	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
-		sw, exit := grid.SwitchIndex(t.Switch), switchio.Forward+switchio.Direction(t.Side)
+		sw, exit := grid.SwitchIndex(t.Switch), getExitDirection(&t)
 		isUnexamined := slices.ContainsFunc(x.Draft.Observation(sw).Events, func(event switchio.Event) bool {
 			return event.Sequence > x.Draft.Switch(sw).ExaminedSequence && event.HasSag &&
 				event.Passage != switchio.NoPassage && event.Passage != exit

@@ -22,6 +22,11 @@ const (
 	faulted     = statepb.Restriction_VERDICT_FAULTED
 )
 
+// isFinalVerdict reports a counted verdict that does not wait for reports.
+func isFinalVerdict(verdict statepb.Restriction_Verdict) bool {
+	return verdict != cleared && verdict != pending && verdict != provisional
+}
+
 // examination derives the next record of one segment. It changes nothing else, so it can run on a worker.
 type examination struct {
 	reader

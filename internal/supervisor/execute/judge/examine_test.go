@@ -56,7 +56,9 @@ func TestOnlyAContradictionLowersALocatedFault(t *testing.T) {
 		{count{verdict: pending, reason: evidence.ReportMissing}, false, true, 0},
 		{count{verdict: doubtful, reason: evidence.Contradiction}, true, true, 0},
 		{count{verdict: doubtful, reason: evidence.Contradiction}, false, false, 0},
-		{count{verdict: doubtful, reason: evidence.Contradiction}, false, true, 3 * time.Second},
+		{count{verdict: doubtful, reason: evidence.Contradiction}, false, false, 3 * time.Second},
+		{count{verdict: doubtful, reason: evidence.Contradiction, hasWrongFlag: true}, false, false, 0},
+		{count{verdict: doubtful, reason: evidence.Contradiction, hasWrongFlag: true}, false, true, 3 * time.Second},
 	} {
 		x := newFaultedExamination()
 		x.Term = &term.Term{Draft: &state.Draft{State: &state.State{}}, Since: c.termStart}

@@ -76,8 +76,8 @@ func (v zoneView) getClosedTree(segment grid.SegmentIndex) *closedTree {
 	}
 	// wasClosed holds for more switches as the period of the view grows.
 	tree, widest, narrowest := &closedTree{}, v, v
-	widest.since, widest.until = evidence.Never, time.Duration(math.MaxInt64)
-	narrowest.since, narrowest.until = max(v.since, v.Now), min(v.until, state.Never)
+	widest.since, widest.until, widest.untilMS = evidence.Never, time.Duration(math.MaxInt64), 0
+	narrowest.since, narrowest.until, narrowest.untilMS = max(v.since, v.Now), min(v.until, state.Never), 1
 	component, isWhole := v.Walker.WalkAtMost(maxTreeSize, func(sw grid.SwitchIndex, next grid.SegmentIndex) bool {
 		switch {
 		case v.Draft.Laterals.Contains(next):

@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // segmentsPerTask is how many segments repay the waking of a worker.
@@ -205,6 +206,10 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 		return false
 	}
 	j.StampLogTime()
+	if counted := logged.Restriction.GetCounted(); !x.hasNewEvents && isFinalVerdict(counted) &&
+		counted != x.next.Restriction.GetCounted() {
+		j.logHeartbeats(earlierInputs)
+	}
 	j.Draft.UpdateSegment(x.segment, func(record *statepb.Segment) {
 		record.Restriction, record.SettledOutage = x.next.Restriction, x.next.SettledOutage
 		record.ProvedMs, record.UntestedSupplyCount = x.next.ProvedMs, x.next.UntestedSupplyCount
@@ -217,6 +222,17 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	j.WakeSegment(x.segment)
 	before, after := logged.Restriction, x.next.Restriction
 	return max(before.GetCounted(), before.GetImposed()) != max(after.GetCounted(), after.GetImposed())
+}
+
+// logHeartbeats logs the statuses with no event that have just arrived from switches, since a verdict rests on them.
+func (j *Judge) logHeartbeats(switches []grid.SwitchIndex) {
+	for _, sw := range switches {
+		link := j.Links.Link(sw)
+		if j.IsLogged(sw) && link.ReceivedAt == j.Now && link.Status.Time > j.Draft.Observation(sw).CompleteUntil {
+			anchors := j.AppendStatusAnchors(nil, sw, j.Now)
+			j.Draft.PutObservation(sw, timeline.Observation{CompleteUntil: link.Status.Time, Anchors: anchors}, false)
+		}
+	}
 }
 
 func isSameRestriction(a, b *statepb.Restriction) bool {

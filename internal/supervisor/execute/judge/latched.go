@@ -6,7 +6,6 @@ import (
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -73,7 +72,7 @@ func (v zoneView) mayLackLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bo
 }
 
 func (v zoneView) mayFollowSince(report *evidence.Report, cabinetTime time.Duration) bool {
-	return report.ReceivedAt-telemetry.Shorten(report.SampledAt-cabinetTime) >= v.since
+	return boundChangeEnd(report, cabinetTime) >= v.since
 }
 
 // listRecentLosses returns the losses that sw has reported on the side of segment, and that may have followed v.since.

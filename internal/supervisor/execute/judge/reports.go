@@ -139,6 +139,16 @@ func findLoggedCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) 
 	return reached
 }
 
+// findLoggingTime returns a log time by which the cabinet of sw had read cabinetTime, the time of a logged event.
+func findLoggingTime(t *term.Term, sw grid.SwitchIndex, cabinetTime time.Duration) uint64 {
+	for _, anchor := range t.Draft.Observation(sw).Anchors {
+		if anchor.IsArrival && anchor.CabinetTime >= cabinetTime {
+			return term.RoundUpMS(anchor.LogTime)
+		}
+	}
+	return term.RoundUpMS(t.Draft.LogTime(t.Now))
+}
+
 // side is the voltage history of a terminal that has a report.
 type side struct {
 	*evidence.Side
@@ -190,6 +200,11 @@ func (r reader) findLastingSupply(s side) (number uint32, provedAt time.Duration
 func (r reader) boundChange(report *evidence.Report, sensedAt time.Duration) time.Duration {
 	age := telemetry.Lengthen(report.SampledAt - sensedAt)
 	return max(state.Never, report.SampledAfter-age-switchio.GetGroupWindow(r.Settings.SenseTime))
+}
+
+// boundChangeEnd returns a local time after the change that report's cabinet sensed at sensedAt.
+func boundChangeEnd(report *evidence.Report, sensedAt time.Duration) time.Duration {
+	return report.ReceivedAt - telemetry.Shorten(report.SampledAt-sensedAt)
 }
 
 // getOutageNumber returns the number of the latest outage that a switch of segment has reported.

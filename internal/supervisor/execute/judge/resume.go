@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -37,20 +36,10 @@ func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
 	}
 	for index := len(logged.Events) - 1; index > 0; index-- {
 		if sides := j.listSuppliedSides(sw, &logged.Events[index-1], &logged.Events[index]); len(sides) > 0 {
-			j.resumeSupply(sw, sides, j.findLoggingTime(sw, &logged.Events[index]))
+			j.resumeSupply(sw, sides, findLoggingTime(j.Term, sw, logged.Events[index].Time))
 			return
 		}
 	}
-}
-
-// findLoggingTime returns a log time by which event, one of sw, had been logged.
-func (j *Judge) findLoggingTime(sw grid.SwitchIndex, event *switchio.Event) uint64 {
-	for _, anchor := range j.Draft.Observation(sw).Anchors {
-		if anchor.IsArrival && anchor.CabinetTime >= event.Time {
-			return term.RoundUpMS(anchor.LogTime)
-		}
-	}
-	return term.RoundUpMS(j.Draft.LogTime(j.Now))
 }
 
 func (j *Judge) resumeSupply(sw grid.SwitchIndex, sides []grid.SegmentIndex, loggedMS uint64) {

@@ -193,12 +193,17 @@ func (j *Judge) spreadSupply(
 			!j.hasRecordBeyond(other, before)
 	}, sides...).Segments
 	for _, segment := range reached {
-		earlier, isKnown := j.energizedBy[segment]
-		if isKnown && earlier >= before ||
-			isSensed && slices.Contains(sides, segment) && j.hasSensedSupply(sw, segment) {
+		isLive, hasNewLoss := false, false
+		if isSensed && slices.Contains(sides, segment) {
+			isLive, hasNewLoss = j.readRecordEnd(sw, segment)
+		}
+		if earlier, isKnown := j.energizedBy[segment]; isKnown && earlier >= before || hasNewLoss {
 			continue
 		}
-		j.energizedBy[segment] = before
+		// A live record needs no time bound, but the segment can stay logged as dead until that supply has ended.
+		if !isLive {
+			j.energizedBy[segment] = before
+		}
 		if j.Draft.IsDead(segment) {
 			j.doubts[segment] = max(j.doubts[segment], possibleSupply)
 			j.NoteSegment(segment)
@@ -206,11 +211,12 @@ func (j *Judge) spreadSupply(
 	}
 }
 
-// hasSensedSupply reports that the record of sw ends in a supply of segment, or in an outage that is not settled.
-func (j *Judge) hasSensedSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+// readRecordEnd reports whether the record of sw ends in a supply of segment, or in an outage that no restriction has.
+func (j *Judge) readRecordEnd(sw grid.SwitchIndex, segment grid.SegmentIndex) (isLive, hasNewLoss bool) {
 	events, side := j.Draft.Observation(sw).Events, j.Model.Switches[sw].SideOf(segment)
 	last, record := &events[len(events)-1], j.Draft.Segment(segment)
-	return last.Live[side] || last.LossCounts[side] > max(record.SettledOutage, record.Restriction.GetLastOutage())
+	hasLoss := last.LossCounts[side] > max(record.SettledOutage, record.Restriction.GetLastOutage())
+	return last.Live[side], hasLoss && !last.Live[side]
 }
 
 // hasRecordBeyond reports that the draft holds all that sw has sensed of the changes up to a local time.

@@ -1,14 +1,12 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // zoneView presents the network as it may have been at some time between two local times. The logged positions cover
@@ -17,6 +15,8 @@ import (
 type zoneView struct {
 	reader
 	since, until time.Duration
+	// untilMS, unless 0, is a log time after the same trips as until. It also orders the closes of earlier terms.
+	untilMS uint64
 	// lostBefore, a local time, and the log time raisedMS follow the start of the latest outage.
 	lostBefore time.Duration
 	raisedMS   uint64
@@ -35,8 +35,9 @@ func (v zoneView) getClosedUntil(sw grid.SwitchIndex) time.Duration {
 	if !record.Closed {
 		fromMS = record.Pending.GetReleasedMs()
 	}
+	isReleasedLater := v.untilMS != 0 && fromMS > v.untilMS || v.BoundLocalTime(fromMS) > v.until
 	switch {
-	case v.Draft.MayBeClosed(sw) && (record.Unverified || record.InSequence || v.BoundLocalTime(fromMS) <= v.until):
+	case v.Draft.MayBeClosed(sw) && (record.Unverified || record.InSequence || !isReleasedLater):
 		return v.Now
 	case record.ClosedUntilMs != 0:
 		return v.ToLocalTime(record.ClosedUntilMs)
@@ -149,7 +150,9 @@ func (v zoneView) buildTerminal(
 		IsProtective: device.IsProtective(), IsSilent: v.Contacts.IsSilent(sw),
 		ClosedUntil: v.getClosedUntil(sw), SupplyUntil: evidence.Never, ProtectionUntil: evidence.Never,
 	}
-	t.Report = cmp.Or(v.getReplacedReport(sw, v.raisedMS), t.Report)
+	if replaced := v.getReplacedReport(sw, v.raisedMS); replaced != nil && !v.holdsLoss(&t) {
+		t.Report = replaced
+	}
 	if v.wasClosed(sw) {
 		v.assignRoles(&t, sw, far.segment)
 	}
@@ -168,6 +171,15 @@ func (v zoneView) buildTerminal(
 		}
 	}
 	return t
+}
+
+// holdsLoss reports that t.Report has a loss that may precede v.lostBefore. Its cabinet has then sensed the outage.
+func (v zoneView) holdsLoss(t *evidence.Terminal) bool {
+	if t.Report == nil {
+		return false
+	}
+	losses := t.Report.Sides[t.Side].Losses
+	return len(losses) > 1 && v.boundChange(t.Report, losses[1].LostAt) <= v.lostBefore
 }
 
 func (r reader) hasLaterals(segment grid.SegmentIndex) bool {
@@ -192,11 +204,23 @@ func boundLosses(z *evidence.Zone) (since, until time.Duration) {
 	for index := range z.Terminals {
 		if t := &z.Terminals[index]; t.Report != nil {
 			s := &t.Report.Sides[t.Side]
-			until = max(
-				until,
-				t.Report.ReceivedAt-telemetry.Shorten(t.Report.SampledAt-s.Losses[len(s.Losses)-1].LostAt),
-			)
+			until = max(until, boundChangeEnd(t.Report, s.Losses[len(s.Losses)-1].LostAt))
 		}
 	}
 	return z.FindEarliestLoss(), until
+}
+
+// boundLoggedLosses returns a log time after each reported loss of z, and after v.raisedMS.
+func (v zoneView) boundLoggedLosses(z *evidence.Zone) uint64 {
+	untilMS := v.raisedMS
+	for index := range z.Terminals {
+		t := &z.Terminals[index]
+		if sw := grid.SwitchIndex(t.Switch); t.Report != nil && t.Report.Cabinet != v.Draft.Switch(sw).Cabinet {
+			untilMS = max(untilMS, v.Draft.Switch(sw).Replaced.ReplacedMs)
+		} else if t.Report != nil {
+			losses := t.Report.Sides[t.Side].Losses
+			untilMS = max(untilMS, findLoggingTime(v.Term, sw, losses[len(losses)-1].LostAt))
+		}
+	}
+	return untilMS
 }

@@ -1,0 +1,81 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// isProtectedByFuse reports that a fault in the segment would have blown a fuse on its supply path, and that no passage
+// is left over for that. A fuse that fails to open is the subject of the repair report for the trunk.
+func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
+	since := min(
+		z.FindEarliestLoss(),
+		x.ToLocalTime(x.next.Restriction.OpenedMs)-x.Settings.GetMaxTripTime()-time.Second,
+	)
+	suppliers := listSuppliers(z.Terminals)
+	if len(suppliers) != 1 || suppliers[0].Fuse == grid.None || x.Model.Switches[suppliers[0].Fuse].Remote {
+		return false
+	}
+	switch result.reason {
+	case evidence.UnseenTrip:
+		if hasFlag(z, false) || x.countPassagesSince(&suppliers[0], since) != 0 ||
+			x.wasLostBefore(&suppliers[0], since) {
+			return false
+		}
+		// An indicator can miss, so no switch up to the one that tripped may have flagged a second passage.
+		for t := &suppliers[0]; !hasTripped(t) && t.ListBeyond != nil && !x.hasStayedLiveBeyond(t, since); {
+			if suppliers = listSuppliers(t.ListBeyond()); len(suppliers) != 1 {
+				break
+			}
+			if t = &suppliers[0]; t.IsSilent || !t.HasIndicator {
+				continue
+			}
+			if passageCount := x.countPassagesSince(t, since); passageCount < 0 || passageCount > 1 {
+				return false
+			}
+		}
+		return true
+	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
+		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
+			t := &suppliers[0]
+			if hasTripped(t) || t.ListBeyond == nil {
+				return hasTripped(t) && !x.Model.Switches[t.Switch].FuseSaving
+			}
+			suppliers = listSuppliers(t.ListBeyond())
+		}
+	default:
+	}
+	return false
+}
+
+// hasTripped reports that t has tripped with the latest loss of its side.
+func hasTripped(t *evidence.Terminal) bool { return t.Report != nil && getLastLoss(t).HasTripped }
+
+// hasStayedLiveBeyond reports that the far side of t has had supply from the local time since until its report.
+func (x *examination) hasStayedLiveBeyond(t *evidence.Terminal, since time.Duration) bool {
+	if t.Report == nil || t.IsSilent {
+		return false
+	}
+	far := &t.Report.Sides[1-t.Side]
+	return far.IsLive &&
+		(len(far.Losses) == 1 || boundChangeEnd(t.Report, far.Losses[len(far.Losses)-1].LostAt) < since)
+}
+
+// wasLostBefore reports that the segment lost its supply before the first loss of supplier after the local time since.
+// Only a switch between the two can have cut it.
+func (x *examination) wasLostBefore(supplier *evidence.Terminal, since time.Duration) bool {
+	lostBefore := x.ToLocalTime(x.next.Restriction.OpenedMs)
+	for _, s := range x.sides {
+		if index := len(s.Losses) - int(int32(s.LossCount-x.next.SettledOutage)); index > 0 && index < len(s.Losses) {
+			lostBefore = min(lostBefore, boundChangeEnd(s.report, s.Losses[index].LostAt))
+		}
+	}
+	losses := supplier.Report.Sides[supplier.Side].Losses[1:]
+	index := slices.IndexFunc(losses, func(loss evidence.Loss) bool {
+		return boundChangeEnd(supplier.Report, loss.LostAt) >= since
+	})
+	return index >= 0 && x.boundChange(supplier.Report, losses[index].LostAt) > lostBefore
+}
