@@ -11,6 +11,9 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 	const repairA3 = `{"at_s": 12, "type": "repair", "bus": "a3"}`
 	probe := makeOperation(11.5, `"probe_segment", "bus": "a2"`)
 	const faultInLoop = "1 manual tieB closed\n10 fault a1\n10.079 trip cbA\n10.08 trip cbB\n12 line_test_failed cbA"
+	const faultAfterLoop = "1 manual tieB closed\n9 trip cbA\n10 fault a2\n10.08 trip cbB\n11 open sA1\n" +
+		"11 open sA2\n12 close cbA\n13 line_test_failed sA1"
+	manualTie := []string{`"id": "tieB",`, `"id": "tieB", "remote": false,`}
 	// lateral makes c1 a branch of a1, behind a switch with no controller.
 	lateral := []string{`"to": "a1"}`, `"to": "a1", "line_test": false}`, `"to": "c1"}`, `"to": "c1", "normally_open": true}`,
 		`"from": "c1", "to": "a4", "normally_open": true`, `"from": "a1", "to": "c1", "remote": false`}
@@ -40,6 +43,9 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"passage missed in a loop of an earlier supply", "located fault", story{events: failIndicator("cbA", "miss"),
 			script: "1 failure_start 0\n1 manual tieB closed\n10 fault a1\n10.079 trip cbA\n10.0795 manual tieB open\n11 failure_end 0\n20 manual cbA closed\n20.08 trip cbA\n40 line_test_failed cbA"}},
 		{"fault located in a loop", "located fault", story{script: faultInLoop}},
+		{"fault located in an unmarked loop", "located fault", story{network: manualTie, script: faultInLoop}},
+		{"fault fed only through an unmarked close", "", story{network: manualTie, script: faultAfterLoop}},
+		{"fault fed only through a reported close", "located fault", story{script: faultAfterLoop}},
 		{"repeated test", "repeated", story{script: hiddenFault + "13 line_test_failed tieC"}},
 		{"narrowed test", "", story{script: hiddenFault + "12 open sA3\n13 close tieB\n14 line_test_failed sA3"}},
 		{"test repeated after a repair", "", story{events: repairA3, script: hiddenFault + "12 fault_cleared a3\n12.5 fault a4\n13 line_test_failed tieB"}},

@@ -78,7 +78,7 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 		}
 		t.dueAt = min(t.dueAt, max(f.start, r.segments[f.segment].energizedAt)+r.getTripTime())
 		wasShown := f.isShown()
-		if moves := r.segments[f.segment].supplyingMoves; r.assessShown(f, t, t.indications) && (!wasShown || len(moves) == 0) {
+		if moves := r.listFeedingMoves(f, t); r.assessShown(f, t, t.indications) && (!wasShown || len(moves) == 0) {
 			f.manualMoves = moves
 		}
 	}
@@ -86,6 +86,19 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 		sequence.addCauses(t.causes)
 	}
 	return t
+}
+
+// listFeedingMoves returns the unreported closes by hand without which f would have had no supply at t. They energized
+// its segment, or were its only supply since a trip that opened their loop before f began.
+func (r *replay) listFeedingMoves(f *fault, t *trip) []*manualMove {
+	state := &r.segments[f.segment]
+	if first := state.loopTrip; first == nil || first.t < state.energizedAt || first.t >= f.start {
+		return state.supplyingMoves
+	}
+	path := slices.Concat(t.upstream, t.listPath(f.segment))
+	return slices.DeleteFunc(r.listUnreportedMoves(t.t), func(move *manualMove) bool {
+		return !move.isClose || !slices.Contains(path, move.index)
+	})
 }
 
 // listBypassedProtection returns the protection beyond the tripped device that would not have opened on a fault:
