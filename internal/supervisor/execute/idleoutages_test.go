@@ -32,6 +32,35 @@ func TestUnchangedOutageIsRarelyPlanned(t *testing.T) {
 	f.expectDead("a2")
 }
 
+func TestOutageBesideASupplyIsNotPlannedUntilThatChanges(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, rateSource("b", 2500), changeSwitch("ac", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
+	f.playFault("a2")
+	f.advanceTime(30 * time.Minute)
+	f.expectDead("a2 a3")
+	for _, counter := range []string{"area_decided", "feeder_reviewed"} {
+		expectEqual(t, "the rise of "+counter+" in 5 minutes", f.countDuring(counter, 5*time.Minute), 0)
+	}
+	f.cutRadio("b-cb")
+	if count := f.countDuring("area_decided", 5*time.Minute); count == 0 || count > 3 {
+		t.Errorf("the outage was planned %d times after a change beside it, expected 1 to 3", count)
+	}
+}
+
+func TestFeederWithASilentMeterIsNotPolled(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	restoreRadio := f.cutRadio("a23")
+	f.advanceTime(settleTime)
+	f.playFault("a4")
+	f.advanceTime(2 * time.Minute)
+	expectEqual(t, "the number of reviews in 5 minutes", f.countDuring("feeder_reviewed", 5*time.Minute), 0)
+	restoreRadio()
+	if f.countDuring("feeder_reviewed", settleTime) == 0 {
+		t.Error("the feeder was not reviewed after the return of its meter")
+	}
+}
+
 func TestRetriesOfAStuckSwitchDoNotResetTheReviews(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -76,6 +76,7 @@ func (l *Leader) HandleStatus(sw grid.SwitchIndex) { l.Contacts.HandleStatus(sw)
 func (l *Leader) HandleCommit(entry *statepb.Entry) {
 	l.Contacts.HandleCommit(entry)
 	l.releaser.HandleCommit(entry)
+	l.restorer.HandleCommit(entry)
 }
 
 // SendCommitted sends, between two steps, what the commits since the last one have made due.
@@ -129,8 +130,14 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		case l.IsUnderWay(sw) && !l.Contacts.IsUpdateAwaited(sw):
 		case l.Contacts.IsUpdateChanged(sw):
 			l.WakeSwitch(sw)
-		default:
+		case l.Contacts.IsUpdateAwaited(sw):
 			l.RecheckSwitch(sw)
+		default:
+			l.WakePlanOfSwitch(sw)
+		}
+		if l.Contacts.GetSilentSince(sw) == now {
+			l.restorer.NoteSwitch(sw)
+			l.reviewer.NoteSilence(sw)
 		}
 	}
 	for _, sw := range l.Contacts.ListChangedCurrents() {
@@ -173,7 +180,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 
 // NextDeadline returns when Step is next due.
 func (l *Leader) NextDeadline() time.Duration {
-	return min(l.Contacts.NextDeadline(), l.observer.NextDeadline(), l.restorer.NextDeadline(), l.DueFeeders.GetDeadline(),
+	return min(l.Contacts.NextDeadline(), l.observer.NextDeadline(), l.restorer.NextDeadline(), l.reviewer.NextDeadline(),
 		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.getProposalDeadline(),
 		l.blocker.NextDeadline())
 }

@@ -34,6 +34,8 @@ type Reviewer struct {
 	hasFloorUpdate []bool
 	earlierScales  map[grid.SegmentIndex]earlierScale
 	system         systemScale
+	// dueReturns holds the feeders whose return to normal waits. Trying again needs no load flow.
+	dueReturns term.Timers[grid.FeederIndex]
 
 	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.
 	sweepFeeder grid.FeederIndex
@@ -76,11 +78,17 @@ func (r *Reviewer) Step() {
 	}
 	r.MovedSwitches = r.MovedSwitches[:0]
 	reviewCount := 0
-	r.DueFeeders.RunDue(r.Now, func() bool { reviewCount++; return reviewCount <= maxReviewsPerStep }, func(feeder grid.FeederIndex) {
+	hasBudget := func() bool { reviewCount++; return reviewCount <= maxReviewsPerStep }
+	r.DueFeeders.RunDue(r.Now, hasBudget, func(feeder grid.FeederIndex) {
 		r.reviewLoad(feeder)
-		if r.Draft.Feeder(feeder).ReturnRequested {
-			r.returnFeeder(feeder)
-		}
+		r.dueReturns.Cancel(feeder)
+		r.returnFeeder(feeder)
 	})
+	r.dueReturns.RunDue(r.Now, hasBudget, r.returnFeeder)
 	r.logSystemScale()
+}
+
+// NextDeadline returns when Step is next due.
+func (r *Reviewer) NextDeadline() time.Duration {
+	return min(r.DueFeeders.GetDeadline(), r.dueReturns.GetDeadline())
 }

@@ -28,6 +28,13 @@ type measurement struct {
 	exceedsModel bool
 	isPolling    bool
 	polledAt     time.Duration
+	// lacksMeter means that a silent meter was missing from that comparison.
+	lacksMeter bool
+	// coldLoadEnd is when the next cold load ends, which needs another comparison.
+	coldLoadEnd time.Duration
+	// Until switchingCheckedUntil, checkSwitchingFeeder needs a change or another sample to give a new result.
+	switchingCheckedUntil time.Duration
+	switchingMeterCount   int
 	// scale, if hasScale, is the feeder's part in findSystemScale.
 	scale    float64
 	hasScale bool
@@ -52,6 +59,19 @@ func (r *Reviewer) NoteCurrent(sw grid.SwitchIndex) {
 	}
 }
 
+// NoteSilence follows the start or the end of the silence of sw.
+func (r *Reviewer) NoteSilence(sw grid.SwitchIndex) {
+	if r.Contacts.IsSilent(sw) || !r.Draft.IsClosed(sw) {
+		return
+	}
+	// A meter that returns with its earlier current would start no measurement.
+	for _, segment := range r.Model.Switches[sw].Segments {
+		if feeder := r.FindFeeder(segment); feeder != grid.None && r.measurements[feeder].lacksMeter {
+			r.invalidateFeeder(feeder)
+		}
+	}
+}
+
 // invalidateSwitch calls invalidateFeeder for the feeder that sw heads, or else those that supply its sides.
 func (r *Reviewer) invalidateSwitch(sw grid.SwitchIndex) {
 	if feeder := r.Model.Switches[sw].Heads; feeder != grid.None {
@@ -68,7 +88,7 @@ func (r *Reviewer) invalidateSwitch(sw grid.SwitchIndex) {
 // invalidateFeeder has feeder measured and checked again.
 func (r *Reviewer) invalidateFeeder(feeder grid.FeederIndex) {
 	m := &r.measurements[feeder]
-	m.isCurrent, m.fitted = false, nil
+	m.isCurrent, m.fitted, m.switchingCheckedUntil = false, nil, 0
 	r.DueFeeders.Schedule(feeder, r.Now+meterSettleTime)
 }
 
@@ -120,9 +140,18 @@ func (r *Reviewer) hasSample(sw grid.SwitchIndex, since time.Duration) bool {
 	return !r.Contacts.IsSilent(sw) && r.Draft.IsClosed(sw) && r.IsLogged(sw) && r.Links.Link(sw).SampledAfter >= since
 }
 
-// hasAllSamples reports that every remote switch of live has sampled its current since a local time.
-func (r *Reviewer) hasAllSamples(live liveFeeder, since time.Duration) bool {
-	return !slices.ContainsFunc(live.Parents, func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].Remote && !r.hasSample(sw, since) })
+// awaitsSample reports that a controller of live is in contact, and has not sampled its current since a local time.
+func (r *Reviewer) awaitsSample(live liveFeeder, since time.Duration) (isAwaited bool) {
+	m := &r.measurements[live.feeder]
+	m.lacksMeter = false
+	for _, sw := range live.Parents {
+		if r.Model.Switches[sw].Remote && r.Contacts.IsSilent(sw) && r.Draft.IsClosed(sw) {
+			m.lacksMeter = true
+		} else if r.Model.Switches[sw].Remote && !r.hasSample(sw, since) {
+			isAwaited = true
+		}
+	}
+	return isAwaited
 }
 
 // listMeters returns the switches of live that have sampled their current since a local time, and the breaker if
@@ -149,6 +178,12 @@ func (r *Reviewer) newPresentView(since time.Duration) presentView {
 // are seconds apart, so only the answers to one poll divide the load among the segments.
 func (r *Reviewer) measureLoad(live liveFeeder) bool {
 	m := &r.measurements[live.feeder]
+	if r.Now >= m.coldLoadEnd {
+		m.isCurrent, m.fitted = false, nil
+	}
+	if m.coldLoadEnd = r.FindColdLoadEnd(live.Segments); m.coldLoadEnd != term.NoDeadline {
+		r.DueFeeders.Schedule(live.feeder, m.coldLoadEnd+meterSettleTime)
+	}
 	if !m.isPolling && !m.isCurrent {
 		meters, view := r.listMeters(live, live.settledAt)
 		m.exceedsModel = view.isExceeded(live.feeder, meters)
@@ -173,9 +208,7 @@ func (r *Reviewer) measureLoad(live liveFeeder) bool {
 		return false
 	}
 	r.logMeasuredScales(live, m.polledAt, true)
-	// A meter that returns with its earlier current would start no measurement.
-	m.isCurrent = m.isCurrent && r.hasAllSamples(live, m.polledAt)
-	if !m.isCurrent {
+	if m.isCurrent = !r.awaitsSample(live, m.polledAt) && m.isCurrent; !m.isCurrent {
 		r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)
 	}
 	return true
@@ -208,10 +241,14 @@ func (r *Reviewer) MeasureBackups() {
 }
 
 // scheduleModelChange reports whether the currents need another comparison even if they stay as they are, and schedules it.
-// That is so if a meter has no sample of this configuration, or if the load that view expects is going to fall, or has.
+// That is so if a meter in contact has no sample of this configuration, or if the load that view expects has changed.
 func (r *Reviewer) scheduleModelChange(live liveFeeder, view presentView) bool {
-	isCold := func(segment grid.SegmentIndex) bool { return view.GetColdFactor(segment) > 1+meterTolerance/4 }
-	if view.forecastScale == r.GetScaleInForce(r.Now) && !slices.ContainsFunc(live.Segments, isCold) && r.hasAllSamples(live, live.settledAt) {
+	present := r.NewLoadView(r.Now)
+	isChanging := func(segment grid.SegmentIndex) bool {
+		return view.GetColdFactor(segment) != present.GetColdFactor(segment)
+	}
+	if !r.awaitsSample(live, live.settledAt) && view.forecastScale == r.GetScaleInForce(r.Now) &&
+		!slices.ContainsFunc(live.Segments, isChanging) {
 		return false
 	}
 	r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)

@@ -11,8 +11,11 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// returnFeeder starts the next break-before-make exchange, working outward from the source.
+// returnFeeder starts the next break-before-make exchange of a requested return, working outward from the source.
 func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
+	if !r.Draft.Feeder(feeder).ReturnRequested {
+		return
+	}
 	switches := r.Model.Feeders[feeder].Switches
 	isAbnormalOpen := func(sw grid.SwitchIndex) bool { return !r.Model.Switches[sw].NormallyOpen && r.Draft.IsReturning(sw) }
 	if !slices.ContainsFunc(switches, isAbnormalOpen) {
@@ -22,7 +25,7 @@ func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 		}
 		return
 	}
-	r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
+	r.dueReturns.Schedule(feeder, r.Now+term.TransferInterval)
 	if slices.ContainsFunc(switches, r.Draft.IsReserved) || r.Draft.FeederMode(feeder) > state.Advisory || r.Draft.Policy().ClosingStopped {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 
 // reviewLoad measures a feeder, logs the limit that its present or forecast load breaks, and relieves it.
 func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
+	r.Counters["feeder_reviewed"]++
 	switch live := r.findLiveFeeder(feeder); {
 	case len(live.Segments) == 0:
 		r.measurements[feeder].hasScale, r.system.isDue = false, true
@@ -22,8 +23,7 @@ func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 		r.checkBreakerCurrent(live)
 		r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
 	case !r.isSteady(live):
-		r.checkSwitchingFeeder(live)
-		r.invalidateFeeder(feeder)
+		r.followSwitchingFeeder(live)
 	case r.measureLoad(live):
 		r.checkLimits(live)
 	}

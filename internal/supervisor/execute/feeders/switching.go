@@ -6,11 +6,29 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/limits"
 )
 
 // While a feeder is being switched, its currents cannot divide the load among the segments, so nothing is measured
 // or relieved. Its limits are still checked, on the positions that have been read back.
+
+// followSwitchingFeeder has a feeder reviewed until it is steady, and checks it when there is something new.
+func (r *Reviewer) followSwitchingFeeder(live liveFeeder) {
+	m, meterCount := &r.measurements[live.feeder], 0
+	for _, sw := range live.Parents {
+		if r.hasSample(sw, live.settledAt-meterSettleTime) {
+			meterCount++
+		}
+	}
+	checkedUntil := m.switchingCheckedUntil
+	if r.Now >= checkedUntil || meterCount != m.switchingMeterCount {
+		r.checkSwitchingFeeder(live)
+		checkedUntil = r.Now + term.TransferInterval
+	}
+	r.invalidateFeeder(live.feeder)
+	m.switchingCheckedUntil, m.switchingMeterCount = checkedUntil, meterCount
+}
 
 // checkSwitchingFeeder logs a limit that a feeder which is not steady breaks now. Only a steady feeder ends an
 // overload.

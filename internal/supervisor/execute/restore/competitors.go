@@ -79,8 +79,12 @@ func hasWaitingClose(active *statepb.Plan) bool {
 
 // wakeCompetitors plans again the areas that lack capacity, and could use what has been freed.
 func (r *Restorer) wakeCompetitors() {
+	if r.AreAllFeedersDue {
+		r.noteAllSources()
+	}
 	slices.Sort(r.FreedSources)
 	for _, source := range slices.Compact(r.FreedSources) {
+		r.noteSource(source)
 		for _, segment := range r.competitors[source] {
 			if r.marks[segment].isLimited {
 				r.WakeSegment(segment)

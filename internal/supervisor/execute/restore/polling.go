@@ -11,8 +11,13 @@ import (
 // Polls share the collector with the reports that they ask for, so a dead area is polled
 // at once only for what holds up its restoration. journal/radio-pacing.md has the measurements.
 
-// A report that holds up nothing is polled for after spareRoundTrips.
-const spareRoundTrips = 4
+const (
+	// A report that holds up nothing is polled for after spareRoundTrips.
+	spareRoundTrips = 4
+	// From promptPollTime after the last change beside a switch, the pause between its polls doubles up to maxPollPause.
+	promptPollTime = 500 * time.Millisecond
+	maxPollPause   = 16 * time.Second
+)
 
 // choosePolls lists in d.polls the statuses that the restoration of a planned area needs.
 // It returns when a timeout changes what the area can be planned with, or term.NoDeadline.
@@ -81,7 +86,13 @@ func (d *decision) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, 
 	if !isBlocking {
 		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw)) + d.Contacts.GetBurstTime(sw)
 	}
-	d.addPoll(sw, max(0, d.getLossTime(segment)+d.Links.RoundTrip(sw)/2+timeout-d.Now), isBlocking)
+	dueAt, link, sides := d.getLossTime(segment)+d.Links.RoundTrip(sw)/2+timeout, d.Links.Link(sw), d.Model.Switches[sw].Segments
+	// A switch whose answers change nothing would otherwise be asked, and its area planned, in every round trip.
+	changedAt := max(d.Times[segment].ChangedBefore, d.Times[sides[grid.From]].ChangedBefore, d.Times[sides[grid.To]].ChangedBefore)
+	if pause := link.SampledAfter - changedAt - promptPollTime; pause > 0 && len(d.AwaitedReports[segment]) == 0 {
+		dueAt = max(dueAt, link.ReceivedAt+min(pause, maxPollPause))
+	}
+	d.addPoll(sw, max(0, dueAt-d.Now), isBlocking)
 }
 
 // poll holds the arguments of contact.Manager.RequestStatus.

@@ -40,6 +40,7 @@ type Restorer struct {
 	// It holds one queue for each level.
 	reviews    [lastReviewLevel][]review
 	marks      []segmentMark // by segment
+	watchers   [][]review    // by source
 	roundCount uint64
 	// competitors lists, for each source, dead segments that have a use for its capacity.
 	competitors  map[grid.SourceIndex][]grid.SegmentIndex
@@ -69,6 +70,7 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 		backlog:      term.NewDenseTimers[grid.SegmentIndex](len(t.Model.Segments)),
 		marks:        make([]segmentMark, len(t.Model.Segments)),
 		explanations: map[grid.SegmentIndex]explanation{},
+		watchers:     make([][]review, len(t.Model.Sources)),
 	}
 }
 
@@ -177,7 +179,7 @@ func (r *Restorer) applyDecision(d *decision) {
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	r.probeFaults(d)
 	reviewLevel := d.getReviewLevel()
-	wakeAt := min(d.wakeAt, r.sendPolls(d, reviewLevel))
+	d.wakeAt = min(d.wakeAt, r.sendPolls(d, reviewLevel))
 	if d.transfer != nil {
 		r.startTransfer(d)
 	}
@@ -187,13 +189,9 @@ func (r *Restorer) applyDecision(d *decision) {
 	if !slices.ContainsFunc(d.area, d.mayChangeByItself) {
 		return
 	}
-	reviewAt := term.NoDeadline
-	if reviewLevel < lastReviewLevel {
-		reviewAt = r.scheduleReview(d.area, max(reviewLevel, d.getMinReviewLevel()))
-	}
-	if wakeAt < reviewAt {
+	if reviewAt := r.scheduleReview(d, reviewLevel); d.wakeAt < reviewAt {
 		for _, segment := range d.area { // Any of them may be restored before then.
-			r.DueAreas.Schedule(segment, wakeAt)
+			r.DueAreas.Schedule(segment, d.wakeAt)
 		}
 	}
 }

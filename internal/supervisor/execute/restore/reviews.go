@@ -8,16 +8,15 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
-// A review plans dead load again with no event, since cold load decays and the forecast moves. Outages can stay open
-// for days, so the reviews and the polls of an unchanged area back off. journal/hurricane.md has the measurements.
+// A review plans dead load again with no event at its switches. Outages can stay open for days, so the reviews and the
+// polls of an unchanged area back off, and then end. journal/idle-outages.md has the measurements.
 
 const (
 	// reviewInterval is the interval at level 0. Each further level doubles it.
 	reviewInterval = 2 * time.Second
-	// maxSuppliedReviewLevel applies beside a live segment, where changes outside the area can permit a close.
+	// maxSuppliedReviewLevel gives the longest delay of a review after a change at a watched source.
 	maxSuppliedReviewLevel = 3
-	// Any other area needs a change at one of its own switches, which wakes it. So its reviews end at lastReviewLevel,
-	// whose interval would be term.RestBackoff.
+	// An area at lastReviewLevel has no further timed review.
 	lastReviewLevel = 7
 	// A review may always wait for 1/outageAgeDivisor of the age of the area's latest outage.
 	outageAgeDivisor = 50
@@ -33,11 +32,7 @@ type review struct {
 
 // getReviewLevel returns how often reviewInterval is doubled for the area of d.
 func (d *decision) getReviewLevel() (level int) {
-	backoff, maxLevel := d.GetBackoff(d.area), lastReviewLevel
-	if slices.ContainsFunc(d.area, d.bordersSupply) {
-		maxLevel = maxSuppliedReviewLevel
-	}
-	for level < maxLevel && reviewInterval<<(level+1) <= backoff {
+	for backoff := d.GetBackoff(d.area); level < lastReviewLevel && reviewInterval<<(level+1) <= backoff; {
 		level++
 	}
 	return level
@@ -68,6 +63,9 @@ func (v *planView) bordersSupply(segment grid.SegmentIndex) bool {
 // term.NoDeadline. Above level 0 it polls once in each review interval, since each answer causes another decision.
 func (r *Restorer) sendPolls(d *decision, reviewLevel int) time.Duration {
 	mark := &r.marks[d.area[0]]
+	if reviewLevel > maxSuppliedReviewLevel && slices.ContainsFunc(d.area, d.bordersSupply) {
+		reviewLevel = maxSuppliedReviewLevel
+	}
 	if reviewLevel > 0 && r.Now < mark.polledAt+reviewInterval<<reviewLevel {
 		return term.NoDeadline
 	}
@@ -75,13 +73,27 @@ func (r *Restorer) sendPolls(d *decision, reviewLevel int) time.Duration {
 	for _, poll := range d.polls {
 		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)
 	}
+	if len(d.polls) > 0 {
+		r.MarkPolled(d.area)
+	}
 	return d.answersDueAt
 }
 
-// scheduleReview returns when the review is due.
-func (r *Restorer) scheduleReview(area []grid.SegmentIndex, level int) time.Duration {
+// scheduleReview returns when the next timed review of the area of d is due, or term.NoDeadline.
+func (r *Restorer) scheduleReview(d *decision, level int) time.Duration {
+	if level > maxSuppliedReviewLevel && slices.ContainsFunc(d.area, d.bordersSupply) {
+		// A step may stall, and the load that counts toward the utility's allowance may fall anywhere.
+		if d.approvalFrom > 0 || d.transfer != nil && len(d.transfer.Steps) > 0 || r.Draft.HasUtilityAllowance() {
+			level = maxSuppliedReviewLevel
+		} else {
+			r.watchSources(d)
+		}
+	}
+	if level = max(level, d.getMinReviewLevel()); level == lastReviewLevel {
+		return term.NoDeadline
+	}
 	dueAt := r.Now + reviewInterval<<level
-	r.reviews[level] = append(r.reviews[level], review{dueAt, r.marks[area[0]].round, area})
+	r.reviews[level] = append(r.reviews[level], review{dueAt, r.marks[d.area[0]].round, d.area})
 	return dueAt
 }
 

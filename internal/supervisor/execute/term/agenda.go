@@ -37,6 +37,8 @@ type areaPace struct {
 	notBefore time.Duration
 	// changedAt is the time of the last WakeSegment.
 	changedAt time.Duration
+	// polledAt is the time of the last MarkPolled.
+	polledAt time.Duration
 }
 
 // WakeSegment has the area of segment, if it is dead, planned again.
@@ -67,23 +69,29 @@ func (t *Term) WakeSwitch(sw grid.SwitchIndex) {
 	t.WakePlanOfSwitch(sw)
 }
 
-// RecheckSwitch is WakeSwitch for a status that repeats the previous one. It does not reset GetBackoff,
-// and it leaves an area at RestBackoff alone.
+// RecheckSwitch is WakeSwitch for an awaited status that repeats the previous one. It does not reset GetBackoff,
+// and it leaves alone an area that has neither changed nor been polled within recheckWindow.
 func (t *Term) RecheckSwitch(sw grid.SwitchIndex) {
 	for _, segment := range t.Model.Switches[sw].Segments {
-		if t.GetBackoff([]grid.SegmentIndex{segment}) < RestBackoff {
+		if pace := &t.areas[segment]; t.Now-max(pace.changedAt, pace.polledAt) < recheckWindow {
 			t.markStale(segment)
 		}
 	}
 	t.WakePlanOfSwitch(sw)
 }
 
-// An area that has been unchanged for more than backoffDelay is examined after 1/backoffDivisor of the further time.
+// MarkPolled notes that statuses have been requested for area.
+func (t *Term) MarkPolled(area []grid.SegmentIndex) {
+	for _, segment := range area {
+		t.areas[segment].polledAt = t.Now
+	}
+}
+
 const (
-	backoffDelay   = 20 * time.Second
-	backoffDivisor = 5
-	// RestBackoff is the backoff from which only a change, or a live neighbour, has an area examined.
-	RestBackoff = 256 * time.Second
+	// backoffDelay is for how long an area must have been unchanged before its periodic work slows.
+	backoffDelay = 20 * time.Second
+	// recheckWindow exceeds the longest delay of a requested status.
+	recheckWindow = 2 * time.Minute
 )
 
 // GetBackoff returns how long periodic work on area may wait, from the last WakeSegment for any of its segments.
@@ -92,7 +100,7 @@ func (t *Term) GetBackoff(area []grid.SegmentIndex) time.Duration {
 	for _, segment := range area {
 		changedAt = max(changedAt, t.areas[segment].changedAt)
 	}
-	return max(0, t.Now-changedAt-backoffDelay) / backoffDivisor
+	return max(0, t.Now-changedAt-backoffDelay)
 }
 
 // WakePlanOfSwitch schedules the plan, if any, that has an unfinished step for sw.
@@ -102,10 +110,10 @@ func (t *Term) WakePlanOfSwitch(sw grid.SwitchIndex) {
 	}
 }
 
-// WakeAllAreas has every dead area planned again.
+// WakeAllAreas has every dead area planned again. It does not reset GetBackoff.
 func (t *Term) WakeAllAreas() {
 	for _, segment := range t.Draft.DeadSegments() {
-		t.WakeSegment(segment)
+		t.markStale(segment)
 	}
 }
 

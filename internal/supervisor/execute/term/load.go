@@ -125,6 +125,19 @@ func GetHeldColdFactor(record *statepb.Segment, logTime time.Duration) float64 {
 	return factor
 }
 
+// FindColdLoadEnd returns the local time at which the next cold load of segments ends, or NoDeadline.
+func (t *Term) FindColdLoadEnd(segments []grid.SegmentIndex) time.Duration {
+	end := NoDeadline
+	for _, segment := range segments {
+		for _, cold := range t.Draft.Segment(segment).ColdLoads {
+			if at := t.ToLocalTime(cold.UntilMs); at > t.Now {
+				end = min(end, at)
+			}
+		}
+	}
+	return end
+}
+
 // GetDeadTime returns an upper bound on how long a dead segment has been so.
 func (t *Term) GetDeadTime(segment grid.SegmentIndex) time.Duration {
 	lostAfter := t.Times[segment].LostAfter

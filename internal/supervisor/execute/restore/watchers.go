@@ -1,0 +1,107 @@
+package restore
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// A change outside an area can permit a close into it: on its supply paths, or in the load of its backups. So an area
+// beside a live segment watches the sources around it, and any change under one of them schedules a review.
+
+// watchSources has the area of d reviewed after the next change under a source that d may have read, and when the next
+// cold load there ends.
+func (r *Restorer) watchSources(d *decision) {
+	sources := d.findBackupSources()
+	for _, segment := range d.area {
+		sources = r.appendAdjacentSources(sources, segment)
+	}
+	if d.isLimited { // A transfer can move load to the neighbours of a backup.
+		for _, source := range d.backups {
+			for _, feeder := range r.Model.Sources[source].Feeders {
+				for _, segment := range r.Model.Feeders[feeder].Segments {
+					sources = r.appendAdjacentSources(sources, segment)
+				}
+			}
+		}
+	}
+	coldLoadEnd := term.NoDeadline
+	for _, source := range sources {
+		others := slices.DeleteFunc(r.watchers[source], func(other review) bool { return !r.trimReview(&other) })
+		r.watchers[source] = append(others, review{round: r.marks[d.area[0]].round, segments: d.area})
+		for _, feeder := range r.Model.Sources[source].Feeders {
+			coldLoadEnd = min(coldLoadEnd, r.FindColdLoadEnd(r.Model.Feeders[feeder].Segments))
+		}
+	}
+	if coldLoadEnd != term.NoDeadline {
+		d.wakeAt = min(d.wakeAt, coldLoadEnd+reviewInterval) // Those of one pickup end milliseconds apart.
+	}
+}
+
+// appendAdjacentSources appends the normal sources of segment and of its neighbours, unless sources has them.
+func (r *Restorer) appendAdjacentSources(sources []grid.SourceIndex, segment grid.SegmentIndex) []grid.SourceIndex {
+	for _, sw := range r.Model.Segments[segment].Switches {
+		for _, side := range r.Model.Switches[sw].Segments {
+			if source := r.getNormalSource(side); !slices.Contains(sources, source) {
+				sources = append(sources, source)
+			}
+		}
+	}
+	return sources
+}
+
+func (r *Restorer) getNormalSource(index grid.SegmentIndex) grid.SourceIndex {
+	if segment := &r.Model.Segments[index]; segment.Source == grid.None {
+		return r.Model.Feeders[segment.Feeder].Source
+	}
+	return r.Model.Segments[index].Source
+}
+
+// noteSource schedules the reviews of the areas that watch source.
+func (r *Restorer) noteSource(source grid.SourceIndex) {
+	for _, watcher := range r.watchers[source] {
+		watcher.dueAt = r.Now + reviewInterval<<maxSuppliedReviewLevel
+		r.reviews[maxSuppliedReviewLevel] = append(r.reviews[maxSuppliedReviewLevel], watcher)
+	}
+	r.watchers[source] = nil
+}
+
+func (r *Restorer) noteAllSources() {
+	for source := range r.watchers {
+		r.noteSource(grid.SourceIndex(source))
+	}
+}
+
+// NoteSwitch follows a change of sw that may concern the areas which it supplies.
+func (r *Restorer) NoteSwitch(sw grid.SwitchIndex) {
+	for _, side := range r.Model.Switches[sw].Segments {
+		r.noteSource(r.getNormalSource(side))
+	}
+}
+
+// HandleCommit notes the changes of entry.
+func (r *Restorer) HandleCommit(entry *statepb.Entry) {
+	if entry.Policy != nil {
+		r.noteAllSources()
+	}
+	for _, record := range entry.Switches {
+		if !record.Stuck { // A failed retry changes nothing.
+			r.NoteSwitch(grid.SwitchIndex(record.Index))
+		}
+	}
+	for _, record := range entry.Segments {
+		r.noteSource(r.getNormalSource(grid.SegmentIndex(record.Index)))
+	}
+	for _, record := range entry.Feeders {
+		r.noteSource(r.Model.Feeders[record.Index].Source)
+	}
+	for _, plan := range entry.Plans {
+		for _, step := range plan.Steps {
+			if sw := grid.SwitchIndex(step.Switch); !r.Draft.Switch(sw).Stuck {
+				r.NoteSwitch(sw)
+			}
+		}
+	}
+}
