@@ -38,6 +38,7 @@ type Finder struct {
 	*timeline.Timeline
 	getUnexplainedTime func(grid.SegmentIndex) time.Duration
 	members            indexmap.Map[grid.SegmentIndex, *member]
+	nearbyLosses       indexmap.Map[grid.SegmentIndex, []*timeline.Segment]
 }
 
 // NewFinder returns the Finder of l. getUnexplainedTime returns the log time at which the present outage of a segment

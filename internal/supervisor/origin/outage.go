@@ -203,38 +203,65 @@ func (f *Finder) wasDeadThrough(s *timeline.Segment, moment timeline.Moment) boo
 
 // listPresentMembers returns the members with which the present outage of segment may have begun: that of its own
 // record first, and then those of later losses nearby that its record may lack.
-func (f *Finder) listPresentMembers(segment grid.SegmentIndex) (present []*member) {
+func (f *Finder) listPresentMembers(segment grid.SegmentIndex) []*member {
 	s := f.GetSegment(segment)
+	// The shared list is in the order of another segment, which matters only between two members.
+	if nearby := f.nearbyLosses.Get(segment); nearby != nil {
+		if present := f.listMembersOfLosses(s, nearby); len(present) <= 1 {
+			return present
+		}
+	}
+	present := f.listMembersOfLosses(s, f.listNearbyLosses(s))
+	hasEnded := func(m *member) bool { return f.HasJoinedSupplyAfter(segment, m.outage.moment) }
+	if len(present) > 1 && slices.ContainsFunc(present, func(m *member) bool { return !hasEnded(m) }) {
+		return slices.DeleteFunc(present, hasEnded)
+	}
+	return present
+}
+
+// listNearbyLosses returns, nearest first, the segments with an unsettled loss that may have reached s unreported.
+// Adjacent segments that have reported no present outage have the same ones, so it stores the result for them all.
+func (f *Finder) listNearbyLosses(s *timeline.Segment) []*timeline.Segment {
+	mayLackLoss := func(near *timeline.Segment) bool { return !timeline.IsDeadPhase(near.Phase) || !near.MayHaveSensor() }
+	nearby, _ := f.Walk(s.Index, func(t timeline.Terminal) bool {
+		near := f.GetSegment(t.GetNearSegment())
+		return (near == s || mayLackLoss(near)) && f.MayHaveJoined(t.Switch)
+	})
+	losses := []*timeline.Segment{}
+	for _, other := range nearby {
+		if phase := (other.Phase - 1) | 1; phase >= max(other.FirstPhase, 0) && phase >= f.FindLastingSupply(other) {
+			losses = append(losses, other)
+		}
+	}
+	for _, other := range nearby {
+		if mayLackLoss(s) && mayLackLoss(other) {
+			f.nearbyLosses.Set(other.Index, losses)
+		}
+	}
+	return losses
+}
+
+// listMembersOfLosses returns the members of s in its own outage, and in those of nearby.
+func (f *Finder) listMembersOfLosses(s *timeline.Segment, nearby []*timeline.Segment) (present []*member) {
 	if timeline.IsDeadPhase(s.Phase) {
 		present = append(present, f.getMember(s, s.Phase))
 	}
-	nearby, _ := f.Walk(segment, func(t timeline.Terminal) bool {
-		near := f.GetSegment(t.GetNearSegment())
-		return (near == s || !timeline.IsDeadPhase(near.Phase) || !near.MayHaveSensor()) && f.MayHaveJoined(t.Switch)
-	})
 	findAdded := func(other *member) *member {
-		if m := other.outage.byIndex.Get(segment); m != nil && m.phase == 0 && !slices.Contains(present, m) {
+		if m := other.outage.byIndex.Get(s.Index); m != nil && m.phase == 0 && !slices.Contains(present, m) {
 			return m
 		}
 		return nil
 	}
-	for _, other := range nearby[1:] {
+	for _, other := range nearby {
 		phase := (other.Phase - 1) | 1
-		if phase < max(other.FirstPhase, 0) {
-			continue
-		}
-		// The first test only saves time: most of the losses nearby belong to one outage.
-		if known := f.findMember(other.Index, phase); known != nil && findAdded(known) == nil ||
-			phase < f.FindLastingSupply(other) || f.IsKnownBeyond(s, f.DatePhase(other, phase)) {
+		// The test of known only saves time: most of the losses nearby belong to one outage.
+		if known := f.findMember(other.Index, phase); other == s || known != nil && findAdded(known) == nil ||
+			f.IsKnownBeyond(s, f.DatePhase(other, phase)) {
 			continue
 		}
 		if m := findAdded(f.getMember(other, phase)); m != nil {
 			present = append(present, m)
 		}
-	}
-	hasEnded := func(m *member) bool { return f.HasJoinedSupplyAfter(segment, m.outage.moment) }
-	if len(present) > 1 && slices.ContainsFunc(present, func(m *member) bool { return !hasEnded(m) }) {
-		return slices.DeleteFunc(present, hasEnded)
 	}
 	return present
 }

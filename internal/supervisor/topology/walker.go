@@ -74,6 +74,13 @@ func (w *Walker) WalkAtMost(maxCount int, conducts func(grid.SwitchIndex, grid.S
 	return component, len(component.Segments) <= maxCount
 }
 
+// WalkRadial is Walk, but stops after more than maxCount segments if it has found a loop or a second source by then.
+func (w *Walker) WalkRadial(
+	maxCount int, conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex,
+) Component {
+	return w.walk(conducts, whileRadial, maxCount, starts).clone()
+}
+
 // WalkToSource is Walk, but stops at the nearest source. The component is whole only if it has none.
 func (w *Walker) WalkToSource(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, start grid.SegmentIndex) Component {
 	return w.walk(conducts, untilSource, math.MaxInt, []grid.SegmentIndex{start}).clone()
@@ -87,6 +94,8 @@ const (
 	untilSource
 	// pathsToSource is untilSource without the dead ends.
 	pathsToSource
+	// whileRadial applies the limit on the segments only once there is a loop or a second source.
+	whileRadial
 )
 
 // walk returns a component that is valid until the next walk.
@@ -106,7 +115,11 @@ func (w *Walker) walk(
 			visit(start, grid.None)
 		}
 	}
-	for i := 0; i < len(c.Segments) && len(c.Segments) <= maxCount && (e == wholeComponent || !c.IsSupplied()); i++ {
+	for i := 0; i < len(c.Segments); i++ {
+		if len(c.Segments) > maxCount && (e != whileRadial || c.HasLoop || len(c.Breakers) > 1) ||
+			len(c.Breakers) > 0 && (e == untilSource || e == pathsToSource) {
+			break
+		}
 		for _, edge := range w.adjacency.ListEdges(c.Segments[i]) {
 			switch {
 			case edge.Switch == c.Parents[i] || edge.IsDeadEnd && e == pathsToSource || !conducts(edge.Switch, edge.Far):
