@@ -50,23 +50,17 @@ func ReadFile(path string) ([]Record, error) {
 // lines. If lines are malformed, it returns the other records and a *FormatError.
 // The Switches of a query are sorted by id.
 func Read(input io.Reader) ([]Record, error) {
-	var records []Record
-	var problems []string
+	var batch lineBatch
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(nil, maxLineBytes)
 	lineNumber := 1
-	for ; len(problems) < maxProblemCount && scanner.Scan(); lineNumber++ {
-		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
-		if len(line) == 0 {
-			continue
+	for ; len(batch.problems) < maxProblemCount && scanner.Scan(); lineNumber++ {
+		if line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff"))); len(line) > 0 {
+			batch.addLine(lineNumber, line)
 		}
-		var record Record
-		if err := record.UnmarshalJSON(line); err != nil {
-			problems = append(problems, fmt.Sprintf("line %d: %v", lineNumber, err))
-			continue
-		}
-		records = append(records, record)
 	}
+	batch.decodeLines()
+	records, problems := batch.records, batch.problems
 	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
 		problems = append(problems, fmt.Sprintf("line %d: longer than the limit of %d bytes", lineNumber, maxLineBytes))
 	} else if err != nil {
