@@ -38,7 +38,7 @@ func TestGridReturnRestartsEachBlockWithItsSupply(t *testing.T) {
 
 func TestBlockIsCurrentOnceMostOfItsPositionsAreKnown(t *testing.T) {
 	run := Run{Scenario: &scenario.Scenario{DurationS: 100}}
-	for _, id := range []string{"answering", "silent"} {
+	for _, id := range []string{"answering", "narrowband", "silent"} {
 		run.Scenario.Events = append(run.Scenario.Events, scenario.Event{
 			Type: scenario.ControllerKill, AtS: 10, ForS: 20, Switches: slices.Repeat([]string{id}, minBlockSize),
 		})
@@ -48,11 +48,16 @@ func TestBlockIsCurrentOnceMostOfItsPositionsAreKnown(t *testing.T) {
 		if now > 10*time.Second && now < 35*time.Second {
 			position = trace.Unknown
 		}
+		silent := trace.Unknown
+		if now < 10*time.Second {
+			silent = trace.Closed
+		}
 		run.Records = append(run.Records, trace.Record{T: now, Type: trace.TypeQuery, Switches: []trace.SwitchPosition{
-			{Switch: "answering", Position: position}, {Switch: "silent", Position: trace.Unknown},
+			{Switch: "answering", Position: position}, {Switch: "silent", Position: silent},
+			{Switch: "narrowband", Position: position}, {Switch: "narrowband", Position: trace.Unknown},
 		}})
 	}
-	if actual, expected := run.measureBlocks(), []float64{8, 70}; !slices.Equal(actual, expected) {
+	if actual, expected := run.measureBlocks(), []float64{8, 8, 70}; !slices.Equal(actual, expected) {
 		t.Errorf("the blocks are current after %v s, expected %v", actual, expected)
 	}
 }
