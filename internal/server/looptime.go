@@ -37,19 +37,20 @@ type loopTimes struct {
 	totals    [activityCount]time.Duration
 }
 
-// beginActivity charges the time until now to the current activity, and returns that one.
-func (t *loopTimes) beginActivity(now time.Duration, next activity) (previous activity) {
-	previous = t.current
-	t.totals[previous] += now - t.startedAt
+// beginActivity charges the time until now to the current activity.
+func (t *loopTimes) beginActivity(now time.Duration, next activity) {
+	t.totals[t.current] += now - t.startedAt
 	t.current, t.startedAt = next, now
-	return previous
 }
 
-// beginActivity returns the time. A turn begins with the first activity after an idle spell.
+// beginActivity returns the time. Any work after a wait, or after the end of a turn, begins a turn.
 func (s *Server) beginActivity(next activity) time.Duration {
 	now := s.readClock()
-	if s.loopTimes.beginActivity(now, next) == activityIdle {
-		s.stalls.turnStart.Store(int64(now))
+	s.loopTimes.beginActivity(now, next)
+	if next == activityIdle || next == activityCommitWait {
+		s.stalls.turnStart.Store(0)
+	} else {
+		s.stalls.turnStart.CompareAndSwap(0, int64(now))
 	}
 	return now
 }

@@ -71,3 +71,28 @@ func TestBusyNoticesCoverRepeatedTurnsOfCountedWork(t *testing.T) {
 		t.Error("a leader that is ten times too slow for its work missed no notice")
 	}
 }
+
+func TestBusyNoticesCoverTheFirstTurnOfATermOnce(t *testing.T) {
+	const switchCount, termStartTime = 1_000_000, 5 * time.Second
+	var watch stallWatch
+	now := time.Duration(0)
+	for _, turn := range []struct {
+		wonTerm    uint64
+		hasStarted bool
+		expected   time.Duration
+	}{
+		{0, false, maxBusyTime}, {7, false, termStartTime + maxBusyTime}, {7, true, maxBusyTime},
+		{7, false, maxBusyTime}, {8, false, termStartTime + maxBusyTime}, {0, false, maxBusyTime},
+	} {
+		now += time.Minute
+		watch.observeTerm(turn.wonTerm, turn.hasStarted, switchCount)
+		watch.turnStart.Store(int64(now))
+		covered := 2 * slowTurnTime
+		for watch.takeNotice(now + covered) {
+			covered += slowTurnTime
+		}
+		if covered < turn.expected || covered > turn.expected+maxBusyTime/4 {
+			t.Errorf("%+v: notices covered %v of the next turn", turn, covered)
+		}
+	}
+}

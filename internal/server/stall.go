@@ -21,6 +21,9 @@ const (
 	// A successor would inherit the estimator's work. So a turn that ends refunds up to this
 	// much of its time for each unit of that work, about four times the usual cost.
 	refundPerWorkUnit = 40 * time.Nanosecond
+	// A successor would also have to begin a term. So the turn that does may take this much for each switch before it
+	// draws on the budget, about twice the longest measured.
+	termStartTimePerSwitch = 5 * time.Microsecond
 )
 
 // stallWatch tells a replica that is working through a long turn, such as encoding
@@ -35,6 +38,20 @@ type stallWatch struct {
 	// estimateWork is the leader's count at the end of the last turn.
 	estimateWork int
 	nextLogAt    time.Duration
+	// termStartTime is the time that the next turn has beyond the budget. startedTerm is the last term that the leader has begun.
+	termStartTime atomic.Int64
+	startedTerm   uint64
+}
+
+// observeTerm follows a turn. wonTerm is the term that this replica has won, or 0. hasStarted is set if its leader has run.
+func (w *stallWatch) observeTerm(wonTerm uint64, hasStarted bool, switchCount int) {
+	if hasStarted {
+		w.startedTerm = wonTerm
+	}
+	if wonTerm == 0 || wonTerm == w.startedTerm {
+		switchCount = 0
+	}
+	w.termStartTime.Store(int64(termStartTimePerSwitch) * int64(switchCount))
 }
 
 // refundWork follows a turn that took duration, after which the leader's count of the estimator's work is estimateWork.
@@ -48,7 +65,12 @@ func (w *stallWatch) takeNotice(now time.Duration) bool {
 	turnStart := time.Duration(w.turnStart.Load())
 	w.budgetFullAt = max(now, w.budgetFullAt-time.Duration(w.refund.Swap(0))*busyRefillDivisor)
 	fullAt := w.budgetFullAt + slowTurnTime*busyRefillDivisor
-	if turnStart == 0 || now-turnStart < 2*slowTurnTime || fullAt-now > maxBusyTime*busyRefillDivisor {
+	switch {
+	case turnStart == 0 || now-turnStart < 2*slowTurnTime:
+		return false
+	case now-turnStart < time.Duration(w.termStartTime.Load()):
+		return true
+	case fullAt-now > maxBusyTime*busyRefillDivisor:
 		return false
 	}
 	w.budgetFullAt = fullAt
@@ -78,9 +100,14 @@ func (s *Server) sendBusyNotices(ctx context.Context) {
 func (s *Server) endTurn(flushStart time.Duration) time.Duration {
 	now, turnStart := s.readClock(), time.Duration(s.stalls.turnStart.Swap(0))
 	s.metrics.turnSeconds.Observe((now - turnStart).Seconds())
-	if leader := s.core.GetActiveLeader(); leader != nil {
+	leader, wonTerm := s.core.GetActiveLeader(), uint64(0)
+	if leader != nil {
 		s.stalls.refundWork(now-turnStart, leader.GetEstimateWork())
 	}
+	if status := s.core.Status(); status.Leader == s.directory.Config.Index {
+		wonTerm = status.Term
+	}
+	s.stalls.observeTerm(wonTerm, leader != nil, len(s.core.Model().Switches))
 	if now-turnStart > slowTurnTime && now >= s.stalls.nextLogAt {
 		s.stalls.nextLogAt = now + slowTurnLogInterval
 		s.logger.Warn("slow turn of the event loop", "inputs_ms", (flushStart - turnStart).Milliseconds(),
