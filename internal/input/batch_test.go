@@ -17,10 +17,10 @@ type listFile struct {
 	Name     string          `json:"name"`
 }
 
-// buildLongList returns a file of more than one batch, and its lines.
+// buildLongList returns a file of more than one batch of writeElements, and its lines.
 func buildLongList() (file listFile, lines []string) {
 	file.Name = "last"
-	for index := range (tasksPerBatch+2)*elementsPerTask + 7 {
+	for index := range 66*elementsPerTask + 7 {
 		file.Elements = append(file.Elements, listedElement{fmt.Sprint(`e},{"`, index), []float64{float64(index)}})
 		lines = append(lines, fmt.Sprintf(`  {"id":"e},{\"%d","loads":[%d]}`, index, index))
 	}
@@ -63,9 +63,8 @@ func TestProblemsOfALongArrayAreNamedInOrder(t *testing.T) {
 	for index := 2000; index < len(lines); index++ {
 		lines[index] = "{}"
 	}
-	var decoded listFile
-	if err := DecodeJSON("file", joinLines(lines), &decoded); !strings.Contains(fmt.Sprint(err), "too many problems") ||
-		len(decoded.Elements) == len(lines) {
-		t.Errorf("decoded %d elements, expected to stop after the first batch: %.200v", len(decoded.Elements), err)
+	if err := DecodeJSON("file", joinLines(lines), &listFile{}); strings.Count(fmt.Sprint(err), "\n") > maxListedProblems+2 ||
+		!strings.Contains(fmt.Sprint(err), "too many problems") {
+		t.Errorf("expected %d problems and a note on the rest: %.200v", maxListedProblems, err)
 	}
 }

@@ -241,18 +241,14 @@ func (d *decoder) decodeArray(target reflect.Value) error {
 	return d.iterateMembers(']', func() error {
 		index := target.Len()
 		if index >= elementsPerTask && d.text != nil && len(d.pending) == 0 {
-			return d.decodeBatch(target)
+			return d.decodeRest(target)
 		}
-		extendSlice(target, 1)
+		if index == target.Cap() {
+			target.Grow(index + 1) // doubling copies a long list less often than the default growth
+		}
+		target.SetLen(index + 1)
 		return d.decodeElement(target, index)
 	})
-}
-
-func extendSlice(target reflect.Value, count int) {
-	if target.Len()+count > target.Cap() {
-		target.Grow(target.Len() + count) // doubling copies a long list less often than the default growth
-	}
-	target.SetLen(target.Len() + count)
 }
 
 func (d *decoder) decodeElement(target reflect.Value, index int) error {

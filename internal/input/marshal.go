@@ -85,6 +85,7 @@ func splitLongArrays(value any) (head any, tails map[string]reflect.Value) {
 
 // writeElements writes each of elements after elementSeparator.
 func writeElements(output io.Writer, elements reflect.Value) {
+	const tasksPerBatch = 64
 	buffers := make([]bytes.Buffer, tasksPerBatch)
 	for first := 0; first < elements.Len(); first += tasksPerBatch * elementsPerTask {
 		errs := make([]error, tasksPerBatch)

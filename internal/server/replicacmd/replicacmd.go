@@ -48,6 +48,7 @@ func (c *Flags) loadAndRun(ctx context.Context, output, log io.Writer) (err erro
 			c.Dir, directory.Config.Index, len(directory.Manifest().Replicas), directory.Manifest().Version)
 		return err
 	}
+	go directory.Model.GetDigest() // It takes seconds at 200,000 controllers, as does the rest of the start.
 	queue := startLogQueue(log)
 	defer queue.closeQueue()
 	logger := slog.New(slog.NewJSONHandler(queue, &slog.HandlerOptions{Level: c.LogLevel})).With("replica", directory.Config.Index)
