@@ -18,10 +18,10 @@ const maxResultAge = 4500 * time.Millisecond
 
 // cache shares one result among concurrent and closely spaced callers.
 type cache[T any] struct {
-	mutex     sync.Mutex
-	value     T
-	err       error
-	expiresAt time.Time
+	mutex                sync.Mutex
+	value                T
+	err                  error
+	startedAt, expiresAt time.Time
 }
 
 // getValue returns the cached result, or else that of compute.
@@ -31,12 +31,24 @@ func (c *cache[T]) getValue(ctx context.Context, lifetime time.Duration, compute
 	if start := time.Now(); !start.Before(c.expiresAt) {
 		ctx, cancel := detachContext(ctx)
 		defer cancel()
+		c.startedAt = start
 		c.value, c.err = compute(ctx)
 		if c.expiresAt = start.Add(lifetime); c.err != nil || time.Now().After(c.expiresAt) && time.Since(start) < maxResultAge-refreshInterval {
 			c.expiresAt = time.Now().Add(min(lifetime, refreshInterval)) // Waiting callers do not each repeat a slow computation.
 		}
 	}
 	return c.value, c.err
+}
+
+// getExpiry returns when the result that began at or before takenAt expires, which is later if it was slow to compute.
+// That is in the past if a newer result has replaced it.
+func (c *cache[T]) getExpiry(takenAt time.Time) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.startedAt.After(takenAt) {
+		return takenAt
+	}
+	return c.expiresAt
 }
 
 const (

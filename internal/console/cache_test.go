@@ -32,3 +32,21 @@ func TestCachesReturnNothingFromBeforeAPause(t *testing.T) {
 		}
 	})
 }
+
+func TestCallerThatWaitsForTheExpiryOfASlowResultGetsANewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slow cache[time.Time]
+		getValue := func() time.Time {
+			takenAt, _ := slow.getValue(t.Context(), refreshInterval, func(context.Context) (time.Time, error) {
+				defer time.Sleep(time.Second)
+				return time.Now(), nil
+			})
+			return takenAt
+		}
+		first := getValue()
+		time.Sleep(time.Until(slow.getExpiry(first)))
+		if second := getValue(); !second.After(first) || slow.getExpiry(first).After(time.Now()) {
+			t.Errorf("the results are of %v and %v, expected a new one, for which no caller waits again", first, second)
+		}
+	})
+}

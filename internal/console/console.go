@@ -37,6 +37,8 @@ const (
 type Host struct {
 	// Inspect runs read on the event loop. After an error, read may still be running.
 	Inspect func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
+	// InspectInTurn is Inspect for a read that may take milliseconds.
+	InspectInTurn func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
 	// InspectAtOnce is Inspect with no new proof of the view.
 	InspectAtOnce func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
 	// GetCaller returns the authenticated caller of a request.
@@ -141,7 +143,7 @@ func (s *Service) getNextSurvey(ctx context.Context) (*survey, error) {
 	requestedAt := time.Now()
 	current, err := s.getFreshSurvey(ctx)
 	if err == nil && current.takenAt.Before(requestedAt) {
-		if err = s.waitForRefresh(ctx, current.takenAt); err == nil {
+		if err = s.waitForRefresh(ctx, s.surveys.getExpiry(current.takenAt)); err == nil {
 			current, err = s.getFreshSurvey(ctx)
 		}
 	}
@@ -171,7 +173,7 @@ func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewReq
 			}
 			sent = current
 		}
-		if err := s.waitForRefresh(ctx, current.takenAt); err != nil {
+		if err := s.waitForRefresh(ctx, s.surveys.getExpiry(current.takenAt)); err != nil {
 			return err
 		}
 	}
@@ -183,11 +185,11 @@ func (s *survey) isDueAfter(sent *survey) bool {
 	return s.overview.Version != sent.overview.Version && age >= sent.streamInterval || age > keepaliveInterval-refreshInterval
 }
 
-// waitForRefresh waits until a result of the time takenAt has expired. It fails if
+// waitForRefresh waits until the time refreshAt. It fails if
 // ctx ends, or if the stream's caller is no longer accepted.
-func (s *Service) waitForRefresh(ctx context.Context, takenAt time.Time) error {
+func (s *Service) waitForRefresh(ctx context.Context, refreshAt time.Time) error {
 	select {
-	case <-time.After(time.Until(takenAt.Add(refreshInterval))):
+	case <-time.After(time.Until(refreshAt)):
 		return s.host.CheckCaller(ctx)
 	case <-ctx.Done():
 		return ctx.Err()

@@ -138,7 +138,7 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 			return err
 		}
 		if isCaughtUp {
-			if err := s.waitForRefresh(ctx, time.Now()); err != nil {
+			if err := s.waitForRefresh(ctx, time.Now().Add(refreshInterval)); err != nil {
 				return err
 			}
 		}

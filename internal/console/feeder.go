@@ -77,7 +77,7 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	var response *fenmarkv1.GetFeederResponse
 	var refusal *fenmarkv1.Refusal
 	var mask supervisor.PlanMask
-	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) {
+	if err := s.host.InspectInTurn(ctx, func(now time.Duration, core *replica.Replica) {
 		response, refusal = core.DescribeFeeder(now, id)
 		mask = core.BuildPlanMask()
 	}); err != nil {

@@ -16,8 +16,12 @@ const (
 	proofTimeout = 700 * time.Millisecond
 	// Past maxWaitingReads, the oldest reads are refused without waiting for their timeout.
 	maxWaitingReads = 8192
-	// maxReadsPerFlush keeps the reads that a failover has held up from delaying commands.
-	maxReadsPerFlush = 32
+	// A Flush gives short reads, and then long ones, each 1/readShareDivisor of the time since the last, within these
+	// bounds. So the reads that a failover has held up delay no command, and those of a busy leader do not starve.
+	minReadTime, maxReadTime = time.Millisecond, 12 * time.Millisecond
+	readShareDivisor         = 5
+	// shortReadCost is that of any read, besides its rows.
+	shortReadCost = 10
 )
 
 // waitingRead is served once the view is proved as of stamp.
@@ -30,7 +34,9 @@ type waitingRead struct {
 // That proof rests on the order of messages, and not on the rate of any clock.
 type reads struct {
 	waiting []waitingRead // ascending by stamp
-	outages []outageRead
+	long    []longRead
+	// servedAt is the time of the last Flush.
+	servedAt time.Duration
 	// unprovedStamp is that of the last read that got no proof.
 	unprovedStamp time.Duration
 }
@@ -54,7 +60,10 @@ func (r *Replica) EstimateRowCount(request proto.Message) int {
 }
 
 func (r *Replica) serveReads() {
-	for count := 0; count < maxReadsPerFlush && r.now >= r.getReadDeadline(); count++ {
+	budget := int(min(max((r.now-r.reads.servedAt)/readShareDivisor, minReadTime), maxReadTime).Microseconds())
+	r.reads.servedAt = r.now
+	for maxCost := r.supervisor.ReadCost + budget; r.supervisor.ReadCost < maxCost && r.now >= r.getReadDeadline(); {
+		r.supervisor.ReadCost += shortReadCost
 		read := r.reads.waiting[0]
 		r.reads.waiting = r.reads.waiting[1:]
 		if read.stamp > r.status.ProvedAt && r.isServing() {
@@ -63,7 +72,7 @@ func (r *Replica) serveReads() {
 		}
 		read.serve(r.now)
 	}
-	r.serveOutageReads()
+	r.serveLongReads(r.supervisor.ReadCost + budget)
 }
 
 func (r *Replica) getReadDeadline() time.Duration {

@@ -262,7 +262,7 @@ func (r *Replica) stepDown() {
 
 // NextDeadline returns when Flush is next due. It may be now.
 func (r *Replica) NextDeadline() time.Duration {
-	if r.inputsPending || len(r.reads.outages) > 0 {
+	if r.inputsPending || len(r.reads.long) > 0 {
 		return r.now
 	}
 	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.fieldCheck.getDeadline(),

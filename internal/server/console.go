@@ -20,7 +20,7 @@ func (s *Server) mountConsole() {
 	service := console.NewService(console.Host{
 		Inspect: s.Inspect, InspectAtOnce: s.InspectAtOnce, GetCaller: getCaller, ConvertRefusal: convertRefusal, ListAlarms: s.listAlarms, ListOutages: s.buildOutageLister(),
 		Settings: convertSettings(s.directory.Config.Settings), LimitWork: runWithBatchSlot, BeginEventPage: s.beginEventPage,
-		BeginList: s.beginList,
+		BeginList: s.beginList, InspectInTurn: s.InspectInTurn,
 		GetSettings: func(ctx context.Context) (*fenmarkv1.GetSettingsResponse, error) {
 			response, err := s.Call(ctx, getCaller(ctx), &fenmarkv1.GetSettingsRequest{})
 			settings, _ := response.(*fenmarkv1.GetSettingsResponse)

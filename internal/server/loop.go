@@ -20,7 +20,7 @@ const (
 	urgentBatchBytes  = 96 << 10
 	routineBatchBytes = 1 << 20
 	writeBatchSize    = 64
-	readBatchSize     = 8
+	readBatchSize     = taskCapacity // Taking one is brief, and the core bounds the work on them.
 
 	// A queue of relayed statuses holds baseRelayQueueBytes, and about half a status for each switch.
 	baseRelayQueueBytes      = 256 << 10

@@ -58,8 +58,20 @@ func (s *Server) enqueueTask(queue chan task, work task) error {
 // Inspect runs read on the event loop, once the view is proved or cannot be, and waits for it.
 // read must be brief, and must not retain the core. After an error, read may still be running.
 func (s *Server) Inspect(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error {
+	return s.inspectAfter(ctx, (*replica.Replica).AwaitView, read)
+}
+
+// InspectInTurn is Inspect for a read that may take milliseconds.
+func (s *Server) InspectInTurn(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error {
+	return s.inspectAfter(ctx, (*replica.Replica).AwaitViewAndTurn, read)
+}
+
+func (s *Server) inspectAfter(
+	ctx context.Context, await func(*replica.Replica, time.Duration, func(time.Duration)),
+	read func(now time.Duration, core *replica.Replica),
+) error {
 	return s.awaitTask(ctx, func(now time.Duration, done chan struct{}) {
-		s.core.AwaitView(now, func(now time.Duration) {
+		await(s.core, now, func(now time.Duration) {
 			read(now, s.core)
 			close(done)
 		})

@@ -57,7 +57,7 @@ func (s *Supervisor) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.Ge
 	}
 	advisor, feeders := s.newAdvisor(now, committed), []grid.FeederIndex{index}
 	if s.Leader != nil {
-		advisor.Admission = s.Leader.Handler
+		advisor.Admission = meteredAdmission{s.Leader.Handler, &s.ReadCost}
 	}
 	for _, segment := range segments {
 		supplier := s.findSupplier(segment)
@@ -84,6 +84,7 @@ func (s *Supervisor) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.Ge
 	for _, planID := range planIDs {
 		response.Plans = append(response.Plans, s.describePlan(advisor, committed.ActivePlan(planID)))
 	}
+	s.ReadCost += rowsPerFeederSegment * len(segments)
 	response.Loadings = s.describeLoadings(now, feeders)
 	return response, nil
 }
@@ -179,7 +180,7 @@ func (s *Supervisor) describeLoadings(now time.Duration, feeders []grid.FeederIn
 		return loadings
 	}
 	for _, source := range sources {
-		loads, err := s.Leader.ProjectLoads(source)
+		loads, err := s.projectLoads(now, source)
 		if err != nil {
 			continue // The reserved load stays unknown.
 		}

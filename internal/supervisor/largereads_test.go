@@ -72,9 +72,9 @@ func TestLongOutageListIsDescribedInPartsAndFollowsChanges(t *testing.T) {
 	s.Lead(0, 1, false)
 	query, callCount := &OutageQuery{Request: &fenmarkv1.ListOutagesRequest{}}, 0
 	for hasEnded := false; !hasEnded; callCount++ {
-		budget := budgetPerCall
-		if hasEnded = s.AdvanceOutages(0, query, &budget); budget < -budgetPerCall {
-			t.Fatalf("one call cost %d, expected at most one feeder more than %d", budgetPerCall-budget, budgetPerCall)
+		startCost := s.ReadCost
+		if hasEnded = s.AdvanceOutages(0, query, startCost+budgetPerCall); s.ReadCost-startCost > 2*budgetPerCall {
+			t.Fatalf("one call cost %d, expected at most one feeder more than %d", s.ReadCost-startCost, budgetPerCall)
 		}
 		if callCount == 10 { // The first segment, which is described already, regains its supply.
 			entry := &statepb.Entry{Segments: []*statepb.Segment{{Index: int32(s.Committed.Model.Feeders[0].Segments[0])}}}
@@ -91,6 +91,23 @@ func TestLongOutageListIsDescribedInPartsAndFollowsChanges(t *testing.T) {
 	}
 }
 
+func TestLongSwitchListIsAsOfItsLastPart(t *testing.T) {
+	s := newDeadSupervisor(t, 1500)
+	for i := range s.Committed.Model.Switches {
+		s.Committed.Model.Switches[i].Remote = i%8 == 0
+	}
+	query, callCount := &SwitchQuery{Request: &fenmarkv1.GetSwitchStatesRequest{}}, 0
+	for ; !s.AdvanceSwitchStates(0, 1, query, s.ReadCost+1000); callCount++ {
+		entry := &statepb.Entry{Switches: []*statepb.Switch{{Index: int32(callCount), Stuck: true}}}
+		s.tracker.NoteEntry(entry)
+		s.Committed.Apply(0, entry)
+		s.Committed.Version++
+	}
+	if expected, _ := s.GetSwitchStates(0, 1, query.Request); callCount < 5 || !proto.Equal(query.Response, expected) {
+		t.Errorf("the list of %d parts differs from that of one call, or has under 5 parts", callCount)
+	}
+}
+
 func TestPagesOfOutagesMakeUpTheListAtACostThatDoesNotGrowWithIt(t *testing.T) {
 	var costs []int
 	for _, feederCount := range []int{30, 1500} {
@@ -104,7 +121,7 @@ func TestPagesOfOutagesMakeUpTheListAtACostThatDoesNotGrowWithIt(t *testing.T) {
 			}
 			if joined.Segments, request.PageToken = append(joined.Segments, page.Segments...), page.NextPageToken; isFirst {
 				s.ListOutages(0, &fenmarkv1.ListOutagesRequest{Buses: []string{"b29-3"}})
-				costs = append(costs, s.readCost)
+				costs = append(costs, s.ReadCost)
 			}
 		}
 		if whole, _ := s.ListOutages(0, &fenmarkv1.ListOutagesRequest{}); !proto.Equal(joined, whole) {

@@ -15,15 +15,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/supply"
 )
 
-// The costs of a list of outages, in the unit of EstimateRowCount. A dead segment costs rowsPerOutage.
-const (
-	explanationCost    = 500
-	admissionCost      = 60
-	possibleOutageCost = 3
-	// Examining a feeder costs 1 for each segmentsPerCost of its segments.
-	segmentsPerCost = 4
-)
-
 // pageTokenFormat holds the model's digest, and the index of the page's first feeder.
 const pageTokenFormat = "%016x-%d"
 
@@ -78,18 +69,16 @@ func (s *Supervisor) ListOutages(
 	now time.Duration, request *fenmarkv1.ListOutagesRequest,
 ) (*fenmarkv1.ListOutagesResponse, *fenmarkv1.Refusal) {
 	query := &OutageQuery{Request: request}
-	if s.AdvanceOutages(now, query, new(math.MaxInt)); query.Refusal != nil {
+	if s.AdvanceOutages(now, query, math.MaxInt); query.Refusal != nil {
 		return nil, query.Refusal
 	}
 	query.CompleteResponse()
 	return query.Response, nil
 }
 
-// AdvanceOutages works on query until it ends, which it reports, or until it has used up budget, from which it
-// subtracts its cost. Only the leader can.
-func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, budget *int) (hasEnded bool) {
-	startCost, advisor := s.readCost, s.newLeaderAdvisor(now)
-	defer func() { *budget -= s.readCost - startCost }()
+// AdvanceOutages works on query until it ends, which it reports, or until ReadCost has reached maxCost. Only the leader can.
+func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, maxCost int) (hasEnded bool) {
+	advisor := s.newLeaderAdvisor(now)
 	if query.leader != s.Leader {
 		*query = OutageQuery{Request: query.Request, leader: s.Leader, startedAt: now}
 		if query.Refusal = query.selectFeeders(s.Committed.Model); query.Refusal != nil {
@@ -98,7 +87,7 @@ func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, budge
 	}
 	for pageSize := int(query.Request.PageSize); len(query.parts) < query.feederCount &&
 		query.rowCount < cmp.Or(pageSize, math.MaxInt); {
-		if s.readCost-startCost >= *budget {
+		if s.ReadCost >= maxCost {
 			return false
 		}
 		part := s.describeFeederOutages(now, advisor, query, query.getFeeder(len(query.parts)))
@@ -110,7 +99,7 @@ func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, budge
 	for ; query.checkedCount < len(query.parts); query.checkedCount++ {
 		if part := &query.parts[query.checkedCount]; part.feeder == grid.None ||
 			s.tracker.HasChanged(part.feeder, part.sequence) {
-			if s.readCost-startCost >= *budget {
+			if s.ReadCost >= maxCost {
 				return false
 			}
 			*part = s.describeFeederOutages(now, advisor, query, part.feeder)
@@ -122,7 +111,7 @@ func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, budge
 	}
 	if query.selected == nil && query.Request.PageToken == "" {
 		query.Response.LostSources = advisor.ListLostSources()
-		s.readCost += rowsPerOutage * len(query.Response.LostSources)
+		s.ReadCost += rowsPerOutage * len(query.Response.LostSources)
 	}
 	return true
 }
@@ -166,17 +155,17 @@ func (s *Supervisor) describeFeederOutages(
 	if query.selected == nil {
 		segments = append(advisor.SelectSegments(draft.IsDead, feeder), advisor.Supply.ListPossiblyDead(feeder)...)
 		part.incidents = advisor.ListLateralIncidents(feeder)
-		s.readCost += len(draft.Model.Feeders[feeder].Segments)/segmentsPerCost + rowsPerOutage*len(part.incidents)
+		s.ReadCost += len(draft.Model.Feeders[feeder].Segments)/segmentsPerCost + rowsPerOutage*len(part.incidents)
 	}
 	slices.Sort(segments)
 	for _, segment := range slices.Compact(slices.Clone(segments)) {
-		if s.readCost++; draft.IsDead(segment) {
+		if s.ReadCost++; draft.IsDead(segment) {
 			part.rows = append(part.rows, outageRow{int(segment), s.describeOutage(now, query.startedAt, advisor, segment)})
-			s.readCost += rowsPerOutage
+			s.ReadCost += rowsPerOutage
 		} else if advisor.Supply.GetSupply(segment).Supply == supply.Unknown {
 			order := len(draft.Model.Segments) + int(segment)
 			part.rows = append(part.rows, outageRow{order, describePossibleOutage(draft.Model, advisor, segment)})
-			s.readCost += possibleOutageCost
+			s.ReadCost += possibleOutageCost
 		}
 	}
 	return part

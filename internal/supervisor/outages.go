@@ -23,7 +23,7 @@ func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice
 // newLeaderAdvisor returns the Advisor of the leader's whole log.
 func (s *Supervisor) newLeaderAdvisor(now time.Duration) *advice.Advisor {
 	advisor := s.newAdvisor(now, s.Leader.Draft())
-	advisor.Admission = meteredAdmission{s.Leader.Handler, &s.readCost}
+	advisor.Admission = meteredAdmission{s.Leader.Handler, &s.ReadCost}
 	return advisor
 }
 
@@ -41,7 +41,7 @@ func (s *Supervisor) explainSegment(validAt time.Duration, advisor *advice.Advis
 		planned, isCached := s.Leader.FindExplanation(segment, validAt)
 		if !isCached {
 			planned = s.Leader.Explain(segment)
-			s.readCost += explanationCost
+			s.ReadCost += explanationCost
 		}
 		reason = advisor.CompleteReason(segment, reason, planned)
 	}

@@ -69,42 +69,6 @@ func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switc
 	return state.Never, state.Never
 }
 
-// GetSwitchStates answers a switch-state query. appliedTerm is the term of the last committed entry. A group
-// that may have lost entries skips more terms than it can have lost, so the version rises even then.
-func (s *Supervisor) GetSwitchStates(now time.Duration, appliedTerm uint64, request *fenmarkv1.GetSwitchStatesRequest) (*fenmarkv1.GetSwitchStatesResponse, *fenmarkv1.Refusal) {
-	model := s.Committed.Model
-	var switches []grid.SwitchIndex
-	isNamed := map[grid.SwitchIndex]bool{}
-	for _, id := range request.GetSwitches() {
-		sw, refusal := findElement(model.SwitchByID, "switch", id)
-		if refusal != nil {
-			return nil, refusal
-		}
-		switches, isNamed[sw] = append(switches, sw), true
-	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.GetFeeders()))) {
-		feeder, refusal := findElement(model.FeederByID, "feeder", id)
-		if refusal != nil {
-			return nil, refusal
-		}
-		for _, sw := range model.Feeders[feeder].Switches {
-			if !isNamed[sw] {
-				switches = append(switches, sw)
-			}
-		}
-	}
-	if len(request.GetSwitches())+len(request.GetFeeders()) == 0 {
-		for i := range model.Switches {
-			switches = append(switches, grid.SwitchIndex(i))
-		}
-	}
-	response := &fenmarkv1.GetSwitchStatesResponse{Version: appliedTerm + s.Committed.Version, LogIndex: s.Committed.Version}
-	for _, sw := range switches {
-		response.Switches = append(response.Switches, s.DescribeSwitch(now, sw))
-	}
-	return response, nil
-}
-
 // DescribePlan converts a logged plan for the API.
 func DescribePlan(model *grid.Model, plan *statepb.Plan) *fenmarkv1.Plan {
 	described := &fenmarkv1.Plan{

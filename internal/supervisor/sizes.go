@@ -18,6 +18,10 @@ const (
 	maxTagReasonBytes = 16 << 20
 	// rowsPerOutage is the cost of explaining a dead segment, relative to that of describing a switch.
 	rowsPerOutage = 16
+	// The other costs of reads, in the same unit. Examining a feeder costs 1 for each segmentsPerCost of its segments.
+	explanationCost, admissionCost, possibleOutageCost = 500, 60, 3
+	segmentsPerCost, rowsPerFeederSegment              = 4, 6
+	projectionCostPerFeeder                            = 50
 )
 
 // CheckSize refuses a request that exceeds a limit on its counts or its length. It reads no state.

@@ -63,8 +63,10 @@ type Supervisor struct {
 	grants grantCount
 	// tracker follows Committed.
 	tracker *changes.Tracker
-	// readCost sums the work of the reads so far, in the unit of EstimateRowCount.
-	readCost int
+	// projections belongs to the present Leader.
+	projections map[grid.SourceIndex]projectedLoads
+	// ReadCost sums the work of the reads so far, in the unit of EstimateRowCount.
+	ReadCost int
 	// settings combines config.Settings with the committed ones.
 	settings Settings
 	// initialWitnesses is the set of witnesses of config.Model.
@@ -96,7 +98,7 @@ type Supervisor struct {
 
 // New returns a Supervisor with an empty log.
 func New(config Config, now time.Duration) *Supervisor {
-	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
+	defer config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	committed := state.New(config.Model, now)
 	return &Supervisor{
 		config: config, settings: config.Settings, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
@@ -166,6 +168,7 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 
 // Lead starts a term as leader.
 func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool) {
+	s.projections = map[grid.SourceIndex]projectedLoads{}
 	s.Leader = execute.NewLeader(execute.Config{
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Workers: s.config.Workers, WorkerTools: s.tools, Field: s.config.Field,
 		Counters: s.Counters, Logger: s.config.Logger, Number: term, UnprovedElection: unprovedElection,
