@@ -81,7 +81,7 @@ func floodCluster(profilePaths []string) {
 		})
 	}
 	group.Wait()
-	results.printTable(true)
+	results.printTable()
 	fmt.Println(len(viewers), "viewers")
 	printUse()
 }

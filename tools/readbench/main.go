@@ -13,12 +13,13 @@ import (
 )
 
 var (
-	tileFeederCount = flag.Int("feeders", 500, "prepare: ordinary feeders to simulate, with one permanent fault for each")
-	tileCount       = flag.Int("copies", 50, "prepare: copies of those feeders and their outages")
-	losesSources    = flag.Bool("lose-sources", false, "prepare: keep the storm's lost sources, which stop closing")
-	consoleCount    = flag.Int("consoles", 200, "measure: open consoles")
-	queriesPerS     = flag.Int("queries-per-s", 1000, "measure: switch-state queries of one feeder")
-	duration        = flag.Duration("duration", 15*time.Second, "time under load")
+	tileFeederCount  = flag.Int("feeders", 500, "prepare: ordinary feeders to simulate, with one permanent fault for each")
+	tileCount        = flag.Int("copies", 50, "prepare: copies of those feeders and their outages")
+	losesSources     = flag.Bool("lose-sources", false, "prepare: keep the storm's lost sources, which stop closing")
+	consoleCount     = flag.Int("consoles", 200, "measure: open consoles")
+	queriesPerS      = flag.Int("queries-per-s", 1000, "measure: switch-state queries of one feeder")
+	profileDirectory = flag.String("profiles", "", "measure: save each replica's CPU profile under load in this directory")
+	duration         = flag.Duration("duration", 15*time.Second, "time under load")
 )
 
 func main() {

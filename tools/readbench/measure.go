@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -90,7 +92,7 @@ func measureCluster(preparedPath, program string) {
 	checkError(os.RemoveAll(c.DataDirectory(follower)))
 	c.startReplica(follower)
 	c.waitUntilServing("start of an empty replica", follower)
-	c.printTable(false)
+	c.printTable()
 }
 
 func (c *runningCluster) readRepairs(ctx context.Context) error {
@@ -113,6 +115,11 @@ func (c *runningCluster) runLoad() {
 	leader := c.waitUntilServing("status", 0)
 	for index := range *consoleCount {
 		group.Go(func() { c.runConsole(index%replicaCount, leader) })
+	}
+	for index := range replicaCount {
+		if *profileDirectory != "" {
+			group.Go(func() { c.saveProfile(index) })
+		}
 	}
 	const queryClientCount = 10
 	for index := range queryClientCount {
@@ -149,6 +156,15 @@ func (c *runningCluster) runLoad() {
 			return err
 		})
 	})
+}
+
+func (c *runningCluster) saveProfile(index int) {
+	replica := c.api.Replica(index)
+	url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", replica.URL(), duration.Seconds())
+	response := requireValue(replica.Do(requireValue(http.NewRequest(http.MethodGet, url, nil))))
+	defer response.Body.Close()
+	data := requireValue(io.ReadAll(response.Body))
+	checkError(os.WriteFile(filepath.Join(*profileDirectory, fmt.Sprint(index, ".cpu")), data, 0o600))
 }
 
 // runConsole streams the overview from one replica, and asks the leader for a feeder after each.

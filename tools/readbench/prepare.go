@@ -70,7 +70,7 @@ func prepareCluster(path string) {
 		reservation := requireValue(cluster.ReserveEndpoints("127.0.0.1"))
 		spec.Replicas = append(spec.Replicas, cluster.ReplicaSpec{Listen: reservation.Endpoints})
 	}
-	spec.Gateway = requireValue(cluster.ReserveEndpoints("127.0.0.1")).Endpoints.Field
+	spec.Gateway = requireValue(cluster.ReserveEndpoints("127.0.0.1")).Field
 	directory, restoredAt := requireValue(cluster.Initialize(path, spec)), time.Now()
 	snapshot := replication.Snapshot{Index: 1, Term: 1, Data: requireValue(whole.MarshalVT())}
 	for index := range replicaCount {

@@ -40,15 +40,15 @@ func (s *samples) timeCall(name string, timeout time.Duration, call func(context
 	}
 }
 
-// printTable prints milliseconds, and with showsErrors the first error of each name.
-func (s *samples) printTable(showsErrors bool) {
+// printTable prints milliseconds, and the first error of each name.
+func (s *samples) printTable() {
 	for _, name := range slices.Sorted(maps.Keys(s.durations)) {
 		durations, failures := slices.Sorted(slices.Values(s.durations[name])), s.failures[name]
 		getQuantile := func(share float64) float64 { return 1000 * durations[int(share*float64(len(durations)-1))].Seconds() }
 		fmt.Printf("%s: n %d, failed %d, p50 %.1f, p99 %.1f, max %.0f ms\n", name, len(durations), len(failures),
 			getQuantile(0.5), getQuantile(0.99), getQuantile(1))
-		if showsErrors && len(failures) > 0 {
-			fmt.Printf("  %.130v\n", failures[0])
+		if len(failures) > 0 {
+			fmt.Printf("  %.200v\n", failures[0])
 		}
 	}
 }
