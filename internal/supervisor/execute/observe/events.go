@@ -116,7 +116,9 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 	isLostOpen := !event.Closed && event.Cause == switchio.CauseCommand &&
 		o.needsLostOpenHold(sw, event.Epoch, event.Live)
 	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand || isCommanded {
-		o.setPosition(sw, event.Closed, event.Cause)
+		// A controller counts as silent until its downlink works too, so its events can precede the end of that.
+		o.Judge.NoteMove(sw, event.Closed, true)
+		o.logPosition(sw, event.Closed, event.Cause)
 	}
 	if isLostOpen {
 		o.holdLostOpen(sw, event.Epoch)
@@ -130,10 +132,15 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 	}
 }
 
-// setPosition logs a move. A switch that a person has opened is held. So is one that an
-// operator has asked to open, even if a grant or protection opened it before the command did.
+// setPosition logs a move that no event of sw shows.
 func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause) {
 	o.Judge.NoteMove(sw, isClosed, o.Model.Switches[sw].Remote && !o.Contacts.IsSilent(sw))
+	o.logPosition(sw, isClosed, cause)
+}
+
+// logPosition logs a move. A switch that a person has opened is held. So is one that an
+// operator has asked to open, even if a grant or protection opened it before the command did.
+func (o *Observer) logPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause) {
 	active, step := o.Draft.FindStep(sw)
 	pending := o.Draft.Switch(sw).Pending
 	// A command outlasts its step if the controller is silent. A sighting has no cause.

@@ -216,7 +216,19 @@ func needsImposedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentI
 	// Late reports may clear a dead segment. A mark may put its zone in doubt, which must allow no line test.
 	verdict := e.GetVerdict(segment)
 	return verdict < estimate.InZone &&
-		(!e.IsDead(segment) || !e.IsMeasured(segment) && verdict != estimate.Clear && verdict.AllowsLineTest())
+		(!e.IsDead(segment) ||
+			!e.IsMeasured(segment) && verdict != estimate.Clear && verdict.AllowsLineTest() && hasMarkInZone(t, segment))
+}
+
+// hasMarkInZone reports that a person has marked, or ordered a move of, a switch that may join segment to a controller.
+func hasMarkInZone(t *term.Term, segment grid.SegmentIndex) (hasMark bool) {
+	t.Walker.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		record := t.Draft.Switch(sw)
+		hasMark = hasMark || record.Inferred.GetByPerson() || record.SightingDroppedMs != 0 || record.IndicatorBad ||
+			t.Draft.FindSwitchOrder(sw) != nil
+		return t.Contacts.IsSilent(sw)
+	}, segment)
+	return hasMark
 }
 
 func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
