@@ -30,7 +30,7 @@ func (x *Sets) hadNoSupply(set *FailedSet) bool {
 func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
 	l := x.timeline
 	if l.HasSwitchAbove(s.Index, func(above *timeline.Switch) bool {
-		return above.Sighting != nil || above.MayHaveTripped || !above.IsKnownClosed()
+		return above.Sighting != nil || !above.IsKnownClosed()
 	}) {
 		return false
 	}
