@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -107,10 +108,18 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 			r.recordInterruptions(active)
 		}
 		// Contact is renewed more often than BlockedTimeout, so waiting for it must not restart that timeout.
-		if !errors.Is(err, errAwaitingStatus) && r.isBlockedTooLong(active.Id, err != nil) {
+		if !errors.Is(err, errAwaitingStatus) && (index == 0 || !isAwaitingReports(err)) &&
+			r.isBlockedTooLong(active.Id, err != nil) {
 			r.cancelSequence(active, err.Error())
 		}
 	}
+}
+
+// isAwaitingReports reports a refusal that lasts only until the controllers have reported an outage, or are silent. The
+// close that would end the interruption of a cancelled plan needs the same reports.
+func isAwaitingReports(err error) bool {
+	refusal, isRefusal := errors.AsType[*estimate.Refusal](err)
+	return isRefusal && (refusal.Verdict == estimate.Pending || refusal.Verdict == estimate.Provisional)
 }
 
 // findNextStep returns the index of the step that an ordered plan waits for, or -1. Consecutive dead closes travel in
@@ -153,14 +162,18 @@ func (r *Releaser) isBlockedTooLong(id uint64, isBlocked bool) bool {
 	return false
 }
 
-// IsStalled reports that a plan waits for a silent controller. A retest that has
+// stallRoundTrips extends a brief silence on a slow radio, whose round trips vary by seconds.
+const stallRoundTrips = 3
+
+// IsStalled reports that a plan waits for a silent controller. A retest that may have
 // interrupted customers outlasts a brief silence, since its search has few interruptions.
 func (r *Releaser) IsStalled(active *statepb.Plan) bool {
-	hasInterrupted := active.Purpose == statepb.Purpose_PURPOSE_RETEST && len(active.Steps) > 0 &&
-		isDone(active.Steps[0])
+	mayHaveInterrupted := active.Purpose == statepb.Purpose_PURPOSE_RETEST && len(active.Steps) > 0 &&
+		!IsWaiting(active.Steps[0])
 	return slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
 		sw := grid.SwitchIndex(step.Switch)
+		timeout := term.BlockedTimeout + stallRoundTrips*r.Links.RoundTrip(sw)
 		return state.IsUnfinished(step) && r.Contacts.IsSilent(sw) &&
-			(!hasInterrupted || r.Now-r.Contacts.GetSilentSince(sw) >= term.BlockedTimeout)
+			(!mayHaveInterrupted || r.Now-r.Contacts.GetSilentSince(sw) >= timeout)
 	})
 }
