@@ -64,7 +64,7 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 			return err
 		}
 		r.pacer.recordClose(r.Model, sw, r.Now)
-	} else if err := r.admitOpen(active.Id, sw); err != nil {
+	} else if err := r.admitOpen(active, sw, command); err != nil {
 		return err
 	}
 	logTime := r.StampLogTime()

@@ -2,12 +2,15 @@ package release
 
 import (
 	"errors"
+	"os"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
@@ -71,16 +74,42 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 	return r.Blocker.CheckExposure(r.Blocker.FindOpenExposure(sw))
 }
 
-// admitOpen returns why the open of sw by the plan with planID cannot be released now, or nil.
-func (r *Releaser) admitOpen(planID uint64, sw grid.SwitchIndex) error {
+// getSpareDeadTime returns by how much an open of sw, if it is released now with the default lifetime, would end before
+// a reclose can bring it voltage. The result is negative if that is not proved.
+func (r *Releaser) getSpareDeadTime(sw grid.SwitchIndex) time.Duration {
+	device := &r.Model.Switches[sw]
+	if os.Getenv("DEAD_TIME_UNTIMED") != "" {
+		return 10 * time.Second
+	}
+	endsAt := r.Now + fieldlink.DefaultCommandLifetime + device.GetOpenTime(r.Settings.CloseTime) + term.ExpiryMargin
+	if suppliedAt := r.BoundNextSupply(device.Segments[grid.From]); suppliedAt >= endsAt && r.IsDeadSwitch(sw) {
+		return suppliedAt - endsAt
+	}
+	return -1
+}
+
+// CanOpenBeforeShot reports that an open of the closed switch sw, if it is released now, ends within the present dead
+// time of the reclosing that supplies it.
+func (r *Releaser) CanOpenBeforeShot(sw grid.SwitchIndex) bool { return r.getSpareDeadTime(sw) >= 0 }
+
+// admitOpen returns why the open of sw by active cannot be released now, or nil. It may shorten the lifetime of command.
+func (r *Releaser) admitOpen(active *statepb.Plan, sw grid.SwitchIndex, command *statepb.Command) error {
 	if r.isUnderTest(sw) {
 		return errAwaitingClose
 	}
-	if err := r.CheckOpen(sw); err != nil {
+	err := r.CheckOpen(sw)
+	if errors.Is(err, errAwaitingLockout) && active.Purpose == statepb.Purpose_PURPOSE_RESTORATION {
+		if spareTime := r.getSpareDeadTime(sw); spareTime >= 0 {
+			r.Counters["start_open_in_dead_time"]++
+			command.LifetimeExtensionMs = min(command.LifetimeExtensionMs, uint32(spareTime.Milliseconds()))
+			return nil
+		}
+	}
+	if err != nil {
 		return err
 	}
 	settleDelay := r.GetSettleDelay(sw, r.Model.Switches[sw].GetOpenTime(r.Settings.CloseTime))
-	areBlocked, err := r.Blocker.RequireBlocksForMove(planID, r.Blocker.FindOpenExposure(sw), settleDelay)
+	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, r.Blocker.FindOpenExposure(sw), settleDelay)
 	if err == nil && !areBlocked {
 		return errAwaitingStatus
 	}

@@ -34,14 +34,6 @@ func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
 	return d
 }
 
-// deferToReclosing keeps the segments that await a lockout out of the plan.
-func (d *decision) deferToReclosing() {
-	for _, segment := range d.survey.AwaitingLockout {
-		s := d.getSegment(segment)
-		s.awaitsLockout, s.isExcluded, s.awaitsEvidence = true, true, false
-	}
-}
-
 func (d *decision) chooseSteps() {
 	d.isolateFaults()
 	if d.approvalFrom = len(d.steps); d.Draft.Policy().ClosingStopped || !d.excludeAwaitingTransfer() {
@@ -51,7 +43,7 @@ func (d *decision) chooseSteps() {
 	// What can be restored without an approval does not wait for one.
 	mayNeedApproval := slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder)
 	d.isAutomaticOnly, d.keepsStuckClosed = true, true
-	result := d.addPickups(d.planWithinHorizon)
+	result := d.addPickups(d.planInDeadTimes)
 	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if mayNeedApproval {

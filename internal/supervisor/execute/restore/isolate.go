@@ -14,7 +14,7 @@ import (
 func (v *planView) isolateFaults() {
 	var faults, doubtful []grid.SegmentIndex
 	for index, segment := range v.area {
-		if v.awaitsReturn(segment) || v.segments[index].awaitsLockout {
+		if v.awaitsReturn(segment) || v.awaitsLockout(segment) {
 			continue
 		}
 		if v.segments[index].holdsFault || v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) || v.bordersUnreportedOutage(segment) {

@@ -58,6 +58,8 @@ type planView struct {
 	keepsCloses bool
 	// keepsStuckClosed counts a stuck switch as closed until a retry has opened it.
 	keepsStuckClosed bool
+	// maxRelation is the highest of the segments that may be energized.
+	maxRelation faultRelation
 
 	work, plannerRunCount int
 }
@@ -71,8 +73,7 @@ type segmentView struct {
 	holdsFault, needsLineTest, isExcluded bool
 	// awaitsEvidence means that it is excluded only until the reports of its closed region have arrived.
 	awaitsEvidence bool
-	// awaitsLockout means that a reclose may still come, so that none of its switches may move.
-	awaitsLockout bool
+	relation       faultRelation
 	// bordersUntestedSwitch means that a switch with no line test could energize its dead section.
 	bordersUntestedSwitch bool
 }
@@ -155,7 +156,10 @@ func (v *planView) excludeUnsettled() {
 	for index, segment := range v.area {
 		unexplained := v.findUnexplainedSwitch(segment)
 		v.segments[index].isExcluded = unexplained != grid.None
-		if v.isUnsettled(segment) || v.awaitsReturn(segment) || v.awaitsTestExtent(segment) || unexplained != grid.None && !v.Contacts.IsSilent(unexplained) || len(v.listUncheckedWitnesses(segment)) > 0 {
+		// No report ends the doubt about a switch in its dead time.
+		awaitsPosition := unexplained != grid.None && !v.Contacts.IsSilent(unexplained) && !v.Draft.MayReclose(unexplained)
+		if v.isUnsettled(segment) || v.awaitsReturn(segment) || v.awaitsTestExtent(segment) || awaitsPosition ||
+			len(v.listUncheckedWitnesses(segment)) > 0 {
 			unsettled = append(unsettled, segment)
 		}
 	}
@@ -288,7 +292,7 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 	if v.Draft.SwitchMode(sw) == state.Advisory && (v.Draft.Segment(segments[grid.From]).Held || v.Draft.Segment(segments[grid.To]).Held) {
 		return false // An operator rejected the plan, its opens included.
 	}
-	if v.getSegment(segments[grid.From]).awaitsLockout || v.getSegment(segments[grid.To]).awaitsLockout {
+	if v.isKeptByReclosing(sw) {
 		return false
 	}
 	_, isDecided := v.positions[sw]
@@ -323,7 +327,7 @@ func (v *planView) CanEnergize(segment grid.SegmentIndex) bool {
 	}
 	s := v.getSegment(segment)
 	return !s.isExcluded && !s.holdsFault && s.verdict.AllowsLineTest() && (mode == state.Automatic || mode == state.Advisory && !v.isAutomaticOnly) &&
-		release.FindObstacle(v.Term, segment, release.Automatic) == nil
+		!v.awaitsLockout(segment) && release.FindObstacle(v.Term, segment, release.Automatic) == nil
 }
 
 // addSteps decides steps. A close of a switch that an earlier step opens is left

@@ -1,0 +1,72 @@
+package term
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// CountFailedShots returns a lower bound on the recloses of the present sequence of sw that have tripped again or
+// failed their test, and the cabinet time at which its dead time began. The count is -1 if the record shows no trip.
+func (t *Term) CountFailedShots(sw grid.SwitchIndex) (shotCount int, deadSince time.Duration) {
+	return countFailedShots(t.Draft.Observation(sw).Events, t.Model.Switches[sw].GetResetTime())
+}
+
+func countFailedShots(events []switchio.Event, resetTime time.Duration) (shotCount int, deadSince time.Duration) {
+	shotCount = -1
+	var trippedAt time.Duration
+	for index := len(events) - 1; index > 0 && events[index].Sequence == events[index-1].Sequence+1; index-- {
+		switch event, previous := &events[index], &events[index-1]; {
+		case event.Epoch != 0:
+			return shotCount, deadSince
+		case event.TestFailed || previous.Closed && !event.Closed && event.Cause == switchio.CauseProtection:
+			if shotCount++; shotCount == 0 {
+				deadSince = event.Time
+			}
+			trippedAt = event.Time
+		case event.Closed != previous.Closed:
+			// Any other move, or a reclose that may have lasted for resetTime, ended an earlier sequence.
+			if event.Cause != switchio.CauseReclose || shotCount < 0 || telemetry.Lengthen(trippedAt-event.Time) > resetTime-sequenceMargin {
+				return shotCount, deadSince
+			}
+		}
+	}
+	return shotCount, deadSince
+}
+
+// boundNextShot returns a local time before which sw, which is open in a sequence, starts no close, or state.Never.
+func (t *Term) boundNextShot(sw grid.SwitchIndex) time.Duration {
+	record, link, deadTimes := t.Draft.Switch(sw), t.Links.Link(sw), t.Model.Switches[sw].ListDeadTimes()
+	shotCount, deadSince := t.CountFailedShots(sw)
+	if shotCount < 0 || shotCount >= len(deadTimes) || record.Pending != nil || record.Unverified ||
+		!t.IsLogged(sw) || !t.IsStatusDated(sw) {
+		return state.Never
+	}
+	// The record may lack earlier shots, so the present dead time can be any of the remaining ones.
+	return link.SampledAfter - telemetry.Lengthen(link.Status.Time-deadSince) - t.Settings.SenseTime +
+		telemetry.Shorten(slices.Min(deadTimes[shotCount:])) - sequenceMargin
+}
+
+// BoundNextSupply returns a local time before which no reclose brings voltage to the dead segment. It returns
+// state.Never unless switches in a dead time interrupt each of its paths to a source.
+func (t *Term) BoundNextSupply(segment grid.SegmentIndex) time.Duration {
+	bound := NoDeadline
+	section := t.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return t.Draft.MayBeClosed(sw) && !t.Draft.MayReclose(sw)
+	}, segment)
+	for _, member := range section.Segments {
+		for _, sw := range t.Model.Segments[member].Switches {
+			if t.Draft.MayReclose(sw) {
+				bound = min(bound, t.boundNextShot(sw))
+			}
+		}
+	}
+	if section.IsSupplied() || bound == NoDeadline {
+		return state.Never
+	}
+	return bound
+}
