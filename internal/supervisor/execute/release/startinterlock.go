@@ -2,7 +2,6 @@ package release
 
 import (
 	"errors"
-	"os"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -78,9 +77,6 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 // a reclose can bring it voltage. The result is negative if that is not proved.
 func (r *Releaser) getSpareDeadTime(sw grid.SwitchIndex) time.Duration {
 	device := &r.Model.Switches[sw]
-	if os.Getenv("DEAD_TIME_UNTIMED") != "" {
-		return 10 * time.Second
-	}
 	endsAt := r.Now + fieldlink.DefaultCommandLifetime + device.GetOpenTime(r.Settings.CloseTime) + term.ExpiryMargin
 	if suppliedAt := r.BoundNextSupply(device.Segments[grid.From]); suppliedAt >= endsAt && r.IsDeadSwitch(sw) {
 		return suppliedAt - endsAt

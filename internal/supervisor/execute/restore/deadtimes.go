@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"os"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -12,7 +11,7 @@ import (
 // dead time, while the fault keeps all of its shots. journal/dead-times.md has the measurements.
 
 // minFailedShotCount is the number of recloses after which a fault is probably permanent.
-var minFailedShotCount = map[string]int{"": 2, "first": 0, "second": 1, "lockout": 99}[os.Getenv("DEAD_TIME")]
+const minFailedShotCount = 2
 
 // faultRelation is where a segment that awaits a lockout lies. A pass of the planner that may energize the segments
 // with one relation may also energize those with a lower one.
@@ -78,7 +77,7 @@ func (v *planView) relateToFaults(recloser grid.SwitchIndex) {
 		switch parent := v.Model.Switches[tree.Parents[index]].Across(segment); {
 		case slices.Contains(faultZones, parent) || v.getSegment(parent).relation == beyondFault:
 			v.getSegment(segment).relation = beyondFault
-		case hasSlowIsolation && os.Getenv("NO_SIDE") == "":
+		case hasSlowIsolation:
 			v.getSegment(segment).relation = besideFault
 		}
 	}
