@@ -124,6 +124,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	}
 	awaitsGrants := !step.Dead && r.isAwaitingGrants(e, sw) // Its polls overlap the opens.
 	if r.isAwaitingOpen(active, sw) {
+		r.prepareBlocks(active, step)
 		return errAwaitingOpen
 	}
 	if awaitsGrants {
