@@ -68,6 +68,9 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 	if v.getSegment(segment).verdict == estimate.Doubtful {
 		return doubtfulProbability
 	}
+	if v.Draft.Laterals.Contains(segment) { // A fault there fails a line test, and otherwise only blows its fuse.
+		return 0
+	}
 	// It stays dead for at least the open and the close of a switch like its own.
 	var travelTime time.Duration
 	for _, sw := range v.Model.Segments[segment].Switches {

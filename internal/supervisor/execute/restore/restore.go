@@ -161,7 +161,9 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.SetLossTime(segment, d.segments[index].lostAfter)
 		delete(r.explanations, segment)
 		r.marks[segment].isLimited = d.isLimited
-		r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))
+		if !d.awaitsLockout(segment) && !r.Draft.Laterals.Contains(segment) {
+			r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))
+		}
 		if d.segments[index].holdsFault {
 			r.recentFaults.addFault(locatedFault{r.Draft.Segment(segment).Incident, d.segments[index].lostAfter})
 		}
