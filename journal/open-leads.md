@@ -20,15 +20,6 @@ At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practi
 - Admission does not count an open by grant during a close, so the partial pickup is unchecked for high voltage and phase limits.
 - A recloser that returns as a new cabinet before it is found silent gets no assumed failed shots.
 
-## Neither reproduced nor refuted
-
-- Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios. A temporary check in the fuzzer
-  flagged each sensed segment that left the committed list during its first outage, outside unproved elections. In 3,000 seeds, no faulted one did. One healthy one
-  did, behind an unmarked open whose sensor had yet to report.
-- Seen once: after an early closed mark, the report ended a sensed outage 3 s early. It did not repeat in 20 simulated variants.
-- Seen once, with failovers: a repair report for three segments left two `faulted`, which is the safe side. It did not repeat in 96 variants
-  on one replica, with restarts around the report.
-
 ## No wrong answer
 
 - In 1,500 fuzzed seeds, six faults lost their cause `faulted` and stayed listed as dead. The four that were shrunk had a masked fault or a
@@ -47,3 +38,6 @@ At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practi
 | A closed mark just after an election extends no finding across a silent controller. | Harmless in 16 variants: the segment beyond inherits the loss. | `TestClosedMarkExtendsAFaultAcrossASilentController` |
 | No alarm names a removed controller, and a moved id forgets it. | Fixed by [device ids](device-ids.md). | |
 | A live segment with no sensor stays a suspect. | [Fixed](bugs/lateral-incidents-missed-or-kept.md). | `TestOpenMarkBehindASuppliedSuspectLeavesItLive` |
+| An unrepaired fault left the list for up to 3 s, around failures of replicas and radios. | Explained. In 600 seeds with both kinds of failure, a located fault left the list six times. Four were in a leader's uncommitted entries, which its successor lacked until the reports arrived; the guarantees say that the list shows such state. In two, wrong or masked indications had cleared the segment, and a close really supplied it until the trip. | |
+| After an early closed mark, the report ended a sensed outage 3 s early. | Not seen with the present estimator. In 80 variants, with marks 1 to 3 s early and a reclose of the trunk, no end was over 0.8 s early. Eight were 1 to 2.5 s late. | |
+| With failovers, a repair report for three segments left two `faulted`. | Gone with the stored findings. A report that cannot be dated still names the segments that it leaves, which is a stated limit. None of 600 seeds with repairs, zone reports, and failures of replicas and radios stranded load behind a repaired segment. | |

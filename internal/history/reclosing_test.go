@@ -59,6 +59,18 @@ func TestRecloseWithNoLeaderIsListedAsAReclose(t *testing.T) {
 	check(t, f.checkTextAbsent("without a command"))
 }
 
+// The second trip comes at 2.06 s, and each new leader first hears of the sequence within about 0.3 s of that.
+func TestSequenceThatANewLeaderJoinsIsOneIncident(t *testing.T) {
+	network := strings.Replace(twoFeedersText, `"id": "fb",`, `"id": "fb", "reclose_s": [0.5, 2, 5], "line_test": false,`, 1)
+	for downMS := 300; downMS <= 700; downMS += 50 {
+		_, built := playEvents(t, network, fmt.Sprintf(`{"at_s": 1, "type": "fault", "bus": "f2", "clears_after": 2},
+			{"at_s": 1.15, "type": "replica_kill", "replicas": [0, 1, 2], "for_s": %g}`, float64(downMS)/1000))
+		if len(built.Incidents) != 1 {
+			t.Errorf("with the replicas down for %d ms, the rows are %+v, expected 1 incident", downMS, built.Rows)
+		}
+	}
+}
+
 // The fuse of x blows at the first reclose. A later fault on y blows its own, since the sequence has not been reset.
 func TestFuseSavingTripSharesItsIncidentOnlyWithItsOwnFuse(t *testing.T) {
 	network := strings.NewReplacer(

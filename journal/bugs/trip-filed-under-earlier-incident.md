@@ -11,6 +11,9 @@ Found by comparing the storm report with the plant's trace. Of 48 storms of 30 f
 
 None of the 48 merges or splits an incident now. Two differ from the trace over a transfer: a fault begins in its dead segment, which the history counts as an incident, or a trip follows its open within 39 ms.
 
+A leader that was elected during a reclosing sequence made two or three incidents of it in 10 of 120 runs, since its controllers' reports ended in different shots.
+An ended outage now takes the incident of the joined outage that continues it, which cured 2, and a new outage that of the interruption which a reclose has just ended, which cured the other 8.
+
 A reclose that was logged together with its trip was listed as "closed without a command", since no earlier record showed the sequence. The history now reads the cause of the move.
 
-**Tests.** `TestTripAfterAnUnreportedSupplyHasItsOwnIncident`, `TestRecloseWithNoLeaderIsListedAsAReclose` and `TestTransferThatWasListedAsAnIncidentSaysSoInThatTimeline`.
+**Tests.** `TestTripAfterAnUnreportedSupplyHasItsOwnIncident`, `TestSequenceThatANewLeaderJoinsIsOneIncident`, `TestRecloseWithNoLeaderIsListedAsAReclose` and `TestTransferThatWasListedAsAnIncidentSaysSoInThatTimeline`.

@@ -55,6 +55,9 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 		}))
 	}
 	if incident == 0 {
+		incident = o.findShotIncident(e, segment)
+	}
+	if incident == 0 {
 		incident = o.Draft.AllocateID()
 	}
 	o.Times[segment].AssignedAt = o.Now

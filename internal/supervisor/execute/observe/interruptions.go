@@ -144,10 +144,10 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 			incident = state.GetIncident(before)
 		case index > 0 && isShot(previous.EndWallMs, startMS):
 			incident = previous.Incident
-		case o.isContinuedByShots(e, segment, ended[index:]):
-			incident = state.GetIncident(o.Draft.Segment(segment))
 		default:
-			incident = o.findIncident(o.Model.Segments[segment].Feeder, startMS)
+			if incident = o.findContinuedIncident(e, segment, ended[index:]); incident == 0 {
+				incident = o.findIncident(o.Model.Segments[segment].Feeder, startMS)
+			}
 		}
 		previous.Incident, previous.EndWallMs = incident, endMS
 		o.addCorrection(e, segment, statepb.OutageCorrection{Incident: incident, StartWallMs: startMS, EndWallMs: endMS})

@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // All trips of one reclosing sequence belong to one incident, although segments have supply between them.
@@ -61,6 +62,35 @@ func (o *Observer) findSequenceIncident(segment grid.SegmentIndex) uint64 {
 	return 0
 }
 
+// findShotIncident returns the incident, or 0, of an interruption beside segment that a reclose has ended, and that the
+// present outage of segment shares or follows within a shot. A new leader logs such an interruption as a correction,
+// with no dead time that findSequenceIncident could see.
+func (o *Observer) findShotIncident(e *estimate.Estimate, segment grid.SegmentIndex) uint64 {
+	conducts := func(sw grid.SwitchIndex) bool { return o.Draft.IsClosed(sw) || o.Draft.MayReclose(sw) }
+	if !o.HasReclosing() || !slices.ContainsFunc(o.Walker.FindSupplyPath(conducts, segment), o.isLastCloseAReclose) {
+		return 0
+	}
+	lostMS := o.dateLoss(e, segment)
+	for _, member := range o.Walker.WalkClosed(o.Draft.IsClosed, segment).Segments {
+		last := o.Draft.Segment(member).LastInterruption
+		if last.GetIncident() != 0 && isShot(last.EndWallMs, lostMS) &&
+			(lostMS > last.StartWallMs || areClose(lostMS, last.StartWallMs)) {
+			return last.Incident
+		}
+	}
+	return 0
+}
+
+// isLastCloseAReclose reports that sw may reclose, or that its latest retained close was a reclose.
+func (o *Observer) isLastCloseAReclose(sw grid.SwitchIndex) bool {
+	for _, event := range slices.Backward(o.Draft.Observation(sw).Events) {
+		if event.Closed {
+			return event.Cause == switchio.CauseReclose || o.Draft.MayReclose(sw)
+		}
+	}
+	return o.Draft.MayReclose(sw)
+}
+
 // findSavingIncident returns the incident of the fuse-saving trip whose reclose sent fault current into segment at the
 // wall time passageMS, or 0. The same fault caused both.
 func (o *Observer) findSavingIncident(segment grid.SegmentIndex, passageMS int64) uint64 {
@@ -84,7 +114,20 @@ func (o *Observer) findSavingIncident(segment grid.SegmentIndex, passageMS int64
 // isShot reports that a supply from the wall time fromMS to toMS was no longer than a close onto a fault.
 func isShot(fromMS, toMS int64) bool { return toMS-fromMS < report.MaxShotTime.Milliseconds() }
 
-// isContinuedByShots reports that only shots divide ended, the last outages of segment, and its present outage.
+// findContinuedIncident returns the incident, or 0, of the present outage that continues ended, the last outages of
+// segment. A segment that closed switches join to it may have reported that outage first.
+func (o *Observer) findContinuedIncident(
+	e *estimate.Estimate, segment grid.SegmentIndex, ended []estimate.Outage,
+) uint64 {
+	for _, member := range slices.Clone(o.Walker.WalkClosed(o.Draft.IsClosed, segment).Segments) {
+		if (member == segment || !o.Draft.IsDead(segment)) && o.isContinuedByShots(e, member, ended) {
+			return state.GetIncident(o.Draft.Segment(member))
+		}
+	}
+	return 0
+}
+
+// isContinuedByShots reports that only shots divide ended and the present outage of segment.
 func (o *Observer) isContinuedByShots(e *estimate.Estimate, segment grid.SegmentIndex, ended []estimate.Outage) bool {
 	if !o.Draft.IsDead(segment) || state.GetIncident(o.Draft.Segment(segment)) == 0 {
 		return false
