@@ -9,7 +9,8 @@ Found by comparing the storm report with the plant's trace. Of 48 storms of 30 f
 | A suspect that was only assumed to be dead passed its incident to a trip 9 s later, as if a close had energized its fault. | That needs a close that may have followed the start of its outage. |
 | A late report dated an outage more than 1 s before its entry, and so gave it a new id. | It keeps the id of the logged outage that began within it. |
 
-None of the 48 merges or splits an incident now. Two differ from the trace over a transfer: a fault begins in its dead segment, which the history counts as an incident, or a trip follows its open within 39 ms.
+None of the 48 merges or splits an incident now. One differs from the trace, where a trip follows a transfer's open within 39 ms.
+In another the trace's report was wrong: it filed a fault that began during a transfer under no incident, and now gives it one.
 
 A leader that was elected during a reclosing sequence made two or three incidents of it in 10 of 120 runs, since its controllers' reports ended in different shots.
 An ended outage now takes the incident of the joined outage that continues it, which cured 2, and a new outage that of the interruption which a reclose has just ended, which cured the other 8.

@@ -48,8 +48,9 @@ type traceReplay struct {
 	faultIncidents map[grid.SegmentIndex]uint64
 }
 
-// Build returns the report of a run. Each fault that trips protection is one incident, and so is each lost source,
-// and each open by hand that de-energizes segments. Records that name no element of model are ignored.
+// Build returns the report of a run. Each fault that trips protection, or that begins during a transfer, is one
+// incident. So is each lost source, and each open by hand that de-energizes segments. Records that name no element of
+// model are ignored.
 func Build(model *grid.Model, records []trace.Record) *report.Report {
 	r := &traceReplay{
 		Input: report.Input{Network: model.Name, CustomerCount: report.CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
@@ -80,7 +81,9 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 		case trace.TypeFault:
 			r.faultCounts[segment]++
 			if index, isDead := r.open[segment]; isDead {
-				r.Interruptions[index].HeldFault = true
+				if r.Interruptions[index].HeldFault = true; r.Interruptions[index].Incident == 0 {
+					r.assignIncident(r.Interruptions[index : index+1])
+				}
 			}
 		case trace.TypeFaultCleared:
 			if r.faultCounts[segment]--; r.faultCounts[segment] == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/demo"
 	"fenmark.example/fenmark/internal/sim/runreport"
 	"fenmark.example/fenmark/internal/sim/virtual"
@@ -23,5 +24,21 @@ func TestReportAgreesWithTheAuditor(t *testing.T) {
 	}
 	if r.AvoidedMinutes == 0 || r.MomentaryCustomers == 0 {
 		t.Errorf("AvoidedMinutes is %v and MomentaryCustomers %v, expected both above 0", r.AvoidedMinutes, r.MomentaryCustomers)
+	}
+}
+
+func TestTransferIsAnIncidentOnlyIfAFaultBeginsInIt(t *testing.T) {
+	model, _, err := demo.Build(time.Minute)
+	clustertest.Check(t, err)
+	feeder := &model.Feeders[0]
+	records := []trace.Record{
+		{Type: trace.TypeSwitch, Switch: model.Switches[feeder.Breaker].ID, Position: trace.Open, Cause: trace.CauseCommand},
+		{T: time.Second, Type: trace.TypeFault, Bus: model.SegmentID(feeder.Segments[0])},
+	}
+	for expectedCount := range records {
+		played := append(records[:expectedCount+1:expectedCount+1], trace.Record{T: time.Minute, Type: trace.TypeEnd})
+		if count := len(runreport.Build(model, played).Incidents); count != expectedCount {
+			t.Errorf("with %d faults, the report has %d incidents, expected as many", expectedCount, count)
+		}
 	}
 }
