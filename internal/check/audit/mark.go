@@ -27,12 +27,17 @@ func (o *operations) collectMarks(d *runData) {
 			o.marks = append(o.marks, positionMark{w, index, e.Mode == scenario.PositionOpen})
 		}
 	}
-	steps := map[string][]grid.SwitchIndex{}
+	// Several orders can be answered at one time, so an opening belongs to the answer that precedes it in the trace.
+	steps, answered := map[string][]grid.SwitchIndex{}, -1
 	for i := range d.records {
 		switch record := &d.records[i]; {
+		case record.Type == trace.TypeOperator:
+			answered = record.Event
 		case record.Type != trace.TypeOrder:
 		case record.State == trace.OrderOpen:
-			steps[record.ID] = o.listOrderSwitches(d, record)
+			if slices.Contains(o.eventsByAction[scenario.ActionOpenOrder], answered) {
+				steps[record.ID] = d.scenario.Events[answered].ResolveSwitches(d.model)
+			}
 		default:
 			w := &write{sentAt: record.SentT, answeredAt: record.T, isAccepted: true}
 			for _, index := range steps[record.ID] {

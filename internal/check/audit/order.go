@@ -37,16 +37,6 @@ func (r *replay) scheduleOrders() {
 	}
 }
 
-// listOrderSwitches returns the switches of the open_order event whose answer gave the record opening, if there is one.
-func (o *operations) listOrderSwitches(d *runData, opening *trace.Record) (switches []grid.SwitchIndex) {
-	for _, event := range o.eventsByAction[scenario.ActionOpenOrder] {
-		if w := &o.writes[event]; w.isAccepted && w.answeredAt == opening.T {
-			switches = append(switches, d.scenario.Events[event].ResolveSwitches(d.model)...)
-		}
-	}
-	return switches
-}
-
 // isCoveredByOrder reports that the open_order event certainly covers one of segments. The supervisor's zones follow
 // the recorded positions, so only a switch that nothing has moved or marked extends them.
 func (r *replay) isCoveredByOrder(event *scenario.Event, segments []grid.SegmentIndex) bool {

@@ -65,3 +65,19 @@ func TestCompletedOrderMarksItsSwitch(t *testing.T) {
 		{"never reported", "", run("")},
 	})
 }
+
+func TestCompletedOrderMarksNoSwitchOfASimultaneousOrder(t *testing.T) {
+	run := func(script string) story {
+		return story{
+			network: equip("sA3", `"remote": false`),
+			events: makeOperation(5, `"open_order", "switches": ["sA3"], "position": "open", "for_s": 7`) + ", " +
+				makeOperation(5, `"open_order", "switches": ["sA1"], "position": "open", "for_s": 7`),
+			script: "5.1 operator 0\n5.1 order a4 open id=7\n5.1 operator 1\n5.1 order a1 open id=8\n" +
+				"10.05 manual sA3 open" + isolation + script + "20 close tieB",
+		}
+	}
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"its own order", "a person de-energized", run("12.1 order a4 closed id=7\n")},
+		{"the other order", "", run("12.1 order a1 closed id=8\n")},
+	})
+}
