@@ -42,7 +42,10 @@ func (t orderTable) removeOrder(id uint64) {
 		delete(t.byID, id)
 		removeFromIndex(t.bySegment, order.Segments, id)
 		for _, step := range order.Steps {
-			delete(t.bySwitch, grid.SwitchIndex(step.Switch))
+			// An entry stores its orders before it removes any, so a later order may already have the switch.
+			if sw := grid.SwitchIndex(step.Switch); t.bySwitch[sw] == order {
+				delete(t.bySwitch, sw)
+			}
 		}
 	}
 }

@@ -125,6 +125,23 @@ func TestBatchingAndRefusedProposalsDoNotChangeTheState(t *testing.T) {
 	}
 }
 
+func TestEntryThatReplacesAnOrderKeepsTheNewOrdersSwitch(t *testing.T) {
+	committed := New(testModel, 0)
+	draft, steps := NewDraft(committed, 0), []*statepb.OrderStep{{Switch: 1}}
+	draft.Begin(time.Second, time.UnixMilli(1), 1)
+	first := draft.AllocateID()
+	draft.PutOrder(&statepb.Order{Id: first, Steps: steps})
+	commitDraft(t, draft, committed)
+	draft.Begin(2*time.Second, time.UnixMilli(2), 2)
+	draft.Remove(first)
+	second := draft.AllocateID()
+	draft.PutOrder(&statepb.Order{Id: second, Steps: steps})
+	commitDraft(t, draft, committed)
+	if id := committed.FindSwitchOrder(1).GetId(); id != second {
+		t.Errorf("switch 1 has a step in order %d, expected %d", id, second)
+	}
+}
+
 func TestRetentionDropsTheOldestPlansAndReceipts(t *testing.T) {
 	const excessCount = 3
 	committed := New(testModel, 0)
