@@ -117,7 +117,8 @@ func (w writer) findOrder(id uint64) (*statepb.Order, *fenmarkv1.Refusal) {
 }
 
 // listFinalMoves returns the position that r states for each switch of order that has no controller, in the sequence of
-// their last steps. It omits a switch whose steps are all marked, unless r names it: a later mark may have followed.
+// their last steps. It omits a switch whose steps are all marked, unless r names it. r must name one whose last step a
+// later mark contradicts.
 func (w writer) listFinalMoves(
 	order *statepb.Order, r *fenmarkv1.CompleteOrderRequest,
 ) (moves []*statepb.OrderStep, refusal *fenmarkv1.Refusal) {
@@ -138,10 +139,17 @@ func (w writer) listFinalMoves(
 		}
 		stated[exception.Switch] = exception
 	}
-	for _, step := range order.Steps {
-		if w.draft.IsUnsettled(grid.SwitchIndex(step.Switch)) || stated[step.Switch] != nil {
-			moves = slices.DeleteFunc(moves, func(move *statepb.OrderStep) bool { return move.Switch == step.Switch })
+	for index, step := range order.Steps {
+		sw := grid.SwitchIndex(step.Switch)
+		switch device := &w.draft.Model.Switches[sw]; {
+		case device.Remote || slices.ContainsFunc(order.Steps[index+1:], func(later *statepb.OrderStep) bool {
+			return later.Switch == step.Switch
+		}):
+		case w.draft.IsUnsettled(sw) || stated[step.Switch] != nil:
 			moves = append(moves, cmp.Or(stated[step.Switch], step))
+		case w.draft.IsClosed(sw) != step.Close:
+			return nil, refuseInvalid("the latest mark of switch %q contradicts its last step in order %d; "+
+				"state its position in positions (--position)", device.ID, order.Id)
 		}
 	}
 	return moves, nil

@@ -66,21 +66,32 @@ func (d *Driver) endOrder(index int) {
 	}
 }
 
-// completeOrder reports each position that differs from its step, once o is both accepted and ended.
+// completeOrder reports each position that differs from its step, once o is both accepted and ended. If that is
+// refused, as after a contrary mark, it reports every position.
 func (d *Driver) completeOrder(o *order) {
 	if o.id == 0 || !o.ended {
 		return
 	}
 	request, sentT := &fenmarkv1.CompleteOrderRequest{Options: d.makeOptions("order"), Id: o.id}, d.now
+	var positions []*fenmarkv1.SwitchPosition
 	for _, sw := range o.event.ResolveSwitches(d.Model) {
 		device := &d.Model.Switches[sw]
+		if device.Remote {
+			continue
+		}
 		position := cmp.Or(d.repairs.positions[sw], trace.PositionOf(!device.NormallyOpen))
-		if !device.Remote && string(position) != o.event.Position {
-			request.Positions = append(request.Positions,
-				&fenmarkv1.SwitchPosition{Switch: device.ID, Position: encodePosition(position == trace.Closed)})
+		stated := &fenmarkv1.SwitchPosition{Switch: device.ID, Position: encodePosition(position == trace.Closed)}
+		if positions = append(positions, stated); string(position) != o.event.Position {
+			request.Positions = append(request.Positions, stated)
 		}
 	}
-	d.repeatRequest(request, func(result) {
-		d.writeOrderRecords(o, trace.Record{State: trace.OrderClosed, SentT: sentT})
+	writeEnd := func(result) { d.writeOrderRecords(o, trace.Record{State: trace.OrderClosed, SentT: sentT}) }
+	d.repeatRequest(request, func(answer result) {
+		if answer.message != nil || len(request.Positions) == len(positions) {
+			writeEnd(answer)
+			return
+		}
+		d.repeatRequest(
+			&fenmarkv1.CompleteOrderRequest{Options: d.makeOptions("order"), Id: o.id, Positions: positions}, writeEnd)
 	})
 }

@@ -176,6 +176,17 @@ func TestMarkSettlesAStep(t *testing.T) {
 	f.expectOutages("")
 }
 
+func TestCompletionMustNameASwitchWhoseMarkContradictsItsStep(t *testing.T) {
+	f := startFixture(t, removeController("a34"))
+	id := f.openOrder("close a34")
+	f.markPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.markPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.sendWrite(&fenmarkv1.CompleteOrderRequest{Id: id}, "contradicts its last step")
+	expectEqual(t, "the count of open orders", len(f.listOrders()), 1)
+	f.completeOrder(id, "close a34")
+	f.expectOutages("")
+}
+
 func TestOrderSurvivesAModelChange(t *testing.T) {
 	f := startFixture(t, removeController("a34"))
 	f.openOrder("open a34")
