@@ -17,6 +17,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // strandedLimitS is how long a segment may wait, neither blocked nor undecidable, and still be dead
@@ -52,12 +53,22 @@ func newOutcome(result *virtual.Result, failures ...*Failure) *Outcome {
 	return &Outcome{result, failures, cmp.Or(failures...)}
 }
 
+// readingMonitors passes each reading to two monitors.
+type readingMonitors [2]virtual.ReadingMonitor
+
+// ObserveReading implements virtual.ReadingMonitor.
+func (monitors readingMonitors) ObserveReading(now time.Duration, sw grid.SwitchIndex, reading switchio.Reading) {
+	for _, monitor := range monitors {
+		monitor.ObserveReading(now, sw, reading)
+	}
+}
+
 // Run simulates and audits the case. The error is that of ctx.
 func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
 	options.ReplayMonitor = monitor
 	sensed := newSensingLog()
-	options.Monitor, options.ReadingMonitor = monitor, sensed
+	options.Monitor, options.ReadingMonitor = monitor, readingMonitors{sensed, monitor.Monitor}
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
 		return newOutcome(result, &Failure{KindRunFailed, err.Error()}), ctx.Err()

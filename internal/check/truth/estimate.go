@@ -2,6 +2,7 @@ package truth
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -50,6 +51,9 @@ func getRestriction(e *estimate.Estimate, segment grid.SegmentIndex) restriction
 // loggedTest is a failed line test, with the segments that it certainly reached and those that it may have.
 type loggedTest struct {
 	certain, possible []grid.SegmentIndex
+	key               loggedTestKey
+	// cabinetTime is that of its event, or 0 if it is assumed or its cabinet has been replaced.
+	cabinetTime time.Duration
 }
 
 // listLoggedTests returns the failed tests of target by sw with that epoch, which is 0 for each shot of a sequence.
@@ -57,7 +61,7 @@ func (c comparison) listLoggedTests(sw grid.SwitchIndex, epoch uint64, target gr
 	for index, logged := range c.leader.Draft.FailedTestsOf(target) {
 		if logged.Epoch == epoch && grid.SwitchIndex(logged.Switch) == sw {
 			set := c.leader.NewEstimate().ListFailedSets(target)[index]
-			tests = append(tests, loggedTest{set.Reached, set.Possible})
+			tests = append(tests, loggedTest{set.Reached, set.Possible, loggedTestKey{set.ID, set.Switch}, set.CabinetTime})
 		}
 	}
 	return tests

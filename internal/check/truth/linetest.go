@@ -1,13 +1,38 @@
 package truth
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
-// checkFailedTests requires the segments that each logged test reached to lie between its certain and its possible
-// ones. The shots of one switch have no epoch, so a logged shot is compared with the real one that is most like it.
+type loggedTestKey struct {
+	id uint64
+	sw grid.SwitchIndex
+}
+
+// testSighting holds the cabinet time of a logged test, and the first outage of its target that had not ended.
+type testSighting struct {
+	cabinetTime time.Duration
+	firstOutage uint32
+}
+
+type testEvent struct {
+	sw          grid.SwitchIndex
+	cabinetTime time.Duration
+}
+
+// ObserveReading implements virtual.ReadingMonitor.
+func (m *Monitor) ObserveReading(now time.Duration, sw grid.SwitchIndex, reading switchio.Reading) {
+	if key := (testEvent{sw, reading.Event.Time.Truncate(time.Millisecond)}); reading.Event.TestFailed {
+		m.sensedAt[key] = cmp.Or(m.sensedAt[key], now)
+	}
+}
+
+// checkFailedTests requires the segments that each logged test reached to lie between its certain and its possible ones.
 func (c comparison) checkFailedTests() {
 	for first, test := range c.tests {
 		isAlike := func(other failedTest) bool {
@@ -16,19 +41,43 @@ func (c comparison) checkFailedTests() {
 		if slices.ContainsFunc(c.tests[:first], isAlike) {
 			continue
 		}
+		alike := slices.DeleteFunc(slices.Clone(c.tests[first:]), func(other failedTest) bool { return !isAlike(other) })
 		for _, logged := range c.listLoggedTests(c.convertSwitch(test.sw), test.epoch, c.convertSegment(test.reached[0])) {
-			nearest, mismatches := test, c.listMismatches(test, logged)
-			for _, other := range c.tests[first+1:] {
-				if !isAlike(other) {
-					continue
-				}
-				if others := c.listMismatches(other, logged); len(others) < len(mismatches) {
-					nearest, mismatches = other, others
-				}
+			if described := c.listDescribedTests(logged, alike); len(described) > 0 {
+				nearest := slices.MinFunc(described, func(a, b failedTest) int {
+					return len(c.listMismatches(a, logged)) - len(c.listMismatches(b, logged))
+				})
+				c.failMismatches(nearest, c.listMismatches(nearest, logged))
 			}
-			c.failMismatches(nearest, mismatches)
 		}
 	}
+}
+
+// listDescribedTests returns those of alike for which logged may stand. The shots of one switch have no epoch. A
+// reported one has the time of its event, and an assumed one stands for none whose outage had ended before it was logged.
+func (c comparison) listDescribedTests(logged loggedTest, alike []failedTest) []failedTest {
+	if alike[0].epoch != 0 {
+		return alike
+	}
+	seen, isSeen := c.firstSeen[logged.key]
+	if target := &c.segments[alike[0].reached[0]]; !isSeen {
+		if seen.firstOutage = target.outageCount; !target.isDead {
+			seen.firstOutage++
+		}
+	}
+	seen.cabinetTime = cmp.Or(logged.cabinetTime, seen.cabinetTime)
+	c.firstSeen[logged.key] = seen
+	if seen.cabinetTime == 0 {
+		return slices.DeleteFunc(slices.Clone(alike), func(test failedTest) bool {
+			return test.outageCount < seen.firstOutage
+		})
+	}
+	for index, test := range slices.Backward(alike) {
+		if test.at <= c.sensedAt[testEvent{test.sw, seen.cabinetTime}] {
+			return alike[index : index+1]
+		}
+	}
+	return alike
 }
 
 // listMismatches returns the segments on which logged contradicts test.

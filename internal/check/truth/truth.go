@@ -23,8 +23,12 @@ type Monitor struct {
 
 	blownFuses []blownFuse
 	tests      []failedTest
-	suspects   suspectState
-	now        time.Duration
+	// firstSeen holds what was known about each logged test when it first appeared.
+	firstSeen map[loggedTestKey]testSighting
+	// sensedAt holds when a switch sensed each event of a failed test.
+	sensedAt map[testEvent]time.Duration
+	suspects suspectState
+	now      time.Duration
 	// checkedVersion is the log index of the last step, and supplyCheckedAt the time of the last comparison of the dead segments.
 	checkedVersion  uint64
 	supplyCheckedAt time.Duration
@@ -98,6 +102,9 @@ type failedTest struct {
 	sw      grid.SwitchIndex
 	epoch   uint64
 	reached []grid.SegmentIndex
+	at      time.Duration
+	// outageCount is that of the first of reached.
+	outageCount uint32
 	// exemptions are those of the moves by hand that preceded the test.
 	exemptions []exemption
 	// cutOff holds further ones for single segments that it did not reach.
@@ -107,6 +114,7 @@ type failedTest struct {
 // NewMonitor returns the Monitor of one simulation.
 func NewMonitor(model *grid.Model) *Monitor {
 	m := &Monitor{model: model, lastByMessage: map[string]difference{}, suspects: newSuspectState(), segments: make([]segmentState, len(model.Segments))}
+	m.firstSeen, m.sensedAt = map[loggedTestKey]testSighting{}, map[testEvent]time.Duration{}
 	m.isSourceLost, m.wasSourceLost = make([]bool, len(model.Sources)), make([]bool, len(model.Sources))
 	for i := range model.Switches {
 		m.switches = append(m.switches, switchState{isClosed: !model.Switches[i].NormallyOpen})
@@ -131,7 +139,10 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		for _, side := range m.model.Switches[sw].Segments {
 			if m.segments[side].isDead {
 				reached := m.listJoined(side)
-				m.tests = append(m.tests, failedTest{sw, record.Epoch, reached, m.exemptBorderingMoves(reached, record.T), m.exemptCutOffSegments(reached)})
+				m.tests = append(m.tests, failedTest{
+					sw: sw, epoch: record.Epoch, reached: reached, at: record.T, outageCount: m.segments[side].outageCount,
+					exemptions: m.exemptBorderingMoves(reached, record.T), cutOff: m.exemptCutOffSegments(reached),
+				})
 			}
 		}
 	case trace.TypeSwitch:
