@@ -38,6 +38,16 @@ func (b *border) hasUndatedPersonOpen() bool {
 	return b.IsHeld && b.mayHaveOpenedUnreported() && b.OpenIndex == 0 && !b.IsCloseInDoubt() && !b.wasClosedInOutage
 }
 
+// mayHaveEndedBackfeed reports that a person has opened the switch of b at an unknown time, and that another supply
+// lies beyond it. That supply may have hidden the loss of a source until the open.
+func (f *Finder) mayHaveEndedBackfeed(b *border) bool {
+	if !b.hasUndatedPersonOpen() || b.far != nil && b.far.phase != 0 || f.IsSource(b.GetFarSegment()) {
+		return false
+	}
+	_, hasSource := f.Walk(b.GetFarSegment(), timeline.Terminal.MayBeClosed)
+	return hasSource
+}
+
 // awaitsOperatorOpen reports a switch that may have carried out an operator's open at the loss.
 func (b *border) awaitsOperatorOpen() bool {
 	return b.Command != nil && b.Command.IsOperatorOpen && b.mayHaveOpenedUnreported()

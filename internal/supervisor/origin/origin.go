@@ -174,6 +174,9 @@ func (f *Finder) judgeMember(m *member) Origin {
 	case p.hasAutomaticOpen:
 		return Command
 	case p.lostSource != grid.None && !p.hasTrip:
+		if slices.ContainsFunc(p.boundary, f.mayHaveEndedBackfeed) {
+			return Person
+		}
 		return Source
 	}
 	hasNoSag, isTripExcluded := m.hasNoSag(), f.isTripExcluded(m, p)

@@ -42,7 +42,8 @@ func (f *Finder) judgeSag(m *member, p *part) Origin {
 		return Unreported
 	}
 	hasOtherFault, mayHaveOtherFault := f.checkOtherFault(moment, chains)
-	switch isUnrelated := hasOtherFault || slices.ContainsFunc(p.members, (*member).hasNoSag); {
+	isSagMeasured := containsBorder(p.members, (*border).hasMeasuredSag)
+	switch isUnrelated := hasOtherFault || !isSagMeasured || slices.ContainsFunc(p.members, (*member).hasNoSag); {
 	case isUnrelated && evidence == currentAbsent && f.isCutByManualSwitch(m.outage, p):
 		return Person
 	case isUnrelated && evidence == currentAbsent:
@@ -52,6 +53,9 @@ func (f *Finder) judgeSag(m *member, p *part) Origin {
 	}
 	return Trip
 }
+
+// hasMeasuredSag is false for a device with latched flags. Those sense no sag, so its adapter adds one to every loss.
+func (b *border) hasMeasuredSag() bool { return b.HasSag && !b.Device.LatchedFlags }
 
 // listUncontrolledChains returns the supplies of m that a switch with no controller may have cut, unless a switch of p
 // has reported a cut or fault current.
