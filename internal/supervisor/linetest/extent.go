@@ -44,7 +44,7 @@ func (x *Sets) getPositionInTest(
 ) position.Set {
 	l, near, far := x.timeline, t.GetNearSegment(), t.GetFarSegment()
 	switch {
-	case l.IsSource(far):
+	case l.IsSource(far) || l.WasLiveAt(l.GetSegment(far), set.moment):
 		return position.Open
 	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, near):
 		return position.Closed

@@ -168,6 +168,16 @@ func (l *Timeline) IsKnownBeyond(s *Segment, moment Moment) bool {
 	return s.Phase != Unmeasured && l.IsBefore(moment, l.DatePhase(s, s.Phase+1))
 }
 
+// WasLiveAt reports that the records show one supply of s from before moment until after it.
+func (l *Timeline) WasLiveAt(s *Segment, moment Moment) bool {
+	for phase := s.Phase &^ 1; phase >= max(0, s.FirstPhase); phase -= 2 {
+		if l.IsBefore(l.DatePhase(s, phase), moment) {
+			return l.IsBefore(moment, l.DatePhase(s, phase+1))
+		}
+	}
+	return false
+}
+
 // FindLastingSupply returns the latest phase in which a terminal of s was live for longer than a trip takes, or
 // Unmeasured.
 func (l *Timeline) FindLastingSupply(s *Segment) int {

@@ -146,27 +146,52 @@ func (o *Observer) assumeFailedShots(sw grid.SwitchIndex) {
 		return
 	}
 	for _, target := range device.Segments {
-		firstShot := o.Times[target].LostAfter + device.ListDeadTimes()[0]
-		if !o.mayHaveFailedShot(sw, target, firstShot) {
-			continue
+		if o.mayHaveFailedShot(sw, target) {
+			o.assumeShots(sw, target, o.Settings.GetSequenceTime(device))
 		}
-		recordEnd := o.Draft.Observation(sw).CompleteUntil
-		test := o.newTest(sw, &statepb.Command{
-			Energizes: o.listShotSegments(sw, target, o.NewTimeline(), recordEnd),
-			SettledMs: term.RoundUpMS(o.StampLogTime() + o.Settings.GetSequenceTime(device)),
-		})
-		if o.Times[target].LostAfter != state.Never {
-			test.ReleasedMs = uint64(max(0, o.Draft.LogTime(min(firstShot, o.Now))).Milliseconds())
-		}
-		test.Assumed = true
-		test.Command = &statepb.Command{Cabinet: o.Draft.Switch(sw).Cabinet, TimeMs: uint64(recordEnd.Milliseconds())}
-		o.putTest(test)
 	}
 }
 
-// mayHaveFailedShot reports whether the other side of sw may have had supply at the local time firstShot or later,
+// assumeErasedShots is assumeFailedShots for a switch whose new cabinet shows it open in start.
+func (o *Observer) assumeErasedShots(sw grid.SwitchIndex, start *switchio.Event) {
+	device := &o.Model.Switches[sw]
+	// A switch is logged as locked out only after the last shot that was assumed during its silence.
+	if !device.HasReclosing() || !o.MayTestLine(sw) ||
+		!o.Draft.MayBeClosed(sw) && slices.ContainsFunc(o.listTestsBy(sw), (*statepb.FailedTest).GetAssumed) {
+		return
+	}
+	for side, target := range device.Segments {
+		if !start.Live[side] && o.Model.Segments[target].Source == grid.None &&
+			(start.Live[1-side] || o.mayHaveFailedShot(sw, target)) {
+			o.assumeShots(sw, target, 0)
+		}
+	}
+}
+
+// assumeShots logs that the recloses of sw onto target may have failed their line tests, from the end of its record
+// until remainingTime from now.
+func (o *Observer) assumeShots(sw grid.SwitchIndex, target grid.SegmentIndex, remainingTime time.Duration) {
+	recordEnd := o.Draft.Observation(sw).CompleteUntil
+	test := o.newTest(sw, &statepb.Command{
+		Energizes: o.listShotSegments(sw, target, o.NewTimeline(), recordEnd),
+		SettledMs: term.RoundUpMS(o.StampLogTime() + remainingTime),
+	})
+	if o.Times[target].LostAfter != state.Never {
+		test.ReleasedMs = uint64(max(0, o.Draft.LogTime(min(o.boundFirstShot(sw, target), o.Now))).Milliseconds())
+	}
+	test.Assumed = true
+	test.Command = &statepb.Command{Cabinet: o.Draft.Switch(sw).Cabinet, TimeMs: uint64(recordEnd.Milliseconds())}
+	o.putTest(test)
+}
+
+// boundFirstShot returns a local time before the first reclose of sw onto target in its present outage.
+func (o *Observer) boundFirstShot(sw grid.SwitchIndex, target grid.SegmentIndex) time.Duration {
+	return o.Times[target].LostAfter + o.Model.Switches[sw].ListDeadTimes()[0]
+}
+
+// mayHaveFailedShot reports whether the other side of sw may have had supply at its first shot or later,
 // while target has had neither supply nor a repair.
-func (o *Observer) mayHaveFailedShot(sw grid.SwitchIndex, target grid.SegmentIndex, firstShot time.Duration) bool {
+func (o *Observer) mayHaveFailedShot(sw grid.SwitchIndex, target grid.SegmentIndex) bool {
 	supply := o.Model.Switches[sw].Across(target)
 	switch {
 	case !o.Draft.IsDead(target) || o.Draft.Segment(target).Condition == statepb.Condition_CONDITION_REPAIRED:
@@ -183,7 +208,7 @@ func (o *Observer) mayHaveFailedShot(sw grid.SwitchIndex, target grid.SegmentInd
 		return false
 	}
 	// The supply side may have been live unseen, if the target has had a loss that the switch has not reported.
-	return o.Times[supply].LostAfter > firstShot ||
+	return o.Times[supply].LostAfter > o.boundFirstShot(sw, target) ||
 		!l.IsCurrent(sw, target) && !l.GetSegment(supply).MayHaveSensor() && reachesSource(supply)
 }
 

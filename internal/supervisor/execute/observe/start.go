@@ -6,7 +6,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -89,29 +88,19 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 }
 
 // recordUnseenTrip precedes the replacement of the record of sw by one that begins with start. If it tripped between
-// the two, its reclosing may also have failed a line test.
+// the two, or was in a sequence, its reclosing may also have failed a line test.
 func (o *Observer) recordUnseenTrip(sw grid.SwitchIndex, start *switchio.Event) {
 	logged, device := o.Draft.Observation(sw).Events, &o.Model.Switches[sw]
-	if len(logged) == 0 || !logged[len(logged)-1].Closed || start.Closed || !device.IsProtective() ||
-		start.Cause != switchio.CauseProtection && start.Cause != switchio.CauseNone {
+	if len(logged) == 0 || start.Closed || !device.IsProtective() {
 		return
 	}
-	o.Judge.NoteUnseenTrip(sw)
-	record := o.Draft.Switch(sw)
-	if !device.HasReclosing() || !o.MayTestLine(sw) {
-		return
+	isUnseenTrip := logged[len(logged)-1].Closed &&
+		(start.Cause == switchio.CauseProtection || start.Cause == switchio.CauseNone)
+	if isUnseenTrip {
+		o.Judge.NoteUnseenTrip(sw)
 	}
-	for side, segment := range device.Segments {
-		if start.Live[side] || !start.Live[1-side] || !o.Draft.IsDead(segment) {
-			continue
-		}
-		isJoined := func(other grid.SwitchIndex) bool { return other != sw && o.Draft.IsClosed(other) }
-		nowMS := term.RoundUpMS(o.StampLogTime())
-		o.putTest(&statepb.FailedTest{
-			Id: o.Draft.AllocateID(), Switch: int32(sw), Assumed: true, ReleasedMs: nowMS, SettledMs: nowMS,
-			Segments: state.ConvertIndexes[int32](o.Walker.WalkClosed(isJoined, segment).Segments),
-			Command:  &statepb.Command{Cabinet: record.Cabinet, Boot: record.Boot},
-		})
+	if isUnseenTrip || o.Draft.MayReclose(sw) {
+		o.assumeErasedShots(sw, start)
 	}
 }
 
