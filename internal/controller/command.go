@@ -14,6 +14,8 @@ type actuator struct {
 	result fieldlink.Result
 	// queued is an accepted command that waits for the mechanism.
 	queued *switchio.Request
+	// stamp is the Time of the latest accepted command.
+	stamp time.Duration
 	// active has gone to the switch and has no final outcome yet.
 	active *switchio.Request
 	// block is the unanswered write of the reclose block.
@@ -84,6 +86,7 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldlink.Command
 	if planted.IsActive(planted.NoExpiry) {
 		deadline = now + time.Hour
 	}
+	c.actuator.stamp = command.Time
 	c.actuator.queued = &switchio.Request{
 		Close: command.Close, OnlyIfDead: command.OnlyIfDead, DeadClose: command.DeadClose, SupplySide: command.SupplySide, AwaitSupply: command.AwaitSupply,
 		Deadline: deadline, Cause: switchio.CauseCommand, Epoch: command.Epoch, Plan: command.Plan, Probe: command.Probe,
@@ -127,7 +130,7 @@ func (c *Controller) advanceCommand(now time.Duration) {
 	switch {
 	case isIdle && !request.Close && staysOpen:
 		c.endCommand(now, fieldlink.ResultDone)
-	case now > request.Deadline && !a.isQueuedOpenUnderWay():
+	case now > request.Deadline && !a.isQueuedOpenUnderWay(), c.hasUnadmittedLoss(request):
 		c.endCommand(now, fieldlink.ResultExpired)
 	case !isIdle:
 	case s.Local:
@@ -139,6 +142,22 @@ func (c *Controller) advanceCommand(now time.Duration) {
 		a.queued = nil
 		c.actuate(request)
 	}
+}
+
+// hasUnadmittedLoss reports a close whose supply side has had a loss that followed the command's stamp, or that no
+// leader has acknowledged. Its admission has not counted the cold load of that outage. The leader cancels a close for
+// a loss that it logs later.
+func (c *Controller) hasUnadmittedLoss(request *switchio.Request) bool {
+	events, side := c.sensor.events, int(request.SupplySide)
+	if !request.Close || request.DeadClose {
+		return false
+	}
+	for index := len(events) - 1; index > 0; index-- {
+		if switchio.IsLoss(events, index, side) {
+			return events[index].Time > c.actuator.stamp || events[index].Sequence > c.history.acknowledgedSequence
+		}
+	}
+	return false
 }
 
 // endCommand ends the current command without moving the switch.

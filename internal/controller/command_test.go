@@ -60,9 +60,20 @@ func TestRefusedCommandRaisesEpoch(t *testing.T) {
 	}{
 		"late":             {func(f *fixture, _ *fieldlink.Command) { f.advanceTime(fieldlink.GetStartTimeout(0)) }, fieldlink.ResultExpired},
 		"future timestamp": {func(_ *fixture, c *fieldlink.Command) { c.Time += time.Second }, fieldlink.ResultExpired},
-		"both sides live":  {func(f *fixture, _ *fieldlink.Command) { f.restoreVoltage() }, fieldlink.ResultLive},
-		"full disk":        {func(f *fixture, _ *fieldlink.Command) { f.store.isFull = true }, fieldlink.ResultDiskFailed},
-		"already open":     {func(_ *fixture, c *fieldlink.Command) { c.Close = false }, fieldlink.ResultDone},
+		"supply lost and returned": {func(f *fixture, _ *fieldlink.Command) {
+			f.advanceTime(10 * time.Millisecond)
+			f.loseVoltage(switchio.NoPassage, fromSide)
+			f.senseEvent(func(e *switchio.Event) { e.Live[fromSide] = true })
+		}, fieldlink.ResultExpired},
+		"loss that no leader has acknowledged": {func(f *fixture, c *fieldlink.Command) {
+			f.loseVoltage(switchio.NoPassage, fromSide)
+			f.senseEvent(func(e *switchio.Event) { e.Live[fromSide] = true })
+			f.advanceTime(10 * time.Millisecond)
+			*c = *f.buildCommand(c.Epoch, true)
+		}, fieldlink.ResultExpired},
+		"both sides live": {func(f *fixture, _ *fieldlink.Command) { f.restoreVoltage() }, fieldlink.ResultLive},
+		"full disk":       {func(f *fixture, _ *fieldlink.Command) { f.store.isFull = true }, fieldlink.ResultDiskFailed},
+		"already open":    {func(_ *fixture, c *fieldlink.Command) { c.Close = false }, fieldlink.ResultDone},
 		"local": {func(f *fixture, _ *fieldlink.Command) {
 			f.changeReading(func(r *switchio.Reading) { r.Local = true })
 		}, fieldlink.ResultLocal},
@@ -172,6 +183,7 @@ func startWaitingClose(t *testing.T) (*fixture, *fieldlink.Command) {
 	f.loseVoltage(switchio.NoPassage, fromSide)
 	command := f.buildCommand(10, true)
 	command.AwaitSupply, command.SupplySide = true, toSide
+	f.sendDownlink(f.buildAnswer())
 	f.sendCommand(command)
 	if f.expectRequestCount(1); !f.requests[0].AwaitSupply || f.requests[0].SupplySide != toSide {
 		t.Fatalf("the request is %+v, expected it to wait for supply on the `to` side", f.requests[0])

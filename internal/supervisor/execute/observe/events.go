@@ -52,6 +52,10 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 				"closed", event.Closed, "live", event.Live, "outages", event.LossCounts, "passage", event.Passage, "sag", event.HasSag)
 		}
 		o.Judge.NoteEvent(sw, previous, event)
+		if command := record.Pending; command.GetClose() && !command.Dead &&
+			event.LossCounts[command.SupplySide] != previous.LossCounts[command.SupplySide] {
+			o.Contacts.CancelCommand(sw) // It was admitted without the cold load of that outage.
+		}
 		// Across a gap, only the cause shows that an open switch was closed and opened again.
 		if event.Closed != previous.Closed || event.Sequence != previous.Sequence+1 && !event.Closed && event.Cause != previous.Cause {
 			o.recordMove(sw, event)
