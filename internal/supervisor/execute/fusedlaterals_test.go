@@ -10,7 +10,8 @@ import (
 )
 
 func TestMarkedTiePlacesNoFaultInAFusedLateral(t *testing.T) {
-	f := startFixture(t, changeSwitch("a23", func(record *grid.SwitchRecord) { record.Kind = "recloser" }), addFusedLateral("a3", "x"), removeController("ab"), removeTieAC)
+	f := startFixture(t, changeSwitch("a23", func(record *grid.SwitchRecord) { record.Kind = "recloser" }),
+		addFusedLateral("a3", "x"), convertToFuses, removeController("ab"), removeTieAC)
 	removeFault := f.playFault("a3")
 	f.moveByHand("ab", scenario.PositionClosed)
 	f.markPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)

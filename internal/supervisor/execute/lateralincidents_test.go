@@ -248,7 +248,7 @@ func TestPossibleTripsOfFormat3BecomeOneIncident(t *testing.T) {
 }
 
 func TestFoundFaultOnTrunkAllowsAnotherTestOfItsLaterals(t *testing.T) {
-	f := startFixture(t, addThreeLaterals, changeSwitch("a-cb", func(record *grid.SwitchRecord) {
+	f := startFixture(t, addThreeLaterals, convertToFuses, changeSwitch("a-cb", func(record *grid.SwitchRecord) {
 		record.RecloseS = []float64{0.5}
 	}))
 	removeFault := f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})

@@ -17,7 +17,16 @@ const (
 // startFusedZone returns a fixture whose zone has the trunk a2 and a3, and the fused laterals x and y.
 func startFusedZone(t *testing.T, changes ...func(*grid.Network)) *fixture {
 	return startFixture(t, append(changes, removeController("a23"), addFusedLateral("a2", "x"),
-		addFusedLateral("a3", "y"))...)
+		addFusedLateral("a3", "y"), convertToFuses)...)
+}
+
+// convertToFuses gives each recloser with no controller the kind "fuse".
+func convertToFuses(network *grid.Network) {
+	for index := range network.Switches {
+		if record := &network.Switches[index]; record.Kind == "recloser" && record.Remote != nil && !*record.Remote {
+			record.Kind, record.Remote, record.LineTest = "fuse", nil, nil
+		}
+	}
 }
 
 func (f *fixture) reportFinding(bus string, finding fenmarkv1.ReportRepairRequest_Finding) {
@@ -45,6 +54,15 @@ func TestLateralsStaySuspectUnlessAFaultWasFound(t *testing.T) {
 			f.expectTripsAndFailedTests(1, 0)
 		}
 	}
+}
+
+func TestFoundFaultClearsNothingBehindAManualRecloser(t *testing.T) {
+	f := startFixture(t, addFusedLateral("a2", "x"), convertToFuses, addFusedLateral("a2", "y"))
+	f.playFault("a2")()
+	f.reportFinding("a2", found)
+	f.expectOutages("a2:inseparable x:inseparable y:faulted")
+	f.reportFinding("y", nothingFound)
+	f.expectOutages("")
 }
 
 func TestFoundFaultClearsTheLateralsOnceTheTrunkIsReported(t *testing.T) {

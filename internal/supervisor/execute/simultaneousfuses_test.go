@@ -83,7 +83,7 @@ func TestLateReportEndsTheSearchOnlyIfTheTrunkHasStayedLive(t *testing.T) {
 		f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: bus, Finding: found, OccurredUnixMs: occurredMS}, "")
 		f.advanceTime(settleTime)
 	}
-	f := startFixture(t, addThreeLaterals)
+	f := startFixture(t, addThreeLaterals, convertToFuses)
 	f.playFault("x")
 	removeTrunkFault := f.playFault("a2")
 	f.playFault("y")()
@@ -120,7 +120,7 @@ func TestFaultFoundInADeadZoneEndsTheSearchOnlyBehindAnOpenFuse(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, addThreeLaterals)
+			f := startFixture(t, addThreeLaterals, convertToFuses)
 			removeFaultOfX, removeTrunkFault := f.playFault("x"), f.playFault("a2")
 			c.repairLateral(f, removeFaultOfX)
 			removeTrunkFault()

@@ -41,19 +41,29 @@ func (h *Handler) ListUnpatrolled(segments []grid.SegmentIndex, hasFoundFault bo
 		isTrunk := slices.ContainsFunc(z.Boundary, func(terminal zone.Terminal) bool {
 			return slices.Contains(layout.Trunk, z.GetSegment(terminal))
 		})
-		if !isTrunk || hasFoundFault && z.Contains(segments[0]) || slices.ContainsFunc(z.Segments, h.isFaultFound) {
+		if !isTrunk {
 			continue
 		}
+		isExplained := hasFoundFault && z.Contains(segments[0]) || slices.ContainsFunc(z.Segments, h.isFaultFound)
 		cutOff := h.listCutOffBefore(z.Joints, segment)
 		for _, lateral := range layout.ListFusedSegments() {
 			if h.Draft.IsDead(lateral) && !h.isReportedInOutage(lateral) && !slices.Contains(segments, lateral) &&
-				!slices.Contains(cutOff, lateral) {
+				!slices.Contains(cutOff, lateral) && (!isExplained || h.isBehindRecloser(&z, lateral)) {
 				laterals = append(laterals, lateral)
 			}
 		}
 	}
 	slices.Sort(laterals)
 	return slices.Compact(laterals)
+}
+
+// isBehindRecloser reports that no fuse divides segment from a recloser of z, which has no controller. A fault that is
+// found elsewhere in z rules out a failure of its fuses, and not of that recloser.
+func (h *Handler) isBehindRecloser(z *zone.Zone, segment grid.SegmentIndex) bool {
+	unfused := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return h.Model.Switches[sw].Kind != grid.Fuse && slices.Contains(z.Joints, sw)
+	}, segment).Parents
+	return slices.ContainsFunc(unfused[1:], func(sw grid.SwitchIndex) bool { return h.Model.Switches[sw].IsProtective() })
 }
 
 // listCutOffBefore returns the segments behind those of joints that are known to have blown before the outage of trunk.
@@ -98,14 +108,17 @@ func (h *Handler) recordFinding(report *RepairReport) {
 		}
 	}
 	// A fault that was found while the trunk had supply explains no later trip.
-	members := zone.Find(h.Model, h.Draft.IsClosed, report.segments[0]).Segments
+	z := zone.Find(h.Model, h.Draft.IsClosed, report.segments[0])
+	members := z.Segments
 	isLive := func(segment grid.SegmentIndex) bool { return !h.Draft.IsDead(segment) }
 	if !report.hasFoundFault() || len(members) == 0 || slices.ContainsFunc(members, isLive) {
 		return
 	}
 	h.Draft.UpdateSegment(report.segments[0], func(record *statepb.Segment) { record.FaultFound = true })
 	for _, member := range members {
-		h.setUnpatrolled(member, false)
+		if !h.isBehindRecloser(&z, member) {
+			h.setUnpatrolled(member, false)
+		}
 	}
 }
 
