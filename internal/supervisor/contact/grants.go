@@ -145,7 +145,9 @@ func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.G
 	}
 	grant := &fieldpb.GrantSide{
 		Segment: m.getZoneID(z.Boundary),
-		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw) && !m.MayHaveLostTag(m.Committed, sw),
+		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw) &&
+			!m.MayHaveLostTag(m.Committed, sw) &&
+			(m.Model.Switches[sw].Interlock != grid.InterlockStart || !m.Committed.BordersLoopFeeder(sw)),
 	}
 	for _, peer := range z.Boundary {
 		if peer.Switch != sw {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -25,4 +26,12 @@ func (s *State) HasOnlyLiveLineTags(segment grid.SegmentIndex) bool {
 		}
 	}
 	return true
+}
+
+// BordersLoopFeeder reports that a side of sw belongs to a feeder with Feeder.InLoop.
+func (s *State) BordersLoopFeeder(sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(s.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
+		feeder := s.Model.Segments[side].Feeder
+		return feeder != grid.None && s.Feeder(feeder).InLoop
+	})
 }

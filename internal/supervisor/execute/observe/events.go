@@ -171,6 +171,8 @@ func (o *Observer) logPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 	})
 	if !isClosed {
 		o.noteFreedCapacity(sw)
+	} else if cause == switchio.CauseManual {
+		o.noteLoopChange(sw, true)
 	}
 	if !isClosed && active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR {
 		o.droppedSegments = append(o.droppedSegments, active.Segments...)
@@ -181,6 +183,7 @@ func (o *Observer) logPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 
 // noteFreedCapacity follows the proof that sw is open.
 func (o *Observer) noteFreedCapacity(sw grid.SwitchIndex) {
+	o.noteLoopChange(sw, false)
 	o.DueBlockPaths.Schedule(sw, o.Now)
 	for _, segment := range o.Model.Switches[sw].Segments {
 		if !o.Draft.IsDead(segment) {

@@ -37,6 +37,8 @@ type Observer struct {
 	outcomes  []Outcome
 	// changed lists the segments whose supply must be derived again.
 	changed []grid.SegmentIndex
+	// loopChanges lists the segments beside which a loop may have begun or ended since the last Step.
+	loopChanges []grid.SegmentIndex
 	// droppedSegments lists the segments of the operators' plans whose switches have opened since the last Step.
 	droppedSegments []int32
 	// inferences holds the silent switches to examine, each at least until its time in inferUntil.
@@ -123,6 +125,7 @@ func (o *Observer) Step() []Outcome {
 	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep && hasBudget() }, o.compactEvents)
 	o.compactOverflows()
 	o.deriveSupply()
+	o.reviewLoops()
 	outcomes := o.outcomes
 	o.outcomes = nil
 	return outcomes
@@ -130,7 +133,7 @@ func (o *Observer) Step() []Outcome {
 
 // NextDeadline returns when Step is next due.
 func (o *Observer) NextDeadline() time.Duration {
-	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 || o.Judge.NextDeadline() <= o.Now {
+	if len(o.changed)+len(o.outcomes)+len(o.inherited)+len(o.loopChanges) > 0 || o.Judge.NextDeadline() <= o.Now {
 		return o.Now
 	}
 	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.rechecks.GetDeadline(),

@@ -2385,6 +2385,8 @@ type Feeder struct {
 	Overload            *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 	// It is absent until the normal state of the feeder's source has broken a limit.
 	LastLoad *LoadSample `protobuf:"bytes,150,opt,name=last_load,json=lastLoad,proto3" json:"lastLoad,omitempty"`
+	// In a network that recloses: a close by hand has put one of its segments in a loop, or between two breakers.
+	InLoop bool `protobuf:"varint,61,opt,name=in_loop,json=inLoop,proto3" json:"inLoop,omitempty"`
 }
 
 func (x *Feeder) Reset() {
@@ -2461,6 +2463,13 @@ func (x *Feeder) GetLastLoad() *LoadSample {
 		return x.LastLoad
 	}
 	return nil
+}
+
+func (x *Feeder) GetInLoop() bool {
+	if x != nil {
+		return x.InLoop
+	}
+	return false
 }
 
 // LoadSample is a lower bound on a feeder's load over its nominal load, without cold load.
@@ -4527,6 +4536,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.ReturnNamed = m.ReturnNamed
 	r.GrantVersion = m.GrantVersion
 	r.ProbesAutomatically = m.ProbesAutomatically
+	r.InLoop = m.InLoop
 	r.ReturnOrigins = protobuf_go_lite.CloneSlice(m.ReturnOrigins)
 	r.DisplacedFeeders = protobuf_go_lite.CloneSlice(m.DisplacedFeeders)
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
@@ -7154,6 +7164,13 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.InLoop {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.InLoop)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.ProbesAutomatically {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ProbesAutomatically)
 		i--
@@ -9334,6 +9351,7 @@ func (m *Feeder) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ProbesAutomatically)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.InLoop)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ReturnNamed)
 	if m.LastLoad != nil {
 		l = m.LastLoad.SizeVT()
@@ -13046,6 +13064,16 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ProbesAutomatically = bool(v)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InLoop", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InLoop = bool(v)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReturnNamed", wireType)
