@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // This file imposes the restrictions whose cause is a person's report, and no count.
@@ -52,6 +53,19 @@ func (o *Observer) markLateralsUnproved(segment grid.SegmentIndex) {
 				e.MayShareFault(member, segment) {
 				o.Judge.Impose(member, statepb.Restriction_VERDICT_UNPROVED)
 			}
+		}
+	}
+}
+
+// recordUnsensedSuspects precedes the end of the outage of segment. If a fault is located in its zone, as during a
+// reclosing sequence, an open with no mark yet may have cut that fault off with a part that no controller senses.
+func (o *Observer) recordUnsensedSuspects(e *estimate.Estimate, segment grid.SegmentIndex) {
+	if e.GetLoggedVerdict(segment) < estimate.InZone {
+		return
+	}
+	for _, member := range zone.Find(o.Model, o.Draft.IsClosed, segment).Segments {
+		if o.Draft.IsDead(member) && !e.IsSensed(member) {
+			o.recordAssumedSupply(member)
 		}
 	}
 }

@@ -300,6 +300,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if o.Draft.HoldsKnownFault(segment) && !e.IsSensed(segment) {
 		o.recordUnsensedSupply(e, segment)
 	}
+	o.recordUnsensedSuspects(e, segment)
 	// A closed mark may precede its close, so the next outage needs the line test that this one did.
 	o.Judge.NoteSegment(segment)
 	if record := o.Draft.Segment(segment); record.RepairedMs < record.LostTestBeforeMs && e.IsUnprovedBehindMark(segment) {
