@@ -45,6 +45,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	o.keepOutages(sw)
 	if record.Cabinet != 0 {
 		o.recordUnseenTrip(sw, &events[0])
+		o.recordBatteryOutage(sw)
 		o.Judge.RecordReplacement(sw)
 	}
 	delete(o.eventsRequestedAt, sw)
@@ -101,6 +102,25 @@ func (o *Observer) recordUnseenTrip(sw grid.SwitchIndex, start *switchio.Event) 
 	}
 	if isUnseenTrip || o.Draft.MayReclose(sw) {
 		o.assumeErasedShots(sw, start)
+	}
+}
+
+// recordBatteryOutage precedes the replacement of the record of sw. A battery runs out only while both sides are dead,
+// so a side that no other switch senses, beside a dead one, may have had an outage of unknown length.
+func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
+	device := &o.Model.Switches[sw]
+	if device.BatteryS == 0 || o.Draft.Switch(sw).Cabinet == o.Links.Link(sw).Status.Cabinet {
+		return
+	}
+	isOtherSensor := func(other grid.SwitchIndex) bool { return other != sw && o.Model.Switches[other].Remote }
+	for _, side := range device.Segments {
+		if o.Draft.IsDead(side) || !o.Draft.IsDead(device.Across(side)) || o.Model.Segments[side].Source != grid.None ||
+			slices.ContainsFunc(o.Model.Segments[side].Switches, isOtherSensor) {
+			continue
+		}
+		for _, segment := range append([]grid.SegmentIndex{side}, o.Draft.Laterals.ListSegments(side)...) {
+			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, false)
+		}
 	}
 }
 
