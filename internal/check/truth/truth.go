@@ -206,9 +206,18 @@ func (m *Monitor) listJoined(segments ...grid.SegmentIndex) []grid.SegmentIndex 
 
 func (m *Monitor) updateSupply(at time.Duration, cause trace.Cause, tripCloses []exemption) {
 	isLive := make([]bool, len(m.segments))
-	for i := range m.model.Sources {
-		for _, segment := range m.listJoined(m.model.Sources[i].Segment) {
-			isLive[segment] = isLive[segment] || !m.isSourceLost[i] || segment == m.model.Sources[i].Segment
+	// The bus of a lost source passes on the supply that a closed tie brings to one of its feeders.
+	for hasGrown := true; hasGrown; {
+		hasGrown = false
+		for i := range m.model.Sources {
+			joined := m.listJoined(m.model.Sources[i].Segment)
+			isFed := !m.isSourceLost[i] ||
+				slices.ContainsFunc(joined[1:], func(segment grid.SegmentIndex) bool { return isLive[segment] })
+			for index, segment := range joined {
+				if !isLive[segment] && (isFed || index == 0) {
+					isLive[segment], hasGrown = true, true
+				}
+			}
 		}
 	}
 	for i := range m.segments {
