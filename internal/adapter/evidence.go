@@ -35,6 +35,8 @@ type evidence struct {
 	// isLost ends the cabinet: the next complete poll begins another.
 	isLost     bool
 	lossReason string
+	// openCause is that of an open among the changes that ended the cabinet, if a trip or a person caused it.
+	openCause switchio.Cause
 	// isOn holds each event signal's last determined state, pending changes included.
 	isOn    map[pointmap.SignalName]bool
 	pending []change
@@ -197,6 +199,13 @@ func (a *Adapter) recordPendingChanges(now time.Duration) {
 	e.pending, e.heldSince = nil, never
 	if reason := a.findAmbiguity(now, changes); reason != "" {
 		a.loseEvidence(reason)
+		switch {
+		case !slices.Contains(changes, change{pointmap.Closed, false}):
+		case slices.Contains(changes, change{pointmap.Tripped, true}) || now-e.trippedAt <= a.config.SenseTime:
+			e.openCause = switchio.CauseProtection
+		case !a.isMovingTo(false):
+			e.openCause = switchio.CauseManual
+		}
 		return
 	}
 	for _, c := range changes {
@@ -311,6 +320,10 @@ func (a *Adapter) startCabinet(now time.Duration) {
 		Time: now, LossCounts: [2]uint32{a.random.Uint32(), a.random.Uint32()}, Closed: e.isOn[pointmap.Closed],
 		Live: [2]bool{e.isOn[pointmap.FromVoltage], e.isOn[pointmap.ToVoltage]},
 	}
+	if !r.Event.Closed {
+		r.Event.Cause = e.openCause
+	}
+	e.openCause = switchio.CauseNone
 	a.durable.Events, a.isStateDue = []switchio.Event{r.Event}, true
 	a.output.NewCabinetReason = e.lossReason
 }

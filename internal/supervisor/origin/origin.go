@@ -185,7 +185,9 @@ func (f *Finder) judgeMember(m *member) Origin {
 		if origin == Trip && hasNoSag && containsBorder(p.members, (*border).mayHaveOpenedUnreported) {
 			return PossiblePerson // An unreported open may have just preceded the trip.
 		}
-		return origin
+		if origin != NoLoss {
+			return origin
+		}
 	}
 	switch {
 	case len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary, func(b *border) bool { return !b.hasUndatedPersonOpen() }):
@@ -216,9 +218,7 @@ func (f *Finder) isTripExcluded(m *member, p *part) bool {
 		return false
 	}
 	mayHaveTripped := func(b *border) bool {
-		hasUndatedTrip := !b.isReported && len(b.Events) > 0 &&
-			b.Events[len(b.Events)-1].Cause == switchio.CauseProtection
-		return b.HasTripped || hasUndatedTrip || b.mayHaveTrippedUnreported()
+		return b.HasTripped || b.hasUndatedTrip() || b.mayHaveTrippedUnreported()
 	}
 	if !containsBorder(p.members, mayHaveTripped) {
 		return true
@@ -255,9 +255,16 @@ func (f *Finder) listSupplyingTerminals(p *part) (terminals []timeline.Terminal)
 // hasCoincidentFaultCurrent reports a passage or a trip, in p or on its supplying side, with which a switch of p may
 // have tripped.
 func (f *Finder) hasCoincidentFaultCurrent(o *outage, p *part) bool {
-	hasCurrent := func(t timeline.Terminal) bool { return f.CountFaultCurrents(t.Switch, o.moment, 0) > 0 }
+	// A new cabinet leaves o with no earliest time, so the losses that were reported must agree too.
+	hasCurrent := func(t timeline.Terminal) bool {
+		return f.CountFaultCurrents(t.Switch, o.moment, 0) > 0 && !containsBorder(p.members, func(b *border) bool {
+			return b.isReported && f.CountFaultCurrents(t.Switch, f.DateEvent(b.Switch, b.Index), 0) == 0
+		})
+	}
+	// An adapter reports a flag together with the loss that it explains, and hasMeasuredFaultSign reads that.
+	hasInnerCurrent := func(t timeline.Terminal) bool { return !t.Device.LatchedFlags && hasCurrent(t) }
 	return containsBorder(p.members, (*border).mayHaveTrippedUnreported) &&
-		(containsTerminal(p.members, hasCurrent) || slices.ContainsFunc(f.listSupplyingTerminals(p), hasCurrent))
+		(containsTerminal(p.members, hasInnerCurrent) || slices.ContainsFunc(f.listSupplyingTerminals(p), hasCurrent))
 }
 
 // isManualOpenProved reports that only a person at a switch with no controller explains the loss of p. A live switch

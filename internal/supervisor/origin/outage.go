@@ -48,7 +48,11 @@ type border struct {
 // mayHaveOpenedUnreported reports a switch that has not reported all that came with the loss.
 func (b *border) mayHaveOpenedUnreported() bool { return !b.IsFinal }
 
-func (b *border) mayHaveTrippedUnreported() bool { return b.Device.IsProtective() && !b.IsFinal }
+// mayHaveTrippedUnreported is false if the record of a new cabinet begins with an open by hand.
+func (b *border) mayHaveTrippedUnreported() bool {
+	return b.Device.IsProtective() && !b.IsFinal &&
+		(b.isReported || len(b.Events) != 1 || b.Events[0].Closed || b.Events[0].Cause != switchio.CauseManual)
+}
 
 // hasLossWithoutSag reports that the closed switch lost voltage on both sides with no sag.
 func (b *border) hasLossWithoutSag() bool { return b.FarPhase != 0 && !b.HasSag && b.OpenIndex == 0 }

@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // A fault sags the voltage of its whole source, so a sag alone does not tell a trip from a person's open of a switch
@@ -31,11 +32,14 @@ const (
 	currentPresent
 )
 
-// judgeSag returns the origin of the loss of m, which came with a sag or a trip.
+// judgeSag returns the origin of the loss of m, which came with a sag or a trip. It returns NoLoss if only an adapter
+// has added that sag, and only switches with a controller can have cut the supply.
 func (f *Finder) judgeSag(m *member, p *part) Origin {
 	chains, moment := f.listUncontrolledChains(m, p), m.outage.moment
 	evidence := f.judgeCurrent(moment, chains)
 	switch {
+	case len(chains) == 0 && !containsBorder(p.members, f.hasMeasuredFaultSign):
+		return NoLoss
 	case len(chains) == 0 || evidence == currentPresent:
 		return Trip
 	case evidence == currentAwaited:
@@ -56,6 +60,17 @@ func (f *Finder) judgeSag(m *member, p *part) Origin {
 
 // hasMeasuredSag is false for a device with latched flags. Those sense no sag, so its adapter adds one to every loss.
 func (b *border) hasMeasuredSag() bool { return b.HasSag && !b.Device.LatchedFlags }
+
+// hasMeasuredFaultSign reports that a measured sag, fault current or a trip came with the loss of b.
+func (f *Finder) hasMeasuredFaultSign(b *border) bool {
+	return b.hasMeasuredSag() || b.HasTripped || b.hasUndatedTrip() ||
+		b.isReported && f.CountFaultCurrents(b.Switch, f.DateEvent(b.Switch, b.Index), 0) > 0
+}
+
+// hasUndatedTrip reports a record that lacks the loss, and ends in a trip.
+func (b *border) hasUndatedTrip() bool {
+	return !b.isReported && len(b.Events) > 0 && b.Events[len(b.Events)-1].Cause == switchio.CauseProtection
+}
 
 // listUncontrolledChains returns the supplies of m that a switch with no controller may have cut, unless a switch of p
 // has reported a cut or fault current.
