@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -22,6 +24,13 @@ type outagesCommand struct {
 	ReturnToNormal returnToNormalCommand `cmd:"" help:"Return a feeder's switches to their normal positions."`
 }
 
+const (
+	// outagePageSize is the longest page that waits for no whole list.
+	outagePageSize = 2000
+	// maxReadAge is what the API promises of one answer.
+	maxReadAge = 5 * time.Second
+)
+
 type listOutagesCommand struct {
 	remoteFlags
 	Limit     uint32 `placeholder:"N" help:"Print one page of about this many rows. It holds whole feeders."`
@@ -29,12 +38,32 @@ type listOutagesCommand struct {
 }
 
 func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
-	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
-		response, err := cluster.ListOutages(ctx, &fenmarkv1.ListOutagesRequest{PageSize: c.Limit, PageToken: c.PageToken})
+	// The timeout applies to each page.
+	return c.useClient(ctx, func(_ context.Context, cluster *client.Client) error {
+		readPage := func(token string) (*fenmarkv1.ListOutagesResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+			defer cancel()
+			request := &fenmarkv1.ListOutagesRequest{PageSize: cmp.Or(c.Limit, outagePageSize), PageToken: token}
+			return cluster.ListOutages(ctx, request)
+		}
+		startedAt := time.Now()
+		list, err := readPage(c.PageToken)
+		isPaged := c.Limit == 0 && list.GetNextPageToken() != ""
+		for isPaged && err == nil && list.NextPageToken != "" {
+			var page *fenmarkv1.ListOutagesResponse
+			if page, err = readPage(list.NextPageToken); err == nil {
+				list.Segments = append(list.Segments, page.Segments...)
+				list.LateralIncidents = append(list.LateralIncidents, page.LateralIncidents...)
+				list.NextPageToken = page.NextPageToken
+			}
+		}
 		if err != nil {
 			return err
 		}
-		return c.printResponse(console, response, func(table io.Writer) { printOutages(table, response) })
+		if elapsed := time.Since(startedAt); isPaged && elapsed > maxReadAge {
+			fmt.Fprintf(console.Err, "warning: reading the list took %.0f s, so its first rows are that old\n", elapsed.Seconds())
+		}
+		return c.printResponse(console, list, func(table io.Writer) { printOutages(table, list) })
 	})
 }
 

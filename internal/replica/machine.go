@@ -25,14 +25,17 @@ func (m machine) Snapshot() []byte {
 	return data
 }
 
-// snapshotStepIndexCount keeps one step of a snapshot to about a millisecond.
-const snapshotStepIndexCount = 2048
+// snapshotStepIndexCount keeps one step of a snapshot to a few milliseconds. A follower waits a turn for each step.
+const snapshotStepIndexCount = 8192
 
 func (m machine) prepareSnapshot() bool {
 	isReady, err := m.supervisor.Committed.PrepareSnapshot(snapshotStepIndexCount)
 	m.failure = cmp.Or(m.failure, err)
 	return isReady
 }
+
+// PrepareBackup does one step of the work of the next Backup, and reports whether little is left.
+func (r *Replica) PrepareBackup() bool { return machine{r}.prepareSnapshot() }
 
 func (m machine) Restore(index uint64, data []byte) error {
 	m.stepDown()

@@ -104,6 +104,12 @@ func (s adminService) InstallCertificate(ctx context.Context, request *fenmarkv1
 func (s adminService) Backup(ctx context.Context, _ *fenmarkv1.BackupRequest, stream *connect.ServerStream[fenmarkv1.BackupResponse]) error {
 	var snapshot replication.Snapshot
 	var isFresh bool
+	for isPrepared := false; !isPrepared; {
+		prepareBackup := func(_ time.Duration, core *replica.Replica) { isPrepared = core.PrepareBackup() }
+		if err := s.InspectAtOnce(ctx, prepareBackup); err != nil {
+			return err
+		}
+	}
 	if err := s.Inspect(ctx, func(now time.Duration, core *replica.Replica) { snapshot, isFresh = core.Backup(now) }); err != nil {
 		return err
 	}
