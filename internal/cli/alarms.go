@@ -103,9 +103,19 @@ func (c *repairsCommand) Run(ctx context.Context, console *Console) error {
 			if len(response.Repairs) < int(response.TotalCount) {
 				fmt.Fprintf(table, "%d of %d repairs\n", len(response.Repairs), response.TotalCount)
 			}
+			if response.RankingAgeMs < 0 {
+				fmt.Fprintln(table, "warning: no ranking is ready yet, so the faults are ordered by their own customers")
+			} else if response.Provisional {
+				fmt.Fprintf(table, "warning: the ranks and figures are %d s old, and newer faults have none\n", response.RankingAgeMs/1000)
+			}
 			printRow(table, "RANK", "SEGMENTS", "FEEDER", "SINCE", "RESTORES WEIGHT", "KW", "CUSTOMERS", "TOGETHER WITH",
 				"OTHERS OUT", "ALSO WAITS FOR")
 			for _, repair := range response.Repairs {
+				if repair.Rank == 0 {
+					printRow(table, "-", strings.Join(repair.Segments, ","), repair.Feeder, formatTime(repair.SinceUnixMs),
+						"", "", "", "", "", "")
+					continue
+				}
 				var obstacles []string
 				for _, obstacle := range repair.Obstacles {
 					obstacles = append(obstacles, obstacle.Text)

@@ -95,6 +95,13 @@ func (c *backgroundCache[T]) getValue(ctx context.Context, compute func(context.
 	return c.value, c.err
 }
 
+// getLastValue returns the last result, however old.
+func (c *backgroundCache[T]) getLastValue() T {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.value
+}
+
 func (c *backgroundCache[T]) refreshValue(ctx context.Context, previous T, compute func(context.Context, T) (T, error)) {
 	ctx, cancel := detachContext(ctx)
 	defer cancel()

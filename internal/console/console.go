@@ -72,6 +72,8 @@ type Service struct {
 	feeders sync.Map // feeder id to *cache[*fenmarkv1.GetFeederResponse]
 	ranking backgroundCache[ranking]
 	answers backgroundCache[leaderAnswers]
+
+	provisionalRanking cache[*fenmarkv1.ListRepairsResponse]
 	// isRankingLate belongs to the computation of surveys.
 	isRankingLate bool
 	// Only the one running computation of ranking uses these.

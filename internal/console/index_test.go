@@ -202,3 +202,28 @@ func TestOverviewKeepsTrunkFaultsAndLimitsEachIncident(t *testing.T) {
 		t.Errorf("the last page is %v, expected the lateral, after the trunk faults that are not ranked yet", last)
 	}
 }
+
+func TestProvisionalRepairsAreThePresentFaults(t *testing.T) {
+	model, now := generateModel(t, 8), time.UnixMilli(1_000_000)
+	index := openOutages(model, 3)
+	parts := index.refreshFeeders(surveyInput{links: &linkSurvey{model: model}})
+	present := ranking{&fenmarkv1.ListRepairsResponse{}, newRankingSource(index.current, parts, 1), now}
+	earlier := ranking{&fenmarkv1.ListRepairsResponse{}, present.source, now.Add(-time.Minute)}
+	// The fault on feeder 5 has been repaired, that on feeder 1 is a new one in the same segment, and feeder 2 had none.
+	for rank, feeder := range []int{5, 1, 0} {
+		earlier.response.Repairs = append(earlier.response.Repairs, &fenmarkv1.Repair{
+			Rank: int32(rank + 1), Segments: []string{model.SegmentID(model.Feeders[feeder].Segments[0])}, Incident: 1,
+		})
+	}
+	list := buildProvisionalList(present, earlier)
+	var ranks []int32
+	for _, repair := range list.Repairs {
+		ranks = append(ranks, repair.Rank)
+	}
+	if !slices.Equal(ranks, []int32{0, 0, 3}) || !list.Provisional || list.RankingAgeMs != 60_000 {
+		t.Errorf("the list is %v, expected two unranked faults, then rank 3, from a ranking a minute old", list)
+	}
+	if first := buildProvisionalList(present, ranking{}); len(first.Repairs) != 3 || first.RankingAgeMs != -1 {
+		t.Errorf("with no earlier ranking the list is %v, expected 3 faults and the age -1", first)
+	}
+}

@@ -18,7 +18,7 @@ import (
 )
 
 // deadTimeStep is the unit to which a ranking rounds each outage's duration up, so that it can reuse its plans meanwhile.
-const deadTimeStep = 30 * time.Second
+const deadTimeStep = time.Minute
 
 // repairFacts is what a ranking reads of one feeder.
 type repairFacts struct {

@@ -19,13 +19,72 @@ func (s *Service) ListRepairs(ctx context.Context, request *fenmarkv1.ListRepair
 	if err := s.checkServing(ctx); err != nil {
 		return nil, err
 	}
-	whole, err := s.getRanking(ctx)
+	getList := s.getRanking
+	if request.Limit > 0 {
+		getList = s.getRankingAtOnce
+	}
+	whole, err := getList(ctx)
 	if err != nil {
 		return nil, err
 	}
-	page := selectPage(whole.Repairs, request.Offset, request.Limit)
-	response := &fenmarkv1.ListRepairsResponse{Version: whole.Version, Repairs: page, TotalCount: int32(len(whole.Repairs))}
-	return response, s.host.BeginList(ctx, len(page))
+	response := &fenmarkv1.ListRepairsResponse{
+		Version: whole.Version, Repairs: selectPage(whole.Repairs, request.Offset, request.Limit),
+		TotalCount: int32(len(whole.Repairs)), Provisional: whole.Provisional, RankingAgeMs: whole.RankingAgeMs,
+	}
+	return response, s.host.BeginList(ctx, len(response.Repairs))
+}
+
+// pageRankingTimeout is how long a page waits for a ranking.
+const pageRankingTimeout = 250 * time.Millisecond
+
+// getRankingAtOnce returns a provisional list where getRanking would wait or refuse.
+func (s *Service) getRankingAtOnce(ctx context.Context) (*fenmarkv1.ListRepairsResponse, error) {
+	brief, cancel := context.WithTimeout(ctx, pageRankingTimeout)
+	defer cancel()
+	if response, err := s.getRanking(brief); err == nil {
+		return response, nil
+	}
+	return s.provisionalRanking.getValue(ctx, refreshInterval, func(ctx context.Context) (*fenmarkv1.ListRepairsResponse, error) {
+		present, err := s.readRankingSource(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return buildProvisionalList(present, s.ranking.getLastValue()), nil
+	})
+}
+
+// buildProvisionalList returns the faults of present in the order of earlier, which may be empty. Those that it lacks
+// come first, by the customers on their segments, which comes within 2% of a ranking (journal/repair-order.md).
+func buildProvisionalList(present, earlier ranking) *fenmarkv1.ListRepairsResponse {
+	model := present.source.model
+	list := &fenmarkv1.ListRepairsResponse{Version: present.response.Version, Provisional: true, RankingAgeMs: -1}
+	ranked := map[string]*fenmarkv1.Repair{}
+	if earlier.source.model == model {
+		list.RankingAgeMs = present.readAt.Sub(earlier.readAt).Milliseconds()
+		for _, repair := range earlier.response.Repairs {
+			ranked[repair.Segments[0]] = repair
+		}
+	}
+	customerCounts := map[*fenmarkv1.Repair]int{}
+	for _, facts := range present.source.feeders {
+		for _, fault := range facts.faults {
+			row := fault.describeRepair(model)
+			if old := ranked[row.Segments[0]]; old != nil && old.Incident == row.Incident && slices.Equal(old.Segments, row.Segments) {
+				row = old
+			}
+			for _, segment := range fault.segments {
+				customerCounts[row] += model.Segments[segment].Customers
+			}
+			list.Repairs = append(list.Repairs, row)
+		}
+	}
+	slices.SortStableFunc(list.Repairs, func(a, b *fenmarkv1.Repair) int {
+		if a.Rank != b.Rank {
+			return int(a.Rank - b.Rank)
+		}
+		return customerCounts[b] - customerCounts[a]
+	})
+	return list
 }
 
 // rankingSource is all that a ranking depends on. It does not refer to the state.

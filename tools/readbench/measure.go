@@ -32,6 +32,7 @@ type runningCluster struct {
 	processes [replicaCount]*exec.Cmd
 	api       *client.Client
 	*samples
+	provisionalCount int
 }
 
 func (c *runningCluster) startReplica(index int) {
@@ -82,6 +83,7 @@ func measureCluster(preparedPath, program string) {
 	printUse := watchReplicas(c.api)
 	c.runLoad()
 	printUse()
+	fmt.Println(c.provisionalCount, "pages of repairs were provisional")
 	c.timeCall("whole list of outages", 2*callTimeout, func(ctx context.Context) error {
 		response, err := c.api.ListOutages(ctx, &fenmarkv1.ListOutagesRequest{})
 		fmt.Println("the whole list has", len(response.GetSegments()), "segments")
@@ -96,7 +98,10 @@ func measureCluster(preparedPath, program string) {
 }
 
 func (c *runningCluster) readRepairs(ctx context.Context) error {
-	_, err := c.api.ListRepairs(ctx, &fenmarkv1.ListRepairsRequest{Limit: pageSize})
+	response, err := c.api.ListRepairs(ctx, &fenmarkv1.ListRepairsRequest{Limit: pageSize})
+	if response.GetProvisional() {
+		c.provisionalCount++
+	}
 	return err
 }
 

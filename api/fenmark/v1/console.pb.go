@@ -1233,7 +1233,7 @@ func (x *ListAlarmsResponse) GetTotalCount() int32 {
 
 type ListRepairsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in ListAlarmsRequest.
+	// As in ListAlarmsRequest. With a limit, the answer may be provisional.
 	Offset        uint32 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1290,7 +1290,12 @@ type ListRepairsResponse struct {
 	Version uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Repairs []*Repair `protobuf:"bytes,2,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	// The number of repairs on all pages.
-	TotalCount    int32 `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	TotalCount int32 `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	// No ranking of the last 5 s is ready. The faults are the present ones, and their ranks and figures are those of a
+	// ranking that is ranking_age_ms old. Those that it lacks come first, with the rank 0 and no figures.
+	Provisional bool `protobuf:"varint,4,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// 0 unless provisional, and -1 if there is no earlier ranking.
+	RankingAgeMs  int64 `protobuf:"varint,5,opt,name=ranking_age_ms,json=rankingAgeMs,proto3" json:"ranking_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,10 +1351,24 @@ func (x *ListRepairsResponse) GetTotalCount() int32 {
 	return 0
 }
 
+func (x *ListRepairsResponse) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *ListRepairsResponse) GetRankingAgeMs() int64 {
+	if x != nil {
+		return x.RankingAgeMs
+	}
+	return 0
+}
+
 // Repair is an open fault, with what its repair lets the planner restore after the repairs ranked before it.
 type Repair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 1.
+	// From 1; 0 only in a provisional list.
 	Rank int32 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
 	// The faulted segment, or those of a zone that switching cannot divide.
 	Segments    []string `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
@@ -3600,12 +3619,14 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"totalCount\"B\n" +
 	"\x12ListRepairsRequest\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"~\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xc6\x01\n" +
 	"\x13ListRepairsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\arepairs\x18\x02 \x03(\v2\x12.fenmark.v1.RepairR\arepairs\x12\x1f\n" +
 	"\vtotal_count\x18\x03 \x01(\x05R\n" +
-	"totalCount\"\xce\x03\n" +
+	"totalCount\x12 \n" +
+	"\vprovisional\x18\x04 \x01(\bR\vprovisional\x12$\n" +
+	"\x0eranking_age_ms\x18\x05 \x01(\x03R\frankingAgeMs\"\xce\x03\n" +
 	"\x06Repair\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\tR\bsegments\x12\x16\n" +
