@@ -17,8 +17,8 @@ import (
 
 const (
 	linkInterval = time.Second
-	// linkBatchSize controllers take the event loop under a millisecond.
-	linkBatchSize = 16384
+	// linkBatchSize controllers take the event loop about 2 ms. Each batch waits for a turn.
+	linkBatchSize = 65536
 	// A collector is down when more than this share of its controllers is silent.
 	collectorDownShare = 0.5
 )

@@ -74,7 +74,7 @@ func floodCluster(profilePaths []string) {
 				if phase := int(time.Since(start) / phaseTime); phase < len(calls) {
 					call = calls[phase]
 				}
-				results.timeCall(call.name, callTimeout, func(ctx context.Context) error {
+				results.timeCall(call.name, 2*callTimeout, func(ctx context.Context) error {
 					return call.send(ctx, viewer.Replica(leader))
 				})
 			}

@@ -19,6 +19,7 @@ var (
 	consoleCount     = flag.Int("consoles", 200, "measure: open consoles")
 	queriesPerS      = flag.Int("queries-per-s", 1000, "measure: switch-state queries of one feeder")
 	profileDirectory = flag.String("profiles", "", "measure: save each replica's CPU profile under load in this directory")
+	emptiesReplica   = flag.Bool("empty-replica", true, "measure: end with the start of a follower on an empty disk")
 	duration         = flag.Duration("duration", 15*time.Second, "time under load")
 )
 

@@ -19,10 +19,10 @@ import (
 
 const (
 	startTimeout = 2 * time.Minute
-	callTimeout  = 10 * time.Second
+	callTimeout  = 5 * time.Second
 	pageSize     = 200
 	// settlingTime lets a new leader review the open outages before the first read.
-	settlingTime = 5 * time.Second
+	settlingTime = 3 * time.Second
 )
 
 // runningCluster is a copy of a prepared cluster. Each replica may use 8 cores.
@@ -49,7 +49,7 @@ func (c *runningCluster) stopReplica(index int) {
 	}
 }
 
-// waitUntilServing returns the leader's index.
+// waitUntilServing returns the leader's index. Its time is printed unless name is empty.
 func (c *runningCluster) waitUntilServing(name string, indexes ...int) (leader int) {
 	c.timeCall(name, startTimeout, func(ctx context.Context) error {
 		for len(indexes) > 0 && ctx.Err() == nil {
@@ -73,27 +73,29 @@ func measureCluster(preparedPath, program string) {
 		c.startReplica(index)
 		defer c.stopReplica(index)
 	}
-	c.waitUntilServing("start of all replicas", 0, 1, 2)
+	c.timeCall("start, to the first answer", startTimeout, func(ctx context.Context) (err error) {
+		for err = io.EOF; err != nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = c.api.Replica(0).GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
+		}
+		return err
+	})
+	c.waitUntilServing("start, from then until all serve", 0, 1, 2)
 	time.Sleep(settlingTime)
 	c.timeCall("first overview", callTimeout, func(ctx context.Context) error {
 		_, err := c.api.GetOverview(ctx, &fenmarkv1.GetOverviewRequest{})
 		return err
 	})
-	c.timeCall("first page of repairs", 2*callTimeout, c.readRepairs)
 	printUse := watchReplicas(c.api)
 	c.runLoad()
 	printUse()
 	fmt.Println(c.provisionalCount, "pages of repairs were provisional")
-	c.timeCall("whole list of outages", 2*callTimeout, func(ctx context.Context) error {
-		response, err := c.api.ListOutages(ctx, &fenmarkv1.ListOutagesRequest{})
-		fmt.Println("the whole list has", len(response.GetSegments()), "segments")
-		return err
-	})
-	follower := (c.waitUntilServing("status", 0) + 1) % replicaCount
-	c.stopReplica(follower)
-	checkError(os.RemoveAll(c.DataDirectory(follower)))
-	c.startReplica(follower)
-	c.waitUntilServing("start of an empty replica", follower)
+	if *emptiesReplica {
+		follower := (c.waitUntilServing("", 0) + 1) % replicaCount
+		c.stopReplica(follower)
+		checkError(os.RemoveAll(c.DataDirectory(follower)))
+		c.startReplica(follower)
+		c.waitUntilServing("start of an empty replica", follower)
+	}
 	c.printTable()
 }
 
@@ -117,7 +119,7 @@ func drawFeeder() string {
 func (c *runningCluster) runLoad() {
 	var group sync.WaitGroup
 	defer group.Wait()
-	leader := c.waitUntilServing("status", 0)
+	leader := c.waitUntilServing("", 0)
 	for index := range *consoleCount {
 		group.Go(func() { c.runConsole(index%replicaCount, leader) })
 	}

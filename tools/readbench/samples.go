@@ -42,13 +42,14 @@ func (s *samples) timeCall(name string, timeout time.Duration, call func(context
 
 // printTable prints milliseconds, and the first error of each name.
 func (s *samples) printTable() {
+	delete(s.durations, "")
 	for _, name := range slices.Sorted(maps.Keys(s.durations)) {
 		durations, failures := slices.Sorted(slices.Values(s.durations[name])), s.failures[name]
 		getQuantile := func(share float64) float64 { return 1000 * durations[int(share*float64(len(durations)-1))].Seconds() }
 		fmt.Printf("%s: n %d, failed %d, p50 %.1f, p99 %.1f, max %.0f ms\n", name, len(durations), len(failures),
 			getQuantile(0.5), getQuantile(0.99), getQuantile(1))
 		if len(failures) > 0 {
-			fmt.Printf("  %.200v\n", failures[0])
+			fmt.Printf("  %.60v\n", failures[0])
 		}
 	}
 }
@@ -62,10 +63,16 @@ func repeatFor(interval time.Duration, run func(round int)) {
 	}
 }
 
+// readMetrics returns no values if the replica does not answer.
 func readMetrics(replica *client.Replica) map[string]float64 {
-	response := requireValue(replica.Do(requireValue(http.NewRequest(http.MethodGet, replica.URL()+"/metrics", nil))))
-	defer response.Body.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
 	values := map[string]float64{}
+	response, err := replica.Do(requireValue(http.NewRequestWithContext(ctx, http.MethodGet, replica.URL()+"/metrics", nil)))
+	if err != nil {
+		return values
+	}
+	defer response.Body.Close()
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		if name, text, found := strings.Cut(lines.Text(), " "); found {
 			values[name], _ = strconv.ParseFloat(text, 64)
@@ -84,6 +91,10 @@ func watchReplicas(api *client.Client) (printUse func()) {
 	return func() {
 		for index, before := range earlier {
 			after, seconds := readMetrics(api.Replica(index)), time.Since(start).Seconds()
+			if len(before) == 0 || len(after) == 0 {
+				fmt.Printf("replica %d: no metrics\n", index)
+				continue
+			}
 			getRise := func(name string) float64 { return after[name] - before[name] }
 			countTurnsOver := func(bound string) float64 {
 				return getRise("fenmark_loop_turn_seconds_count") - getRise(`fenmark_loop_turn_seconds_bucket{le="`+bound+`"}`)
