@@ -10,6 +10,8 @@ const (
 	roundTripSampleCount = 5
 	// From slowQuorumMS on, a replica is distant from the majority.
 	slowQuorumMS = 220
+	// maxStampDelay is the longest turn of the event loop after which the round trips still describe the network.
+	maxStampDelay = 50 * time.Millisecond
 )
 
 // peerDelay measures the round trip to one peer.
@@ -31,6 +33,14 @@ func (d *peerDelay) getEchoMS(now time.Duration) int64 {
 func (d *peerDelay) observeMessage(now time.Duration, stampMS, echoMS int64) {
 	if d.stampMS, d.receivedAt = stampMS, now; echoMS != 0 {
 		d.samplesMS = append(d.samplesMS[max(len(d.samplesMS)+1-roundTripSampleCount, 0):], max(now.Milliseconds()-echoMS, 1))
+	}
+}
+
+// ObserveTurn takes the duration of a turn of the event loop. A stamp leaves at the end of its turn, so every echo of it
+// includes that time. A busy leader would then seem distant, and hand over to a follower that is about to be as busy.
+func (r *Replica) ObserveTurn(duration time.Duration) {
+	for index := 0; duration > maxStampDelay && index < len(r.health.delays); index++ {
+		r.health.delays[index].samplesMS = nil
 	}
 }
 
