@@ -2,6 +2,8 @@ package server
 
 import (
 	"expvar"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -33,4 +35,17 @@ func TestATurnBeginsWithItsFirstInput(t *testing.T) {
 			t.Errorf("turnStart is %v, expected the task's start, %v", turnStart, now)
 		}
 	}})
+}
+
+func TestStackOfAStalledTurnIsListedOnce(t *testing.T) {
+	var watch stallWatch
+	watch.turnStart.Store(int64(time.Second))
+	requests := []bool{watch.takeStackRequest(time.Second + stalledTurnTime/2),
+		watch.takeStackRequest(time.Second + stalledTurnTime), watch.takeStackRequest(time.Second + 2*stalledTurnTime)}
+	if !slices.Equal(requests, []bool{false, true, false}) {
+		t.Errorf("the requests are %v, expected only the second", requests)
+	}
+	if stacks := listStacks(t.Name()); len(stacks) != 1 || !strings.Contains(stacks[0], "server.listStacks < server."+t.Name()) {
+		t.Errorf("the stacks are %q, expected this test's", stacks)
+	}
 }

@@ -41,6 +41,7 @@ type stallWatch struct {
 	// termStartTime is the time that the next turn has beyond the budget. startedTerm is the last term that the leader has begun.
 	termStartTime atomic.Int64
 	startedTerm   uint64
+	nextStackAt   time.Duration
 }
 
 // observeTerm follows a turn. wonTerm is the term that this replica has won, or 0. hasStarted is set if its leader has run.
@@ -86,6 +87,9 @@ func (s *Server) sendBusyNotices(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		if s.stalls.takeStackRequest(s.readClock()) {
+			go s.logLoopStack()
+		}
 		if !s.stalls.takeNotice(s.readClock()) {
 			continue
 		}
@@ -100,6 +104,7 @@ func (s *Server) sendBusyNotices(ctx context.Context) {
 func (s *Server) endTurn(flushStart time.Duration) time.Duration {
 	now, turnStart := s.readClock(), time.Duration(s.stalls.turnStart.Swap(0))
 	s.metrics.turnSeconds.Observe((now - turnStart).Seconds())
+	s.core.ObserveTurn(now - turnStart)
 	leader, wonTerm := s.core.GetActiveLeader(), uint64(0)
 	if leader != nil {
 		s.stalls.refundWork(now-turnStart, leader.GetEstimateWork())
