@@ -46,14 +46,22 @@ func assignFloors(model *grid.Model, played *scenario.Scenario, records []trace.
 		run func()
 	}
 	var visits []visit
+	deadTimes := indexDeadTimes(model, records)
 	for index := range samples {
 		sample := &samples[index]
 		sequenceS := sample.RestoreS - sample.RestoreFromLockoutS // No supervisor can shorten reclosing.
 		segment, startT := model.GetSegmentOfBus(sample.Segment), sample.LossT+sample.BlockedS+sequenceS
+		// A sample can beat the median delays, and a blocked spell can hide part of a travel.
+		sample.Floor.RestoreS = sample.RestoreS
+		if dead, exists := deadTimes[sample.LossT]; exists && dead.startT < sample.LossT+sequenceS && sample.BlockedS == 0 {
+			visits = append(visits, visit{dead.startT, func() {
+				pickupS := dead.startT - sample.LossT + r.getDeadTimePickup(segment, dead.recloser)
+				sample.Floor.RestoreS = min(sample.Floor.RestoreS, pickupS)
+			}})
+		}
 		visits = append(visits, visit{startT, func() {
 			closingS, closeCount := r.findFastestPath(segment)
-			// A sample can beat the median delays, and a blocked spell can hide part of a travel.
-			sample.Floor.RestoreS = min(sequenceS+r.getIsolationTime(segment)+closingS, sample.RestoreS)
+			sample.Floor.RestoreS = min(sequenceS+r.getIsolationTime(segment)+closingS, sample.Floor.RestoreS)
 			sample.Floor.LeastCloseCount = closeCount
 		}}, visit{sample.EndT, func() { sample.Floor.CloseCount = r.countCloses(segment, startT) }})
 	}

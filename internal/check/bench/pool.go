@@ -36,6 +36,8 @@ const (
 	metricAuditTime       = "audit_wall_s"
 	metricAvoidable       = "avoidable_customer_minutes"
 	metricCustomerMinutes = "customer_minutes_interrupted"
+	metricAvoidableShare  = "avoidable_percent"
+	metricNeedless        = "needless_operations_per_momentary"
 	metricOffNormal       = "switches_off_normal"
 	metricRestrictions    = "restrictions_left"
 	metricStateGrowth     = "state_growth_kib"
@@ -49,6 +51,7 @@ var metricNames = []string{
 	metricRestoreP50, metricRestoreP90, metricRestoreP99, metricRestoreP999, metricRestoreMax,
 	metricFloorP50, metricFloorP99, metricOutageP50, metricOutageP99,
 	metricIsolateP99, metricFirstClose, metricBlockCurrent, metricOperations, metricFailedTests, metricFaultsEnergized,
+	metricNeedless, metricAvoidableShare,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
 	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricLongestTurn, metricElections, metricAuditTime,
 	metricOffNormal, metricRestrictions, metricStateGrowth,
@@ -94,6 +97,7 @@ type Distribution struct {
 	Samples []Sample `json:"-"`
 
 	outageSeconds, isolateSeconds []float64
+	momentaryCount, needlessCount int
 }
 
 // PoolResults pools at least one result.
@@ -101,6 +105,8 @@ func PoolResults(results []*Result) *Pool {
 	pool := &Pool{Metrics: map[string]float64{}}
 	for _, result := range results {
 		pool.Samples = append(pool.Samples, result.Samples...)
+		pool.momentaryCount += result.momentaryCount
+		pool.needlessCount += result.needlessCount
 		pool.outageSeconds = append(pool.outageSeconds, result.outageSeconds...)
 		pool.isolateSeconds = append(pool.isolateSeconds, result.isolateSeconds...)
 		for name, value := range result.Metrics {
@@ -139,6 +145,12 @@ func (d *Distribution) summarizeSamples(metrics map[string]float64) {
 		metricRestoreP50: 500, metricRestoreP90: 900, metricRestoreP99: 990, metricRestoreP999: 999, metricRestoreMax: 1000,
 	})
 	storePercentiles(floorSeconds, map[string]int{metricFloorP50: 500, metricFloorP99: 990})
+	if d.momentaryCount > 0 {
+		metrics[metricNeedless] = float64(d.needlessCount) / float64(d.momentaryCount)
+	}
+	if minutes := metrics[metricCustomerMinutes]; minutes > 0 {
+		metrics[metricAvoidableShare] = 100 * metrics[metricAvoidable] / minutes
+	}
 	storePercentiles(d.outageSeconds, map[string]int{metricOutageP50: 500, metricOutageP99: 990})
 	storePercentiles(d.isolateSeconds, map[string]int{metricIsolateP99: 990})
 }

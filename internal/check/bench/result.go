@@ -69,6 +69,7 @@ func (r *Run) AnalyzeTrace() (*Result, *audit.Summary) {
 	}
 	r.measureResidue(result.Metrics)
 	r.collectSamples(result, summary)
+	result.momentaryCount, result.needlessCount = summary.MomentaryCount, summary.NeedlessOperations
 	result.summarizeSamples(result.Metrics)
 	result.FloorS = result.Metrics[metricFloorP50]
 	return result, summary

@@ -91,6 +91,8 @@ func listRadioWorkloads() []Workload {
 	return []Workload{
 		defineWorkload("slow-mesh", "peak, on an uplink with a median of 400 ms, a p99 of 2 s and 10% loss",
 			limitP99(5), func(w *Workload) { w.Storm.SlowMesh = true }),
+		defineLeaderKill("fibre", "leader-kill, on lossless links of 5 ms, with switches that take 60 ms",
+			limitP99(0.35), func(w *Workload) { w.ChangeScenario = useFibre }),
 		defineLeaderKill("collector-64", "leader-kill, with collectors of 64 kbit/s",
 			limitP99(3), func(w *Workload) { w.Storm.CollectorKbitS = 64 }),
 		defineLeaderKill("collector-19", "leader-kill, with collectors of 19.2 kbit/s",
@@ -100,6 +102,12 @@ func listRadioWorkloads() []Workload {
 				w.Network.FeederCount, w.Network.HasOneCollector, w.Storm.FaultCount = 125, true, 33
 			}),
 	}
+}
+
+func useFibre(s *scenario.Scenario) {
+	delay := scenario.Delay{Median: 5, P99: 10}
+	s.Radio = scenario.Radio{UplinkMS: delay, PeerMS: delay, CollectorKbitS: 10_000}
+	s.Switching.OpenMS, s.Switching.CloseMS = 60, 60
 }
 
 func listNetworkWorkloads() []Workload {
@@ -113,7 +121,7 @@ func listNetworkWorkloads() []Workload {
 		defineLeaderKill("protective-line-tests", "leader-kill, with line tests only at breakers and reclosers",
 			map[string]float64{metricRestoreP99: 3, metricFaultsEnergized: 8}, func(w *Workload) { w.Network.LineTests = generate.LineTestsProtective }),
 		defineLeaderKill("slow-switches", "leader-kill, with sectionalizers and ties that take 4 s",
-			limitP99(20), func(w *Workload) { w.Network.SectionalizerMS, w.Storm.Tail = 4000, slowTail }),
+			limitP99(18), func(w *Workload) { w.Network.SectionalizerMS, w.Storm.Tail = 4000, slowTail }),
 		defineWorkload("six-faults", "6 faults and a leader kill in 40 s, on the --network file or 6 generated feeders",
 			limitP99(3), func(w *Workload) {
 				w.Network.FeederCount, w.Storm.FaultCount, w.Storm.ReplicaFailureCount = 6, 6, 1
