@@ -59,24 +59,21 @@ type Controller struct {
 	endpoint     fieldlink.ControllerEndpoint
 	random       rand.PCG
 	output       Output
-	// envelopes holds other nodes' datagrams until the next Flush.
-	envelopes []fieldlink.Datagram
-	// forwardReceivers have each been forwarded a replica's datagram, and may return one reply in an envelope.
-	forwardReceivers []fieldlink.Address
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
 	// isSilent means that the last Flush had no current reading, so that only another reading can give it work.
 	isSilent bool
 
-	sensor    sensor
-	uplink    uplink
-	changes   changeReport
-	history   reportHistory
-	durable   durableState
-	storage   storage
-	actuator  actuator
-	isolation isolation
-	inhibit   inhibit
+	sensor     sensor
+	uplink     uplink
+	changes    changeReport
+	history    reportHistory
+	durable    durableState
+	storage    storage
+	actuator   actuator
+	isolation  isolation
+	inhibit    inhibit
+	forwarding forwarding
 
 	pacing   *Pacing
 	counters counters
@@ -160,7 +157,7 @@ func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
 	data := fieldlink.UnpackDatagram(received)
 	isEnvelope := len(data) < len(received)
-	if isEnvelope && c.forwardReply(received, data) {
+	if isEnvelope && c.forwardReply(now, received, data) {
 		return
 	}
 	from, payload, err := c.endpoint.Open(data)
@@ -170,7 +167,9 @@ func (c *Controller) handleSealedDatagram(now time.Duration, received []byte) {
 	switch {
 	case err != nil:
 	case fieldlink.IsForward(data):
-		err = c.handleForward(from, payload)
+		if c.forwarding.recordForward(received) {
+			err = c.handleForward(now, from, payload)
+		}
 	case !from.IsReplica():
 		var report fieldlink.PeerReport
 		if err = report.Decode(payload); err == nil {
@@ -211,7 +210,7 @@ func (c *Controller) Flush(now time.Duration) *Output {
 	// loss of voltage is not. A finished move is, and no evidence is due then.
 	c.sendPeerReports(now)
 	c.sendReport(now)
-	c.sendEnvelopes(now)
+	c.sendForwards(now)
 	return &c.output
 }
 
@@ -221,7 +220,7 @@ func (c *Controller) NextDeadline() time.Duration {
 		return Never
 	}
 	return min(c.getUplinkDeadline(), c.isolation.deadline, c.isolation.sequenceEnd, c.getGrantCheckDeadline(),
-		c.actuator.getDeadline(), c.storage.saveAt)
+		c.actuator.getDeadline(), c.storage.saveAt, c.getForwardDeadline())
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink.Downlink) {

@@ -17,6 +17,7 @@ const (
 	grantsRejected
 	grantOpens
 	datagramsForwarded
+	forwardsDropped
 	peerReportsSent
 	peerReportsStale
 	corruptRecords
@@ -38,6 +39,7 @@ var counterNames = [counterCount]string{
 	grantsRejected:      "grants_rejected",
 	grantOpens:          "grant_opens",
 	datagramsForwarded:  "datagrams_forwarded",
+	forwardsDropped:     "forwards_dropped",
 	peerReportsSent:     "peer_reports_sent",
 	peerReportsStale:    "peer_reports_stale",
 	corruptRecords:      "corrupt_records",

@@ -28,7 +28,7 @@ type Pacing struct {
 	CopyGap    time.Duration
 	// PeerRetry is the first wait before asking a peer again.
 	PeerRetry time.Duration
-	// Peer reports wait while the radio, which sends RadioKbitS, has more than
+	// Peer reports and forwards wait while the radio, which sends RadioKbitS, has more than
 	// RadioBacklog queued, so that an urgent report never queues behind them.
 	RadioKbitS   float64
 	RadioBacklog time.Duration

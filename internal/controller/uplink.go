@@ -164,7 +164,9 @@ func (c *Controller) sendReport(now time.Duration) {
 	}
 	report.Flags |= fieldlink.FlagSag.If(u.hasSagged) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
 	report.ProbeGap, u.probeGap, u.hasSagged = u.probeGap, 0, false
+	report.Route = u.schedule.Route
 	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
+	c.sendOverRoute(now, &report, replica)
 	c.sendDetours(now, &report, replica, detourCount)
 	if poll.usesDetours {
 		c.sendLeaderlessDetours(now, &report, replica)

@@ -55,6 +55,9 @@ type Schedule struct {
 	DetourCount uint8
 	// ReachableReplicas has bit i set if the leader is in contact with replica i.
 	ReachableReplicas uint32
+	// Route is set while the controller's backhaul is lost. On the wire it follows ReachableReplicas
+	// in the same varint, where a controller that does not know it ignores it.
+	Route Route
 }
 
 // The resolutions of the fields of a Schedule.
@@ -110,7 +113,7 @@ func (m *Downlink) Append(data []byte) []byte {
 	if hasSchedule {
 		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/delayUnit),
 			uint64(s.BurstTime/delayUnit), m.SkippedTermCount<<detourCountBits|uint64(s.DetourCount),
-			uint64(s.ReachableReplicas))
+			s.Route.packFields()<<MaxReplicas|uint64(s.ReachableReplicas))
 	}
 	if c.Epoch != 0 {
 		data = appendUvarints(appendUint32s(data, c.Boot), c.Epoch, c.Plan, ToMilliseconds(c.Time),
@@ -128,6 +131,13 @@ func (m *Downlink) Append(data []byte) []byte {
 		data = append(data, make([]byte, probePaddingBytes)...)
 	}
 	return data
+}
+
+// peekDownlink reads the first byte of an encoded Downlink.
+func peekDownlink(payload []byte) (isPoll, hasCommand bool) {
+	var other bool
+	unpackBits(uint64(payload[0]), &isPoll, &other, &other, &other, &hasCommand)
+	return isPoll, hasCommand
 }
 
 // Decode replaces m with the message in payload.
@@ -149,7 +159,8 @@ func (m *Downlink) Decode(payload []byte) error {
 		s.BurstTime = readMultiple(delayUnit)
 		counts := d.readUvarint()
 		s.DetourCount, m.SkippedTermCount = uint8(counts), counts>>detourCountBits
-		s.ReachableReplicas = uint32(d.readUvarint())
+		paths := d.readUvarint()
+		s.ReachableReplicas, s.Route = uint32(paths), unpackRoute(paths>>MaxReplicas)
 	}
 	if c := &m.Command; hasCommand {
 		c.Boot, c.Epoch, c.Plan, c.Time = d.readFixed(4), d.readUvarint(), d.readUvarint(), d.readDuration()

@@ -32,6 +32,7 @@ const (
 	flagMayIsolate                      // on the wire only: GroupGrant carries a true MayIsolate
 	flagAttachTime                      // on the wire only: GroupGrant carries a nonzero AttachTime
 	flagEquipment                       // on the wire only: GroupState carries a nonzero Equipment
+	flagRoute                           // on the wire only: the report carries a Route
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -63,6 +64,8 @@ type Report struct {
 	Events []switchio.Event
 	// ProbeGap is the time between the arrivals of the latest packet pair, in whole microseconds.
 	ProbeGap time.Duration
+	// Route is that of the controller's schedule.
+	Route Route
 }
 
 const (
@@ -77,7 +80,7 @@ func (r *Report) Append(data []byte) []byte {
 	hasConflict := r.Flags.Has(GroupGrant) && r.GrantConflict != GrantConflict{}
 	hasAttachTime := r.Flags.Has(GroupGrant) && r.AttachTime != 0
 	flags := r.Flags | flagGrantConflict.If(hasConflict) | flagAttachTime.If(hasAttachTime) | flagMayIsolate.If(r.Flags.Has(GroupGrant) && r.MayIsolate)
-	flags |= flagEquipment.If(r.Flags.Has(GroupState) && r.Equipment != Equipment{})
+	flags |= flagEquipment.If(r.Flags.Has(GroupState) && r.Equipment != Equipment{}) | flagRoute.If(r.Route.IsSet())
 	data = appendUint32s(appendUvarints(data, uint64(flags)), uint32(timeMS), r.computeDigest())
 	if r.Flags.Has(GroupIdentity) {
 		data = appendUint32s(data, r.Cabinet, r.Boot, r.LossCounts[0], r.LossCounts[1])
@@ -91,6 +94,9 @@ func (r *Report) Append(data []byte) []byte {
 	}
 	if r.Flags.Has(FlagProbeGap) {
 		data = appendUvarints(data, uint64(r.ProbeGap.Microseconds()))
+	}
+	if r.Route.IsSet() {
+		data = appendUvarints(data, r.Route.packFields())
 	}
 	if r.Flags.Has(GroupWitness) {
 		data = appendUvarints(data, r.WitnessIndex)
@@ -148,6 +154,9 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 	}
 	if r.ProbeGap = 0; r.Flags.Has(FlagProbeGap) {
 		r.ProbeGap = time.Duration(uint32(d.readUvarint())) * time.Microsecond
+	}
+	if r.Route = (Route{}); r.Flags.Has(flagRoute) {
+		r.Flags, r.Route = r.Flags&^flagRoute, unpackRoute(d.readUvarint())
 	}
 	if r.Flags.Has(GroupWitness) {
 		r.WitnessIndex = d.readUvarint()

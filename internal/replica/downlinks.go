@@ -25,9 +25,9 @@ func (g *gateway) encodeDownlink(sw grid.SwitchIndex, message *fieldlink.Downlin
 	model := g.Model()
 	encoded := &relaypb.Downlink{Address: uint32(model.GetAddress(sw)), Payload: message.Append(nil)}
 	for _, detour := range detours {
-		hops := &relaypb.Detour{Via: uint32(model.GetAddress(detour.Via))}
-		if detour.Next != grid.None {
-			hops.Next = new(uint32(model.GetAddress(detour.Next)))
+		hops := &relaypb.Detour{Via: uint32(model.GetAddress(detour[0]))}
+		for _, next := range detour[1:] {
+			hops.Next = append(hops.Next, uint32(model.GetAddress(next)))
 		}
 		encoded.Detours = append(encoded.Detours, hops)
 	}
@@ -67,11 +67,11 @@ func (g *gateway) handleRouted(data []byte) {
 
 func (g *gateway) decodeDetours(encoded []*relaypb.Detour) (detours []contact.Detour) {
 	for _, hops := range encoded {
-		detour := contact.Detour{Via: g.Model().FindSwitchAt(int(hops.Via)), Next: grid.None}
-		if hops.Next != nil {
-			detour.Next = g.Model().FindSwitchAt(int(*hops.Next))
+		detour := contact.Detour{g.Model().FindSwitchAt(int(hops.Via))}
+		for _, next := range hops.Next {
+			detour = append(detour, g.Model().FindSwitchAt(int(next)))
 		}
-		if detour.Via != grid.None {
+		if !slices.Contains(detour, grid.None) {
 			detours = append(detours, detour)
 		}
 	}

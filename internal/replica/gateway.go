@@ -97,11 +97,11 @@ func (g *gateway) transmit(sw grid.SwitchIndex, message *fieldlink.Downlink, det
 		}
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
 		for _, detour := range detours {
-			inner := datagram.Data
-			if detour.Next != grid.None {
-				inner = g.endpoint.SealForward(g.getAddress(detour.Next), inner).Data
+			forward := datagram
+			for index := len(detour) - 1; index >= 0 && forward.Data != nil; index-- {
+				forward = g.endpoint.SealForward(g.getAddress(detour[index]), forward.Data)
 			}
-			if forward := g.endpoint.SealForward(g.getAddress(detour.Via), inner); forward.Data != nil {
+			if forward.Data != nil {
 				forward.IsUrgent = datagram.IsUrgent
 				g.output.Datagrams = append(g.output.Datagrams, forward)
 			}

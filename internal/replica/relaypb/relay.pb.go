@@ -130,8 +130,8 @@ func (x *Downlink) GetDetours() []*Detour {
 // Detour holds the addresses of the neighbours through which a copy travels.
 type Detour struct {
 	unknownFields []byte
-	Via           uint32  `protobuf:"varint,1,opt,name=via,proto3" json:"via,omitempty"`
-	Next          *uint32 `protobuf:"varint,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Via           uint32   `protobuf:"varint,1,opt,name=via,proto3" json:"via,omitempty"`
+	Next          []uint32 `protobuf:"varint,2,rep,name=next,proto3" json:"next,omitempty"`
 }
 
 func (x *Detour) Reset() {
@@ -147,11 +147,11 @@ func (x *Detour) GetVia() uint32 {
 	return 0
 }
 
-func (x *Detour) GetNext() uint32 {
-	if x != nil && x.Next != nil {
-		return *x.Next
+func (x *Detour) GetNext() []uint32 {
+	if x != nil {
+		return x.Next
 	}
-	return 0
+	return nil
 }
 
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
@@ -347,10 +347,12 @@ func (m *Detour) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.Next != nil {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.Next))
-		i--
-		dAtA[i] = 0x10
+	if len(m.Next) > 0 {
+		for iNdEx := len(m.Next) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Next[iNdEx]))
+			i--
+			dAtA[i] = 0x10
+		}
 	}
 	if m.Via != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Via))
@@ -413,7 +415,7 @@ func (m *Detour) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Via)
-	n += protobuf_go_lite.SizeVarintPtr(1, m.Next)
+	n += protobuf_go_lite.SizeVarintSlice(1, m.Next)
 	n += len(m.unknownFields)
 	return n
 }
@@ -696,15 +698,35 @@ func (m *Detour) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 		case 2:
-			if wireType != 0 {
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Next = append(m.Next, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Next) == 0 {
+					m.Next = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Next = append(m.Next, v)
+				}
+			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Next", wireType)
 			}
-			var v uint32
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Next = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -26,6 +26,10 @@ func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
 func (m *Manager) updateBandwidth(sw grid.SwitchIndex) {
 	collector, kbitS := m.getCollector(sw), m.Settings.CollectorKbitS
 	collector.byteTime, collector.heartbeat = m.Links.GetByteTime(sw, kbitS), m.Links.GetHeartbeat(sw, kbitS)
+	if routed := collector.routedByteTime; routed > collector.byteTime {
+		collector.byteTime = routed
+		collector.heartbeat = fieldlink.ChooseHeartbeat(collector.controllerCount, routed, m.Links.UsualRoundTrip(sw))
+	}
 }
 
 // sendProbe follows the message that has just gone to sw with the second of a packet pair, if one is due.

@@ -58,6 +58,12 @@ type collector struct {
 	probedAt  time.Duration
 	// A restoration is probably using the collector until activeUntil.
 	activeUntil time.Duration
+	// directStatusAt is when a status last came through it. The backhaul counts as lost some time after that.
+	directStatusAt time.Duration
+	isBackhaulLost bool
+	// routedByteTime is the least byteTime while routes replace the backhaul, or 0.
+	routedByteTime time.Duration
+	routeReviewAt time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.
 	answeredAt                   time.Duration
 	controllerCount, silentCount int
@@ -79,7 +85,7 @@ func newCollectors(model *grid.Model, now time.Duration) []collector {
 		}
 	}
 	for i := range collectors {
-		collectors[i].answeredAt, collectors[i].probedAt = now, state.Never
+		collectors[i].answeredAt, collectors[i].directStatusAt, collectors[i].probedAt = now, now, state.Never
 	}
 	return collectors
 }

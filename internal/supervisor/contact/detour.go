@@ -29,14 +29,17 @@ const (
 // getDetourCount returns through how many neighbours the urgent messages to and from sw are copied.
 func (m *Manager) getDetourCount(sw grid.SwitchIndex) int {
 	airTime, roundTrip := max(reportBytes*m.getCollector(sw).byteTime, 1), m.Links.UsualRoundTrip(sw)
-	if airTime > maxDetourAirTime || m.GetUplinkBacklog(sw) > max(maxDetourUplinkBacklog, roundTrip/2) {
+	if airTime > maxDetourAirTime || m.getCollector(sw).isBackhaulLost ||
+		m.GetUplinkBacklog(sw) > max(maxDetourUplinkBacklog, roundTrip/2) {
 		return 0
 	}
 	return min(bits.Len64(uint64(roundTrip/airTime)/airTimesPerDetour), maxDetours)
 }
 
-// Detour is a path to a controller: through the uplink of Via, and then through Next unless that is grid.None.
-type Detour struct{ Via, Next grid.SwitchIndex }
+// Detour is a path to a controller: through the uplink of its first switch's controller, and then through the others.
+type Detour []grid.SwitchIndex
+
+func (d Detour) getLastHop() grid.SwitchIndex { return d[len(d)-1] }
 
 // listNeighbours returns the switches in contact that share a segment with sw, other than a source's, from a rotating start.
 func (m *Manager) listNeighbours(sw grid.SwitchIndex) (neighbours []grid.SwitchIndex) {
@@ -53,24 +56,30 @@ func (m *Manager) listNeighbours(sw grid.SwitchIndex) (neighbours []grid.SwitchI
 // chooseDetours returns up to count detours to sw over different uplinks, and charges byteCount to their collectors.
 // Short ones come first, and those whose uplink is in doubt last.
 func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chosen []Detour) {
-	var candidates []Detour
+	type candidate struct{ via, next grid.SwitchIndex }
+	var candidates []candidate
 	neighbours := m.listNeighbours(sw)
 	for _, via := range neighbours {
-		candidates = append(candidates, Detour{via, grid.None})
+		candidates = append(candidates, candidate{via, grid.None})
 	}
 	for _, next := range neighbours[:min(len(neighbours), count)] {
 		for _, via := range m.listNeighbours(next) {
-			candidates = append(candidates, Detour{via, next})
+			candidates = append(candidates, candidate{via, next})
 		}
 	}
 	for _, isInDoubt := range []bool{false, true} {
 		for _, detour := range candidates {
-			collector := m.getCollector(detour.Via)
-			isUsed := detour.Via == sw || slices.ContainsFunc(chosen, func(other Detour) bool { return other.Via == detour.Via })
-			if len(chosen) < count && !isUsed && m.isUplinkInDoubt(detour.Via) == isInDoubt &&
+			collector := m.getCollector(detour.via)
+			isUsed := detour.via == sw || slices.ContainsFunc(chosen, func(other Detour) bool { return other[0] == detour.via })
+			if len(chosen) < count && !isUsed && !collector.isBackhaulLost &&
+				m.isUplinkInDoubt(detour.via) == isInDoubt &&
 				collector.downlink.fullAt-m.now < max(maxDetourBacklog, m.Links.UsualRoundTrip(sw)/6) {
 				collector.downlink.spendTokens(m.now, time.Duration(byteCount+forwardBytes)*collector.byteTime)
-				chosen = append(chosen, detour)
+				hops := Detour{detour.via, detour.next}
+				if detour.next == grid.None {
+					hops = hops[:1]
+				}
+				chosen = append(chosen, hops)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package contact
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,10 +91,10 @@ func (f *fixture) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours
 	f.radio.Send(f.clock, data)
 	for _, detour := range detours {
 		inner := data
-		if detour.Next != grid.None {
-			inner = f.endpoint.SealForward(fieldlink.ControllerAddress(int(detour.Next)), data).Data
+		for _, hop := range slices.Backward(detour) {
+			inner = f.endpoint.SealForward(fieldlink.ControllerAddress(int(hop)), inner).Data
 		}
-		f.radio.Send(f.clock, f.endpoint.SealForward(fieldlink.ControllerAddress(int(detour.Via)), inner).Data)
+		f.radio.Send(f.clock, inner)
 	}
 }
 

@@ -133,9 +133,9 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	return grant
 }
 
-// buildGrantSide returns the grant of sw for the zone on one side, or nil if that zone's controllers cannot locate a
-// fault in it. A zone that is partly live yields no evidence, since only a dead side reports a loss of voltage.
-func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.GrantSide {
+// findGrantBoundary returns the boundary of the zone on one side of sw, or nil if that zone's controllers cannot locate
+// a fault in it. A zone that is partly live yields no evidence, since only a dead side reports a loss of voltage.
+func (m *Manager) findGrantBoundary(sw grid.SwitchIndex, side grid.Side) []zone.Terminal {
 	z := zone.Find(m.Model, m.Committed.IsClosed, m.Model.Switches[sw].Segments[side])
 	hasBadIndicator := func(t zone.Terminal) bool { return m.Committed.Switch(t.Switch).IndicatorBad }
 	headsFeeder := func(joint grid.SwitchIndex) bool { return m.Model.Switches[joint].Heads != grid.None }
@@ -143,13 +143,32 @@ func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.G
 		slices.ContainsFunc(z.Boundary, hasBadIndicator) || slices.ContainsFunc(z.Joints, headsFeeder) {
 		return nil
 	}
+	return z.Boundary
+}
+
+// listGrantPeers returns the switches with whose controllers the grant of sw shares keys.
+func (m *Manager) listGrantPeers(sw grid.SwitchIndex) (peers []grid.SwitchIndex) {
+	for _, terminal := range slices.Concat(m.findGrantBoundary(sw, grid.From), m.findGrantBoundary(sw, grid.To)) {
+		if terminal.Switch != sw && !slices.Contains(peers, terminal.Switch) {
+			peers = append(peers, terminal.Switch)
+		}
+	}
+	return peers
+}
+
+// buildGrantSide returns the grant of sw for the zone on one side, or nil if findGrantBoundary finds none.
+func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.GrantSide {
+	boundary := m.findGrantBoundary(sw, side)
+	if boundary == nil {
+		return nil
+	}
 	grant := &fieldpb.GrantSide{
-		Segment: m.getZoneID(z.Boundary),
+		Segment: m.getZoneID(boundary),
 		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw) &&
 			!m.MayHaveLostTag(m.Committed, sw) &&
 			(m.Model.Switches[sw].Interlock != grid.InterlockStart || !m.Committed.BordersLoopFeeder(sw)),
 	}
-	for _, peer := range z.Boundary {
+	for _, peer := range boundary {
 		if peer.Switch != sw {
 			grant.Peers = append(grant.Peers, m.Field.GetPeer(sw, peer.Switch))
 		}

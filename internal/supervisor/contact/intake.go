@@ -35,6 +35,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		m.addUpdate(sw)
 	}
 	c.wasRequested, c.hasChanged = c.isRequested, hasChanged
+	m.observeBackhaul(sw)
 	m.observeStatusGap(sw)
 	m.observeUplink(sw, flags)
 	if link.Flags.Has(fieldlink.FlagWitnessSaved) && link.Status.WitnessTerm == m.Term {
@@ -50,6 +51,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		c.firstAttemptAt = state.Never // The awaited report has come, whether or not the poll has.
 	}
 	m.checkAnswer(sw)
+	m.observeRoute(sw)
 	m.observeAcceptance(sw)
 	m.observeGrantVersion(sw)
 	if hasChanged || link.Status.Sequence != record.Sequence {
@@ -80,7 +82,9 @@ func (m *Manager) checkAnswer(sw grid.SwitchIndex) {
 		if !m.hasReceived(sw, max(c.firstAttemptAt, m.now-m.getMaxAnswerDelay(sw))) {
 			return
 		}
-		m.observeCollectorAnswer(sw)
+		if !m.getCollector(sw).isBackhaulLost {
+			m.observeCollectorAnswer(sw)
+		}
 		m.setSilent(sw, false)
 	}
 	c.firstAttemptAt, c.attemptCount = state.Never, 0

@@ -83,6 +83,8 @@ type contact struct {
 	isUrgent    bool
 	isSilent    bool
 	needsAnswer bool
+	// isRouted means that the last status taken in this term named a route, and left it in contact.
+	isRouted bool
 	// needsWitness makes polls ask for a saved witness.
 	needsWitness bool
 	// isReceived, hasUpdate and isDue mark membership of the Manager's lists.
@@ -98,7 +100,7 @@ type contact struct {
 	// nextAttemptAt is when the next of them is due, and timerAt is the contact's earliest entry in the timers.
 	nextAttemptAt, timerAt time.Duration
 	silentSince            time.Duration
-	// lastCountedAt is when the last of the first minAttemptCount attempts was sent.
+	// lastCountedAt is when the last of the first getMinAttemptCount attempts was sent.
 	lastCountedAt time.Duration
 	// A silent controller is asked often until neededUntil.
 	neededUntil time.Duration
@@ -178,6 +180,7 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	case !m.Model.Switches[sw].Remote:
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
+		m.resumeRoutes(sw)
 		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
 		m.scheduleGrant(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence ||

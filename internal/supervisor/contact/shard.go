@@ -31,12 +31,12 @@ type shard struct {
 	message fieldlink.Downlink
 	// shared holds the messages that are sent after the shards have run, since they are logged or may use other shards' collectors.
 	shared []sharedMessage
-	// pollCount and silenceCount are not yet in Config.Counters.
-	pollCount, silenceCount uint64
-	_                       cpu.CacheLinePad
+	// These are not yet in Config.Counters.
+	pollCount, silenceCount, lostBackhaulCount uint64
+	_                                          cpu.CacheLinePad
 }
 
-// sharedMessage is a command, or a poll with detours.
+// sharedMessage is a command, a poll with detours, or any message that takes a route.
 type sharedMessage struct {
 	fieldlink.Downlink
 	sw                     grid.SwitchIndex
@@ -111,7 +111,9 @@ func (m *Manager) finishShard(s *shard) {
 			m.Logger.Info(MessageCommandSent, "switch", m.Model.Switches[message.sw].ID, "epoch", message.Command.Epoch)
 		}
 		var detours []Detour
-		if message.UsesDetours {
+		if m.getCollector(message.sw).isBackhaulLost {
+			detours = m.routeMessage(message)
+		} else if message.UsesDetours {
 			detours = m.chooseDetours(message.sw, message.detourCount, message.byteCount)
 		}
 		m.Field.Send(message.sw, &message.Downlink, detours...)
@@ -122,7 +124,10 @@ func (m *Manager) finishShard(s *shard) {
 	if s.silenceCount > 0 {
 		m.Counters["controller_silent"] += s.silenceCount
 	}
-	s.shared, s.pollCount, s.silenceCount = s.shared[:0], 0, 0
+	if s.lostBackhaulCount > 0 {
+		m.Counters["backhaul_lost"] += s.lostBackhaulCount
+	}
+	s.shared, s.pollCount, s.silenceCount, s.lostBackhaulCount = s.shared[:0], 0, 0, 0
 }
 
 // PrefetchContact starts to load what HandleStatus will need for sw.

@@ -86,7 +86,7 @@ func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {
 // getSilenceDeadline returns when the controller becomes silent unless it answers, or noDeadline.
 func (m *Manager) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 	c := &m.contacts[sw]
-	if c.attemptCount < minAttemptCount || c.isSilent {
+	if c.attemptCount < m.getMinAttemptCount(sw) || c.isSilent {
 		return noDeadline
 	}
 	return max(max(c.firstAttemptAt, m.resumedAt)+m.getSilenceTimeout(sw), c.lastCountedAt+m.Links.RoundTrip(sw)+m.GetBurstTime(sw)+m.inputDelay)
@@ -133,6 +133,7 @@ func (m *Manager) pollOverdueHeartbeats() {
 	if m.sweepAt = m.now + sweepInterval; m.now-m.resumedAt < stallTime {
 		return
 	}
+	m.reviewBackhauls()
 	start, count, limit, pollCount := m.sweepStart, len(m.overdueAt), m.now-m.inputDelay, 0
 	for _, span := range [2][2]int{{start, count}, {0, start}} {
 		for offset, overdueAt := range m.overdueAt[span[0]:span[1]] {

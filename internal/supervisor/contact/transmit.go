@@ -67,7 +67,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	if message.Grant != nil { // It is several times as long as a poll.
 		detourCount = min(detourCount, 1)
 	}
-	if message.UsesDetours = detourCount > 0; message.UsesDetours || command != nil {
+	if message.UsesDetours = detourCount > 0; message.UsesDetours || command != nil || collector.isBackhaulLost {
 		s.shared = append(s.shared, sharedMessage{*message, sw, detourCount, byteCount, isFirstCopy})
 		return
 	}
@@ -90,6 +90,7 @@ func (m *Manager) getAttemptTime(sw grid.SwitchIndex, hasCommand bool) time.Dura
 // getAttemptDetourCount returns through how many neighbours the poll or the command that was just counted is copied.
 func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int {
 	switch c, count := &m.contacts[sw], m.getDetourCount(sw); {
+	case m.getCollector(sw).isBackhaulLost: // The route is the only copy.
 	case c.attemptCount == 1 && (isCommand || c.isUrgent):
 		return count
 	case count == 0 && c.attemptCount <= minAttemptCount: // Only the last attempt before silence is worth a copy.
@@ -123,7 +124,7 @@ func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 	case !isCommand || c.attemptCount > 1 || c.isAccepted:
 		interval += m.GetUplinkBacklog(sw) + m.GetBurstTime(sw)/4
 	}
-	if c.attemptCount <= minAttemptCount {
+	if c.attemptCount <= m.getMinAttemptCount(sw) {
 		c.lastCountedAt = m.now
 	}
 	if c.isSilent {

@@ -11,6 +11,7 @@ import (
 // Round trips are tracked as a running median that starts at the reference radio's value.
 const (
 	initialRoundTrip = 140 * time.Millisecond
+	initialHopTime   = 100 * time.Millisecond
 	minRoundTrip     = 40 * time.Millisecond
 	maxRoundTrip     = 3 * time.Second
 	medianStepShare  = 32
@@ -18,9 +19,11 @@ const (
 	usualStepShare = 1024
 )
 
-// roundTrip holds two running medians of one collector's round trips.
+// roundTrip holds running medians of one collector's round trips.
 type roundTrip struct {
 	recent, usual time.Duration
+	// perHop is what each controller of a route adds to recent.
+	perHop time.Duration
 	// stepShare is the present divisor of the steps of usual.
 	stepShare time.Duration
 	// extension is added to maxRoundTrip.
@@ -28,7 +31,16 @@ type roundTrip struct {
 	_         cpu.CacheLinePad // Neighbours belong to different shards.
 }
 
-func (r *roundTrip) addSample(sample time.Duration) {
+var unmeasuredRoundTrip = roundTrip{
+	recent: initialRoundTrip, usual: initialRoundTrip, perHop: initialHopTime, stepShare: medianStepShare / 4,
+}
+
+// addSample takes a round trip over a route of hopCount controllers, or through the collector if that is 0.
+func (r *roundTrip) addSample(sample time.Duration, hopCount int) {
+	if hopCount > 0 {
+		r.perHop = r.moveMedian(r.perHop, (sample-r.recent)/time.Duration(hopCount), medianStepShare)
+		return
+	}
 	r.recent, r.usual = r.moveMedian(r.recent, sample, medianStepShare), r.moveMedian(r.usual, sample, r.stepShare)
 	r.stepShare = min(r.stepShare+1, usualStepShare)
 }

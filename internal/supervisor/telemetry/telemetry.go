@@ -41,8 +41,9 @@ type Link struct {
 	ChangeCount uint32
 	// KeyGeneration authenticated the newest status whose generation is known, or is 0. The caller of Record sets it.
 	KeyGeneration uint32
-	// Flags are those of the report that brought Status.
+	// Flags and Route are those of the report that brought Status.
 	Flags fieldlink.Flags
+	Route fieldlink.Route
 	// NeedsFull means that a later report could not be completed from Status, or came unproved from another cabinet.
 	NeedsFull bool
 	// Events ascends, may have holes, and may hold events that are already logged. It is valid until the next call of Record.
@@ -92,6 +93,14 @@ var unheardLink = Link{SampledAfter: state.Never, DatedFrom: state.Never, Receiv
 // IsHeard reports whether any status has arrived.
 func (l *Link) IsHeard() bool { return l.ReceivedAt != state.Never }
 
+// GetHopCount returns the length of the route over which the status came, or 0.
+func (l *Link) GetHopCount() int {
+	if l.Flags.Has(fieldlink.FlagDetour) {
+		return int(l.Route.HopCount)
+	}
+	return 0
+}
+
 // GetClockBound returns a lower bound on the cabinet clock at local time now. The link must be heard.
 func (l *Link) GetClockBound(now time.Duration) time.Duration {
 	return l.clockBound + Shorten(now-l.ReceivedAt)
@@ -111,7 +120,8 @@ func (l *Link) BuildReport() fieldlink.Report {
 	for count < min(len(l.Events), switchio.RetainedEventCount) && l.Events[len(l.Events)-1-count].Sequence == l.Status.Sequence-uint64(count) {
 		count++
 	}
-	return fieldlink.Report{Status: l.Status, Flags: fieldlink.AllGroups, Events: l.Events[len(l.Events)-count:]}
+	flags := fieldlink.AllGroups | l.Flags&fieldlink.FlagDetour
+	return fieldlink.Report{Status: l.Status, Flags: flags, Events: l.Events[len(l.Events)-count:], Route: l.Route}
 }
 
 // addEvents merges a gap-free run that ends with the newest event, and reports whether any was missing.
@@ -156,19 +166,20 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 		model:      model,
 		bandwidths: newBandwidths(model),
 		links:      slices.Repeat([]Link{unheardLink}, len(model.Switches)),
-		roundTrips: slices.Repeat([]roundTrip{{recent: initialRoundTrip, usual: initialRoundTrip, stepShare: medianStepShare / 4}}, len(model.Substations)),
+		roundTrips: slices.Repeat([]roundTrip{unmeasuredRoundTrip}, len(model.Substations)),
 	}
 }
 
 // Link returns the link of the controller of sw.
 func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[sw] }
 
-// RoundTrip returns the median of the recent round trips through the collector of sw.
+// RoundTrip returns the median of the recent round trips through the collector of sw, or over its route.
 func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
-	return t.roundTrips[t.model.Switches[sw].Substation].recent
+	r := &t.roundTrips[t.model.Switches[sw].Substation]
+	return r.recent + time.Duration(t.links[sw].GetHopCount())*r.perHop
 }
 
-// UsualRoundTrip is RoundTrip without the passing effect of a queue at the collector.
+// UsualRoundTrip is the round trip through the collector of sw, without the passing effect of a queue at the collector.
 func (t *Table) UsualRoundTrip(sw grid.SwitchIndex) time.Duration {
 	return t.roundTrips[t.model.Switches[sw].Substation].usual
 }
@@ -240,7 +251,8 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		link.SampledAfter, link.DatedFrom = sampledAfter, datedFrom
 	}
 	if contactAt != state.Never {
-		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - contactAt - (report.Time - report.ContactTime))
+		sample := now - contactAt - (report.Time - report.ContactTime)
+		t.roundTrips[t.model.Switches[sw].Substation].addSample(sample, link.GetHopCount())
 	}
 	if report.Flags.Has(fieldlink.FlagProbeGap) {
 		t.bandwidths[t.model.Switches[sw].Substation].addSample(report.ProbeGap)
@@ -302,6 +314,7 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 		}
 	}
 	link.Status, link.Flags, link.NeedsFull, link.ReceivedAt = report.Status, report.Flags, false, now
+	link.Route = report.Route
 }
 
 // HasLineTest reports that the model gives sw a line test, and that the switch does not deny it. A move by hand tests nothing.
