@@ -185,6 +185,9 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 	} else {
 		result, err = measureProcesses(ctx, console, run, workload.ConsoleCount, directory)
 	}
+	if err == nil && workload.CutsBackhaul {
+		err = result.MeasureLateLoad(ctx, model, played, directory)
+	}
 	if err != nil {
 		return nil, err
 	}

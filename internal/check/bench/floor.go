@@ -32,8 +32,7 @@ type floorReplay struct {
 	faultCounts []int     // by segment; a lost source counts as a fault on its bus
 }
 
-// assignFloors sets the Floor of every sample.
-func assignFloors(model *grid.Model, played *scenario.Scenario, records []trace.Record, samples []Sample) {
+func newFloorReplay(model *grid.Model, played *scenario.Scenario, records []trace.Record) *floorReplay {
 	r := &floorReplay{
 		model: model, played: played, pending: records, isClosed: make([]bool, len(model.Switches)),
 		movedT: make([]float64, len(model.Switches)), faultCounts: make([]int, len(model.Segments)),
@@ -41,6 +40,12 @@ func assignFloors(model *grid.Model, played *scenario.Scenario, records []trace.
 	for index := range model.Switches {
 		r.isClosed[index] = !model.Switches[index].NormallyOpen
 	}
+	return r
+}
+
+// assignFloors sets the Floor of every sample.
+func assignFloors(model *grid.Model, played *scenario.Scenario, records []trace.Record, samples []Sample) {
+	r := newFloorReplay(model, played, records)
 	type visit struct {
 		t   float64
 		run func()

@@ -42,6 +42,7 @@ const (
 	metricRestrictions    = "restrictions_left"
 	metricStateGrowth     = "state_growth_kib"
 	metricUnsafe          = "safety_violations"
+	metricLateLoad        = "late_load_percent"
 	metricUnrestored      = "unrestored_kw"
 	metricStranded        = "stranded_kw"
 	metricViolations      = "violations"
@@ -55,7 +56,7 @@ var metricNames = []string{
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
 	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricLongestTurn, metricElections, metricAuditTime,
 	metricOffNormal, metricRestrictions, metricStateGrowth,
-	metricCustomerMinutes, metricAvoidable, metricUnrestored, metricStranded, metricUnsafe, metricViolations,
+	metricCustomerMinutes, metricAvoidable, metricLateLoad, metricUnrestored, metricStranded, metricUnsafe, metricViolations,
 }
 
 // averagedMetrics are pooled as the mean over the runs.
@@ -98,6 +99,8 @@ type Distribution struct {
 
 	outageSeconds, isolateSeconds []float64
 	momentaryCount, needlessCount int
+	// lateKW of restorableKW were late after a lost backhaul.
+	restorableKW, lateKW float64
 }
 
 // PoolResults pools at least one result.
@@ -109,6 +112,7 @@ func PoolResults(results []*Result) *Pool {
 		pool.needlessCount += result.needlessCount
 		pool.outageSeconds = append(pool.outageSeconds, result.outageSeconds...)
 		pool.isolateSeconds = append(pool.isolateSeconds, result.isolateSeconds...)
+		pool.restorableKW, pool.lateKW = pool.restorableKW+result.restorableKW, pool.lateKW+result.lateKW
 		for name, value := range result.Metrics {
 			if slices.Contains(averagedMetrics, name) {
 				pool.Metrics[name] += value / float64(len(results))
@@ -118,6 +122,7 @@ func PoolResults(results []*Result) *Pool {
 		}
 	}
 	pool.summarizeSamples(pool.Metrics)
+	pool.storeLateLoad(pool.Metrics)
 	for _, cause := range causes {
 		if slices.ContainsFunc(pool.Samples, func(s Sample) bool { return s.Cause == cause }) {
 			pool.Causes = append(pool.Causes, pool.totalCause(cause))

@@ -22,6 +22,8 @@ type Workload struct {
 	Storm   generate.StormOptions
 	// ChangeScenario, if set, modifies each generated storm.
 	ChangeScenario func(*scenario.Scenario)
+	// CutsBackhaul has the substation with the most faults lose its uplink for good.
+	CutsBackhaul bool
 	// ConsoleCount applies only to runs on real processes.
 	ConsoleCount int
 	// Targets holds upper limits on the pooled figures, by the name of a metric.
@@ -50,7 +52,7 @@ func limitP99(seconds float64) map[string]float64 {
 // ListWorkloads returns the named workloads.
 func ListWorkloads() []Workload {
 	return slices.Concat(listStormWorkloads(), listRadioWorkloads(), listNetworkWorkloads(), listScaleWorkloads(),
-		listReplicaWorkloads(), listWeatherWorkloads())
+		listReplicaWorkloads(), listSiteWorkloads(), listWeatherWorkloads())
 }
 
 // FindWorkload returns the workload with that name.
@@ -170,6 +172,10 @@ func (w *Workload) Generate(model *grid.Model, seed uint64) (*grid.Model, *scena
 	options := w.Storm
 	options.Seed = seed
 	storm, err := generate.Storm(model, options)
+	if err == nil && w.CutsBackhaul {
+		cutBusiestBackhaul(model, storm)
+		err = storm.Validate(model)
+	}
 	if err == nil && w.ChangeScenario != nil {
 		w.ChangeScenario(storm)
 		err = storm.Validate(model)
