@@ -108,6 +108,22 @@ func (d *drawer) drawRadioOutages() {
 	}
 }
 
+// drawLostBackhaul cuts a substation's uplink, often for good, and adds a fault there once its routes may have formed.
+func (d *drawer) drawLostBackhaul() {
+	segment := d.drawSegment()
+	breaker := d.model.Feeders[d.model.Segments[segment].Feeder].Breaker
+	e := scenario.Event{
+		AtS: d.drawUniform(0, 5), Type: scenario.UplinkDown, Substation: d.model.Substations[d.model.Switches[breaker].Substation].ID,
+		Direction: seeded.DrawElement(d, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionUp),
+	}
+	faultDelayS := d.drawUniform(4, 16)
+	if d.DrawBool(0.5) {
+		e.ForS = faultDelayS + d.DrawLogUniform(0.1, 20)
+	}
+	d.addEvent(e)
+	d.addFault(e.AtS+faultDelayS, segment)
+}
+
 func (d *drawer) drawLateDatagrams() {
 	for range d.drawCount(4) {
 		e := d.placeControllerEvent(seeded.DrawElement(d, scenario.RadioDelay, scenario.RadioReplay))
