@@ -13,8 +13,8 @@ import (
 )
 
 // radioProcess is one shard of the field network. It emulates the uplinks of its
-// own controllers and whatever they send to peers, and hands a peer datagram
-// that has arrived to the receiver's shard.
+// own controllers and whatever they send to peers. A peer datagram that has arrived
+// goes to the sender's gateways or, if there are none, to the receiver's shard.
 type radioProcess struct {
 	*Loop
 	setup   RadioSetup
@@ -59,7 +59,21 @@ func (p *radioProcess) isLocal(controller fieldlink.Address) bool {
 }
 
 func (p *radioProcess) isGatewayOf(controller fieldlink.Address, address netip.AddrPort) bool {
-	return p.setup.Gateways != nil && slices.Contains(p.setup.Gateways[p.setup.Config.Substations[controller.Index()]], address)
+	return slices.Contains(p.listGateways(controller), address)
+}
+
+// hasGatewayPort is isGatewayOf for a gateway that may have several addresses, and may send from any of them.
+func (p *radioProcess) hasGatewayPort(controller fieldlink.Address, address netip.AddrPort) bool {
+	return slices.ContainsFunc(p.listGateways(controller), func(gateway netip.AddrPort) bool {
+		return gateway.Port() == address.Port()
+	})
+}
+
+func (p *radioProcess) listGateways(controller fieldlink.Address) []netip.AddrPort {
+	if p.setup.Gateways == nil {
+		return nil
+	}
+	return p.setup.Gateways[p.setup.Config.Substations[controller.Index()]]
 }
 
 func (p *radioProcess) handleDatagram(now time.Duration, source netip.AddrPort, data []byte) {
@@ -69,6 +83,10 @@ func (p *radioProcess) handleDatagram(now time.Duration, source netip.AddrPort, 
 		p.machine.Send(now, data)
 	case from.IsReplica():
 		p.routeDatagram(to, data)
+	case !to.IsReplica() && p.isLocal(to) && p.hasGatewayPort(to, source):
+		if p.machine.CanReceive(from, to) {
+			p.routeDatagram(to, data)
+		}
 	case p.isLocal(from) && p.isGatewayOf(from, source):
 		// A damaged receiver address has brought it back. Learning the gateway as its sender would make a loop.
 	case p.isLocal(from):
@@ -79,15 +97,22 @@ func (p *radioProcess) handleDatagram(now time.Duration, source netip.AddrPort, 
 	}
 }
 
-// routeDatagram queues a datagram until the next flush. Like a real collector, it gives
-// each gateway a plain copy. Without gateways, it bundles for the replicas as one would.
+// routeArrival queues a datagram that has crossed the radio. Like a real
+// collector, it gives each gateway a plain copy of all that its controllers send.
+func (p *radioProcess) routeArrival(datagram fieldlink.Datagram) {
+	from, _, _ := fieldlink.ParseHeader(datagram.Data) // The radio has accepted the header.
+	if from.IsReplica() || p.setup.Gateways == nil {
+		p.routeDatagram(datagram.To, datagram.Data)
+		return
+	}
+	for _, gateway := range p.listGateways(from) {
+		p.sender.AddDatagram(gateway, datagram.Data)
+	}
+}
+
+// routeDatagram queues a datagram until the next flush. It bundles for the replicas as a gateway would.
 func (p *radioProcess) routeDatagram(to fieldlink.Address, data []byte) {
 	switch {
-	case to.IsReplica() && p.setup.Gateways != nil:
-		from, _, _ := fieldlink.ParseHeader(data) // The radio has accepted the header.
-		for _, gateway := range p.setup.Gateways[p.setup.Config.Substations[from.Index()]] {
-			p.sender.AddDatagram(gateway, data)
-		}
 	case to.IsReplica():
 		if to.Index() < len(p.setup.Replicas) {
 			p.sender.AddToBundle(p.setup.Replicas[to.Index()], data)
@@ -117,7 +142,7 @@ func (p *radioProcess) handleCommand(_ time.Duration, command *Command) {
 
 func (p *radioProcess) flushMachine(now time.Duration) time.Duration {
 	for _, datagram := range p.machine.Flush(now) {
-		p.routeDatagram(datagram.To, datagram.Data)
+		p.routeArrival(datagram)
 	}
 	p.sender.Flush()
 	return p.machine.NextDeadline()

@@ -36,19 +36,28 @@ func (h *host) prepareGateways(ctx context.Context) error {
 		shares = h.placement.Hosts
 	}
 	h.gatewayAddresses = make([][]netip.AddrPort, len(h.Model.Substations))
+	var own []netip.AddrPort
+	var neighbours []string
 	for _, share := range shares {
 		for index := 0; index < h.Gateways.Count && len(share.Substations) > 0; index++ {
 			address, err := h.chooseGatewayAddress(ctx, &share, index)
-			if err == nil && share.Name == h.share.Name {
-				err = h.startGateway(index, address)
-			}
 			if err != nil {
 				return err
+			}
+			if share.Name == h.share.Name {
+				own = append(own, address)
+			} else {
+				neighbours = append(neighbours, address.String())
 			}
 			for _, id := range share.Substations {
 				addresses := &h.gatewayAddresses[h.Model.SubstationByID[id]]
 				*addresses = append(*addresses, address)
 			}
+		}
+	}
+	for index, address := range own {
+		if err := h.startGateway(index, address, neighbours); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -67,12 +76,15 @@ func (h *host) chooseGatewayAddress(ctx context.Context, share *HostShare, index
 	return netip.ParseAddrPort(reservation.Field)
 }
 
-func (h *host) startGateway(index int, address netip.AddrPort) error {
+func (h *host) startGateway(index int, address netip.AddrPort, neighbours []string) error {
 	gateway := &process{
 		name:      fmt.Sprint("gateway ", index),
 		logPath:   filepath.Join(h.OutputDirectory, logDirectory, fmt.Sprintf("gateway-%d.log", index)),
 		arguments: []string{filepath.Join(h.BinaryDirectory, gatewayProgram), "--listen", address.String(), "--replicas", h.cluster.Manifest.JoinFieldAddresses()},
 		onExit:    func(err error) { h.postInput(func(p *player) { p.reportFailure(err) }) },
+	}
+	if len(neighbours) > 0 {
+		gateway.arguments = append(gateway.arguments, "--neighbours", strings.Join(neighbours, ","))
 	}
 	h.gateways = append(h.gateways, gateway)
 	return gateway.startProcess()
