@@ -66,6 +66,8 @@ func (n *Node) AdvanceGroupChange() {
 		}
 	} else if !hasReplica(m.Voters, n.config.Index) {
 		return // Its successor ends the change.
+	} else {
+		n.discardUnmatchedLogs(m.Outgoing &^ m.Voters)
 	}
 	proposal := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{next.encodeEntry()}}
 	if n.raft.Step(proposal) == nil {
@@ -73,6 +75,16 @@ func (n *Node) AdvanceGroupChange() {
 		n.logger.Info("changing the group", "voters", ListIndexes(next.Voters), "outgoing", ListIndexes(next.Outgoing))
 		n.proposedGroupIndex = n.recordProposal()
 	}
+}
+
+// discardUnmatchedLogs precedes the entry after which Status.MinMatch omits the replicas in removed. One that has not
+// matched this log since the latest skip of terms may hold the only copy of entries that were lost at that skip.
+func (n *Node) discardUnmatchedLogs(removed uint32) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if hasReplica(removed, toReplica(id)) && progress.Match < n.status.SkipIndex {
+			n.status.DiscardedIndex = max(n.status.DiscardedIndex, n.log.getLast().index)
+		}
+	})
 }
 
 func (n *Node) isChangeRequested() bool {

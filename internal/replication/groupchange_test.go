@@ -156,6 +156,34 @@ func TestReplicaThatIsDownCanBeMoved(t *testing.T) {
 	})
 }
 
+// The supervisor takes a MinMatch past an unproved election, with no discarded entry, as proof that none was lost.
+func TestRemovalOfAnUnmatchedReplicaDoesNotProveTheLogComplete(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		runStory(t, 3, func(c *cluster, order []int) {
+			c.waitForConvergence(time.Second)
+			c.crashAll()
+			c.startReplica(order[1])
+			c.startReplica(order[2])
+			c.commitEntries(3, 10*time.Second)
+			if hasReturned {
+				c.startAll()
+				c.waitForConvergence(5 * time.Second)
+			}
+			c.changeGroup(order[1:]...)
+			c.runFor(time.Second)
+			skipIndex := c.getStatus(order[1]).SkipIndex
+			c.crashAll() // The disks must have it too.
+			c.startAll()
+			for _, index := range order[1:] {
+				if discarded := c.getStatus(index).DiscardedIndex; (discarded < skipIndex) != hasReturned {
+					failf("replica %d has the discarded index %d after a skip at %d; the removed one has returned: %t",
+						index, discarded, skipIndex, hasReturned)
+				}
+			}
+		})
+	}
+}
+
 // The old disks are a minority of the new group, and a majority of the one that they know.
 func TestOldDisksOfASmallerGroupElectNoLeader(t *testing.T) {
 	for _, count := range []int{1, 3} {
