@@ -44,6 +44,13 @@ func (d *drawer) removeLineTests(network *grid.Network) {
 	}
 }
 
+// separateSubstations gives each source a collector of its own.
+func (d *drawer) separateSubstations(network *grid.Network) {
+	for index := range network.Sources {
+		network.Sources[index].Substation = network.Sources[index].ID
+	}
+}
+
 func (d *drawer) removeControllers(network *grid.Network) {
 	for range d.drawCount(4) {
 		if record := &network.Switches[d.IntN(len(network.Switches))]; record.Kind != grid.Breaker.String() {

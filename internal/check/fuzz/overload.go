@@ -90,6 +90,12 @@ func (m *overloadMonitor) findSilentOverload(c *Case, records []trace.Record) *F
 	if m.leader == nil || len(c.Scenario.Load.ListScalesFrom(c.Scenario.Duration()-measurementTime)) > 1 {
 		return nil
 	}
+	// No measurement need arrive from a substation that has lost its backhaul for good.
+	if slices.ContainsFunc(c.Scenario.Events, func(e scenario.Event) bool {
+		return e.Type == scenario.UplinkDown && e.Substation != "" && e.ForS == 0
+	}) {
+		return nil
+	}
 	isLogged := func(feeder grid.FeederIndex) bool {
 		return m.leader.Draft.Feeder(m.leader.Model.FeederByID[c.Model.Feeders[feeder].ID]).Overload != nil
 	}
