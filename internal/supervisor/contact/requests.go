@@ -70,6 +70,7 @@ func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
 }
 
 // getSendableCommand returns the pending command of sw if it has committed, or nil. It restarts the contact's schedule for a new one.
+// One from before an unproved election, a takeover or a restore is sent only as a cancellation.
 func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
 	c, pending := &m.contacts[sw], m.Draft.GetUnresolvedCommand(sw)
 	if pending == nil || m.Committed.Version < pending.Epoch && !planted.IsActive(planted.ActBeforeCommit) {
@@ -79,6 +80,10 @@ func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
 	if pending.Epoch != c.epoch {
 		c.epoch, c.isAccepted, c.nextAttemptAt, c.attemptCount, c.neededUntil = pending.Epoch, false, m.now, 0, m.now+neededTime
 		c.sendableAt, c.sendableWallMS = m.now, m.wallMS
+		// A takeover also keeps entries that never committed, and their admission allowed for no other cluster.
+		if pending.Epoch < m.Draft.Policy().UnprovedVersion {
+			c.cancelledEpoch = pending.Epoch
+		}
 	}
 	return pending
 }

@@ -131,6 +131,24 @@ func TestTakeoverRestoresLoadOnceEveryControllerIsFenced(t *testing.T) {
 	s.expectDead("a1")
 }
 
+// The survivor's log may end with a command that never committed, and the takeover may end within its lifetime.
+func TestTakeoverCancelsTheCommandsInItsLog(t *testing.T) {
+	f := startFixture(t)
+	f.divertDatagram = func(datagram fieldlink.Datagram) bool {
+		return fieldlink.PeekPriority(datagram.Data) == fieldlink.PriorityUrgent && !datagram.To.IsReplica() &&
+			f.getSwitch("a-cb").Pending.GetClose()
+	}
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+	f.waitUntil(func() bool { return f.getSwitch("a-cb").Pending.GetClose() })
+	f.advanceTime(20 * time.Millisecond)
+	s := takeOver(f)
+	s.runBothClusters(settleTime)
+	expectEqual(t, "the number of moves by the earlier cluster's commands", f.countRecords(func(r trace.Record) bool {
+		return r.Switch == "a-cb" && r.Cause == trace.CauseCommand && r.Epoch < s.fence.Index
+	}), 0)
+	s.expectDead("a4")
+}
+
 func TestEarlierClusterCommandsOnlyAnUnfencedSwitchUntilItHearsAFencedOne(t *testing.T) {
 	s := takeOver(startFixture(t), "c-cb", "b-cb")
 	s.sendToEarlierCluster(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN})
