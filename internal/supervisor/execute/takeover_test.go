@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,6 +148,18 @@ func TestTakeoverCancelsTheCommandsInItsLog(t *testing.T) {
 		return r.Switch == "a-cb" && r.Cause == trace.CauseCommand && r.Epoch < s.fence.Index
 	}), 0)
 	s.expectDead("a4")
+}
+
+func TestTakeoverBlocksReclosingOnlyBehindATieThatStaysUnverified(t *testing.T) {
+	for hiddenTie, expected := range map[string]string{"": "a-cb", "ac": "a-cb c-cb"} {
+		f := startFixture(t, addReclosing("a-cb", "b-cb", "c-cb"))
+		f.placeConfirmedTag(buildLiveLineTag("a2"))
+		takeOver(f, hiddenTie).runBothClusters(settleTime)
+		f.expectBlocked(expected)
+		expectEqual(t, "the number of changes of a block", f.countRecords(func(r trace.Record) bool {
+			return r.Type == trace.TypeRecloseBlock
+		}), len(strings.Fields(expected)))
+	}
 }
 
 func TestEarlierClusterCommandsOnlyAnUnfencedSwitchUntilItHearsAFencedOne(t *testing.T) {

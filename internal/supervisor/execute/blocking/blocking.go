@@ -27,6 +27,8 @@ type Blocker struct {
 	batteryTimers term.Timers[grid.SwitchIndex]
 	// refusals holds the switches that have refused their last command, until the next attempt.
 	refusals term.Timers[grid.SwitchIndex]
+	// verificationEnd, unless it is 0, is when awaitsVerification stops holding.
+	verificationEnd time.Duration
 }
 
 // New returns the Blocker of a term.
@@ -53,6 +55,11 @@ func (b *Blocker) Resume() {
 			}
 		}
 	}
+	b.startVerificationWait()
+	b.requireAllBlocks()
+}
+
+func (b *Blocker) requireAllBlocks() {
 	for _, tag := range b.Draft.Tags() {
 		b.RequireBlocks(tag, grid.None)
 	}
@@ -60,10 +67,17 @@ func (b *Blocker) Resume() {
 
 // listReclosers returns the switches whose reclosing could energize the zone of tag, if the switch closing, unless
 // it is grid.None, were closed too. isSupplied is false if the recorded positions join no source to that zone.
+// isPartial means that a path ends at a switch which awaits its verification.
 func (b *Blocker) listReclosers(
 	tag *statepb.Tag, closing grid.SwitchIndex,
-) (switches []grid.SwitchIndex, isSupplied bool) {
-	conducts := func(sw grid.SwitchIndex) bool { return sw == closing || b.Draft.MayReachTag(tag, sw) }
+) (switches []grid.SwitchIndex, isSupplied, isPartial bool) {
+	conducts := func(sw grid.SwitchIndex) bool {
+		if sw != closing && b.awaitsVerification(sw) {
+			isPartial = true
+			return false
+		}
+		return sw == closing || b.Draft.MayReachTag(tag, sw)
+	}
 	segment := b.Model.Buses[tag.Bus].Segment
 	component := b.Walker.WalkClosed(conducts, segment)
 	isSupplied = component.IsSupplied()
@@ -86,7 +100,7 @@ func (b *Blocker) listReclosers(
 	switches = slices.DeleteFunc(switches, func(sw grid.SwitchIndex) bool {
 		return !b.Model.Switches[sw].HasReclosing() || !conducts(sw)
 	})
-	return switches, isSupplied
+	return switches, isSupplied, isPartial
 }
 
 // isReportedLive reports that the latest status of some controller shows voltage on one of segments. An open mark logs
@@ -107,13 +121,13 @@ func (b *Blocker) RequireBlocks(tag *statepb.Tag, closing grid.SwitchIndex) (are
 	if tag.Bus == grid.None || !b.HasReclosing() {
 		return true
 	}
-	needed, isSupplied := b.listReclosers(tag, closing)
+	needed, isSupplied, isPartial := b.listReclosers(tag, closing)
 	for _, sw := range slices.Clone(b.switchesByHolder[tag.Id]) {
-		if isSupplied && closing == grid.None && !slices.Contains(needed, sw) {
+		if isSupplied && !isPartial && closing == grid.None && !slices.Contains(needed, sw) {
 			b.removeHolder(sw, tag.Id)
 		}
 	}
-	areConfirmed = true
+	areConfirmed = !isPartial
 	for _, sw := range needed {
 		areConfirmed = b.addHolder(sw, tag.Id) && areConfirmed
 	}
@@ -180,7 +194,7 @@ func (b *Blocker) followPaths(sw grid.SwitchIndex) {
 		return
 	}
 	conducts := func(other grid.SwitchIndex) bool {
-		return !b.Model.Switches[other].Remote || b.Draft.MayBeClosed(other)
+		return !b.Model.Switches[other].Remote || b.Draft.MayBeClosed(other) && !b.awaitsVerification(other)
 	}
 	for _, segment := range b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments {
 		for _, tag := range b.Draft.ListSegmentTags(segment) {

@@ -46,6 +46,7 @@ func (b *Blocker) RecordStatus(sw grid.SwitchIndex) {
 
 // Step releases the commands that are due.
 func (b *Blocker) Step() {
+	b.endVerificationWait()
 	b.DueBlockPaths.RunDue(b.Now, nil, b.followPaths)
 	b.batteryTimers.RunDue(b.Now, nil, b.followBattery)
 	b.planTimers.RunDue(b.Now, nil, b.endPlanBlocks)
@@ -55,8 +56,12 @@ func (b *Blocker) Step() {
 
 // NextDeadline returns when Step is next due.
 func (b *Blocker) NextDeadline() time.Duration {
-	return min(b.DueBlockPaths.GetDeadline(), b.refusals.GetDeadline(), b.dueSwitches.GetDeadline(),
+	deadline := min(b.DueBlockPaths.GetDeadline(), b.refusals.GetDeadline(), b.dueSwitches.GetDeadline(),
 		b.planTimers.GetDeadline(), b.batteryTimers.GetDeadline())
+	if b.verificationEnd != 0 {
+		return min(deadline, b.verificationEnd)
+	}
+	return deadline
 }
 
 // advanceBlock releases the command that the block of sw needs. The end of a silence, of local mode or of another
