@@ -186,7 +186,7 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 		result, err = measureProcesses(ctx, console, run, workload.ConsoleCount, directory)
 	}
 	if err == nil && workload.CutsBackhaul {
-		err = result.MeasureLateLoad(ctx, model, played, directory)
+		err = result.MeasureLateLoad(ctx, run.Model, run.Scenario, directory)
 	}
 	if err != nil {
 		return nil, err
