@@ -80,6 +80,12 @@ func (s surveyor) addRadioAlarms() {
 		if count := unobservedCounts[substation]; count > 0 {
 			alarm.Text += ", so the supply of " + wording.FormatQuantity(count, "customer") + " is unknown"
 		}
+		if count := silence.routedCount; count > 0 {
+			alarm.Text += fmt.Sprintf(". Routes through other substations reach %d", count)
+		}
+		if collector.SilentCount == 0 {
+			alarm.SinceUnixMs, alarm.NextAction = 0, advice.Advise("Have the substation's backhaul checked.")
+		}
 		if collector.Down {
 			alarm.Priority, alarm.Kind, alarm.Text = high, "collector_down", "Radio collector down: "+alarm.Text
 		}

@@ -19,7 +19,7 @@ const (
 	linkInterval = time.Second
 	// linkBatchSize controllers take the event loop about 2 ms. Each batch waits for a turn.
 	linkBatchSize = 65536
-	// A collector is down when more than this share of its controllers is silent.
+	// A collector is down when more than this share of its controllers is silent or routed.
 	collectorDownShare = 0.5
 )
 
@@ -43,13 +43,15 @@ type linkSurvey struct {
 	// blocked holds the switches that report their reclosing blocked.
 	blocked      []grid.SwitchIndex
 	lowBatteries []battery // ascending by switch
-	// silenceBySubstation has the collectors with a silent controller.
+	// silenceBySubstation has the collectors with a silent or a routed controller.
 	silenceBySubstation map[grid.SubstationIndex]collectorSilence
 }
 
 type collectorSilence struct {
 	longest           time.Duration
 	emptyBatteryCount int32
+	// routedCount controllers are in contact only through other substations.
+	routedCount int32
 }
 
 func newLinkSurvey(model *grid.Model) *linkSurvey {
@@ -89,8 +91,10 @@ func (s *Service) surveyLinks(ctx context.Context) (*linkSurvey, error) {
 
 func (l *linkSurvey) judgeCollectors(cluster *fenmarkv1.ClusterView) {
 	l.isFieldUnreachable = replica.IsFieldUnreachable(cluster.Replicas)
-	for _, collector := range l.collectors {
-		collector.Down = !l.isFieldUnreachable && float64(collector.SilentCount) > collectorDownShare*float64(collector.ControllerCount)
+	for substation, silence := range l.silenceBySubstation {
+		collector := l.collectors[substation]
+		share := float64(collector.SilentCount+silence.routedCount) / float64(collector.ControllerCount)
+		collector.Down = !l.isFieldUnreachable && share > collectorDownShare
 	}
 }
 
@@ -120,6 +124,10 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 		if silence.longest = max(silence.longest, silentFor); sample.HasBatteryDeadline && sample.BatteryRemaining == 0 {
 			silence.emptyBatteryCount++
 		}
+		l.silenceBySubstation[device.Substation] = silence
+	} else if sample.IsRouted {
+		silence := l.silenceBySubstation[device.Substation]
+		silence.routedCount++
 		l.silenceBySubstation[device.Substation] = silence
 	}
 }

@@ -11,6 +11,19 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
+func TestCollectorIsDownAlthoughRoutesReachEveryController(t *testing.T) {
+	model, cluster := generateModel(t, 8), &fenmarkv1.ClusterView{Replicas: []*fenmarkv1.ReplicaHealth{{Reachable: true}}}
+	links := newLinkSurvey(model)
+	for sw, device := range model.Switches {
+		links.addSample(grid.SwitchIndex(sw), replica.LinkSample{IsRouted: device.Substation == 0})
+	}
+	links.judgeCollectors(cluster)
+	alarms := surveyState(state.New(model, 0), surveyInput{cluster: cluster, links: links}, time.Now()).overview.Alarms
+	if len(alarms) != 1 || alarms[0].Kind != "collector_down" || alarms[0].Substation != model.Substations[0].ID {
+		t.Errorf("the alarms are %v, expected collector_down for the first substation", alarms)
+	}
+}
+
 func TestCollectorsAreBlamedOnlyWhileAReplicaReachesTheField(t *testing.T) {
 	model := generateModel(t, 8)
 	impaired := &fenmarkv1.ReplicaHealth{Reachable: true, FieldImpaired: true, Problems: []string{"field link down"}}

@@ -109,6 +109,8 @@ type LinkSample struct {
 	// IsRecloseBlocked and BatteryRemaining are from the newest status. The latter is valid with HasBatteryDeadline.
 	IsRecloseBlocked, HasBatteryDeadline bool
 	BatteryRemaining                     time.Duration
+	// IsRouted means that the newest status came over a route, since the backhaul is lost.
+	IsRouted bool
 }
 
 // SampleLinks fills samples with one for each of switches.
@@ -121,7 +123,7 @@ func (r *Replica) SampleLinks(now time.Duration, switches []grid.SwitchIndex, sa
 		samples[i] = LinkSample{
 			uplinkAge, downlinkAge, now - max(link.ReceivedAt, r.bootedAt), links.RoundTrip(sw),
 			r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw), links.GetUndeclaredLimitations(sw),
-			link.Status.Equipment.RecloseBlocked, hasDeadline, remaining,
+			link.Status.Equipment.RecloseBlocked, hasDeadline, remaining, link.GetHopCount() > 0,
 		}
 	}
 }

@@ -2363,7 +2363,7 @@ type Collector struct {
 	ControllerCount int32                  `protobuf:"varint,2,opt,name=controller_count,json=controllerCount,proto3" json:"controller_count,omitempty"`
 	SilentCount     int32                  `protobuf:"varint,3,opt,name=silent_count,json=silentCount,proto3" json:"silent_count,omitempty"`
 	RoundTripMs     int32                  `protobuf:"varint,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	// Most of its controllers are silent.
+	// Most of its controllers are silent, or are reached only through other substations.
 	Down          bool `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
