@@ -63,7 +63,7 @@ type collector struct {
 	isBackhaulLost bool
 	// routedByteTime is the least byteTime while routes replace the backhaul, or 0.
 	routedByteTime time.Duration
-	routeReviewAt time.Duration
+	routeReviewAt  time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.
 	answeredAt                   time.Duration
 	controllerCount, silentCount int
