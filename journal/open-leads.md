@@ -22,6 +22,8 @@ At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practi
 
 ## No wrong answer
 
+- Three seeds fail the check of estimates with `--with fuses,no-controller,crews,mark-timing,undeclared-work,reclosing`. In 38300302, a found fault ends the hold of a second segment behind the same blown fuse, and the check
+  exempts only the reported one. In 38300846, the only indicator that carried the current misses it, and the check expects a flag from the loop's other supply. 38300390 is the stated limit of a pulled fuse with a fault behind it.
 - In 1,500 fuzzed seeds, six faults lost their cause `faulted` and stayed listed as dead. The four that were shrunk had a masked fault or a
   wrong indicator, in a zone that a late report divided, so the indications did not show them.
 - `238b796` logged no fault zone of several segments, so an upgrade line-tests one again. The cause `mode` still hides `unproved`, so its
