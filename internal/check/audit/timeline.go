@@ -59,26 +59,27 @@ type timeline struct {
 	sourceLosses  []sourceLoss
 	tags          []*tag
 	tagsBySegment map[grid.SegmentIndex][]*tag
-	// switches shares noConditions among all switches that editSwitch has not returned.
-	switches     []*switchConditions
-	noConditions *switchConditions
-	majority     majority
-	unsecured    intervalSet
-	operations   operations
+	// The switches that editSwitch has not returned share noConditions, or noController if they have none.
+	switches                   []*switchConditions
+	noConditions, noController *switchConditions
+	majority                   majority
+	unsecured                  intervalSet
+	operations                 operations
 }
 
 func buildTimeline(d *runData) *timeline {
 	t := &timeline{eventStarts: resolveEventStarts(d), failures: collectFailures(d), noConditions: &switchConditions{}}
 	t.sourceLosses = collectSourceLosses(d)
 	t.switches = slices.Repeat([]*switchConditions{t.noConditions}, len(d.model.Switches))
+	t.noController = newConditionsWithoutController()
+	for index := range t.switches {
+		if !d.model.Switches[index].Remote {
+			t.switches[index] = t.noController
+		}
+	}
 	for _, f := range t.failures {
 		for _, index := range f.event.ResolveSwitches(d.model) {
 			t.editSwitch(index).addFailure(f)
-		}
-	}
-	for index := range grid.SwitchIndex(len(t.switches)) {
-		if !d.model.Switches[index].Remote {
-			t.editSwitch(index).addControllerLoss(interval{-forever, forever})
 		}
 	}
 	t.addBatteries(d)
@@ -89,7 +90,7 @@ func buildTimeline(d *runData) *timeline {
 	t.addTags(d)
 	for index := range grid.SwitchIndex(len(t.switches)) {
 		c := t.switches[index]
-		if c == t.noConditions {
+		if c == t.noConditions || c == t.noController {
 			continue
 		}
 		c.failed, c.noUplink, c.noStatus, c.noRadio = unite(c.failed), unite(c.noUplink), unite(c.noStatus), unite(c.noRadio)
@@ -149,10 +150,19 @@ func (t *timeline) findFieldSilence() intervalSet {
 
 // editSwitch returns the switch's own conditions, for modification.
 func (t *timeline) editSwitch(index grid.SwitchIndex) *switchConditions {
-	if t.switches[index] == t.noConditions {
+	switch t.switches[index] {
+	case t.noConditions:
 		t.switches[index] = &switchConditions{}
+	case t.noController:
+		t.switches[index] = newConditionsWithoutController()
 	}
 	return t.switches[index]
+}
+
+func newConditionsWithoutController() *switchConditions {
+	c := &switchConditions{inoperable: intervalSet{{-forever, forever}}}
+	c.addControllerLoss(interval{-forever, forever})
+	return c
 }
 
 // findContactEnd returns when the controller has first had contactTime of
