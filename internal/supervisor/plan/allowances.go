@@ -70,7 +70,7 @@ func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
 func (p *Planner) listPickupFeeders(loaded grid.FeederIndex) []grid.FeederIndex {
 	feeders := []grid.FeederIndex{loaded}
 	for _, index := range p.active {
-		if feeder := p.segments[index].feeder; feeder != grid.None && !slices.Contains(feeders, feeder) {
+		if feeder := p.segments.get(index).feeder; feeder != grid.None && !slices.Contains(feeders, feeder) {
 			feeders = append(feeders, feeder)
 		}
 	}

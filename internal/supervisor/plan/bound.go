@@ -24,7 +24,7 @@ func (p *Planner) computeBound() bound {
 	queue, bestRank := p.queue[:0], int64(math.MinInt64)
 	for _, segments := range [...][]grid.SegmentIndex{p.interrupted, p.active} {
 		for _, index := range segments {
-			s := &p.segments[index]
+			s := p.segments.get(index)
 			if s.isEnergized() || !p.canPickUp(s) {
 				continue
 			}
@@ -46,7 +46,7 @@ func (p *Planner) computeBound() bound {
 	// Each tree of closed switches needs one close.
 	closeCount := 0
 	for i := 0; i < len(queue); i++ {
-		if p.segments[queue[i]].visitMark != mark {
+		if p.segments.get(queue[i]).visitMark != mark {
 			closeCount++
 			queue = p.markTree(queue[i], mark, queue)
 		}
@@ -55,7 +55,7 @@ func (p *Planner) computeBound() bound {
 	p.work += 2 * (len(p.interrupted) + len(p.active))
 
 	for _, index := range p.interrupted {
-		if s := &p.segments[index]; !s.isEnergized() && s.visitMark != mark {
+		if s := p.segments.get(index); !s.isEnergized() && s.visitMark != mark {
 			b.isViable = false
 		}
 	}
@@ -63,13 +63,13 @@ func (p *Planner) computeBound() bound {
 	for _, r := range p.activeRegions {
 		var weight int64
 		for _, index := range r {
-			if s := &p.segments[index]; s.isEnergized() || s.visitMark == mark {
+			if s := p.segments.get(index); s.isEnergized() || s.visitMark == mark {
 				weight += s.weight
 				b.segmentCount++
 				isolatingOpenCount += int(s.isolatingOpenCount)
 			}
 		}
-		limit := p.weightLimits[p.segments[r[0]].region]
+		limit := p.weightLimits[p.segments.get(r[0]).region]
 		isCapped = isCapped || weight > limit
 		b.weight += min(weight, limit)
 	}
@@ -88,16 +88,16 @@ func (p *Planner) canPickUp(s *segmentState) bool {
 
 // markTree marks a dead tree of closed switches, and appends the dead segments that a close could join to it.
 func (p *Planner) markTree(index grid.SegmentIndex, mark uint32, queue []grid.SegmentIndex) []grid.SegmentIndex {
-	s := &p.segments[index]
+	s := p.segments.get(index)
 	s.visitMark = mark
 	p.work += 2
 	for _, e := range s.edges {
-		if p.switches[e.index].isClosed {
-			if p.segments[e.across].visitMark != mark {
+		if p.switches.get(e.index).isClosed {
+			if p.segments.get(e.across).visitMark != mark {
 				queue = p.markTree(e.across, mark, queue)
 			}
 		} else if p.isClosable(e.index) {
-			if across := &p.segments[e.across]; across.feeder == grid.None && (across.isActive || across.class == liveSegment) {
+			if across := p.segments.get(e.across); across.feeder == grid.None && (across.isActive || across.class == liveSegment) {
 				queue = append(queue, e.across)
 			}
 		}

@@ -31,12 +31,12 @@ func (p *Planner) listNearbySources(g *group) (sources []grid.SourceIndex) {
 	var feeders []grid.FeederIndex
 	var addNeighbors func(grid.SegmentIndex)
 	addNeighbors = func(index grid.SegmentIndex) {
-		s := &p.segments[index]
+		s := p.segments.get(index)
 		for _, e := range s.edges {
 			if feeder := p.getSupplyFeeder(p.getSegment(e.across), e.index); feeder != grid.None && !slices.Contains(feeders, feeder) {
 				feeders, sources = append(feeders, feeder), append(sources, p.model.Feeders[feeder].Source)
 			}
-			if p.switches[e.index].isLive && e.index != s.parent {
+			if p.switches.get(e.index).isLive && e.index != s.parent {
 				addNeighbors(e.across)
 			}
 		}

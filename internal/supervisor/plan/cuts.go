@@ -57,10 +57,10 @@ func (p *Planner) branchOnCuts(loaded grid.FeederIndex, v verdict) {
 	})
 	cuts = cuts[:p.findInfeasiblePrefix(loaded, v, cuts)]
 	for _, c := range cuts {
-		p.switches[c.index].isFixed = true
+		p.switches.get(c.index).isFixed = true
 	}
 	for i := len(cuts) - 1; i >= 0; i-- {
-		w := &p.switches[cuts[i].index]
+		w := p.switches.get(cuts[i].index)
 		transfersLeft := p.transfersLeft
 		if w.isLive {
 			p.transfersLeft--
@@ -77,7 +77,7 @@ func (p *Planner) branchOnCuts(loaded grid.FeederIndex, v verdict) {
 
 // collectCuts appends the switches that may be opened in the tree that starts at index.
 func (p *Planner) collectCuts(index grid.SegmentIndex, depth int32, violated grid.SegmentIndex, isRelated bool) subtree {
-	s := &p.segments[index]
+	s := p.segments.get(index)
 	isRelated = isRelated || index == violated
 	tree := subtree{rank: unrelatedRank, hasLive: s.class == liveSegment}
 	switch {
@@ -93,14 +93,14 @@ func (p *Planner) collectCuts(index grid.SegmentIndex, depth int32, violated gri
 		if e.index == s.parent {
 			continue
 		}
-		if p.switches[e.index].isClosed {
+		if p.switches.get(e.index).isClosed {
 			child := p.collectCuts(e.across, depth+1, violated, isRelated)
 			tree = subtree{max(tree.rank, child.rank), tree.hasLive || child.hasLive, tree.hasExit || child.hasExit}
 		} else if p.options.MoveLiveLoad && !tree.hasExit {
 			tree.hasExit = p.isClosable(e.index) && p.getSegment(e.across).class != unusableSegment
 		}
 	}
-	w := &p.switches[s.parent]
+	w := p.switches.get(s.parent)
 	switch {
 	case w.isFixed || (tree.hasLive && !tree.hasExit):
 	case w.isLive && p.transfersLeft == 0:
@@ -113,13 +113,13 @@ func (p *Planner) collectCuts(index grid.SegmentIndex, depth int32, violated gri
 
 // canInterrupt reports whether the View permits interrupting every live segment in the tree that starts at index.
 func (p *Planner) canInterrupt(index grid.SegmentIndex) bool {
-	s := &p.segments[index]
+	s := p.segments.get(index)
 	if s.class == liveSegment && !p.view.CanEnergize(index) {
 		return false
 	}
 	p.work++
 	for _, e := range s.edges {
-		if e.index != s.parent && p.switches[e.index].isClosed && !p.canInterrupt(e.across) {
+		if e.index != s.parent && p.switches.get(e.index).isClosed && !p.canInterrupt(e.across) {
 			return false
 		}
 	}

@@ -99,7 +99,7 @@ func (f *forest) canTest(index grid.SwitchIndex) bool {
 // getBypassCost returns the untestedCost of a switch inside a section. A line test
 // that a dead close bypasses must be replaced by that of the section's close.
 func (f *forest) getBypassCost(index grid.SwitchIndex) float64 {
-	if f.model.Switches[index].LineTest && (!f.switches[index].wasClosed || callOptional(f.IsDeadClosed, index)) {
+	if f.model.Switches[index].LineTest && (!f.switches.get(index).wasClosed || callOptional(f.IsDeadClosed, index)) {
 		return forbiddenCost
 	}
 	return 0
@@ -127,7 +127,7 @@ func (f *forest) computeEndTime(entry grid.SwitchIndex, supplyTime float64, t *t
 
 // getSupplyTime returns when a close that an energized segment supplies could start.
 func (f *forest) getSupplyTime(index grid.SegmentIndex) float64 {
-	if s := &f.segments[index]; s.isPickedUp {
+	if s := f.segments.get(index); s.isPickedUp {
 		return f.sections[f.nodes[s.node].section].endTime + f.SupplyDelay.Seconds()
 	}
 	return max(0, f.getPendingTime(index)+(f.SupplyDelay-f.RoundTrip).Seconds())
@@ -135,7 +135,7 @@ func (f *forest) getSupplyTime(index grid.SegmentIndex) float64 {
 
 // getPendingTime returns the time until the closes under way above an energized segment are read back.
 func (f *forest) getPendingTime(index grid.SegmentIndex) float64 {
-	s := &f.segments[index]
+	s := f.segments.get(index)
 	if !s.hasPendingTime && s.feeder != grid.None && f.GetRemainingTime != nil {
 		s.pendingTime, s.hasPendingTime = max(f.GetRemainingTime(s.parent).Seconds(), f.getPendingTime(f.getParentSegment(index))), true
 	}
@@ -146,7 +146,7 @@ func (f *forest) getPendingTime(index grid.SegmentIndex) float64 {
 func (f *forest) buildTrees() {
 	f.nodes, f.sections, f.cost = f.nodes[:0], f.sections[:0], 0
 	for _, index := range f.members {
-		if !f.segments[f.getParentSegment(index)].isPickedUp {
+		if !f.segments.get(f.getParentSegment(index)).isPickedUp {
 			f.addNode(index, grid.None)
 		}
 	}
@@ -167,9 +167,9 @@ func (f *forest) buildTrees() {
 
 // addNode appends the subtree of a segment, and adds its operations to cost.
 func (f *forest) addNode(index grid.SegmentIndex, parent int32) {
-	s, own := &f.segments[index], int32(len(f.nodes))
+	s, own := f.segments.get(index), int32(len(f.nodes))
 	sectionIndex := int32(len(f.sections))
-	if f.switches[s.parent].startsSection {
+	if f.switches.get(s.parent).startsSection {
 		f.sections = append(f.sections, section{head: own})
 	} else {
 		sectionIndex = f.nodes[parent].section
@@ -178,10 +178,10 @@ func (f *forest) addNode(index grid.SegmentIndex, parent int32) {
 	t := totals{segmentCount: 1, probability: s.probability, untestedCost: s.untestedCost, lockoutCost: s.lockoutCost}
 	t.retryTime = f.getOpenTime(s.parent) + f.getCloseTime(s.parent) + f.RoundTrip.Seconds()
 	for _, e := range s.edges {
-		w := &f.switches[e.index]
+		w := f.switches.get(e.index)
 		if w.needsOpen() {
 			t.openTime = max(t.openTime, f.getOpenTime(e.index))
-			if !f.segments[e.across].isPickedUp || index < e.across {
+			if !f.segments.get(e.across).isPickedUp || index < e.across {
 				f.cost += f.getOperationCost()
 			}
 		} else {
@@ -201,7 +201,7 @@ func (f *forest) addNode(index grid.SegmentIndex, parent int32) {
 			t.deadCloseTime = max(t.deadCloseTime, f.getCloseTime(e.index)+f.RoundTrip.Seconds())
 		}
 	}
-	if f.switches[s.parent].needsClose() {
+	if f.switches.get(s.parent).needsClose() {
 		f.cost += f.getOperationCost()
 	}
 	f.nodes[own].totals, f.nodes[own].end = t, int32(len(f.nodes))
@@ -223,7 +223,7 @@ func (w *switchState) needsClose() bool { return w.isClosed && (!w.wasClosed || 
 
 // isInSubtree reports whether the subtree of the node root holds a segment.
 func (f *forest) isInSubtree(index grid.SegmentIndex, root int32) bool {
-	s := &f.segments[index]
+	s := f.segments.get(index)
 	return s.isPickedUp && s.node >= root && s.node < f.nodes[root].end
 }
 
@@ -231,12 +231,12 @@ func (f *forest) isInSubtree(index grid.SegmentIndex, root int32) bool {
 func (f *forest) listSteps() (opens, closes []Step) {
 	var deadCloses []Step
 	for _, n := range f.nodes {
-		for _, e := range f.segments[n.segment].edges {
-			if f.switches[e.index].needsOpen() {
+		for _, e := range f.segments.get(n.segment).edges {
+			if f.switches.get(e.index).needsOpen() {
 				opens = append(opens, Step{Switch: e.index})
 			}
 		}
-		if w := &f.switches[n.entry]; w.startsSection {
+		if w := f.switches.get(n.entry); w.startsSection {
 			closes = append(closes, Step{Switch: n.entry, Close: true})
 		} else if w.needsClose() {
 			deadCloses = append(deadCloses, Step{Switch: n.entry, Close: true, Dead: true})

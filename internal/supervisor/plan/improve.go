@@ -23,7 +23,7 @@ func (p *Planner) improveSolution(incumbent solution, neighborhoods []neighborho
 		p.applyMoves(incumbent.moves)
 		liveOpens := p.selectLiveOpens(incumbent.moves)
 		for _, index := range p.active {
-			p.segments[index].isInIncumbent = p.segments[index].isEnergized()
+			p.segments.get(index).isInIncumbent = p.segments.get(index).isEnergized()
 		}
 		n := neighborhoods[i]
 		n.transferCount = min(n.transferCount, maxTransferCount-len(liveOpens))
@@ -69,7 +69,7 @@ func (p *Planner) pickUpRemainder() {
 		p.applyMove(index)
 		if !p.evaluateFeeder(feeder).isFeasible {
 			p.undoMoves(length)
-			p.switches[index].isFixed, rejected = true, append(rejected, index)
+			p.switches.get(index).isFixed, rejected = true, append(rejected, index)
 		}
 	}
 	p.setFixed(rejected, false)
@@ -77,8 +77,8 @@ func (p *Planner) pickUpRemainder() {
 
 // openAround opens the nearest operable switches around a dead segment.
 func (p *Planner) openAround(index grid.SegmentIndex, parent grid.SwitchIndex) {
-	for _, e := range p.segments[index].edges {
-		if e.index == parent || !p.switches[e.index].isClosed {
+	for _, e := range p.segments.get(index).edges {
+		if e.index == parent || !p.switches.get(e.index).isClosed {
 			continue
 		}
 		if p.canMove(e.index) {

@@ -28,7 +28,7 @@ func (p *Planner) solveRegions(regions []region) (steps sequence) {
 	for i, r := range regions {
 		groups[i] = p.solveGroup(regions[i:i+1], nil, 0, len(regions) > 1)
 		if !groups[i].isTruncated {
-			p.weightLimits[p.segments[r[0]].region] = groups[i].weight
+			p.weightLimits[p.segments.get(r[0]).region] = groups[i].weight
 		}
 	}
 	groups = p.resolveConflicts(groups)
@@ -107,7 +107,7 @@ func (p *Planner) solveGroup(regions []region, seeds [][]grid.SwitchIndex, spent
 	g.spentWork = spentWork + p.work - start
 	g.isTruncated = p.wasStopped
 	for _, index := range g.moves {
-		if _, feeder := p.findDeadSide(index); feeder != grid.None && !p.switches[index].isClosed {
+		if _, feeder := p.findDeadSide(index); feeder != grid.None && !p.switches.get(index).isClosed {
 			g.loaded = append(g.loaded, feeder)
 		}
 		p.applyMove(index)

@@ -34,13 +34,13 @@ func (n *network) toggleHash(s *segmentState, index grid.SegmentIndex) {
 
 // attachTree energizes index through parent, with all that closed switches join to it.
 func (n *network) attachTree(index grid.SegmentIndex, parent grid.SwitchIndex, feeder grid.FeederIndex) {
-	s := &n.segments[index]
+	s := n.segments.get(index)
 	s.feeder, s.parent = feeder, parent
 	n.toggleHash(s, index)
 	n.feeders[feeder].load += s.size
 	n.addWatts(s, 1)
 	for _, e := range s.edges {
-		if e.index != parent && n.switches[e.index].isClosed {
+		if e.index != parent && n.switches.get(e.index).isClosed {
 			n.attachTree(e.across, e.index, feeder)
 		}
 	}
@@ -48,12 +48,12 @@ func (n *network) attachTree(index grid.SegmentIndex, parent grid.SwitchIndex, f
 
 // detachTree de-energizes index and all that it supplies.
 func (n *network) detachTree(index grid.SegmentIndex) {
-	s := &n.segments[index]
+	s := n.segments.get(index)
 	n.toggleHash(s, index)
 	n.feeders[s.feeder].load -= s.size
 	n.addWatts(s, -1)
 	for _, e := range s.edges {
-		if e.index != s.parent && n.switches[e.index].isClosed {
+		if e.index != s.parent && n.switches.get(e.index).isClosed {
 			n.detachTree(e.across)
 		}
 	}
@@ -62,7 +62,7 @@ func (n *network) detachTree(index grid.SegmentIndex) {
 
 // countInterruption adds delta to the interruptionCount of the live segments in a de-energized tree.
 func (n *network) countInterruption(index grid.SegmentIndex, parent grid.SwitchIndex, delta int32) {
-	s := &n.segments[index]
+	s := n.segments.get(index)
 	if s.class == liveSegment {
 		s.interruptionCount += delta
 		if delta > 0 && s.interruptionCount == 1 {
@@ -72,7 +72,7 @@ func (n *network) countInterruption(index grid.SegmentIndex, parent grid.SwitchI
 		}
 	}
 	for _, e := range s.edges {
-		if e.index != parent && n.switches[e.index].isClosed {
+		if e.index != parent && n.switches.get(e.index).isClosed {
 			n.countInterruption(e.across, e.index, delta)
 		}
 	}
@@ -80,7 +80,7 @@ func (n *network) countInterruption(index grid.SegmentIndex, parent grid.SwitchI
 
 // setOpen opens a closed switch, and returns the first segment that this de-energizes, or None.
 func (n *network) setOpen(index grid.SwitchIndex) grid.SegmentIndex {
-	n.switches[index].isClosed = false
+	n.switches.get(index).isClosed = false
 	child := n.findChild(index)
 	if child != grid.None {
 		n.detachTree(child)
@@ -117,13 +117,13 @@ func (n *network) setClosed(index grid.SwitchIndex) {
 		n.getFeeder(feeder)
 		n.attachTree(child, index, feeder)
 	}
-	n.switches[index].isClosed = true
+	n.switches.get(index).isClosed = true
 }
 
 // applyMove reverses the position of a switch and appends it to the trail.
 func (n *network) applyMove(index grid.SwitchIndex) {
 	n.trail = append(n.trail, index)
-	if w := &n.switches[index]; !w.isClosed {
+	if w := n.switches.get(index); !w.isClosed {
 		n.setClosed(index)
 	} else if child := n.setOpen(index); w.isLive {
 		n.countInterruption(child, index, 1)
@@ -142,7 +142,7 @@ func (n *network) undoMoves(length int) {
 	for len(n.trail) > length {
 		index := n.trail[len(n.trail)-1]
 		n.trail = n.trail[:len(n.trail)-1]
-		w := &n.switches[index]
+		w := n.switches.get(index)
 		if w.isClosed {
 			n.setOpen(index)
 			continue
@@ -163,10 +163,10 @@ func (n *network) undoOwnMoves() { n.undoMoves(n.baseLength) }
 
 // selectLiveOpens returns the opens under load among moves.
 func (n *network) selectLiveOpens(moves []grid.SwitchIndex) []grid.SwitchIndex {
-	return slices.DeleteFunc(slices.Clone(moves), func(index grid.SwitchIndex) bool { return !n.switches[index].isLive })
+	return slices.DeleteFunc(slices.Clone(moves), func(index grid.SwitchIndex) bool { return !n.switches.get(index).isLive })
 }
 
 // getParentSegment returns the segment that supplies an energized segment.
 func (n *network) getParentSegment(index grid.SegmentIndex) grid.SegmentIndex {
-	return n.model.Switches[n.segments[index].parent].Across(index)
+	return n.model.Switches[n.segments.get(index).parent].Across(index)
 }

@@ -107,8 +107,8 @@ type network struct {
 	view       View
 	generation uint32
 	visitMark  uint32
-	segments   []segmentState
-	switches   []switchState
+	segments   pagedTable[grid.SegmentIndex, segmentState]
+	switches   pagedTable[grid.SwitchIndex, switchState]
 	feeders    []feederState
 	edgeArena  []edge
 	component  []grid.SegmentIndex
@@ -129,20 +129,21 @@ type network struct {
 // reset starts a new generation for v.
 func (n *network) reset(v View) {
 	n.generation++
-	if n.segments == nil || n.generation == 0 || n.visitMark > 1<<31 {
-		n.segments = make([]segmentState, len(n.model.Segments))
-		n.switches = make([]switchState, len(n.model.Switches))
+	if n.feeders == nil || n.generation == 0 || n.visitMark > 1<<31 {
+		n.segments = newPagedTable[grid.SegmentIndex, segmentState](len(n.model.Segments))
+		n.switches = newPagedTable[grid.SwitchIndex, switchState](len(n.model.Switches))
 		n.feeders = make([]feederState, len(n.model.Feeders))
 		n.generation, n.visitMark = 1, 0
-		n.sizePerKW, n.sizePerKVAR = chooseSizeFactors(n.model)
 	}
+	n.segments.trimPages()
+	n.switches.trimPages()
 	n.view, n.restoredWatts = v, 0
 	n.edgeArena, n.outage, n.trail, n.interrupted = n.edgeArena[:0], n.outage[:0], n.trail[:0], n.interrupted[:0]
 }
 
 // getSegment returns the state of a segment. Its switches are loaded with it.
 func (n *network) getSegment(index grid.SegmentIndex) *segmentState {
-	s := &n.segments[index]
+	s := n.segments.get(index)
 	if s.generation != n.generation {
 		n.loadComponent(index)
 	}
@@ -164,12 +165,12 @@ func (n *network) loadSegment(index grid.SegmentIndex) *segmentState {
 	start := len(n.edgeArena)
 	for _, sw := range n.model.Segments[index].Switches {
 		n.edgeArena = append(n.edgeArena, edge{sw, n.model.Switches[sw].Across(index)})
-		if w := &n.switches[sw]; w.generation != n.generation {
+		if w := n.switches.get(sw); w.generation != n.generation {
 			isClosed := n.view.IsClosed(sw)
 			*w = switchState{generation: n.generation, isClosed: isClosed, wasClosed: isClosed}
 		}
 	}
-	s := &n.segments[index]
+	s := n.segments.get(index)
 	*s = segmentState{generation: n.generation, feeder: grid.None, parent: grid.None, root: index, edges: n.edgeArena[start:]}
 	segment := &n.model.Segments[index]
 	s.scale = n.view.LoadScale(index)
@@ -189,15 +190,15 @@ func (n *network) loadComponent(start grid.SegmentIndex) {
 	breakerCount, innerEndCount := 0, 0
 	for i := 0; i < len(n.component); i++ {
 		index := n.component[i]
-		for _, e := range n.segments[index].edges {
+		for _, e := range n.segments.get(index).edges {
 			switch {
-			case !n.switches[e.index].wasClosed:
+			case !n.switches.get(e.index).wasClosed:
 			case n.model.Segments[e.across].Source != grid.None:
 				breaker, head = e.index, index
 				breakerCount++
 			default:
 				innerEndCount++
-				if n.segments[e.across].generation != n.generation {
+				if n.segments.get(e.across).generation != n.generation {
 					n.loadSegment(e.across)
 					n.component = append(n.component, e.across)
 				}
@@ -206,12 +207,12 @@ func (n *network) loadComponent(start grid.SegmentIndex) {
 	}
 	isRadial := breakerCount == 1 && innerEndCount == 2*(len(n.component)-1) && n.model.Switches[breaker].Heads != grid.None
 	for _, index := range n.component {
-		s := &n.segments[index]
+		s := n.segments.get(index)
 		s.isDead = breakerCount == 0
 		if isRadial {
 			s.class = liveSegment
 			for _, e := range s.edges {
-				n.switches[e.index].isLive = n.switches[e.index].wasClosed
+				n.switches.get(e.index).isLive = n.switches.get(e.index).wasClosed
 			}
 		}
 	}
@@ -224,7 +225,7 @@ func (n *network) loadComponent(start grid.SegmentIndex) {
 
 // canMove reports whether the View permits moving the switch from its position there.
 func (n *network) canMove(index grid.SwitchIndex) bool {
-	w := &n.switches[index]
+	w := n.switches.get(index)
 	if w.canMove == permissionUnknown {
 		var isPermitted bool
 		switch {
@@ -245,7 +246,7 @@ func (n *network) canMove(index grid.SwitchIndex) bool {
 
 // isClosable reports whether the current branch of the search may still close the switch.
 func (n *network) isClosable(index grid.SwitchIndex) bool {
-	w := &n.switches[index]
+	w := n.switches.get(index)
 	return !w.isClosed && !w.isFixed && n.canMove(index)
 }
 
@@ -265,7 +266,7 @@ func (n *network) newVisitMark() uint32 {
 
 // IsClosed implements limits.State.
 func (n *network) IsClosed(index grid.SwitchIndex) bool {
-	if w := &n.switches[index]; w.generation == n.generation {
+	if w := n.switches.get(index); w.generation == n.generation {
 		return w.isClosed
 	}
 	return n.view.IsClosed(index)
@@ -273,13 +274,13 @@ func (n *network) IsClosed(index grid.SwitchIndex) bool {
 
 // MayBeOpen implements limits.State.
 func (n *network) MayBeOpen(index grid.SwitchIndex) bool {
-	w := &n.switches[index]
+	w := n.switches.get(index)
 	return w.generation == n.generation && !w.wasClosed || n.view.MayBeOpen(index)
 }
 
 // LoadScale implements limits.State.
 func (n *network) LoadScale(index grid.SegmentIndex) float64 {
-	switch s := &n.segments[index]; {
+	switch s := n.segments.get(index); {
 	case s.generation != n.generation:
 		return n.view.LoadScale(index)
 	case s.interruptionCount > 0:

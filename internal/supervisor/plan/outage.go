@@ -16,7 +16,7 @@ func (n *network) loadOutage(v View, outage []grid.SegmentIndex, forbidden restr
 	n.reset(v)
 	for _, index := range forbidden.switches {
 		n.getSegment(n.model.Switches[index].Segments[grid.From])
-		n.switches[index].canMove = permissionNeedsTest
+		n.switches.get(index).canMove = permissionNeedsTest
 	}
 	for _, index := range forbidden.segments {
 		n.getSegment(index).isForbidden = true
@@ -42,9 +42,9 @@ func (n *network) loadOutage(v View, outage []grid.SegmentIndex, forbidden restr
 // forEachClosedEdge visits each closed switch of each candidate; one between two candidates is visited once.
 func (n *network) forEachClosedEdge(visit func(grid.SegmentIndex, edge)) {
 	for _, index := range n.outage {
-		for _, e := range n.segments[index].edges {
-			isDuplicate := e.across < index && n.segments[e.across].class == candidateSegment
-			if n.segments[index].class == candidateSegment && n.switches[e.index].isClosed && !isDuplicate {
+		for _, e := range n.segments.get(index).edges {
+			isDuplicate := e.across < index && n.segments.get(e.across).class == candidateSegment
+			if n.segments.get(index).class == candidateSegment && n.switches.get(e.index).isClosed && !isDuplicate {
 				visit(index, e)
 			}
 		}
@@ -56,7 +56,7 @@ func (n *network) forEachClosedEdge(visit func(grid.SegmentIndex, edge)) {
 func (n *network) excludeInseparable() {
 	var excluded []grid.SegmentIndex
 	n.forEachClosedEdge(func(index grid.SegmentIndex, e edge) {
-		if !n.canMove(e.index) && (n.segments[e.across].class != candidateSegment || !n.mergeSets(index, e.across)) {
+		if !n.canMove(e.index) && (n.segments.get(e.across).class != candidateSegment || !n.mergeSets(index, e.across)) {
 			excluded = append(excluded, index)
 		}
 	})
@@ -65,11 +65,11 @@ func (n *network) excludeInseparable() {
 	}
 	mark := n.newVisitMark()
 	for _, index := range excluded {
-		n.segments[n.findRoot(index)].visitMark = mark
+		n.segments.get(n.findRoot(index)).visitMark = mark
 	}
 	for _, index := range n.outage {
-		if n.segments[n.findRoot(index)].visitMark == mark {
-			n.segments[index].class = unusableSegment
+		if n.segments.get(n.findRoot(index)).visitMark == mark {
+			n.segments.get(index).class = unusableSegment
 		}
 	}
 }
@@ -82,17 +82,17 @@ func (n *network) clearSwitches() {
 			if n.model.Switches[e.index].NormallyOpen != isTie || !n.canMove(e.index) {
 				return
 			}
-			if n.segments[e.across].class != candidateSegment || !n.mergeSets(index, e.across) {
-				n.switches[e.index].isClosed, n.switches[e.index].isCleared = false, true
-				n.segments[index].isolatingOpenCount++
+			if n.segments.get(e.across).class != candidateSegment || !n.mergeSets(index, e.across) {
+				n.switches.get(e.index).isClosed, n.switches.get(e.index).isCleared = false, true
+				n.segments.get(index).isolatingOpenCount++
 			}
 		})
 	}
 }
 
 func (n *network) findRoot(index grid.SegmentIndex) grid.SegmentIndex {
-	for s := &n.segments[index]; s.root != index; s = &n.segments[index] {
-		s.root = n.segments[s.root].root
+	for s := n.segments.get(index); s.root != index; s = n.segments.get(index) {
+		s.root = n.segments.get(s.root).root
 		index = s.root
 	}
 	return index
@@ -101,7 +101,7 @@ func (n *network) findRoot(index grid.SegmentIndex) grid.SegmentIndex {
 // mergeSets joins the sets of a and b, and reports whether they were separate.
 func (n *network) mergeSets(a, b grid.SegmentIndex) bool {
 	a, b = n.findRoot(a), n.findRoot(b)
-	n.segments[b].root = a
+	n.segments.get(b).root = a
 	return a != b
 }
 
@@ -119,8 +119,8 @@ func (n *network) findRegions() []region {
 		start := len(members)
 		addMember(seed)
 		for i := start; i < len(members); i++ {
-			for _, e := range n.segments[members[i]].edges {
-				if n.switches[e.index].isClosed || n.canMove(e.index) {
+			for _, e := range n.segments.get(members[i]).edges {
+				if n.switches.get(e.index).isClosed || n.canMove(e.index) {
 					addMember(e.across)
 				}
 			}

@@ -107,8 +107,9 @@ type Planner struct {
 
 // NewPlanner returns a Planner for model. Its tables are allocated by the first call of Plan.
 func NewPlanner(model *grid.Model) *Planner {
+	sizePerKW, sizePerKVAR := chooseSizeFactors(model)
 	return &Planner{
-		network:   network{model: model},
+		network:   network{model: model, sizePerKW: sizePerKW, sizePerKVAR: sizePerKVAR},
 		evaluator: evaluator{checker: limits.NewChecker(model), indexByHash: map[uint64]int32{}},
 	}
 }
@@ -127,7 +128,7 @@ func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
 	result.Truncated = p.truncated
 	for _, index := range p.outage {
 		segment := &p.model.Segments[index]
-		if s := &p.segments[index]; s.isEnergized() {
+		if s := p.segments.get(index); s.isEnergized() {
 			result.RestoredWeight += segment.Weight
 			result.RestoredKW += segment.KW
 			result.RestoredCustomers += segment.Customers

@@ -34,7 +34,7 @@ func (p *Planner) findPrerequisites(steps []Step) [][]int {
 	d := dependencyFinder{Planner: p, lastSteps: map[grid.SwitchIndex]int{}, peakDemands: map[grid.FeederIndex]limits.Demand{}}
 	// A switch that the search took as open, and then closed, is closed from the start.
 	keptClosed := slices.DeleteFunc(slices.Clone(p.trail), func(index grid.SwitchIndex) bool {
-		return !p.switches[index].isCleared || !p.switches[index].isClosed
+		return !p.switches.get(index).isCleared || !p.switches.get(index).isClosed
 	})
 	p.undoMoves(0)
 	for _, index := range keptClosed {
@@ -46,7 +46,7 @@ func (p *Planner) findPrerequisites(steps []Step) [][]int {
 		switch {
 		case step.UnderLoad:
 			child := p.findChild(step.Switch)
-			relieved = p.segments[child].feeder
+			relieved = p.segments.get(child).feeder
 			d.addSupplyPath(child)
 			d.peakDemands[relieved] = d.getPeakDemand(relieved)
 			p.applyMove(step.Switch)
@@ -98,15 +98,15 @@ func (d *dependencyFinder) addSwitch(index grid.SwitchIndex) {
 
 // addSupplyPath adds the steps of the switches between an energized segment and its source.
 func (d *dependencyFinder) addSupplyPath(index grid.SegmentIndex) {
-	for ; d.segments[index].feeder != grid.None; index = d.getParentSegment(index) {
-		d.addSwitch(d.segments[index].parent)
+	for ; d.segments.get(index).feeder != grid.None; index = d.getParentSegment(index) {
+		d.addSwitch(d.segments.get(index).parent)
 	}
 }
 
 // addSection adds the steps of the switches of an energized segment, and of all that it supplies.
 func (d *dependencyFinder) addSection(index grid.SegmentIndex) {
-	for _, e := range d.segments[index].edges {
-		if d.addSwitch(e.index); e.index != d.segments[index].parent && d.switches[e.index].isClosed {
+	for _, e := range d.segments.get(index).edges {
+		if d.addSwitch(e.index); e.index != d.segments.get(index).parent && d.switches.get(e.index).isClosed {
 			d.addSection(e.across)
 		}
 	}

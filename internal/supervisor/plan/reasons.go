@@ -43,7 +43,7 @@ func (p *Planner) explainUnrestored() []Reason {
 	shared := map[grid.SegmentIndex]Reason{}
 	for _, index := range p.outage {
 		var reason Reason
-		switch s := &p.segments[index]; {
+		switch s := p.segments.get(index); {
 		case s.isEnergized():
 			continue
 		case !s.canEnergize:
@@ -70,9 +70,9 @@ func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.Segm
 	members := []grid.SegmentIndex{start}
 	shared[start] = reason
 	for i := 0; i < len(members); i++ {
-		for _, e := range p.segments[members[i]].edges {
+		for _, e := range p.segments.get(members[i]).edges {
 			across, sw := p.getSegment(e.across), &p.model.Switches[e.index]
-			isOperable := p.switches[e.index].isClosed || p.canMove(e.index)
+			isOperable := p.switches.get(e.index).isClosed || p.canMove(e.index)
 			var why string
 			switch {
 			case across.class == candidateSegment && !across.isEnergized() && isOperable:
@@ -84,7 +84,7 @@ func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.Segm
 				continue
 			case !across.isEnergized():
 				why = "its other side has no usable supply"
-			case p.switches[e.index].canMove == permissionNeedsTest:
+			case p.switches.get(e.index).canMove == permissionNeedsTest:
 				if why = "it has no line test"; reason.Cause == CauseNoPath {
 					reason.Cause, reason.Detail = CauseUntestable, untestableDetail
 				}

@@ -46,7 +46,7 @@ func (s *score) isBetter(other *score) bool {
 func (p *Planner) computeScore() score {
 	result := score{interruption: p.computeInterruption(), operationCount: len(p.trail), margin: 1}
 	for _, index := range p.active {
-		if s := &p.segments[index]; s.isEnergized() {
+		if s := p.segments.get(index); s.isEnergized() {
 			result.weight += s.weight
 			result.segmentCount++
 			result.operationCount += int(s.isolatingOpenCount)
@@ -64,15 +64,15 @@ func (p *Planner) computeScore() score {
 		if c := p.options.Conditions; c != nil && c.HasLineTest != nil && !c.HasLineTest(index) {
 			result.untestedCount++
 		}
-		result.margin = min(result.margin, p.evaluateFeeder(p.segments[child].feeder).margin)
+		result.margin = min(result.margin, p.evaluateFeeder(p.segments.get(child).feeder).margin)
 	}
 	return result
 }
 
 // countClosesAbove counts the closes, planned or under way, on the supply path of an energized segment.
 func (p *Planner) countClosesAbove(index grid.SegmentIndex) (count int) {
-	for ; p.segments[index].feeder != grid.None; index = p.getParentSegment(index) {
-		if parent := p.segments[index].parent; !p.switches[parent].wasClosed || p.options.IsClosing != nil && p.options.IsClosing(parent) {
+	for ; p.segments.get(index).feeder != grid.None; index = p.getParentSegment(index) {
+		if parent := p.segments.get(index).parent; !p.switches.get(parent).wasClosed || p.options.IsClosing != nil && p.options.IsClosing(parent) {
 			count++
 		}
 	}

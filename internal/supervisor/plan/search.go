@@ -44,17 +44,17 @@ type searchState struct {
 // activateRegions selects the regions that the search may energize.
 func (p *Planner) activateRegions(regions []region) {
 	for _, index := range p.active {
-		p.segments[index].isActive = false
+		p.segments.get(index).isActive = false
 	}
 	p.activeRegions, p.active = regions, p.active[:0]
 	for _, r := range regions {
 		p.active = append(p.active, r...)
 	}
 	for _, index := range p.active {
-		p.segments[index].isActive = true
+		p.segments.get(index).isActive = true
 	}
 	slices.SortStableFunc(p.active, func(a, b grid.SegmentIndex) int {
-		return cmp.Compare(p.segments[b].getDensity(), p.segments[a].getDensity())
+		return cmp.Compare(p.segments.get(b).getDensity(), p.segments.get(a).getDensity())
 	})
 }
 
@@ -100,7 +100,7 @@ func (p *Planner) runSearch(incumbent solution, n neighborhood, deadline int) so
 
 func (p *Planner) setFixed(switches []grid.SwitchIndex, isFixed bool) {
 	for _, index := range switches {
-		p.switches[index].isFixed = isFixed
+		p.switches.get(index).isFixed = isFixed
 	}
 }
 
@@ -136,14 +136,14 @@ func (p *Planner) searchBranch(loaded grid.FeederIndex) {
 		return
 	}
 	_, feeder := p.findDeadSide(b.frontier)
-	p.switches[b.frontier].isFixed = true
+	p.switches.get(b.frontier).isFixed = true
 	p.applyMove(b.frontier)
 	p.closesLeft--
 	p.searchBranch(feeder)
 	p.closesLeft++
 	p.undoMoves(len(p.trail) - 1)
 	p.searchBranch(grid.None)
-	p.switches[b.frontier].isFixed = false
+	p.switches.get(b.frontier).isFixed = false
 }
 
 // recordSolution keeps the state under consideration if it is the best so far and can be reached safely.

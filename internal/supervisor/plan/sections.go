@@ -24,7 +24,7 @@ func (p *Planner) chooseSections(s *sequence) *restrictions {
 	f := &p.forest
 	*f = forest{Planner: p, Conditions: p.options.Conditions, members: f.members[:0], nodes: f.nodes, sections: f.sections}
 	for _, step := range s.pickups {
-		p.switches[step.Switch].startsSection = true
+		p.switches.get(step.Switch).startsSection = true
 		f.addMembers(p.findChild(step.Switch))
 	}
 	f.loadRisks()
@@ -63,19 +63,19 @@ func (p *Planner) transfersThroughSuspect() bool {
 	return slices.ContainsFunc(c.FailedTests, func(test FailedTest) bool {
 		return slices.ContainsFunc(test.Certain, p.isEnergizedForTransfer) || slices.ContainsFunc(test.Possible, p.isEnergizedForTransfer)
 	}) || slices.ContainsFunc(p.outage, func(index grid.SegmentIndex) bool {
-		return p.isEnergizedForTransfer(index) && (callOptional(c.NeedsLineTest, index) || callOptional(c.IsDeadClosed, p.segments[index].parent))
+		return p.isEnergizedForTransfer(index) && (callOptional(c.NeedsLineTest, index) || callOptional(c.IsDeadClosed, p.segments.get(index).parent))
 	})
 }
 
 // addMembers adds an energized segment and all that it supplies.
 func (f *forest) addMembers(index grid.SegmentIndex) {
-	s := &f.segments[index]
+	s := f.segments.get(index)
 	if s.isPickedUp {
 		return
 	}
 	s.isPickedUp, f.members = true, append(f.members, index)
 	for _, e := range s.edges {
-		if e.index != s.parent && f.switches[e.index].isClosed {
+		if e.index != s.parent && f.switches.get(e.index).isClosed {
 			f.addMembers(e.across)
 		}
 	}
@@ -92,19 +92,19 @@ func (f *forest) splitSections(deadline int) {
 		if best.entry == grid.None {
 			break
 		}
-		n, cost := f.nodes[f.segments[best.segment].node], f.cost
-		startedSection, moveCount := f.switches[n.entry].startsSection, len(f.trail)
+		n, cost := f.nodes[f.segments.get(best.segment).node], f.cost
+		startedSection, moveCount := f.switches.get(n.entry).startsSection, len(f.trail)
 		if best.entry != n.entry && !f.moveSubtree(&n, best.entry) {
 			f.undoMoves(moveCount)
 			continue
 		}
-		f.switches[best.entry].startsSection = true
+		f.switches.get(best.entry).startsSection = true
 		if f.buildTrees(); f.cost < cost-minGain {
 			continue
 		}
 		unprofitable = append(unprofitable, split{segment: best.segment, entry: best.entry})
 		f.undoMoves(moveCount)
-		f.switches[n.entry].startsSection = startedSection
+		f.switches.get(n.entry).startsSection = startedSection
 		f.buildTrees()
 	}
 }
@@ -112,7 +112,7 @@ func (f *forest) splitSections(deadline int) {
 // moveSubtree supplies the subtree of n through entry, and reports whether that keeps the limits. If it
 // does not, later attempts through the same switch, or from elsewhere onto the same feeder, must be smaller.
 func (f *forest) moveSubtree(n *node, entry grid.SwitchIndex) bool {
-	s := &f.segments[n.segment]
+	s := f.segments.get(n.segment)
 	previous := s.feeder
 	f.applyMove(n.entry)
 	f.applyMove(entry)
@@ -122,14 +122,14 @@ func (f *forest) moveSubtree(n *node, entry grid.SwitchIndex) bool {
 	case s.feeder != previous && !f.isInSubtree(v.segment, s.node):
 		f.feeders[s.feeder].sizeLimit = limit
 	default:
-		f.switches[entry].sizeLimit = limit
+		f.switches.get(entry).sizeLimit = limit
 	}
 	return v.isFeasible
 }
 
 // getSizeLimit returns a size that a subtree of the feeder previous must stay below, to be moved through entry onto feeder.
 func (f *forest) getSizeLimit(previous, feeder grid.FeederIndex, entry grid.SwitchIndex) int64 {
-	limit := cmp.Or(f.switches[entry].sizeLimit, unlimitedCapacity)
+	limit := cmp.Or(f.switches.get(entry).sizeLimit, unlimitedCapacity)
 	if feeder != previous {
 		limit = min(limit, f.getHeadroom(feeder), cmp.Or(f.getFeeder(feeder).sizeLimit, unlimitedCapacity))
 	}
@@ -138,7 +138,7 @@ func (f *forest) getSizeLimit(previous, feeder grid.FeederIndex, entry grid.Swit
 
 // canStartSection reports whether the View permits a close of the switch, and the open before it if the switch is closed.
 func (f *forest) canStartSection(index grid.SwitchIndex) bool {
-	return f.canMove(index) && (!f.switches[index].wasClosed || f.view.CanClose(index))
+	return f.canMove(index) && (!f.switches.get(index).wasClosed || f.view.CanClose(index))
 }
 
 // findBestSplit returns the split with the highest gain. Its entry is grid.None if no split gains.
@@ -162,12 +162,12 @@ func (f *forest) findBestSplit(unprofitable []split) split {
 		if f.sections[n.section].head != i {
 			considerSplit(i, n.entry, f.nodes[n.parent].segment)
 		}
-		for _, e := range f.segments[n.segment].edges {
+		for _, e := range f.segments.get(n.segment).edges {
 			feeder := f.getSupplyFeeder(f.getSegment(e.across), e.index)
-			if f.switches[e.index].isClosed || feeder == grid.None {
+			if f.switches.get(e.index).isClosed || feeder == grid.None {
 				continue
 			}
-			sizeLimit := f.getSizeLimit(f.segments[n.segment].feeder, feeder, e.index)
+			sizeLimit := f.getSizeLimit(f.segments.get(n.segment).feeder, feeder, e.index)
 			for root := i; root != grid.None && f.nodes[root].section == n.section; root = f.nodes[root].parent {
 				if f.isInSubtree(e.across, root) || f.nodes[root].size >= sizeLimit {
 					break
@@ -187,7 +187,7 @@ func (f *forest) estimateGain(root int32, entry grid.SwitchIndex, supply grid.Se
 	moved, movedCount, supplyTime := n.totals, float64(n.end-root), f.getSupplyTime(supply)
 	gain := f.getUntestedCost(head.entry, &head.totals)
 	if root != s.head {
-		if f.switches[n.entry].wasClosed {
+		if f.switches.get(n.entry).wasClosed {
 			moved.openTime, gain = max(moved.openTime, f.getOpenTime(n.entry)), gain-2*f.getOperationCost()
 		}
 		rest := head.totals
@@ -206,7 +206,7 @@ func (f *forest) estimateGain(root int32, entry grid.SwitchIndex, supply grid.Se
 // joinSections tries to join each section to the one that supplies it, the deepest first. It reports whether that reduced the cost.
 func (f *forest) joinSections(deadline int) (hasChanged bool) {
 	for i := int32(len(f.nodes)) - 1; i >= 0 && f.hasWorkLeft(deadline); i-- {
-		if f.switches[f.nodes[i].entry].startsSection && f.joinUpward(i, f.cost-minGain) {
+		if f.switches.get(f.nodes[i].entry).startsSection && f.joinUpward(i, f.cost-minGain) {
 			hasChanged = true
 		}
 	}
@@ -217,7 +217,7 @@ func (f *forest) joinSections(deadline int) (hasChanged bool) {
 // a close with a line test. It keeps the result, and returns true, once the cost is below maxCost.
 func (f *forest) joinUpward(head int32, maxCost float64) bool {
 	n := f.nodes[head]
-	w := &f.switches[n.entry]
+	w := f.switches.get(n.entry)
 	if n.parent == grid.None || !w.wasClosed && !callOptional(f.CanCloseDead, n.entry) {
 		return false
 	}
@@ -238,8 +238,8 @@ func (f *forest) closesDeadOntoSuspect(head int32) bool {
 	hasDeadClose, hasSuspect := false, false
 	for _, n := range f.nodes[head:first.end] {
 		if n.section == first.section {
-			hasDeadClose = hasDeadClose || n.segment != first.segment && !f.switches[n.entry].wasClosed
-			hasSuspect = hasSuspect || f.segments[n.segment].untestedCost >= forbiddenCost
+			hasDeadClose = hasDeadClose || n.segment != first.segment && !f.switches.get(n.entry).wasClosed
+			hasSuspect = hasSuspect || f.segments.get(n.segment).untestedCost >= forbiddenCost
 		}
 	}
 	return hasDeadClose && hasSuspect

@@ -50,9 +50,9 @@ func (p *Planner) orderSteps() (sequence, bool) {
 func (q *sequencer) classifyMoves() (deadMoves []grid.SwitchIndex) {
 	switches := slices.Clone(q.getOwnMoves())
 	for _, index := range q.active {
-		if s := &q.segments[index]; s.isEnergized() {
+		if s := q.segments.get(index); s.isEnergized() {
 			for _, e := range s.edges {
-				if q.switches[e.index].isCleared {
+				if q.switches.get(e.index).isCleared {
 					switches = append(switches, e.index)
 				}
 			}
@@ -60,8 +60,8 @@ func (q *sequencer) classifyMoves() (deadMoves []grid.SwitchIndex) {
 	}
 	slices.Sort(switches)
 	for _, index := range slices.Compact(switches) {
-		w, sides := &q.switches[index], q.model.Switches[index].Segments
-		isRelevant := q.segments[sides[grid.From]].isEnergized() || q.segments[sides[grid.To]].isEnergized()
+		w, sides := q.switches.get(index), q.model.Switches[index].Segments
+		isRelevant := q.segments.get(sides[grid.From]).isEnergized() || q.segments.get(sides[grid.To]).isEnergized()
 		switch {
 		case !isRelevant:
 		case w.isClosed == w.wasClosed:
@@ -80,8 +80,8 @@ func (q *sequencer) classifyMoves() (deadMoves []grid.SwitchIndex) {
 		}
 	}
 	for _, index := range q.interrupted {
-		for ; q.segments[index].feeder != grid.None; index = q.getParentSegment(index) {
-			if parent := q.segments[index].parent; !q.switches[parent].wasClosed && !slices.Contains(q.supplyCloses, parent) {
+		for ; q.segments.get(index).feeder != grid.None; index = q.getParentSegment(index) {
+			if parent := q.segments.get(index).parent; !q.switches.get(parent).wasClosed && !slices.Contains(q.supplyCloses, parent) {
 				q.supplyCloses = append(q.supplyCloses, parent)
 			}
 		}
@@ -91,7 +91,7 @@ func (q *sequencer) classifyMoves() (deadMoves []grid.SwitchIndex) {
 
 // isPending reports whether a move has not been applied yet.
 func (q *sequencer) isPending(index grid.SwitchIndex) bool {
-	return q.switches[index].isClosed == q.switches[index].wasClosed
+	return q.switches.get(index).isClosed == q.switches.get(index).wasClosed
 }
 
 // addTransfers emits the remaining transfers by backtracking over the pairs of
@@ -114,7 +114,7 @@ func (q *sequencer) addTransfers() bool {
 		q.applyMove(open)
 		q.steps = append(q.steps, Step{Switch: open, UnderLoad: true})
 		for _, index := range q.supplyCloses {
-			if q.addClose(index) && q.segments[child].isEnergized() && q.canResupply(index, q.findChild(index)) && q.addTransfers() {
+			if q.addClose(index) && q.segments.get(child).isEnergized() && q.canResupply(index, q.findChild(index)) && q.addTransfers() {
 				return true
 			}
 			revertTo(1)
@@ -130,9 +130,9 @@ func (q *sequencer) addTransfers() bool {
 
 // canResupply applies Options.CanResupply to an energized segment and all that it supplies.
 func (q *sequencer) canResupply(entry grid.SwitchIndex, index grid.SegmentIndex) bool {
-	s := &q.segments[index]
+	s := q.segments.get(index)
 	return q.options.CanResupply == nil || q.options.CanResupply(entry, index) && !slices.ContainsFunc(s.edges, func(e edge) bool {
-		return e.index != s.parent && q.switches[e.index].isClosed && !q.canResupply(entry, e.across)
+		return e.index != s.parent && q.switches.get(e.index).isClosed && !q.canResupply(entry, e.across)
 	})
 }
 

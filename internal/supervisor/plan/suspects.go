@@ -19,7 +19,7 @@ type suspectSet struct {
 // loadRisks sets the probability and the untestedCost of each member, and suspectSets.
 func (f *forest) loadRisks() {
 	for _, index := range f.members {
-		s := &f.segments[index]
+		s := f.segments.get(index)
 		prior := callOptional(f.GetFaultProbability, index)
 		s.probability, s.untestedCost = priorWeight*prior, f.scaleFaultCost(energizedFaultCost*prior)
 		if s.lockoutCost = 0; callOptional(f.HasOneSupplyLeft, index) {
@@ -80,18 +80,18 @@ func (f *forest) distributeFault(segments []grid.SegmentIndex) {
 	}
 	for _, index := range segments {
 		share := (minPrior + callOptional(f.GetFaultProbability, index)) / total
-		f.segments[index].probability += share
-		f.segments[index].untestedCost += f.scaleFaultCost(provedFaultCost * share)
+		f.segments.get(index).probability += share
+		f.segments.get(index).untestedCost += f.scaleFaultCost(provedFaultCost * share)
 	}
 }
 
 // isEnergizedAtOnce reports whether one close energizes all of set, although it may not.
 func (f *forest) isEnergizedAtOnce(set suspectSet) bool {
-	first := f.nodes[f.segments[set.segments[0]].node].section
+	first := f.nodes[f.segments.get(set.segments[0]).node].section
 	if set.canBeTested && f.canTest(f.nodes[f.sections[first].head].entry) {
 		return false
 	}
-	return !slices.ContainsFunc(set.segments, func(index grid.SegmentIndex) bool { return f.nodes[f.segments[index].node].section != first })
+	return !slices.ContainsFunc(set.segments, func(index grid.SegmentIndex) bool { return f.nodes[f.segments.get(index).node].section != first })
 }
 
 // restrictions holds what a search may not energize, and may not close, because Conditions permits no such close.
@@ -107,10 +107,10 @@ func (f *forest) listRestrictions() (r restrictions) {
 		isHead := head == &f.nodes[i]
 		switch {
 		case f.canTest(head.entry):
-		case f.segments[head.segment].untestedCost >= forbiddenCost && !f.switches[head.entry].wasClosed:
+		case f.segments.get(head.segment).untestedCost >= forbiddenCost && !f.switches.get(head.entry).wasClosed:
 			// Another switch may be able to test a part of the section.
 			r.switches = append(r.switches, head.entry)
-		case f.segments[n.segment].untestedCost >= forbiddenCost || !isHead && f.getBypassCost(n.entry) > 0:
+		case f.segments.get(n.segment).untestedCost >= forbiddenCost || !isHead && f.getBypassCost(n.entry) > 0:
 			r.segments = append(r.segments, n.segment)
 		}
 	}
@@ -119,7 +119,7 @@ func (f *forest) listRestrictions() (r restrictions) {
 	}
 	for _, set := range f.suspectSets {
 		if f.isEnergizedAtOnce(set) {
-			r.segments = append(r.segments, slices.MaxFunc(set.segments, func(a, b grid.SegmentIndex) int { return int(f.segments[a].node - f.segments[b].node) }))
+			r.segments = append(r.segments, slices.MaxFunc(set.segments, func(a, b grid.SegmentIndex) int { return int(f.segments.get(a).node - f.segments.get(b).node) }))
 		}
 	}
 	return r
@@ -136,7 +136,7 @@ func (f *forest) scaleFaultCost(cost float64) float64 {
 // energize entirely, it returns the last segment that has no line test.
 func (f *forest) listLastSuspects() (suspects []grid.SegmentIndex) {
 	for _, set := range f.unprovedSets {
-		if !f.EliminatesSuspects || slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return !f.segments[index].isEnergized() }) {
+		if !f.EliminatesSuspects || slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return !f.segments.get(index).isEnergized() }) {
 			continue
 		}
 		for _, n := range slices.Backward(f.nodes) {
