@@ -34,6 +34,8 @@ type Reviewer struct {
 	hasFloorUpdate []bool
 	earlierScales  map[grid.SegmentIndex]earlierScale
 	system         systemScale
+	// changedMeters and returnedMeters list the switches of NoteCurrent and NoteSilence since the last Step.
+	changedMeters, returnedMeters []grid.SwitchIndex
 	// dueReturns holds the feeders whose return to normal waits. Trying again needs no load flow.
 	dueReturns term.Timers[grid.FeederIndex]
 
@@ -70,10 +72,10 @@ func (r *Reviewer) sweepFeeders() {
 
 // Step reviews the feeders that are due, as far as its budget allows.
 func (r *Reviewer) Step() {
+	r.invalidateFeeders()
 	r.sweepFeeders()
 	for _, sw := range r.MovedSwitches {
 		r.moveTimes[sw] = r.Now
-		r.invalidateSwitch(sw)
 		r.restoreUnsensedScales(sw)
 	}
 	r.MovedSwitches = r.MovedSwitches[:0]

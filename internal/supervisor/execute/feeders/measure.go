@@ -1,6 +1,7 @@
 package feeders
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -56,33 +57,50 @@ type liveFeeder struct {
 func (r *Reviewer) NoteCurrent(sw grid.SwitchIndex) {
 	amps, noted := r.Links.Link(sw).Status.CurrentA, float64(r.notedAmps[sw])
 	if math.Abs(float64(amps)-noted) > meterTolerance/4*noted || r.Model.Switches[sw].Heads != grid.None && r.Contacts.IsSilent(sw) {
-		r.notedAmps[sw] = amps
-		r.invalidateSwitch(sw)
+		r.notedAmps[sw], r.changedMeters = amps, append(r.changedMeters, sw)
 	}
 }
 
 // NoteSilence follows the start or the end of the silence of sw.
 func (r *Reviewer) NoteSilence(sw grid.SwitchIndex) {
-	if r.Contacts.IsSilent(sw) || !r.Draft.IsClosed(sw) {
-		return
-	}
-	// A meter that returns with its earlier current would start no measurement.
-	for _, segment := range r.Model.Switches[sw].Segments {
-		if feeder := r.FindFeeder(segment); feeder != grid.None && r.measurements[feeder].lacksMeter {
-			r.invalidateFeeder(feeder)
-		}
+	if !r.Contacts.IsSilent(sw) && r.Draft.IsClosed(sw) {
+		r.returnedMeters = append(r.returnedMeters, sw)
 	}
 }
 
-// invalidateSwitch calls invalidateFeeder for the feeder that sw heads, or else those that supply its sides.
-func (r *Reviewer) invalidateSwitch(sw grid.SwitchIndex) {
-	if feeder := r.Model.Switches[sw].Heads; feeder != grid.None {
-		r.invalidateFeeder(feeder)
+// invalidateFeeders calls invalidateFeeder for the feeders of the switches that have moved, or have a new current.
+func (r *Reviewer) invalidateFeeders() {
+	if len(r.MovedSwitches)+len(r.changedMeters)+len(r.returnedMeters) == 0 {
 		return
 	}
-	for _, segment := range r.Model.Switches[sw].Segments {
-		if feeder := r.FindFeeder(segment); feeder != grid.None {
+	finder := r.Walker.NewBreakerFinder(r.Draft.IsClosed)
+	for _, sw := range slices.Concat(r.changedMeters, r.MovedSwitches) {
+		for feeder := range r.iterateFeeders(finder, sw) {
 			r.invalidateFeeder(feeder)
+		}
+	}
+	for _, sw := range r.returnedMeters { // One with its earlier current would start no measurement.
+		for feeder := range r.iterateFeeders(finder, sw) {
+			if r.measurements[feeder].lacksMeter {
+				r.invalidateFeeder(feeder)
+			}
+		}
+	}
+	r.changedMeters, r.returnedMeters = r.changedMeters[:0], r.returnedMeters[:0]
+}
+
+// iterateFeeders yields the feeder that sw heads, or else those that supply its sides.
+func (r *Reviewer) iterateFeeders(finder *topology.BreakerFinder, sw grid.SwitchIndex) iter.Seq[grid.FeederIndex] {
+	return func(yield func(grid.FeederIndex) bool) {
+		if feeder := r.Model.Switches[sw].Heads; feeder != grid.None {
+			yield(feeder)
+			return
+		}
+		for _, side := range r.Model.Switches[sw].Segments {
+			breaker := finder.FindBreaker(side)
+			if breaker != grid.None && r.Model.Switches[breaker].Heads != grid.None && !yield(r.Model.Switches[breaker].Heads) {
+				return
+			}
 		}
 	}
 }

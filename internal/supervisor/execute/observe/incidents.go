@@ -23,7 +23,13 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 		o.Times[segment].AssignedAt = o.Now
 		return incident
 	}
-	trip := newOriginFinder(o.Term, e.Timeline, nil).ListTripSegments(segment)
+	if neighbour := o.findNeighbourWithSameLoss(e, segment); neighbour != grid.None {
+		incident := o.Draft.Segment(neighbour).Incident
+		o.shareLoss(segment, []grid.SegmentIndex{neighbour}, incident)
+		o.Times[segment].AssignedAt = o.Now
+		return incident
+	}
+	trip := o.getTripFinder(e).ListTripSegments(segment)
 	slices.Sort(trip)
 	listJoined := func(conducts func(grid.SwitchIndex) bool) []grid.SegmentIndex {
 		return o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
@@ -62,6 +68,31 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 	}
 	o.Times[segment].AssignedAt = o.Now
 	return incident
+}
+
+// getTripFinder returns one Finder for all the segments of e, so that each trip is collected once.
+func (o *Observer) getTripFinder(e *estimate.Estimate) *origin.Finder {
+	if o.tripFinder == nil || o.tripFinder.Timeline != e.Timeline {
+		o.tripFinder = newOriginFinder(o.Term, e.Timeline, nil)
+	}
+	return o.tripFinder
+}
+
+// findNeighbourWithSameLoss returns, for a segment whose loss only others have reported, a joined one that has just got
+// its incident for that loss. Otherwise it returns grid.None. Most of a large outage is logged from its first report.
+func (o *Observer) findNeighbourWithSameLoss(e *estimate.Estimate, segment grid.SegmentIndex) grid.SegmentIndex {
+	s, lostAfter := e.Timeline.GetSegment(segment), o.Times[segment].LostAfter
+	if timeline.IsDeadPhase(s.Phase) || lostAfter == state.Never || o.Draft.IsDead(segment) {
+		return grid.None
+	}
+	for _, t := range s.Terminals {
+		far := t.GetFarSegment()
+		if times := &o.Times[far]; o.Draft.IsClosed(t.Index) && o.Draft.IsDead(far) && times.AssignedAt == o.Now &&
+			times.LostAfter == lostAfter {
+			return far
+		}
+	}
+	return grid.None
 }
 
 // hasHadUnloggedSupply reports that segment is still logged as dead, and that the supply before its latest loss has
@@ -124,7 +155,7 @@ func (o *Observer) reassignIncident(e *estimate.Estimate, segment grid.SegmentIn
 		return
 	}
 	if !o.hasHadUnloggedSupply(e, segment) &&
-		(o.mayHoldIncidentFault(segment) || newOriginFinder(o.Term, e.Timeline, nil).GetOrigin(segment) != origin.Trip) {
+		(o.mayHoldIncidentFault(segment) || o.getTripFinder(e).GetOrigin(segment) != origin.Trip) {
 		return
 	}
 	if incident := o.assignIncident(e, segment); incident != o.Draft.Segment(segment).Incident {

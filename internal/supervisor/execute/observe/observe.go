@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/judge"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -66,7 +67,9 @@ type Observer struct {
 	loggedOutages map[grid.SegmentIndex][]loggedOutage
 	// sharedLosses holds the loss of each dead segment.
 	sharedLosses map[grid.SegmentIndex]*sharedLoss
-	wall         wallTracker
+	// tripFinder caches the result of getTripFinder.
+	tripFinder *origin.Finder
+	wall       wallTracker
 	// sourceLosses holds the log time of the latest loss of each source.
 	sourceLosses map[grid.SourceIndex]time.Duration
 	// dueSources holds the sources whose loss may have begun, outlasted its delay or ended.
