@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/limits"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
@@ -41,6 +42,9 @@ type measurement struct {
 	// scale, if hasScale, is the feeder's part in findSystemScale.
 	scale    float64
 	hasScale bool
+	// demand, if hasDemand, is from the last isFarFromLimits.
+	demand    limits.Demand
+	hasDemand bool
 	// fitted caches the result of estimateLoads.
 	fitted map[grid.SegmentIndex]float64
 }

@@ -16,10 +16,10 @@ func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 	r.Counters["feeder_reviewed"]++
 	switch live := r.findLiveFeeder(feeder); {
 	case len(live.Segments) == 0:
-		r.measurements[feeder].hasScale, r.system.isDue = false, true
+		r.measurements[feeder].hasScale, r.measurements[feeder].hasDemand, r.system.isDue = false, false, true
 		r.logOverload(feeder, nil, false)
 	case !live.isRadial():
-		r.measurements[feeder].hasScale, r.system.isDue = false, true
+		r.measurements[feeder].hasScale, r.measurements[feeder].hasDemand, r.system.isDue = false, false, true
 		r.checkBreakerCurrent(live)
 		r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
 	case !r.isSteady(live):
@@ -61,6 +61,9 @@ func formatElement(violation *limits.Violation) string {
 
 func (r *Reviewer) checkLimits(live liveFeeder) {
 	feeder, view := live.feeder, r.newPresentView(r.Now)
+	if r.isFarFromLimits(view, view.WorstCase, feeder) && !r.measurements[feeder].exceedsModel {
+		return
+	}
 	predicted := r.Limits.Check(view.WorstCase, feeder, view.PeakScale)
 	if predicted == nil && !r.measurements[feeder].exceedsModel && len(r.Limits.ListViolations(view, feeder)) == 0 {
 		r.logOverload(feeder, nil, false)

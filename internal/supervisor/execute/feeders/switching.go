@@ -39,7 +39,11 @@ func (r *Reviewer) checkSwitchingFeeder(live liveFeeder) {
 	view := r.newPresentView(r.Now)
 	view.isReadBack = true
 	isMeasured := r.fitSwitchingFeeder(view, live.feeder)
-	if violations := r.Limits.ListViolations(view, live.feeder); len(violations) > 0 {
+	var violations []limits.Violation
+	if !r.isFarFromLimits(view, view, live.feeder) {
+		violations = r.Limits.ListViolations(view, live.feeder)
+	}
+	if len(violations) > 0 {
 		r.logOverload(live.feeder, &violations[0], !isMeasured)
 	} else if violation := r.findBreakerOverload(live.feeder, r.Since); violation != nil {
 		r.logOverload(live.feeder, violation, false)

@@ -15,8 +15,13 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
-// segmentsPerTask is how many segments repay the waking of a worker.
-const segmentsPerTask = 32
+const (
+	// segmentsPerTask is how many segments repay the waking of a worker.
+	segmentsPerTask = 16
+	// A pending segment with more than maxPromptInputCount inputs waits for delayPerInput for each.
+	maxPromptInputCount = 64
+	delayPerInput       = time.Millisecond
+)
 
 // Judge examines a segment again only when one of its inputs has changed.
 type Judge struct {
@@ -105,7 +110,9 @@ func (j *Judge) NoteRepair(segment grid.SegmentIndex) {
 }
 
 func (j *Judge) noteInput(sw grid.SwitchIndex) {
-	j.due = append(j.due, j.readers[sw]...)
+	for _, segment := range j.readers[sw] {
+		j.noteReader(segment)
+	}
 	for _, side := range j.Model.Switches[sw].Segments {
 		if j.Draft.Segment(side).Restriction != nil || j.getOutageNumber(side) > j.Draft.Segment(side).SettledOutage {
 			j.NoteSegment(side)
@@ -116,9 +123,21 @@ func (j *Judge) noteInput(sw grid.SwitchIndex) {
 // NoteHeartbeat follows a status of sw that has changed nothing.
 func (j *Judge) NoteHeartbeat(sw grid.SwitchIndex) {
 	for _, segment := range j.readers[sw] {
-		if j.awaitsStatus[segment] {
-			j.due = append(j.due, segment)
+		if j.awaitsStatus[segment] && slices.Contains(j.Model.Switches[sw].Segments[:], segment) {
+			j.NoteSegment(segment)
+		} else if j.awaitsStatus[segment] {
+			j.noteReader(segment)
 		}
+	}
+}
+
+// noteReader has segment examined after a change of one of its inputs. While its reports are awaited, a segment deep in
+// a large feeder reads every switch up to the breaker. No close can reach it then, so it takes their changes together.
+func (j *Judge) noteReader(segment grid.SegmentIndex) {
+	if j.Draft.Segment(segment).Restriction.GetCounted() != pending || len(j.inputs[segment]) <= maxPromptInputCount {
+		j.due = append(j.due, segment)
+	} else {
+		j.timers.Schedule(segment, j.Now+time.Duration(len(j.inputs[segment]))*delayPerInput)
 	}
 }
 
