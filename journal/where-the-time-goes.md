@@ -5,3 +5,81 @@
 Does `hurricane-full` run at 200,000 controllers when each of five replicas has 8 cores of its own, and where does the leader's time go in each phase?
 One machine cannot answer that. With no fault, one replica of that fleet holds 6.2 GB and the field about 15 GB, and the only machine at hand was shared, at load averages far above its 32 cores.
 The smallest set that can is ten machines of 8 cores: five replicas, a client, and four for the field.
+
+The same machines then answer it for `grid-return`: can the leader open 25,000 breakers, and take in 200,000 restarting controllers, with no election?
+
+## The first run
+
+`fenmark bench hurricane-full --seed 4401 --gateways 1 --placement hosts.json`, at `8c43a642` with the fix of `e8e4497e`. It has 200,000 controllers, 25,000 faults built up and 16,223 more in ten minutes.
+The ten machines were 8-core AMD EPYC virtual machines with 32 GiB, whose traffic is tunnelled, with a round trip of 2 ms. The field's machines lost up to 44% of a phase's CPU time to other tenants, and the replicas' up to 8% during the storm.
+No event was more than 0.15 s late, so the run is valid. **It ran to its end with no violation of safety, and missed every target but that for the leader's cores.** It is one run.
+
+### Beside the limit
+
+The storm plays in real time, so the job's duration says nothing. These are the times that the product controls.
+
+| | measured | limit | how the limit was counted |
+| --- | --- | --- | --- |
+| start to ready | 118 s | about 15 s | 3 s to touch 4.5 GB and parse 573 MB on 8 cores, an election, and 11 s for 120 grants through one collector of 19.2 kbit/s. An estimate. |
+| `restore_s` p50 / p90 / p99 | 31.2 / 55.9 / 769 s | 24.4 / 31.1 / 37.5 s | The benchmark's floor: reclosing, travel and median radio delays, with every fault known. |
+| the same, restored segments only | 31.0 / 42.7 / 60.1 s | | |
+| the leader's loop at the peak | 1.00 s a second | about 0.25 s | 67,000 statuses at 1.5 µs, and 28 faults at the 5 ms that one took in the blackout. |
+| first close after the site's loss | 7.05 s | 0.3 s | An election timeout of 0.2 s, three round trips of 12 ms, and the radio. |
+| a query's p50 / p99 at the peak | 72 / 588 ms | 14 to 26 ms | The client's round trip, and one or two between sites for the proof of the view. So 20 ms is out of reach for a follower at another site. |
+| the leader's memory | 10.6 GiB | 4.5 GiB | Its live heap with no outage. |
+| audit | 392 s, 23 GB | about 150 s | Its 1,142 s of CPU on 8 cores. It ran on an overloaded machine, with `GOGC=30`. |
+
+### By phase
+
+| phase | half | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- |
+| start: replicas that answer | 26 s | 82 s | 82 s | A slower machine, which spent 22% of its time in the kernel and lost 24% to other tenants. |
+| start: controllers with a grant | 76 s | 90 s | 116 s | Until 70 s, 10 leaders in a row were deposed in turns of 4 to 5 s. The last tenth is behind narrowband collectors. |
+| build-up: plans applied, of 6,177 | 373 s | 445 s | 599 s | The faults come at up to 180 a second until 420 s, and a restoration takes 30 s. |
+| peak: restorations, from the trip | 31 s | 56 s | 827 s | The slowest 105 were never restored. 59 lie beside a hidden fault that failed a line test. |
+| failover: from the loss | no leader that lasts | | 7.05 s | Each new leader's first turn took 1.6 to 3.0 s, and three were deposed in it. |
+| audit | | | 392 s | Its six shards were not timed apart. |
+
+The first close follows one leader, and the audit runs on one machine, so neither has a half or a 90%.
+
+### Computing, sending, disk and waiting
+
+The shares are of the leader's event loop, from its own counters. The log is written beside the loop.
+
+| | build-up, to 420 s | rest, to 600 s | peak, to the loss at 852 s | peak, from 862 to 1,200 s | quiet, to 1,440 s |
+| --- | --- | --- | --- | --- | --- |
+| computing: decisions, and reads in `Flush` | 60% | 88% | 87% | 86% | 87% |
+| computing: statuses, peers and requests | 12% | 3% | 3% | 3% | 4% |
+| sending | 2% | 0.5% | 0.5% | 0.5% | 0.5% |
+| waiting for a commit | 4% | 8% | 10% | 10% | 9% |
+| waiting for input | 22% | 0.1% | 0.1% | 0.8% | 0.1% |
+| writing the log | 7% | 3% | 4% | 4% | 4% |
+| the leader's cores, of 8 | 2.8 | 2.1 | 2.0 | 2.1 | 1.9 |
+| a follower's loop, idle | 83% | 90% | 90% | 89% | 92% |
+| queries, p50 / p99 in ms | 57 / 331 | 84 / 402 | 72 / 587 | 63 / 573 | 56 / 418 |
+| queries refused | 10% | 8% | 2% | 28% | 20% |
+| needless elections | 4 | 0 | 0 | 7 | 0 |
+
+The dead replica accounts for 20 points of the later refusals. From 280 s on the leader answered no request for its counters, so the loop's shares of that time are in the second column.
+No replica's machine sent over 45 Mbit/s in a phase, or waited 1% of the time for its disk. The field's machines were 15 to 27% busy.
+
+**One thread is busy, and everything else waits for it.** It stays busy after the last fault, so the work is mostly reviews of old outages. A median restoration has 18.4 s of reclosing, reports and timeouts,
+12.4 s of travel, 0.22 s of downlink and only 0.19 s in the leader. So the busy loop costs reads and failovers, and hardly any restoration time.
+
+Of 10,509 samples, 853 were still out after 180 s with a path, and none that was restored took over 112 s. Of the 629 MW stranded, 446 MW is undecidable. Avoidable customer-minutes were 5.4%.
+The 1,670 violations are time limits, and 67 plans that showed as applied late.
+
+### The hard cases that it found
+
+| finding | measurement |
+| --- | --- |
+| Five running replicas elected no leader, for good. | [The first attempt](bugs/no-leader-after-first-start.md). |
+| The cluster never became ready. | 20 to 40 slow links had always exceeded the allowed silence. I first blamed the fast links, and a second start disproved that. |
+| After an unproved election, each feeder's review walked the whole utility. | Turns of 4 to 9 s, and 11 and 13 elections in two starts. |
+| A new leader was deposed during its first turn. | It allocated 1 GB of tables, and 1.4 GB more for the planners. |
+| A busy leader seemed distant from the majority, and handed over. | Twice. Its stamps leave at the end of a turn. |
+| Two turns of 1.0 and 2.0 s deposed a leader. | No profile covered them. |
+| Reads starved. | The loop took 8 a turn. The leader answered no status for minutes, `outages` and `repairs` timed out, and every console went at least 847 s without a refresh. |
+| Each console's stream spun on a survey that was older than its refresh interval. | 1.2 cores on every replica. |
+| A limit check was mostly cache misses. | 22% of the loop. It takes 45 µs warm and 280 µs cold. |
+| The auditor passed 44 GB. | It was stopped. Each of up to 18 replays has tables for the whole utility. |
