@@ -22,13 +22,15 @@ func TestReportFollowsTheRoutesToAnUplink(t *testing.T) {
 	a.senseOpen(switchio.CauseManual)
 	exchangeReports(100*ms, a, b, c)
 	if len(b.forwarded) != 0 || len(c.forwarded) != 1 {
-		t.Fatalf("the uplinks of the hops carried %d and %d datagrams, expected 0 and 1", len(b.forwarded), len(c.forwarded))
+		t.Fatalf("the uplinks of the hops carried %d and %d datagrams, expected 0 and 1",
+			len(b.forwarded), len(c.forwarded))
 	}
 	var report fieldlink.Report
 	from, payload, err := fieldlink.NewReplicaEndpoint(1, testKeys).Open(fieldlink.UnpackDatagram(c.forwarded[0].Data))
 	if err != nil || from != a.address || report.Decode(payload, &base) != nil || report.Status != a.stored ||
 		report.Route != a.uplink.schedule.Route {
-		t.Errorf("the replica got %+v from %v with error %v, expected the status and the route of %v", report, from, err, a.address)
+		t.Errorf("the replica got %+v from %v with error %v, expected the status and the route of %v",
+			report, from, err, a.address)
 	}
 }
 
@@ -40,7 +42,8 @@ func TestHopCountEndsALoopOfRoutes(t *testing.T) {
 	a.senseOpen(switchio.CauseManual)
 	exchangeReports(100*ms, a, b, c)
 	exchangeReports(10*time.Second, b, c)
-	if count := b.counters.values[datagramsForwarded] + c.counters.values[datagramsForwarded]; count != fieldlink.MaxRouteHops-1 {
+	count := b.counters.values[datagramsForwarded] + c.counters.values[datagramsForwarded]
+	if count != fieldlink.MaxRouteHops-1 {
 		t.Errorf("the loop forwarded one report %d times, expected %d", count, fieldlink.MaxRouteHops-1)
 	}
 }
@@ -76,10 +79,12 @@ func TestResultsAndCommandsOvertakeAFloodOfHeartbeats(t *testing.T) {
 	a.advanceTime(20 * ms)
 	isResult := func(d fieldlink.Datagram) bool { return !fieldlink.IsHeartbeat(fieldlink.UnpackDatagram(d.Data)) }
 	if index := slices.IndexFunc(a.forwarded, isResult); index != sentCount || len(a.peerReports) != 1 {
-		t.Errorf("the result has the index %d and %d commands have left, expected %d and 1", index, len(a.peerReports), sentCount)
+		t.Errorf("the result has the index %d and %d commands have left, expected %d and 1",
+			index, len(a.peerReports), sentCount)
 	}
 	start := a.now
 	if a.advanceTime(time.Second); a.linkIdleAt > start+maxForwardDelay+a.pacing.RadioBacklog {
-		t.Errorf("the flood occupied the radio for %v more, expected at most %v", a.linkIdleAt-start, maxForwardDelay+a.pacing.RadioBacklog)
+		t.Errorf("the flood occupied the radio for %v more, expected at most %v",
+			a.linkIdleAt-start, maxForwardDelay+a.pacing.RadioBacklog)
 	}
 }

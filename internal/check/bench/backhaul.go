@@ -59,7 +59,9 @@ func isLostBackhaul(e scenario.Event) bool {
 
 // MeasureLateLoad compares the run in directory with one whose backhaul works, if played loses one for good.
 // It sets metricLateLoad, for the load of that substation which the other run restores within lateLoadS of a trip.
-func (r *Result) MeasureLateLoad(ctx context.Context, model *grid.Model, played *scenario.Scenario, directory string) error {
+func (r *Result) MeasureLateLoad(
+	ctx context.Context, model *grid.Model, played *scenario.Scenario, directory string,
+) error {
 	index := slices.IndexFunc(played.Events, isLostBackhaul)
 	if index < 0 {
 		return nil
@@ -127,7 +129,8 @@ func listOutages(model *grid.Model, records []trace.Record) [][]outage {
 		t := record.T.Seconds()
 		replay.applyRecords(t)
 		for _, side := range model.Switches[model.SwitchByID[record.Switch]].Segments {
-			island, isLive := replay.foldClosedPaths(side, 0, func(float64, grid.SwitchIndex) float64 { return 0 }), false
+			island := replay.foldClosedPaths(side, 0, func(float64, grid.SwitchIndex) float64 { return 0 })
+			isLive := false
 			for segment := range island {
 				isLive = isLive || model.Segments[segment].Source != grid.None
 			}

@@ -10,10 +10,11 @@ import (
 
 func listSiteWorkloads() []Workload {
 	return []Workload{
-		defineLeaderKill("one-site", "leader-kill, with five replicas", nil, func(w *Workload) { w.Storm.ReplicaCount = 5 }),
+		defineLeaderKill("one-site", "leader-kill, with five replicas", nil,
+			func(w *Workload) { w.Storm.ReplicaCount = 5 }),
 		defineSiteFailure("site-kill", "killed", scenario.ReplicaKill),
 		defineSiteFailure("site-cut", "cut off", scenario.ReplicaPartition),
-		defineWorkload("lost-backhaul", "1,200 controllers, 60 faults in 2 min; the busiest substation loses its uplink for good",
+		defineWorkload("lost-backhaul", "1,200 controllers, 60 faults in 2 min; the busiest substation has no uplink",
 			map[string]float64{metricLateLoad: 10}, func(w *Workload) {
 				w.Network.FeederCount, w.Storm.FaultCount, w.Storm.RepairShare = 150, 60, 0
 				w.Storm.Tail, w.CutsBackhaul = (lateLoadS+5)*time.Second, true
@@ -21,14 +22,11 @@ func listSiteWorkloads() []Workload {
 	}
 }
 
-// defineSiteFailure places five replicas 2+2+1, and replaces the leader kill with failures of the leader's site.
-func defineSiteFailure(name, description string, eventTypes ...string) Workload {
-	var events []scenario.Event
-	for _, eventType := range eventTypes {
-		events = append(events, scenario.Event{Type: eventType, Replicas: []scenario.ReplicaSelector{scenario.LeaderSite}})
-	}
+// defineSiteFailure places five replicas 2+2+1, and replaces the leader kill with a failure of the leader's site.
+func defineSiteFailure(name, description, eventType string) Workload {
+	event := scenario.Event{Type: eventType, Replicas: []scenario.ReplicaSelector{scenario.LeaderSite}}
 	w := defineReplicaFailure(name, "the leader's site of three, 10 to 30 ms apart, is "+description,
-		map[string]float64{metricFirstClose: 1}, events...)
+		map[string]float64{metricFirstClose: 1}, event)
 	replaceKill := w.ChangeScenario
 	w.Storm.ReplicaCount, w.ChangeScenario = 5, func(s *scenario.Scenario) {
 		replaceKill(s)

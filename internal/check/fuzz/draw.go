@@ -40,7 +40,10 @@ var features = []feature{
 	{name: "storm", probability: 0.7, changeScenario: (*drawer).drawStorm},
 	{name: "hidden-faults", probability: 0.3, changeScenario: (*drawer).drawHiddenFaults},
 	{name: "second-wave", probability: 0.15, changeScenario: (*drawer).drawSecondWave},
-	{name: "lost-backhaul", probability: 0.06, changeNetwork: (*drawer).separateSubstations, changeScenario: (*drawer).drawLostBackhaul},
+	{
+		name: "lost-backhaul", probability: 0.06,
+		changeNetwork: (*drawer).separateSubstations, changeScenario: (*drawer).drawLostBackhaul,
+	},
 	{name: "temporary-faults", probability: 0.1, changeScenario: (*drawer).makeFaultsTemporary},
 	{name: "repairs", probability: 0.3, changeScenario: (*drawer).drawRepairs},
 	{name: "tags", probability: 0.25, changeScenario: (*drawer).drawTags},

@@ -113,8 +113,9 @@ func (d *drawer) drawLostBackhaul() {
 	segment := d.drawSegment()
 	breaker := d.model.Feeders[d.model.Segments[segment].Feeder].Breaker
 	e := scenario.Event{
-		AtS: d.drawUniform(0, 5), Type: scenario.UplinkDown, Substation: d.model.Substations[d.model.Switches[breaker].Substation].ID,
-		Direction: seeded.DrawElement(d, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionUp),
+		AtS: d.drawUniform(0, 5), Type: scenario.UplinkDown,
+		Substation: d.model.Substations[d.model.Switches[breaker].Substation].ID,
+		Direction:  seeded.DrawElement(d, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionUp),
 	}
 	faultDelayS := d.drawUniform(4, 16)
 	if d.DrawBool(0.5) {

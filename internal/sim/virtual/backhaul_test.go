@@ -12,7 +12,7 @@ import (
 // chainLength is the number of segments of the long feeder of buildChain.
 const chainLength = 8
 
-// buildChain returns a long feeder of the substation "near", whose last segment has the only tie to the substation "far".
+// buildChain returns a long feeder of the substation "near", whose last segment has the only tie to "far".
 func buildChain(t *testing.T) *grid.Model {
 	network := &grid.Network{
 		Format:  grid.Format,
@@ -25,7 +25,9 @@ func buildChain(t *testing.T) *grid.Model {
 		},
 	}
 	for index := 1; index <= chainLength; index++ {
-		record := grid.SwitchRecord{ID: fmt.Sprint("s", index), From: fmt.Sprint("a", index-1), To: fmt.Sprint("a", index)}
+		record := grid.SwitchRecord{
+			ID: fmt.Sprint("s", index), From: fmt.Sprint("a", index-1), To: fmt.Sprint("a", index),
+		}
 		if index == 1 {
 			record.Kind = "breaker"
 		}
@@ -87,6 +89,7 @@ func TestRoutesEndWhenTheBackhaulReturns(t *testing.T) {
 	loss := scenario.Event{AtS: 1, ForS: 59, Type: scenario.UplinkDown, Substation: "near"}
 	during := countForwards(70, loss)
 	if after, usual := countForwards(190, loss)-during, countForwards(120); during < 10*usual || after > 2*usual+10 {
-		t.Errorf("%d forwards in the loss and %d in 2 min after it, expected many and then about the usual %d", during, after, usual)
+		t.Errorf("%d forwards in the loss and %d in 2 min after it, expected many and then about the usual %d",
+			during, after, usual)
 	}
 }

@@ -92,7 +92,8 @@ func (m *Manager) reviewBackhauls() {
 // paceRoutes treats the collector of switches as so narrow that their routes fit the busiest exit and its collector.
 // It never widens during one loss, since each new period has the controllers redraw the times of their heartbeats.
 func (m *Manager) paceRoutes(switches []grid.SwitchIndex) {
-	exitLoads, collectorLoads, highest := map[grid.SwitchIndex]time.Duration{}, map[*collector]time.Duration{}, time.Duration(0)
+	exitLoads, collectorLoads := map[grid.SwitchIndex]time.Duration{}, map[*collector]time.Duration{}
+	var highest time.Duration
 	for _, sw := range switches {
 		if route := m.traceRoute(sw, m.getNextHop(sw)); route != nil {
 			exit, collector := route[0], m.getCollector(route[0])
@@ -106,7 +107,7 @@ func (m *Manager) paceRoutes(switches []grid.SwitchIndex) {
 	m.updateBandwidth(switches[0])
 }
 
-// resumeRoutes takes the backhaul of sw as lost at the start of a term, if its controller has a route from an earlier one.
+// resumeRoutes takes the backhaul of sw as lost at the start of a term, if its controller already has a route.
 func (m *Manager) resumeRoutes(sw grid.SwitchIndex) {
 	link := m.Links.Link(sw)
 	if link.Route.IsSet() && link.Flags.Has(fieldlink.FlagDetour) && !m.getCollector(sw).isBackhaulLost {

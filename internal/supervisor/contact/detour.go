@@ -70,7 +70,8 @@ func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chos
 	for _, isInDoubt := range []bool{false, true} {
 		for _, detour := range candidates {
 			collector := m.getCollector(detour.via)
-			isUsed := detour.via == sw || slices.ContainsFunc(chosen, func(other Detour) bool { return other[0] == detour.via })
+			isUsed := detour.via == sw ||
+				slices.ContainsFunc(chosen, func(other Detour) bool { return other[0] == detour.via })
 			if len(chosen) < count && !isUsed && !collector.isBackhaulLost &&
 				m.isUplinkInDoubt(detour.via) == isInDoubt &&
 				collector.downlink.fullAt-m.now < max(maxDetourBacklog, m.Links.UsualRoundTrip(sw)/6) {

@@ -31,7 +31,7 @@ func (b *Blocker) endVerificationWait() {
 	}
 }
 
-// awaitsVerification reports that nothing but the election puts the open switch sw in doubt, and that this may soon end.
+// awaitsVerification reports that nothing but the election puts the open switch sw in doubt, which may soon end.
 func (b *Blocker) awaitsVerification(sw grid.SwitchIndex) bool {
 	record := b.Draft.Switch(sw)
 	return b.verificationEnd != 0 && record.Unverified && !b.Draft.IsClosed(sw) && !record.Pending.GetClose() &&
