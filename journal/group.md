@@ -58,3 +58,23 @@ So the soak covers neither a takeover that loses writes nor closes by the surviv
 Three limits remain. A gateway that both clusters reach already carries the replies that stop the old one, and one that only the old reaches cannot know.
 A majority that hears no survivor and no fenced controller cannot tell a takeover from a lost minority. And a replica on an old disk has only randomness with which to avoid a forgotten term:
 a clock or its index would repeat too, and a wider draw would exhaust the 53 bits that a restore needs.
+
+## A second reading
+
+A model that had not written the change read `internal/replication`, `cluster/group.go`, the commands and `spec/group.pml` against etcd raft v3.7.0 (`raft.go`) and the witness rules.
+
+It found one defect: [a removal could prove the log complete](bugs/removal-proves-log-complete.md). The model has no skip of terms in its logs, so it could not show that.
+
+| question | finding |
+| --- | --- |
+| The library's own checks of a change are off. What replaces them? | A proposal needs an applied entry of the leader's term, the previous membership applied, and the library's configuration equal to the log's. That is Raft's rule for a membership that applies at the append. |
+| Can the joint entry commit under the old group alone? | No. The configuration changes in the same `drainReady` that sends the entry, and the leader's own acknowledgement waits for its disk. |
+| Can a candidate count votes in an outdated group? | A follower's configuration is stale by design. Both ways into a campaign rebuild it, and a change during one restarts the node before any vote arrives. |
+| Does the library leave the joint group by itself? | Only with `AutoLeave`, which an explicit transition and the snapshots never set. |
+| Does `resetProgress` shrink a quorum for a moment? | No, also in a group of even size: the placeholder enters first, and never matches. |
+| Is a single voter's shortcut for reads safe while the final entry is uncommitted? | Yes. Every other log that can win has the joint entry, and so needs that voter. |
+| Does a proved recovery hold if the longest reported log lacks the latest membership? | Yes. Its reporters meet every majority of that log's group, and a later group is in force only after such a majority has the joint entry. |
+| Can a reused index vote with its predecessor's promises? | No. Its store is empty, so it joins only by a proof, and votes only once it has caught up. |
+
+Two limits stay. An order to campaign that arrives with the last entries, and finds the configuration stale, drops those entries with the restart, so an ordinary election may follow.
+And the model has one leader and gives every replica the newest manifest, so a successor's part in a change is covered only by the random test, and an old manifest only by the list of what is not covered.
