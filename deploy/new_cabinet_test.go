@@ -31,7 +31,7 @@ func (readyService) GetStatus(context.Context, *fenmarkv1.GetStatusRequest) (*fe
 }
 
 // copyClusterAsReady copies the cluster directory to name, with a profile that leads to a readyService.
-// `attach` accepts no event before its cluster is ready, which the real one cannot be without a gateway.
+// `attach` accepts no event before its cluster is ready, which the real one cannot be without a backhaul.
 func (d *deployment) copyClusterAsReady(name string) {
 	d.run("cp -a cluster " + name)
 	path := d.joinPath(name + "/profiles/admin.json")
@@ -66,26 +66,28 @@ func (d *deployment) listPlantSwitches(matches func(trace.Record) bool) (ids []s
 	return ids
 }
 
-func TestFaultThatNewCabinetsIsolatedWithoutAGatewayIsNotTested(t *testing.T) {
+func TestFaultThatNewCabinetsIsolatedWithoutABackhaulIsNotTested(t *testing.T) {
 	const startupTime, observationTime = 4 * time.Second, 20 * time.Second
 	d, address := newDeployment(t, "cluster"), clustertest.Reserve(t).Field
 	d.run("fenmark generate network --feeders 4 --switches 32 --seed 1 -o network.json; fenmark init --network network.json --gateway " + address)
 	d.reservePorts(address)
 	d.copyClusterAsReady("ready-cluster")
 	d.installReplicas(0, 1, 2)
-	startGateway := func() *exec.Cmd {
-		return d.startProcess("fenmark-gateway", "--listen", address, "--replicas", d.run("fenmark admin field-addresses"))
+	replicas := d.run("fenmark admin field-addresses")
+	startGateway := func(replicas string) *exec.Cmd {
+		return d.startProcess("fenmark-gateway", "--listen", address, "--replicas", replicas)
 	}
 	attachField := func(clusterName string) *exec.Cmd {
 		command := d.startProcess("bash", "-c", fmt.Sprintf("FENMARK_CLUSTER=%s exec fenmark attach --dir field --layout packed >%[1]s.log 2>&1", clusterName))
 		d.waitForOutput("cat "+clusterName+".log", "ready with")
 		return command
 	}
-	gateway, field := startGateway(), attachField("cluster")
+	gateway, field := startGateway(replicas), attachField("cluster")
 	time.Sleep(time.Second)
 	killProcess(gateway)
 	killProcess(field) // After SIGKILL, the switches restart with new cabinet ids.
 	d.waitForOutput("fenmark status --json | jq '(.controllersHeard // .controllers_heard // 0) == 0'", "true")
+	gateway = startGateway(clustertest.Reserve(t).Field) // It joins the peers, and reaches no replica.
 	attachField("ready-cluster")
 	time.Sleep(startupTime)
 	d.run("fenmark inject --dir field fault f1-b5")
@@ -93,7 +95,8 @@ func TestFaultThatNewCabinetsIsolatedWithoutAGatewayIsNotTested(t *testing.T) {
 		return slices.Equal(d.listPlantSwitches(func(r trace.Record) bool { return r.Cause == trace.CauseGrant }), []string{"f1-s1", "f1-s2", "f1-s6"})
 	})
 
-	startGateway()
+	killProcess(gateway)
+	startGateway(replicas)
 	time.Sleep(observationTime)
 	d.waitForOutput(`fenmark outages --json | jq -c '[.segments[] | .id, .cause]'`, `["f1-b3","faulted"]`)
 	if tested := d.listPlantSwitches(func(r trace.Record) bool { return r.Type == trace.TypeLineTestFailed }); len(tested) > 0 {

@@ -9,4 +9,4 @@ Found by a tester (a model). A line test then met a fault that the grants had is
 **Cost.** None.
 
 **Test.** `TestRetainedEventsOfNewCabinetsLocateAFault` and `TestRestoreReadsTheRetainedEventsOfNewCabinets` in `supervisor/execute`.
-`TestFaultThatNewCabinetsIsolatedWithoutAGatewayIsNotTested` in `deploy` runs the same steps on real processes.
+`TestFaultThatNewCabinetsIsolatedWithoutABackhaulIsNotTested` in `deploy` runs the same steps on real processes.
