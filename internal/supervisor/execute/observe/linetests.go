@@ -242,7 +242,12 @@ func (o *Observer) hasEventsSince(sw grid.SwitchIndex, command *statepb.Command)
 // removeVoidTests removes the tests of segment that no close can repeat, and whose command has ended.
 func (o *Observer) removeVoidTests(e *estimate.Estimate, segment grid.SegmentIndex) {
 	sets := e.ListFailedSets(segment)
-	for index, test := range o.Draft.FailedTestsOf(segment) {
+	for _, test := range o.Draft.FailedTestsOf(segment) {
+		// e may have listed the sets before the removal of a test for another segment.
+		index := slices.IndexFunc(sets, func(set *estimate.FailedSet) bool { return set.ID == test.Id })
+		if index < 0 {
+			continue
+		}
 		// The test of a reclose has no command, and so no epoch.
 		if set := sets[index]; set.IsVoid && (set.Switch == grid.None || test.Epoch == 0 && !test.Assumed ||
 			o.Draft.Switch(set.Switch).Pending.GetEpoch() != test.Epoch) {
