@@ -600,6 +600,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After an upgrade, `admin sync` failed whenever a replica was down |
 | [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |
 | [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
+| [void-test-removes-another](void-test-removes-another.md) | The removal of a void test removed another |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
 | [wall-clock-step-changes-durations](wall-clock-step-changes-durations.md) | A step of the wall clock changed the report |
 | [withdrawal-ends-backup-return](withdrawal-ends-backup-return.md) | Withdrawing one feeder's return ended a separate return of its backup |
