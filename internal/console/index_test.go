@@ -48,7 +48,7 @@ func (c *changeSource) drawChange() *statepb.Entry {
 	device := &model.Switches[sw]
 	segment := device.Segments[c.IntN(2)]
 	// Each kind of record has 4 ids, so that later ones replace and remove earlier ones.
-	switch id, isRare := uint64(1+c.IntN(4)), c.IntN(4) == 0; c.IntN(14) {
+	switch id, isRare := uint64(1+c.IntN(4)), c.IntN(4) == 0; c.IntN(15) {
 	case 0, 1, 2:
 		entry.Switches = []*statepb.Switch{{
 			Index: sw, Closed: device.NormallyOpen == (c.IntN(3) == 0), Held: isRare, MovedByAutomation: true, Stuck: c.IntN(8) == 0,
@@ -99,6 +99,8 @@ func (c *changeSource) drawChange() *statepb.Entry {
 				c.input.links.silent = append(c.input.links.silent, silentController{sw, time.Minute})
 			}
 		}
+	case 14:
+		entry.Policy = &statepb.Policy{ClosingStopped: isRare, GrantVersion: c.Uint64(), ConfirmedScale: c.Float64()}
 	}
 	return entry
 }
@@ -164,7 +166,9 @@ func TestCostOfARefreshDoesNotGrowWithTheOpenOutages(t *testing.T) {
 		}
 		countSurveys()
 		idleCount := countSurveys()
-		index.tracker.NoteEntry(&statepb.Entry{Segments: []*statepb.Segment{{Index: int32(model.Feeders[7].Segments[0])}}})
+		index.tracker.NoteEntry(&statepb.Entry{
+			Segments: []*statepb.Segment{{Index: int32(model.Feeders[7].Segments[0])}}, Policy: &statepb.Policy{GrantVersion: 9},
+		})
 		counts = append(counts, [2]int{idleCount, countSurveys() - idleCount})
 	}
 	const maxNeighborCount = 10

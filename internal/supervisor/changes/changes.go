@@ -32,7 +32,7 @@ func (t *Tracker) HasChanged(feeder grid.FeederIndex, sequence uint64) bool {
 // NoteEntry must precede the State's Apply of entry. A record touches the feeders of the elements that it names, and of
 // those that the record which it replaces names. A switch belongs to the feeders on both sides.
 func (t *Tracker) NoteEntry(entry *statepb.Entry) {
-	if t.sequence++; entry.Policy != nil {
+	if t.sequence++; entry.Policy != nil && encodePolicy(entry.Policy) != encodePolicy(t.current.Policy()) {
 		t.allChangedAt = t.sequence
 		return
 	}
@@ -68,6 +68,15 @@ func (t *Tracker) NoteEntry(entry *statepb.Entry) {
 	for _, id := range entry.RemovedIds {
 		t.noteStoredRecord(id)
 	}
+}
+
+// encodePolicy omits the fields that the leader changes by itself in a storm, and that no advice reads.
+func encodePolicy(policy *statepb.Policy) string {
+	stripped := policy.CloneVT()
+	stripped.Witnesses, stripped.PreviousWitnesses, stripped.SlowestController = nil, nil, nil
+	stripped.GrantVersion, stripped.ConfirmedScale = 0, 0
+	data, _ := stripped.MarshalVT() // It cannot fail.
+	return string(data)
 }
 
 func (t *Tracker) noteFeeder(feeder grid.FeederIndex) { t.changedAt[feeder] = t.sequence }
