@@ -85,8 +85,7 @@ type Recorder struct {
 
 // NewRecorder returns a Recorder at the start of the log.
 func NewRecorder(config Config) *Recorder {
-	mirror, inbox := state.New(config.Model, 0), make(chan peerMessage, inboxCapacity)
-	return &Recorder{Config: config, mirror: mirror, tracker: changes.NewTracker(mirror), inbox: inbox}
+	return &Recorder{Config: config, inbox: make(chan peerMessage, inboxCapacity)}
 }
 
 // ObserveEntry implements replica.Observer.
@@ -114,6 +113,10 @@ func (r *Recorder) enqueueObservation(observed observation) {
 func (r *Recorder) ReadState(read func(*state.State)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.mirror == nil { // Building it takes a second at 200,000 controllers, for which the replica's start need not wait.
+		r.mirror = state.New(r.Model, 0)
+		r.tracker = changes.NewTracker(r.mirror)
+	}
 	r.queueMutex.Lock()
 	queue := r.queue
 	r.queue = nil
