@@ -67,6 +67,8 @@ type backgroundCache[T any] struct {
 	expiresAt time.Time
 	// startedAt is when the computation of value began.
 	startedAt time.Time
+	// runningSince is when the last computation began.
+	runningSince time.Time
 	// done is closed when the running computation ends; nil while none runs.
 	done chan struct{}
 	// isObsolete means that the result had long expired, or was too old, when that computation began.
@@ -79,6 +81,7 @@ func (c *backgroundCache[T]) getValue(ctx context.Context, compute func(context.
 	c.mutex.Lock()
 	if overdue := time.Since(c.expiresAt); overdue >= 0 && c.done == nil {
 		c.done, c.isObsolete = make(chan struct{}), overdue > 2*refreshInterval || time.Since(c.startedAt) > maxResultAge
+		c.runningSince = time.Now()
 		go c.refreshValue(ctx, c.value, compute)
 	}
 	done, isObsolete := c.done, c.isObsolete
@@ -93,6 +96,18 @@ func (c *backgroundCache[T]) getValue(ctx context.Context, compute func(context.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.value, c.err
+}
+
+// limitWait returns the part of timeout that a running computation has not used yet, so that during a slow one, callers
+// do not each wait for all of it.
+func (c *backgroundCache[T]) limitWait(timeout time.Duration) time.Duration {
+	const minWait = 20 * time.Millisecond
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.done == nil {
+		return timeout
+	}
+	return max(minWait, timeout-time.Since(c.runningSince))
 }
 
 // getLastValue returns the last result, however old.

@@ -74,8 +74,6 @@ type Service struct {
 	answers backgroundCache[leaderAnswers]
 
 	provisionalRanking cache[*fenmarkv1.ListRepairsResponse]
-	// isRankingLate belongs to the computation of surveys.
-	isRankingLate bool
 	// Only the one running computation of ranking uses these.
 	ranker      *repair.Ranker
 	rankedModel *grid.Model

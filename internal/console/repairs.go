@@ -39,7 +39,7 @@ const pageRankingTimeout = 250 * time.Millisecond
 
 // getRankingAtOnce returns a provisional list where getRanking would wait or refuse.
 func (s *Service) getRankingAtOnce(ctx context.Context) (*fenmarkv1.ListRepairsResponse, error) {
-	brief, cancel := context.WithTimeout(ctx, pageRankingTimeout)
+	brief, cancel := context.WithTimeout(ctx, s.ranking.limitWait(pageRankingTimeout))
 	defer cancel()
 	if response, err := s.getRanking(brief); err == nil {
 		return response, nil

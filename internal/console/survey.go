@@ -19,7 +19,6 @@ const (
 	streamBytesPerSecond = 256 << 10
 	// optionalInputTimeout bounds a survey's wait for the first ranking and the leader's first answers.
 	optionalInputTimeout = 500 * time.Millisecond
-	lateInputTimeout     = 20 * time.Millisecond
 )
 
 // survey is the condition of the whole utility. It does not change once it is built.
@@ -57,15 +56,10 @@ func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 			return nil, err
 		}
 		// The alarms are correct without these two, so a failure or a delay leaves them out.
-		timeout := optionalInputTimeout
-		if s.isRankingLate { // The first ranking of a large storm takes seconds, for which only one survey waits.
-			timeout = lateInputTimeout
-		}
-		optional, cancel := context.WithTimeout(ctx, timeout)
+		optional, cancel := context.WithTimeout(ctx, s.ranking.limitWait(optionalInputTimeout))
 		defer cancel()
 		input.answers, _ = s.answers.getValue(optional, s.queryLeader)
 		input.ranking, _ = s.getRanking(optional)
-		s.isRankingLate = optional.Err() != nil
 		if s.host.ListAlarms != nil {
 			input.hostAlarms = s.host.ListAlarms()
 		}
