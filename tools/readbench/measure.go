@@ -128,6 +128,7 @@ func (c *runningCluster) runLoad() {
 			group.Go(func() { c.saveProfile(index) })
 		}
 	}
+	group.Go(c.openConsoles)
 	const queryClientCount = 10
 	for index := range queryClientCount {
 		replica := requireValue(client.Open(c.ProfilePath("admin"))).Replica(index % replicaCount)

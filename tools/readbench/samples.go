@@ -91,7 +91,7 @@ func watchReplicas(api *client.Client) (printUse func()) {
 	return func() {
 		for index, before := range earlier {
 			after, seconds := readMetrics(api.Replica(index)), time.Since(start).Seconds()
-			if len(before) == 0 || len(after) == 0 {
+			if before["fenmark_term"] == 0 || after["fenmark_term"] == 0 {
 				fmt.Printf("replica %d: no metrics\n", index)
 				continue
 			}
