@@ -24,6 +24,8 @@ With 50 clients on 50 different feeders at 1,500 feeders, the leader's loop went
 machine was shared, and the metric includes disk waits, so the differences are noisy. The benchmark predicts 165 details a second times 0.15 ms, or 2.5%. Feeder details are the
 only cost that grows with consoles. If it ever matters, move their load flows off the loop.
 
+The survey is now kept for each feeder, and renewed only near a change: see [reads at scale](reads-at-scale.md).
+
 ## The stream sends whole overviews
 
 A stream of differences needs a queue for each client and a resynchronization path. An overview holds only abnormal substations and at most
