@@ -1,2 +1,2 @@
-// Package memory asks the kernel for huge pages, which reduce the TLB misses that a large network causes.
+// Package memory manages the tables of a large network: it asks the kernel for huge pages, and reuses large slices.
 package memory

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute"
@@ -60,7 +61,9 @@ type Config struct {
 type Supervisor struct {
 	config Config
 	tools  []*term.Tools
-	grants grantCount
+	// termTables keeps the largest slices of a leader for the next one.
+	termTables *memory.Recycler
+	grants     grantCount
 	// tracker follows Committed.
 	tracker *changes.Tracker
 	// projections belongs to the present Leader.
@@ -96,15 +99,24 @@ type Supervisor struct {
 	Counters map[string]uint64
 }
 
+// From minPreparedSwitchCount on, allocating the tables of a term would noticeably delay a failover.
+const minPreparedSwitchCount = 50_000
+
 // New returns a Supervisor with an empty log.
 func New(config Config, now time.Duration) *Supervisor {
 	defer config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	committed := state.New(config.Model, now)
-	return &Supervisor{
-		config: config, settings: config.Settings, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
+	s := &Supervisor{
+		termTables: memory.NewRecycler(config.Workers),
+		config:     config, settings: config.Settings, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
 		confirmedAt: map[grid.SegmentIndex]time.Duration{}, initialWitnesses: witnessset.ChooseInitial(config.Model),
 		Committed: committed, tracker: changes.NewTracker(committed), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
+	if len(config.Model.Switches) >= minPreparedSwitchCount { // A leader that never runs makes its tables resident.
+		s.Lead(now, 0, false)
+		s.Leader = nil
+	}
+	return s
 }
 
 // Apply records the committed entry at index, and returns it. data is empty, and
@@ -169,10 +181,12 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 // Lead starts a term as leader.
 func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool) {
 	s.projections = map[grid.SourceIndex]projectedLoads{}
+	s.termTables.Reclaim()
 	s.Leader = execute.NewLeader(execute.Config{
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Workers: s.config.Workers, WorkerTools: s.tools, Field: s.config.Field,
 		Counters: s.Counters, Logger: s.config.Logger, Number: term, UnprovedElection: unprovedElection,
 		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime, InitialWitnesses: s.initialWitnesses,
+		Tables: s.termTables,
 	}, now)
 }
 

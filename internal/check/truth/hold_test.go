@@ -63,7 +63,7 @@ func TestHoldEndsOnlyWithReleaseOrSupply(t *testing.T) {
 		{name: "suspension with a controller in contact", origin: suspended, isViolation: true},
 	} {
 		model, played := buildRun(t, test.event)
-		draft, segment := state.NewDraft(state.New(model, 0), 1), model.GetSegmentOfBus("a1")
+		draft, segment := state.NewDraft(state.New(model, 0), nil), model.GetSegmentOfBus("a1")
 		c := comparison{NewMonitor(model), &term.Term{Config: term.Config{Committed: draft.State}, Model: model, Draft: draft}}
 		opened := moveBreakerByHand(time.Second, trace.Open)
 		c.ObserveRecord(opened)
@@ -95,7 +95,7 @@ func TestRepairReportEndsOnlyTheHoldOfATrippedLateralBehindAnOpenMark(t *testing
 		"no report at all": {trace.CauseProtection, true, false, true},
 	} {
 		model := buildLateralModel(t)
-		draft, segment := state.NewDraft(state.New(model, 0), 1), model.GetSegmentOfBus("x")
+		draft, segment := state.NewDraft(state.New(model, 0), nil), model.GetSegmentOfBus("x")
 		leader := &term.Term{Config: term.Config{Committed: draft.State}, Model: model, Draft: draft}
 		leader.Tools = &term.Tools{Walker: topology.NewWalker(model)}
 		c := comparison{NewMonitor(model), leader}
@@ -133,7 +133,7 @@ func TestLateCommitExemptsAHoldOnlyAfterAnEarlierOutage(t *testing.T) {
 		"draft command commit":         true,
 	} {
 		model, played := buildRun(t, "")
-		draft, committed, segment := state.NewDraft(state.New(model, 0), 1), state.NewDraft(state.New(model, 0), 1), model.GetSegmentOfBus("a1")
+		draft, committed, segment := state.NewDraft(state.New(model, 0), nil), state.NewDraft(state.New(model, 0), nil), model.GetSegmentOfBus("a1")
 		c := comparison{NewMonitor(model), &term.Term{Config: term.Config{Committed: committed.State}, Model: model, Draft: draft}}
 		var records []trace.Record
 		for index, step := range strings.Fields(steps) {

@@ -45,7 +45,7 @@ func TestOnlyABlownUnmarkedFuseWithNoOtherSupplyExemptsItsLateral(t *testing.T) 
 		"manual tie":  {cause: trace.CauseProtection, ties: []grid.SwitchRecord{manualTie}},
 	} {
 		model := buildLateralModel(t, test.ties...)
-		draft := state.NewDraft(state.New(model, 0), 1)
+		draft := state.NewDraft(state.New(model, 0), nil)
 		// The leader's index ignores the ties.
 		draft.Laterals = state.New(buildLateralModel(t), 0).Laterals
 		draft.UpdateSwitch(model.SwitchByID["fuse"], func(record *statepb.Switch) { record.Closed = !test.isMarked })
@@ -72,7 +72,7 @@ func TestCloseOfABlownFuseByHandIsExemptOnlyUntilItsLateralHasSupply(t *testing.
 		"never blown":   {[]trace.Record{pull, trip, replace}, 0},
 	} {
 		model := buildLateralModel(t)
-		c := comparison{NewMonitor(model), &term.Term{Model: model, Draft: state.NewDraft(state.New(model, 0), 1)}}
+		c := comparison{NewMonitor(model), &term.Term{Model: model, Draft: state.NewDraft(state.New(model, 0), nil)}}
 		for i, record := range append([]trace.Record{{Type: trace.TypeFault, Bus: "x"}}, test.moves...) {
 			record.T = time.Duration(i) * time.Second
 			c.ObserveRecord(record)

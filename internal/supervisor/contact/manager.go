@@ -14,6 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -57,6 +58,7 @@ type Config struct {
 	Logger   *slog.Logger
 	Term     uint64
 	Workers  workers.Pool
+	Tables   *memory.Recycler
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
 }
@@ -154,7 +156,8 @@ func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
 		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now, announcedGrantVersion: config.Committed.GetMaxGrantVersion(),
-		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, now),
+		contacts: memory.MakeSlice[contact](config.Tables, count), overdueAt: memory.MakeSlice[time.Duration](config.Tables, count),
+		collectors: newCollectors(config.Model, now),
 	}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)
 	m.Workers.RunTasks(len(m.shards), func(_, shardIndex int) {

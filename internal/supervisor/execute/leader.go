@@ -20,6 +20,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // The types through which a replica drives its leader.
@@ -100,7 +101,9 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.releaser.Resume()
 		l.blocker.Resume()
 		l.reviewer.Resume()
-		for sw := range grid.SwitchIndex(len(l.Model.Switches)) {
+		for _, sw := range workers.SelectIndexes(l.Workers, len(l.Model.Switches), func(sw grid.SwitchIndex) bool {
+			return l.Links.GetUndeclaredLimitations(sw) != 0
+		}) {
 			l.DisableFeedersOfUndeclaredDevice(sw)
 		}
 		l.WakeAllAreas()

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/workers"
 )
 
 // Draft is the leader's view: the committed state plus everything it has
@@ -22,9 +22,9 @@ type Draft struct {
 	unloggedStepMS    int64
 }
 
-// NewDraft starts from committed, which must hold the leader's whole log.
-func NewDraft(committed *State, pool workers.Pool) *Draft {
-	return &Draft{State: committed.clone(pool), entry: &statepb.Entry{}}
+// NewDraft starts from committed, which must hold the leader's whole log. tables may be nil.
+func NewDraft(committed *State, tables *memory.Recycler) *Draft {
+	return &Draft{State: committed.clone(tables), entry: &statepb.Entry{}}
 }
 
 // Begin sets the clocks and the log index for the changes that follow.

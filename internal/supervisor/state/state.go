@@ -15,9 +15,9 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/workers"
 	"fenmark.example/fenmark/internal/zone"
 )
 
@@ -121,25 +121,20 @@ func New(model *grid.Model, now time.Duration) *State {
 }
 
 // clone copies the containers. Records behind pointers are never mutated, so they are shared.
-func (s *State) clone(pool workers.Pool) *State {
+func (s *State) clone(tables *memory.Recycler) *State {
 	c := *s
-	c.partial, c.switches, c.observations, c.segments = nil, cloneSlice(pool, s.switches), cloneSlice(pool, s.observations), cloneSlice(pool, s.segments)
+	c.partial, c.observations = nil, memory.CloneSlice(tables, s.observations)
+	c.switches, c.segments = memory.CloneSlice(tables, s.switches), memory.CloneSlice(tables, s.segments)
 	c.feeders, c.orders = slices.Clone(s.feeders), s.orders.clone()
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
-	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), slices.Clone(s.planBySwitch)
+	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), memory.CloneSlice(tables, s.planBySwitch)
 	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
 	c.lateralIncidents = maps.Clone(s.lateralIncidents)
 	c.incidentsBySegment, c.incidentsBySwitch = maps.Clone(s.incidentsBySegment), maps.Clone(s.incidentsBySwitch)
 	c.receiptByKey, c.expiredKeys = maps.Clone(s.receiptByKey), slices.Clone(s.expiredKeys)
 	c.sortedTags, c.segmentTags, c.switchTags = slices.Clone(s.sortedTags), cloneTagLists(s.segmentTags), cloneTagLists(s.switchTags)
 	return &c
-}
-
-func cloneSlice[T any](pool workers.Pool, source []T) []T {
-	clone := make([]T, len(source))
-	pool.RunRanges(len(source), func(start, end int) { copy(clone[start:end], source[start:end]) })
-	return clone
 }
 
 // LogTime returns the log time at local time now.

@@ -76,11 +76,11 @@ func TestDraftAndEveryReplicaAgreeAfterEachCommit(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		committed, follower := New(testModel, 0), New(testModel, 0)
-		changes := newGenerator(seed, NewDraft(committed, 0))
+		changes := newGenerator(seed, NewDraft(committed, nil))
 		for index := uint64(1); index <= changeCount/4; index++ {
 			context, now := fmt.Sprintf("seed %d, entry %d", seed, index), time.Duration(index)*time.Second
 			if random.IntN(5) == 0 {
-				changes.draft = NewDraft(committed, 0)
+				changes.draft = NewDraft(committed, nil)
 			}
 			before := describeState(committed)
 			changes.draft.Begin(now, time.UnixMilli(int64(index)), index)
@@ -106,7 +106,7 @@ func TestBatchingAndRefusedProposalsDoNotChangeTheState(t *testing.T) {
 		var expected string
 		for _, batchSize := range []int{1, 3, 40, changeCount} {
 			committed := New(testModel, 0)
-			changes := newGenerator(seed, NewDraft(committed, 0))
+			changes := newGenerator(seed, NewDraft(committed, nil))
 			changes.draft.Begin(0, time.UnixMilli(1), 1) // One index for all entries, since plans record it.
 			for count := 1; count <= changeCount; count++ {
 				changes.makeChange()
@@ -127,7 +127,7 @@ func TestBatchingAndRefusedProposalsDoNotChangeTheState(t *testing.T) {
 
 func TestEntryThatReplacesAnOrderKeepsTheNewOrdersSwitch(t *testing.T) {
 	committed := New(testModel, 0)
-	draft, steps := NewDraft(committed, 0), []*statepb.OrderStep{{Switch: 1}}
+	draft, steps := NewDraft(committed, nil), []*statepb.OrderStep{{Switch: 1}}
 	draft.Begin(time.Second, time.UnixMilli(1), 1)
 	first := draft.AllocateID()
 	draft.PutOrder(&statepb.Order{Id: first, Steps: steps})
@@ -145,7 +145,7 @@ func TestEntryThatReplacesAnOrderKeepsTheNewOrdersSwitch(t *testing.T) {
 func TestRetentionDropsTheOldestPlansAndReceipts(t *testing.T) {
 	const excessCount = 3
 	committed := New(testModel, 0)
-	draft := NewDraft(committed, 0)
+	draft := NewDraft(committed, nil)
 	for index := range max(maxFinishedPlans, maxReceipts) + excessCount {
 		draft.Begin(0, time.UnixMilli(1), uint64(index+1))
 		draft.PutPlan(&statepb.Plan{Id: draft.AllocateID(), State: statepb.PlanState_PLAN_STATE_APPLIED})
@@ -164,7 +164,7 @@ func TestRetentionDropsTheOldestPlansAndReceipts(t *testing.T) {
 
 func TestLogTimeStopsWhileNoReplicaRuns(t *testing.T) {
 	committed := New(testModel, time.Hour)
-	draft := NewDraft(committed, 0)
+	draft := NewDraft(committed, nil)
 	draft.Begin(time.Hour+7*time.Second, time.UnixMilli(1), 1)
 	commitDraft(t, draft, committed)
 	if actual := restoreSnapshot(committed, 9*time.Hour).LogTime(9*time.Hour + time.Second); actual != 8*time.Second {
@@ -193,7 +193,7 @@ func TestMostRestrictiveModeApplies(t *testing.T) {
 	feeder, other := testModel.FeederByID["f1"], testModel.FeederByID["f2"]
 	for combination := range modeCount * modeCount * modeCount {
 		system, substation, own := combination%modeCount, combination/modeCount%modeCount, combination/modeCount/modeCount
-		draft := NewDraft(New(testModel, 0), 0)
+		draft := NewDraft(New(testModel, 0), nil)
 		draft.UpdatePolicy(func(policy *statepb.Policy) { policy.Mode, policy.SubstationModes = system, []int32{substation} })
 		draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.Mode = own })
 		restricted := max(Automatic, Mode(system), Mode(substation), Mode(own))
@@ -207,7 +207,7 @@ func TestMostRestrictiveModeApplies(t *testing.T) {
 func TestSnapshotInPartsHoldsTheChangesBetweenThem(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		committed := New(testModel, 0)
-		changes := newGenerator(seed, NewDraft(committed, 0))
+		changes := newGenerator(seed, NewDraft(committed, nil))
 		for index := uint64(1); index <= changeCount/4; index++ {
 			changes.draft.Begin(0, time.UnixMilli(int64(index)), index)
 			changes.makeChange()

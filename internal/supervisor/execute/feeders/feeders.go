@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
@@ -48,7 +49,8 @@ type Reviewer struct {
 // New returns the Reviewer of a term.
 func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 	return &Reviewer{
-		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)), moveTimes: make([]time.Duration, len(t.Model.Switches)),
+		Term: t, releaser: releaser, notedAmps: memory.MakeSlice[uint32](t.Tables, len(t.Model.Switches)),
+		moveTimes:    memory.MakeSlice[time.Duration](t.Tables, len(t.Model.Switches)),
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
 		reliefHistories: map[grid.SegmentIndex]reliefHistory{}, reliefMargins: map[grid.FeederIndex][]reliefMargin{},
 		scaleFloors: map[grid.SegmentIndex][]scaleFloor{}, hasFloorUpdate: make([]bool, len(t.Model.Segments)),

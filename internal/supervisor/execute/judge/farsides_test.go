@@ -28,7 +28,7 @@ func newRandomTerm(t *testing.T, seed uint64) *term.Term {
 	if err != nil {
 		t.Fatal(err)
 	}
-	random, draft := rand.New(rand.NewPCG(seed, 1)), state.NewDraft(state.New(model, 0), 1)
+	random, draft := rand.New(rand.NewPCG(seed, 1)), state.NewDraft(state.New(model, 0), nil)
 	for sw := range grid.SwitchIndex(len(model.Switches)) {
 		if model.Switches[sw].NormallyOpen || random.IntN(6) == 0 {
 			draft.UpdateSwitch(sw, func(record *statepb.Switch) {

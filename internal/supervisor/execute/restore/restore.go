@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -67,8 +68,8 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 	return &Restorer{
 		Term: t, observer: observer, releaser: releaser,
 		competitors:  map[grid.SourceIndex][]grid.SegmentIndex{},
-		backlog:      term.NewDenseTimers[grid.SegmentIndex](len(t.Model.Segments)),
-		marks:        make([]segmentMark, len(t.Model.Segments)),
+		backlog:      term.NewDenseTimers[grid.SegmentIndex](t.Tables, len(t.Model.Segments)),
+		marks:        memory.MakeSlice[segmentMark](t.Tables, len(t.Model.Segments)),
 		explanations: map[grid.SegmentIndex]explanation{},
 		watchers:     make([][]review, len(t.Model.Sources)),
 	}

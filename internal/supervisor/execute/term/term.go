@@ -5,10 +5,10 @@ package term
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/admit"
@@ -29,6 +29,8 @@ type Config struct {
 	Committed *state.State
 	Links     *telemetry.Table
 	Workers   workers.Pool
+	// Tables supplies the slices that have an element for each switch or segment. The previous term has returned them.
+	Tables *memory.Recycler
 	// WorkerTools has the Tools of each worker. The first are also those of the leader's own goroutine.
 	WorkerTools []*Tools
 	Field       contact.Field
@@ -153,12 +155,17 @@ type SegmentTimes struct {
 
 // New starts a term. config.Committed must include an entry of that term.
 func New(config Config, now time.Duration) *Term {
-	model := config.Committed.Model
+	model, tables := config.Committed.Model, config.Tables
 	t := &Term{
-		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, config.Workers), Now: now, Since: now, steadySince: now,
-		Times: slices.Repeat([]SegmentTimes{{LostAfter: state.Never, ChangedBefore: now}}, len(model.Segments)), configuredSettings: config.Settings,
-		loadSamples: make([]loadSample, len(model.Feeders)), branchSamples: make([]loadSample, len(model.Segments)),
-		Agenda: Agenda{DueAreas: NewDenseTimers[grid.SegmentIndex](len(model.Segments)), areas: make([]areaPace, len(model.Segments))},
+		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, tables),
+		Now: now, Since: now, steadySince: now, configuredSettings: config.Settings,
+		Times:         memory.RepeatValue(tables, SegmentTimes{LostAfter: state.Never, ChangedBefore: now}, len(model.Segments)),
+		loadSamples:   make([]loadSample, len(model.Feeders)),
+		branchSamples: memory.MakeSlice[loadSample](tables, len(model.Segments)),
+		Agenda: Agenda{
+			DueAreas: NewDenseTimers[grid.SegmentIndex](tables, len(model.Segments)),
+			areas:    memory.MakeSlice[areaPace](tables, len(model.Segments)),
+		},
 	}
 	t.Shots = map[grid.SwitchIndex]Shot{}
 	t.AwaitedReports = map[grid.SegmentIndex][]grid.SwitchIndex{}
@@ -167,7 +174,7 @@ func New(config Config, now time.Duration) *Term {
 	t.Draft.AdvanceLogTime(t.Draft.LogTime(now) + 2*time.Millisecond)
 	t.Contacts = contact.NewManager(contact.Config{
 		Model: model, Committed: config.Committed, Draft: t.Draft.State, Links: config.Links, Field: config.Field,
-		Settings: t.combineSettings(),
+		Settings: t.combineSettings(), Tables: tables,
 		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime, Workers: config.Workers,
 	}, now)
 	t.RefreshForecast()

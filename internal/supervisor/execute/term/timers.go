@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"math"
 	"time"
+
+	"fenmark.example/fenmark/internal/memory"
 )
 
 // NoDeadline is later than every event.
@@ -45,8 +47,8 @@ type Timers[K timerKey] struct {
 const notDue = NoDeadline
 
 // NewDenseTimers returns Timers for the keys below keyCount, which are faster than the zero value when many are in use.
-func NewDenseTimers[K timerKey](keyCount int) Timers[K] {
-	return Timers[K]{denseDue: make([]time.Duration, keyCount)}
+func NewDenseTimers[K timerKey](tables *memory.Recycler, keyCount int) Timers[K] {
+	return Timers[K]{denseDue: memory.MakeSlice[time.Duration](tables, keyCount)}
 }
 
 func (t *Timers[K]) getDue(key K) time.Duration {
