@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -13,12 +14,22 @@ const (
 	maxShardCount  = 6
 )
 
+// Each replay has tables for the whole model. From largeSwitchCount on, they fill so much of a
+// machine that garbage is collected when the heap has grown by largeGCPercent.
+const (
+	largeSwitchCount = 500_000
+	largeGCPercent   = 30
+)
+
 // outageSelector selects outages by their index in replay.outages, which is the same in every replay of a trace.
 type outageSelector func(index int, segment grid.SegmentIndex) bool
 
 // playShards replays the trace, and returns the replay with every outage measured. Path searches take
 // nearly all the time, so shardCount concurrent replays each make those of one range of segments.
 func playShards(d *runData, shardCount int) *replay {
+	if len(d.model.Switches) >= largeSwitchCount {
+		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))
+	}
 	replays := []*replay{newReplay(d)}
 	for len(replays) < shardCount {
 		replays = append(replays, newMeasuringReplay(d))
