@@ -23,3 +23,9 @@ The figures below are single runs that include reading the files, on a shared 32
 | The same storm on real processes, with restoration lagging (p99 43 s); two runs | 25 s each (100 and 93 s of CPU), 2.4 GiB |
 | 1,000,000 switches, 2,000 faults, on real processes | 20 s, 2.7 GiB |
 | 1,008,000 switches, 30,240 faults in 2 min, made of 84 copies of a simulated storm, at ea48eb8 | 77 s, 3.1 GiB |
+
+## The full hurricane
+
+The audit of `hurricane-full` was stopped at 44 GB. Its 12 to 18 replays each held 0.5 GB of state and 0.4 GB of conditions, mostly for fuses, and the collector doubled that.
+The switches with no controller now share one record, and a large audit collects at 30% growth. With both, a merge and its audit took 392 s, 1,142 s of CPU and 23 GB on a loaded machine.
+The trace's 1.4 million queries are decoded on every core. Load flows take most of what remains, and three quarters of a load flow is the walk of the model.

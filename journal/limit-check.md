@@ -27,3 +27,16 @@ but it would block the return to normal on CIGRE, whose transformer starts at 10
 ## Precision
 
 Admission iterates to a relative change of 1e-10. The planner stops at 1e-3 unless the margin is within that error, in which case it continues, so both give the same verdict.
+
+## Cache misses in a large fleet
+
+At 25,000 feeders, building the tree of a check was 22% of the leader's loop, and nearly all of that was loads of buses, their lists and lines.
+These are three runs each of `go test ./internal/supervisor/limits -bench LargeFleet`, with 10,000 feeders on a loaded machine, in µs:
+
+| | a random feeder | the same feeder again |
+| --- | --- | --- |
+| no prefetch | 272 to 354 | 40 to 97 |
+| prefetch three pointers ahead of the walk | 165 to 177 | 74 to 85 |
+| the same, unless the scope is among the last 64 (kept) | 150 to 182 | 40 to 65 |
+
+A flat table of each feeder's branches would have about a third of the footprint, but would add some 150 MB to a leader that already misses its target for memory. It was not built.
