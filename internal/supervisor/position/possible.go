@@ -190,13 +190,15 @@ func mayHaveBlown(l *timeline.Timeline, segment grid.SegmentIndex) bool {
 }
 
 // mayHaveTwoFaults reports that a switch which may have been joined to segment has sensed the currents of two faults
-// shortly before lostAt, or has tripped with no flag, so that the indicators cannot count them.
+// shortly before lostAt, or has tripped with no flag, so that the indicators cannot count them, or may yet report that.
 func mayHaveTwoFaults(l *timeline.Timeline, segment grid.SegmentIndex, lostAt timeline.Moment) bool {
 	joined, _ := l.Walk(segment, func(t timeline.Terminal) bool { return t.MayBeClosed() || t.WasEverClosed() })
 	return slices.ContainsFunc(joined, func(s *timeline.Segment) bool {
 		return slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool {
-			loss, _ := l.ReadLoss(t, s.Phase)
-			return loss.HasTripped && loss.EntryCount+loss.ExitCount == 0 ||
+			loss, isRecorded := l.ReadLoss(t, s.Phase)
+			isAwaited := !isRecorded && timeline.IsDeadPhase(s.Phase) && t.Device.Remote && t.Device.IsProtective() &&
+				!t.IsSilent && t.GetLastPhase() < s.Phase
+			return isAwaited || loss.HasTripped && loss.EntryCount+loss.ExitCount == 0 ||
 				l.CountFaultCurrents(t.Switch, lostAt, switchio.PassageWindow) > 1
 		})
 	})
