@@ -346,6 +346,12 @@ func (x Examiner) MayHaveUnseenPassage(segment grid.SegmentIndex, logTime time.D
 	})
 }
 
+// HasUnexaminedPassage reports that a controller of the zone of segment holds fault current which may yet prove to be
+// a lateral incident.
+func (x Examiner) HasUnexaminedPassage(segment grid.SegmentIndex) bool {
+	return x.containsTerminal(segment, x.hasUnexaminedPassage)
+}
+
 // IsExaminedUntil reports that every controller of the zone of segment has reported up to logTime, and holds no
 // unexamined passage.
 func (x Examiner) IsExaminedUntil(segment grid.SegmentIndex, logTime time.Duration) bool {
@@ -356,10 +362,15 @@ func (x Examiner) IsExaminedUntil(segment grid.SegmentIndex, logTime time.Durati
 
 // containsController reports that isMatch holds for a controller of the zone of segment whose switch may be closed.
 func (x Examiner) containsController(segment grid.SegmentIndex, isMatch func(timeline.Terminal) bool) bool {
+	return x.containsTerminal(segment, func(t timeline.Terminal) bool {
+		return t.Device.Remote && t.MayBeClosed() && isMatch(t)
+	})
+}
+
+// containsTerminal reports that isMatch holds for a terminal of the zone of segment.
+func (x Examiner) containsTerminal(segment grid.SegmentIndex, isMatch func(timeline.Terminal) bool) bool {
 	zone, _ := x.timeline.Walk(segment, func(t timeline.Terminal) bool { return !t.Device.Remote && t.MayBeClosed() })
 	return slices.ContainsFunc(zone, func(member *timeline.Segment) bool {
-		return slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
-			return t.Device.Remote && t.MayBeClosed() && isMatch(t)
-		})
+		return slices.ContainsFunc(member.Terminals, isMatch)
 	})
 }

@@ -52,9 +52,6 @@ func (x *Sets) getPositionInTest(
 		!t.IsUnsettled:
 		return position.Open
 	}
-	if !slices.Contains(set.Segments, far) && x.wasLiveAt(l.GetSegment(far), set.moment) {
-		return position.Open // A test needs a dead side.
-	}
 	positions := position.GetAt(l, t.Switch, set.moment)
 	if positions == position.Unknown && set.CabinetTime != 0 && set.Switch != grid.None && len(t.Events) > 0 {
 		positions = position.GetAt(l, t.Switch, x.dateAt(set, t, entries))
@@ -67,17 +64,6 @@ func (x *Sets) getPositionInTest(
 		set.Awaited = append(set.Awaited, t.Index)
 	}
 	return positions
-}
-
-// wasLiveAt reports that one recorded supply of s began before moment, and ended after it.
-func (x *Sets) wasLiveAt(s *timeline.Segment, moment timeline.Moment) bool {
-	l := x.timeline
-	for phase := s.Phase; phase >= max(s.FirstPhase, 0); phase-- {
-		if timeline.IsLivePhase(phase) && l.IsBefore(l.DatePhase(s, phase), moment) {
-			return l.IsBefore(moment, l.DatePhase(s, phase+1))
-		}
-	}
-	return false
 }
 
 // dateAt returns the moment of the test with bounds on the clock of t. entries holds the terminal through which the

@@ -93,3 +93,15 @@ func (c *Clocks) IsReplaced(clock uint32) bool {
 func (c *Clocks) IsChecked(datedFrom time.Duration) bool {
 	return datedFrom >= max(c.CheckedSince, c.AllCheckedSince)
 }
+
+// maxDetectionDelay is the longest time after a jump of the wall clock in which the cabinets are taken to show the same
+// suspend. They show it only once the field is heard again.
+const maxDetectionDelay = 10 * time.Minute
+
+// GetRunningSince returns the local time from which nothing suggests a stop of the local clock.
+func (c *Clocks) GetRunningSince() time.Duration {
+	if c.WallJumpedAt > 0 && c.AllCheckedSince < c.WallJumpedAt+maxDetectionDelay {
+		return max(c.CheckedSince, c.WallJumpedAt)
+	}
+	return max(c.CheckedSince, c.AllCheckedSince)
+}

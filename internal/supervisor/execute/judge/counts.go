@@ -30,7 +30,7 @@ func (x *examination) applyCounts() {
 	// The time bounds widen with age, so only an observation changes a verdict that awaits none.
 	logged := x.next.Restriction.Counted
 	isFinal := !x.isRaised && !x.hasNewEvents && !x.awaitsStatus && isFinalVerdict(logged)
-	if isFinal && !x.hasNewMarks {
+	if (isFinal || x.hasEmptyRecord && !x.isRaised && logged == unproved) && !x.hasNewMarks {
 		return
 	}
 	// Current that ended in a zone with silent switches may have ended anywhere in it.
@@ -45,10 +45,9 @@ func (x *examination) applyCounts() {
 			result = count{verdict: doubtful, reason: marked.reason}
 		} else if marked.verdict == pending {
 			result = marked
+		} else if marked.verdict != cleared && logged == doubtful {
+			return // Evidence has been lost.
 		}
-	}
-	if x.hasEmptyRecord && !x.isRaised && logged == unproved && result.verdict == cleared {
-		return
 	}
 	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared && !x.isRaised &&
 		slices.ContainsFunc(x.inputs, x.startsAfterOutage) {
@@ -78,15 +77,21 @@ func (x *examination) applyCounts() {
 }
 
 // isInSilentZoneWithEntry reports that fault current entered the zone that the silent switches join to the segment,
-// that it did not leave, and that no fault was located in that zone while they were in contact.
+// that it did not leave, and that no fault was located in that zone while they were in contact, or a mark has
+// extended that fault.
 func (x *examination) isInSilentZoneWithEntry() bool {
 	joined := x.Walker.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool {
 		return !(zoneView{reader: x.reader, joinsSilent: true}).isBoundary(sw) &&
 			(x.Draft.IsClosed(sw) || x.Draft.Switch(sw).ClosedUntilMs >= x.next.Restriction.OpenedMs)
 	}, x.segment).Segments
-	return !slices.ContainsFunc(joined, func(member grid.SegmentIndex) bool {
-		return member != x.segment && x.Draft.Segment(member).Restriction.GetCounted() == faulted
-	}) && x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone
+	isLocated, isExtended := false, false
+	for _, member := range joined {
+		if restriction := x.Draft.Segment(member).Restriction; member != x.segment {
+			isLocated = isLocated || restriction.GetCounted() == faulted
+			isExtended = isExtended || restriction.GetImposed() >= inZone
+		}
+	}
+	return (!isLocated || isExtended) && x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone
 }
 
 // keepsVerdict reports that result differs from the logged verdict only since evidence has been lost.
@@ -173,7 +178,8 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 		}
 	} else if s.getLossNumber(0) == number && restriction.EnergizedByMs != 0 && !s.IsLive && len(s.Losses) == 1 {
 		// A cabinet that may have started after the supply cannot tell which outage it is in.
-		isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.Term, s.sw, max(x.next.ProvedMs, x.next.RepairedMs))
+		provedMS := max(x.next.ProvedMs, x.next.RepairedMs, x.doubtedAfterMS)
+		isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.Term, s.sw, provedMS)
 	}
 	if isSettled {
 		t.Baseline = evidence.Baseline{Cabinet: t.Report.Cabinet, LossCount: number}
@@ -208,6 +214,11 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	}
 	if result.reason == evidence.NoReason && x.lacksWitness(z) {
 		result.reason, judgement.AwaitsReport = evidence.HistoryMissing, true
+	}
+	if result.reason == evidence.NoReason && section != 0 && x.next.Dead {
+		if awaited, isAwaited := x.awaitLateralIncident(z); isAwaited {
+			return count{verdict: pending, reason: evidence.ReportMissing, awaited: awaited}
+		}
 	}
 	if result.reason == evidence.NoReason && x.hasUncountedLatch(z) {
 		return count{verdict: unproved, reason: evidence.FlagLatched}

@@ -39,6 +39,8 @@ type examination struct {
 	lastOutage uint32
 	// energizedBy is a local time after the start of the latest supply that may have reached it.
 	energizedBy time.Duration
+	// doubtedAfterMS, unless 0, is a log time before every supply that the restriction stands for.
+	doubtedAfterMS uint64
 	// isRaised means that an outage has been added to the restriction.
 	isRaised bool
 	// isOnlyShared means that the restriction is new, and has no other cause than a loss beside the segment, which
@@ -49,7 +51,7 @@ type examination struct {
 	isSettledUnjudged bool
 	// hasNewEvents means that an input has gained an event since the last examination, and hasNewMarks a mark.
 	hasNewEvents, hasNewMarks bool
-	// hasEmptyRecord means that an input has a new cabinet, which has no event to report.
+	// hasEmptyRecord means that an input has a new cabinet with no event, and that no other input has added one.
 	hasEmptyRecord bool
 
 	reason  evidence.Reason
@@ -67,8 +69,12 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		sides: r.listSides(segment), lastOutage: j.getOutageNumber(segment), recheckAt: term.NoDeadline,
 		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
 		awaitsStatus: j.awaitsStatus[segment], hasNewMarks: j.hasNewMarks[segment],
-		hasEmptyRecord: j.hasEmptyRecords[segment],
 	}
+	x.hasEmptyRecord = j.hasEmptyRecords[segment] &&
+		!slices.ContainsFunc(j.inputs[segment], func(sw grid.SwitchIndex) bool {
+			_, hasEvents := j.eventsAfter[sw]
+			return hasEvents
+		})
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {
 		x.energizedBy = energizedBy
@@ -78,6 +84,9 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 	}
 	if sharedAfter, isShared := j.sharedAfter[segment]; isShared {
 		x.sharedAfter = sharedAfter
+	}
+	if d := j.doubts[segment]; d <= possibleSupply {
+		x.doubtedAfterMS = j.doubtedAfterMS[segment]
 	}
 	x.applySupplies()
 	x.applyRepair()

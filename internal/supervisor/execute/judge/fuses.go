@@ -37,7 +37,9 @@ func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
 				return false
 			}
 		}
-		return true
+		// One that tripped with no flag counts nothing.
+		return len(suppliers) != 1 || !hasTripped(&suppliers[0]) || !suppliers[0].HasIndicator ||
+			x.countPassagesSince(&suppliers[0], since) != 0
 	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
 		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
 			t := &suppliers[0]
@@ -78,4 +80,25 @@ func (x *examination) wasLostBefore(supplier *evidence.Terminal, since time.Dura
 		return boundChangeEnd(supplier.Report, loss.LostAt) >= since
 	})
 	return index >= 0 && x.boundChange(supplier.Report, losses[index].LostAt) > lostBefore
+}
+
+// examinationInterval is how often a segment is judged while it waits for the examination of a passage.
+const examinationInterval = 50 * time.Millisecond
+
+// awaitLateralIncident is for a segment that only the controllers before its fuse have cleared. It reports that one of
+// them may hold an earlier passage which that fuse has cleared, and lists the suppliers whose reports would show it.
+func (x *examination) awaitLateralIncident(z *evidence.Zone) (awaited []grid.SwitchIndex, isAwaited bool) {
+	awaited = slices.DeleteFunc(x.listAwaited(), func(sw grid.SwitchIndex) bool {
+		return x.hasReportedOutage(sw) || !slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+			return t.Switch == int(sw) && t.SupplyUntil != evidence.Never
+		})
+	})
+	if len(awaited) > 0 {
+		return awaited, true
+	}
+	isRecent := x.Now < x.ToLocalTime(x.next.Restriction.RaisedMs)+getReportHorizon(x.Term)
+	if isAwaited = isRecent && x.NewEstimate().HasUnexaminedPassage(x.segment); isAwaited {
+		x.recheckAt = min(x.recheckAt, x.Now+examinationInterval)
+	}
+	return nil, isAwaited
 }

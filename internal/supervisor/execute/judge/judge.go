@@ -11,6 +11,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
@@ -33,8 +34,13 @@ type Judge struct {
 	// energizedBy holds, by segment, a local time after the start of the latest supply that its own switches may not
 	// have reported.
 	energizedBy map[grid.SegmentIndex]time.Duration
+	// doubtedAfterMS holds, for a segment whose doubt and restriction have no other cause than possible supplies of
+	// this term, a log time before all of those.
+	doubtedAfterMS map[grid.SegmentIndex]uint64
 	// sharedAfter holds, for an unsensed segment with a restriction, a local time before a loss that it may have shared.
 	sharedAfter map[grid.SegmentIndex]time.Duration
+	// eventsAfter holds a local time before the events that each switch has added since the last Step.
+	eventsAfter map[grid.SwitchIndex]time.Duration
 	// inputs holds the switches that the last examination of each restricted segment has read. readers is its inverse.
 	inputs  map[grid.SegmentIndex][]grid.SwitchIndex
 	readers map[grid.SwitchIndex][]grid.SegmentIndex
@@ -63,8 +69,9 @@ func New(t *term.Term) *Judge {
 	return &Judge{
 		Term: t, doubts: map[grid.SegmentIndex]doubt{}, energizedBy: map[grid.SegmentIndex]time.Duration{},
 		inputs: map[grid.SegmentIndex][]grid.SwitchIndex{}, readers: map[grid.SwitchIndex][]grid.SegmentIndex{},
-		sharedAfter:  map[grid.SegmentIndex]time.Duration{},
-		awaitsStatus: map[grid.SegmentIndex]bool{}, hasNewEvents: map[grid.SegmentIndex]bool{},
+		sharedAfter: map[grid.SegmentIndex]time.Duration{}, eventsAfter: map[grid.SwitchIndex]time.Duration{},
+		doubtedAfterMS: map[grid.SegmentIndex]uint64{},
+		awaitsStatus:   map[grid.SegmentIndex]bool{}, hasNewEvents: map[grid.SegmentIndex]bool{},
 		hasNewMarks: map[grid.SegmentIndex]bool{}, hasEmptyRecords: map[grid.SegmentIndex]bool{},
 	}
 }
@@ -88,18 +95,35 @@ func (j *Judge) NoteOutage(segment grid.SegmentIndex) {
 
 // NoteChange follows a change of the record of sw.
 func (j *Judge) NoteChange(sw grid.SwitchIndex) {
+	changedAfter, isDated := j.eventsAfter[sw]
+	if !isDated {
+		changedAfter = state.Never
+	}
+	j.noteChangeAfter(sw, changedAfter)
+}
+
+// noteChangeAfter follows a change of the record of sw that concerns no time before the local time changedAfter.
+// A fault that the flags point at is not judged again for a later change, which would only widen the time bounds.
+func (j *Judge) noteChangeAfter(sw grid.SwitchIndex, changedAfter time.Duration) {
 	for _, segment := range j.readers[sw] {
-		j.hasNewEvents[segment] = true
+		restriction := j.Draft.Segment(segment).Restriction
+		if counted := restriction.GetCounted(); counted != doubtful && counted != faulted ||
+			changedAfter <= j.ToLocalTime(restriction.RaisedMs)+getReportHorizon(j.Term) {
+			j.hasNewEvents[segment] = true
+		}
 	}
 	j.noteInput(sw)
 }
 
 // NoteStatus follows a status of sw that has changed something, or the start of its silence.
 func (j *Judge) NoteStatus(sw grid.SwitchIndex) {
-	if j.Contacts.GetSilentSince(sw) == j.Now && !j.Contacts.IsSilent(sw) {
-		j.NoteChange(sw)
-	} else {
+	switch {
+	case j.Contacts.GetSilentSince(sw) != j.Now || j.Contacts.IsSilent(sw):
 		j.noteInput(sw)
+	case j.Now == j.Since: // A new term ends every silence, and observes nothing.
+		j.noteChangeAfter(sw, term.NoDeadline)
+	default:
+		j.NoteChange(sw)
 	}
 }
 
@@ -160,6 +184,9 @@ func (j *Judge) NextDeadline() time.Duration {
 // Step logs the restrictions and the proofs that are due, and returns the segments whose verdict has changed.
 func (j *Judge) Step() (changed []grid.SegmentIndex) {
 	j.timers.RunDue(j.Now, nil, j.NoteSegment)
+	if len(j.eventsAfter) > 0 {
+		defer func() { j.eventsAfter = map[grid.SwitchIndex]time.Duration{} }()
+	}
 	if len(j.due) == 0 {
 		return nil
 	}
@@ -200,6 +227,9 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	if x.next.Restriction == nil {
 		x.inputs, x.awaited, x.awaitsStatus, x.recheckAt = nil, nil, false, term.NoDeadline
 		delete(j.sharedAfter, x.segment)
+	}
+	if x.next.Restriction.GetOpenedMs() == 0 && !x.keepsDoubt || x.doubtedAfterMS == 0 {
+		delete(j.doubtedAfterMS, x.segment)
 	}
 	earlierInputs := j.inputs[x.segment]
 	j.setInputs(x.segment, x.inputs)

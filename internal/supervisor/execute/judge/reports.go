@@ -52,9 +52,9 @@ func (r reader) countEvents(cabinet uint32, events []switchio.Event) *evidence.R
 	return &evidence.Report{Counters: tracker.GetCounters(), FlagResetAt: evidence.Never}
 }
 
-// reportHorizon is for how long after an outage, or after its last event, the record of a switch is read. The bounds of
-// a later reading would only add the drift of its clock.
-const reportHorizon = 5 * time.Second
+// getReportHorizon returns for how long after an outage, or after its last event, the record of a switch is read.
+// The bounds of a later reading would only add the drift of its clock.
+func getReportHorizon(t *term.Term) time.Duration { return 5*time.Second + 8*t.Settings.SenseTime }
 
 // getReportAt is getReport for the outages before the local time lostBefore.
 func (r reader) getReportAt(sw grid.SwitchIndex, lostBefore time.Duration) *evidence.Report {
@@ -62,7 +62,7 @@ func (r reader) getReportAt(sw grid.SwitchIndex, lostBefore time.Duration) *evid
 	if report == nil {
 		return nil
 	}
-	events, horizon := r.Draft.Observation(sw).Events, reportHorizon+8*r.Settings.SenseTime
+	events, horizon := r.Draft.Observation(sw).Events, getReportHorizon(r.Term)
 	excess := min(report.SampledAt-events[len(events)-1].Time, report.SampledAfter-lostBefore) - horizon
 	if report.SampledAfter == state.Never || excess <= 0 {
 		return report
@@ -121,7 +121,8 @@ func boundCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) time.
 		}
 	}
 	link, after := t.Links.Link(sw), t.BoundLocalTime(logTimeMS)
-	if after != state.Never && link.IsHeard() && link.Status.Cabinet == t.Draft.Switch(sw).Cabinet {
+	if after != state.Never && after >= t.Links.Clocks.GetRunningSince() && link.IsHeard() &&
+		link.Status.Cabinet == t.Draft.Switch(sw).Cabinet {
 		bound = max(bound, link.GetClockBound(t.Now)-telemetry.Lengthen(t.Now-after))
 	}
 	return bound

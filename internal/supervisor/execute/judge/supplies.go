@@ -16,6 +16,11 @@ import (
 
 // NoteEvent follows the logging of event, which comes after previous in the record of sw.
 func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) {
+	if _, isDated := j.eventsAfter[sw]; !isDated && len(j.readers[sw]) > 0 {
+		if j.eventsAfter[sw] = state.Never; event.Sequence == previous.Sequence+1 {
+			j.eventsAfter[sw], _ = boundReading(j.Term, sw, event.Time)
+		}
+	}
 	sides := j.listSuppliedSides(sw, previous, event)
 	if event.Sequence != previous.Sequence+1 {
 		j.RecordUnseenClose(sw)
@@ -192,7 +197,16 @@ func (j *Judge) spreadSupply(
 		return other != sw && !j.Draft.Laterals.Contains(far) && j.wasClosedSince(other, after) &&
 			!j.hasRecordBeyond(other, before)
 	}, sides...).Segments
+	var afterMS uint64
+	if record := j.Draft.Switch(sw); isSensed {
+		afterMS = uint64(max(0, j.Draft.LogTime(after).Milliseconds()))
+	} else if record.Pending.GetClose() && !record.Closed && !record.Unverified && !record.InSequence {
+		afterMS = record.Pending.ReleasedMs
+	}
 	for _, segment := range reached {
+		if earlierMS, isKnown := j.doubtedAfterMS[segment]; isKnown {
+			j.doubtedAfterMS[segment] = min(earlierMS, afterMS)
+		}
 		isLive, hasNewLoss := false, false
 		if isSensed && slices.Contains(sides, segment) {
 			isLive, hasNewLoss = j.readRecordEnd(sw, segment)
@@ -205,6 +219,9 @@ func (j *Judge) spreadSupply(
 			j.energizedBy[segment] = before
 		}
 		if j.Draft.IsDead(segment) {
+			if j.doubts[segment] == noDoubt && j.Draft.Segment(segment).Restriction.GetOpenedMs() == 0 {
+				j.doubtedAfterMS[segment] = afterMS
+			}
 			j.doubts[segment] = max(j.doubts[segment], possibleSupply)
 			j.NoteSegment(segment)
 		}

@@ -22,9 +22,9 @@ func (o *Observer) extendRestrictions(sw grid.SwitchIndex) {
 		return mark.GetByPerson() && mark.LastOpenMs == 0 && record.Restriction.GetImposedMs() == 0 &&
 			max(record.ProvedMs, record.Restriction.GetRaisedMs()) <= mark.LogTimeMs
 	}
+	// Beyond a controller that may yet report, the mark is a possible supply, and the counts decide.
 	isUnindicated := func(other grid.SwitchIndex) bool {
-		return o.Draft.MayBeClosed(other) &&
-			(o.Contacts.IsSilent(other) || o.Contacts.MayBeSilent(other) || o.Draft.Switch(other).IndicatorBad)
+		return o.Draft.MayBeClosed(other) && (o.Contacts.IsSilent(other) || o.Draft.Switch(other).IndicatorBad)
 	}
 	verdicts := [2]estimate.Verdict{e.GetLoggedVerdict(device.Segments[0]), e.GetLoggedVerdict(device.Segments[1])}
 	for index, side := range device.Segments {
