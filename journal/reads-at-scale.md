@@ -34,7 +34,7 @@ These are single runs in one process, with `GOMAXPROCS=8` on an overloaded 32-co
 ## Real replicas
 
 `readbench measure` ran 38e36748 and the result alternately on an idle 32-core machine, in the state with faults only, for 12 s under load. A call was given up after 5 s.
-The result includes other changes of the same day, among them the leader's. A few later commits, such as the shorter wait for a slow ranking, were not timed.
+The result includes other changes of the same day, among them the leader's. It lacks the shorter wait for a slow ranking.
 
 | | 38e36748 | result |
 | --- | --- | --- |
@@ -49,6 +49,9 @@ The result includes other changes of the same day, among them the leader's. A fe
 | Views of feeders that failed | 89%, 100%, 100% | none, but their median is 2.4 to 2.7 s |
 | New terms under load | 4, 0, 0 | none |
 | Resident MiB, leader; follower | up to 9,114; 7,900 to 9,500 | 8,544 to 9,227; 5,756 to 5,959 |
+
+Two single runs of 45 s followed, with Chromium and the shorter wait. In the first, the machine's CPUs waited 496 s for their host: seven terms began, and most reads failed.
+In the second they waited 5 s. The start took 23.7 s, no read failed, a query's p99 was 0.25 s, and the console opened in 1.1 s, at worst 1.7 s. The slowest pages took 0.44 s for outages, 0.90 s for alarms and 0.87 s for repairs.
 
 Two hundred viewers at 12,000 controllers, with replicas limited to 2 GiB of data, needed no new mechanism. In one run on the overloaded machine the leader peaked at 915 MiB, and kept its term and every promise.
 Most of the largest requests were refused as `STALE`, with the exhausted resource named. That run had no tags, and asked for no feeder.
@@ -83,7 +86,9 @@ Repeating that until nothing changes would never end in a blackout.
   At full size its loop is 98% busy. A read needs two or three turns for its proof, on a follower too, so a query's median is 90 ms, and only 100 views of feeders pass each second. No run had a quiet leader at full size.
 - **A whole list of outages** needs 3.7 s of the loop at full size, and gets a fifth of a busy one. It then exceeds a request's 10 s, so a client that does not page gets a refusal.
   Half of that cost reads only the state, and could run on workers.
-- **The first ranking** takes 8 s on one core. Under load, no replica had a current ranking within the 12 s of a run.
+- **The first ranking** takes 8 s on one core. Under load, 130 of 135 pages in 45 s were still provisional, and the cause was not established.
+  In one process, with outages an hour old and 15 new tags each time, a ranking took 1.2 to 1.5 s, and it must take under 2 s to stay current. With every cold load changed it took 7.8 s.
+  The benchmark's outages are all minutes old, so the steps of their cold load are the first suspect.
   The choice of a repair still takes time in proportion to its dead area, so one area with thousands of faults would take minutes. That was not measured.
 - **Memory and the start** are set by tables that are sized by all switches, fuses included, and by the network's JSON. Three copies of the state take 1.3 GB.
 - Installing a snapshot takes a follower one turn of about a second, and sending one copies it within a turn of the leader. Neither was changed.
