@@ -2,6 +2,7 @@ package release
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -65,10 +66,18 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 	if !blocking.IsStartSectionalizer(device) {
 		return nil
 	}
-	for _, side := range device.Segments {
-		if r.FindAwaitedLockout(side) != grid.None {
-			return errAwaitingLockout
-		}
+	// A crew may have closed a manual switch with no mark, so a sequence beyond one counts too.
+	sides := slices.Clone(device.Segments[:])
+	if r.HasReclosing() && r.IsDeadSwitch(sw) {
+		r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+			if !r.Draft.IsClosed(other) && r.IsDeadManualSwitch(other) {
+				sides = append(sides, far)
+			}
+			return r.Draft.IsClosed(other) && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
+		}, device.Segments[grid.From])
+	}
+	if slices.ContainsFunc(sides, func(side grid.SegmentIndex) bool { return r.FindAwaitedLockout(side) != grid.None }) {
+		return errAwaitingLockout
 	}
 	return r.Blocker.CheckExposure(r.Blocker.FindOpenExposure(sw))
 }

@@ -56,7 +56,7 @@ func (t *Term) boundNextShot(sw grid.SwitchIndex) time.Duration {
 func (t *Term) BoundNextSupply(segment grid.SegmentIndex) time.Duration {
 	bound := NoDeadline
 	section := t.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
-		return t.Draft.MayBeClosed(sw) && !t.Draft.MayReclose(sw)
+		return t.Draft.MayBeClosed(sw) && !t.Draft.MayReclose(sw) || t.IsDeadManualSwitch(sw)
 	}, segment)
 	for _, member := range section.Segments {
 		for _, sw := range t.Model.Segments[member].Switches {
@@ -69,4 +69,11 @@ func (t *Term) BoundNextSupply(segment grid.SegmentIndex) time.Duration {
 		return state.Never
 	}
 	return bound
+}
+
+// IsDeadManualSwitch reports a switch with no controller, outside the ordinary laterals, whose two sides are dead.
+// No reading would show a close of it.
+func (t *Term) IsDeadManualSwitch(sw grid.SwitchIndex) bool {
+	device := &t.Model.Switches[sw]
+	return !device.Remote && !t.Draft.Laterals.ContainsSwitch(device) && t.IsDeadSwitch(sw)
 }
