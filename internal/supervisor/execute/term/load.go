@@ -1,6 +1,7 @@
 package term
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -30,7 +31,17 @@ func (v LoadView) ForecastScales() []float64 { return v.forecast.scales }
 
 // MayBeOpen implements limits.State.
 func (v LoadView) MayBeOpen(sw grid.SwitchIndex) bool {
-	return !v.Draft.IsClosed(sw) || v.Draft.Switch(sw).Pending != nil
+	return !v.Draft.IsClosed(sw) || v.Draft.Switch(sw).Pending != nil || v.mayOpenByGrant(sw)
+}
+
+// mayOpenByGrant reports a dead switch beside a suspect that a line test may energize. The controllers may place a fault
+// there by evidence that the leader lacks, and open sw before that close ends.
+func (v LoadView) mayOpenByGrant(sw grid.SwitchIndex) bool {
+	device := &v.Model.Switches[sw]
+	return device.Remote && v.IsDeadSwitch(sw) && slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+		counted := estimate.Verdict(v.Draft.Segment(side).Restriction.GetCounted())
+		return counted != estimate.Clear && counted.AllowsLineTest()
+	})
 }
 
 // loadSample is a lower bound on a feeder's load scale, without cold load, at a local time.
