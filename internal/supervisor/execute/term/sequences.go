@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -110,12 +111,25 @@ func (t *Term) BoundLastShot(sw grid.SwitchIndex) time.Duration {
 	}
 	for _, member := range t.Walker.WalkClosed(isJoint, device.Segments[:]...).Segments {
 		for _, sensor := range t.Model.Segments[member].Switches {
-			if excess := t.measureDeadTime(sensor, member) - sequenceTime; sensor != sw && excess > 0 {
+			if excess := t.measureDeadTime(sensor, member) - sequenceTime; sensor != sw && excess > 0 &&
+				!t.lacksLaterSupply(sensor, member) {
 				bound = min(bound, t.Links.Link(sensor).ReceivedAt-telemetry.Shorten(excess))
 			}
 		}
 	}
 	return bound
+}
+
+// lacksLaterSupply reports that another switch has shown a supply of segment that the record of sensor, which ends
+// dead, does not hold. That supply may have begun another sequence.
+func (t *Term) lacksLaterSupply(sensor grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	getPhase := func(sw grid.SwitchIndex) int {
+		record := timeline.Switch{SwitchRecord: timeline.SwitchRecord{Observation: *t.Draft.Observation(sw)}}
+		return timeline.Terminal{Switch: &record, Side: t.Model.Switches[sw].SideOf(segment)}.GetLastPhase()
+	}
+	return slices.ContainsFunc(t.Model.Segments[segment].Switches, func(other grid.SwitchIndex) bool {
+		return getPhase(other) > getPhase(sensor)
+	})
 }
 
 // describeReclose presents the next shot of sw, which is open in a sequence, to the estimator as a close in doubt.
