@@ -113,6 +113,18 @@ func (b *Blocker) isReportedLive(segments []grid.SegmentIndex) bool {
 	})
 }
 
+// awaitsShotBeyondMark reports a sequence beyond an open manual switch of the zone of tag. Its mark may precede its move,
+// which no reading shows before the next shot. A block would lock the recloser out, so the tag waits instead.
+func (b *Blocker) awaitsShotBeyondMark(tag *statepb.Tag) (isAwaited bool) {
+	b.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		conducts := b.Draft.MayReachTag(tag, sw)
+		isAwaited = isAwaited || !conducts && b.Model.Switches[sw].Kind != grid.Fuse && !b.Model.Switches[sw].Remote &&
+			b.FindAwaitedLockout(far) != grid.None
+		return conducts
+	}, b.Model.Buses[tag.Bus].Segment)
+	return isAwaited
+}
+
 // RequireBlocks has reclosing blocked in each switch that could energize tag, and reports whether all of those blocks
 // are confirmed. The switch closing, unless it is grid.None, counts as closed.
 //
@@ -127,7 +139,7 @@ func (b *Blocker) RequireBlocks(tag *statepb.Tag, closing grid.SwitchIndex) (are
 			b.removeHolder(sw, tag.Id)
 		}
 	}
-	areConfirmed = !isPartial
+	areConfirmed = !isPartial && (tag.Confirmed || isSupplied || !b.awaitsShotBeyondMark(tag))
 	for _, sw := range needed {
 		areConfirmed = b.addHolder(sw, tag.Id) && areConfirmed
 	}
