@@ -45,11 +45,14 @@ func (b *Blocker) Resume() {
 		if b.Links.Link(sw).Status.Equipment.OnBattery {
 			b.batteryTimers.Schedule(sw, b.Now)
 		}
+		if b.Model.Switches[sw].HasReclosing() && b.Draft.BordersLoopFeeder(sw) {
+			b.DueBlockPaths.Schedule(sw, b.Now)
+		}
 		if block := b.Draft.Switch(sw).RecloseBlock; block != nil {
 			b.dueSwitches.Schedule(sw, b.Now)
 			for _, id := range block.HolderIds {
 				if b.switchesByHolder[id] = append(b.switchesByHolder[id], sw); b.Draft.Tag(id) == nil &&
-					id != batteryHolderID {
+					id < loopHolderID {
 					b.extendBlocks(id, b.GetCloseDelay())
 				}
 			}
@@ -200,9 +203,12 @@ func (b *Blocker) updateBlock(sw grid.SwitchIndex, change func(*statepb.RecloseB
 	b.dueSwitches.Schedule(sw, b.Now)
 }
 
-// followPaths has the blocks of the tags around sw follow a change of its position.
+// followPaths has the blocks of the loops and the tags around sw follow a change of its position.
 func (b *Blocker) followPaths(sw grid.SwitchIndex) {
-	if b.Draft.TagCount() == 0 || !b.HasReclosing() {
+	if !b.HasReclosing() {
+		return
+	}
+	if b.followLoops(sw); b.Draft.TagCount() == 0 {
 		return
 	}
 	conducts := func(other grid.SwitchIndex) bool {
