@@ -20,6 +20,8 @@ const (
 	singleFaultWindow = time.Minute
 	isolationLimit    = 3 * time.Second
 	includedOpenTime  = time.Second
+	// maxLimitedRoundTrip is about four times that of the reference radio. The limit does not apply on a slower one.
+	maxLimitedRoundTrip = 600 * time.Millisecond
 	// backupMargin covers the trip, and the delivery of a command with retransmissions.
 	backupMargin = 900 * time.Millisecond
 	// restorationLimit is the time in which the load of a single fault must have supply. restorationMargin
@@ -116,7 +118,11 @@ func (v *planView) encloseOverdueZones() {
 
 // hasIsolationLimit reports that isolationLimit may apply to a fault in segment, and has not passed.
 func (v *planView) hasIsolationLimit(segment grid.SegmentIndex) bool {
-	return v.getLossTime(segment) >= v.Now-isolationLimit && v.recentFaults.mayBeSingle(v.Draft.Segment(segment).Incident, v.Now)
+	return v.getLossTime(segment) >= v.Now-isolationLimit &&
+		v.recentFaults.mayBeSingle(v.Draft.Segment(segment).Incident, v.Now) &&
+		!slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return v.Links.UsualRoundTrip(sw) > maxLimitedRoundTrip
+		})
 }
 
 // scheduleBackup reports whether the open of sw for a fault in segment is due by the time decidedAt. Otherwise it lowers backupAt to the due time.
