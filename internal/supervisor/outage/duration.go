@@ -95,7 +95,28 @@ func (v *View) GetDeadTime(segment grid.SegmentIndex) (deadTime time.Duration, i
 		}
 		deadTime, isBounded = max(deadTime, age), true
 	}
-	return deadTime, isBounded
+	if !isBounded {
+		return v.boundSupplyAge(s)
+	}
+	return deadTime, true
+}
+
+// boundSupplyAge returns an upper bound on the age of the latest supply that the switches of s, or its joined sensors,
+// have reported. An outage that they have yet to report is younger.
+func (v *View) boundSupplyAge(s *timeline.Segment) (age time.Duration, isBounded bool) {
+	l := v.timeline
+	for _, sensor := range append(l.ListJoinedSensors(s), s) {
+		if sensor.Phase == timeline.Unmeasured {
+			continue
+		}
+		if !timeline.IsLivePhase(sensor.Phase) {
+			return 0, false
+		}
+		if own, isOwnBounded := l.BoundAge(l.DatePhase(sensor, sensor.Phase)); isOwnBounded && (!isBounded || own < age) {
+			age, isBounded = own, true
+		}
+	}
+	return age, isBounded
 }
 
 // HasHadBriefSupplySince reports that the last supply of a dead segment ended too soon to prove it healthy, possibly in a
