@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"os"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -66,10 +65,6 @@ func (v *planView) relateToFaults(recloser grid.SwitchIndex) {
 	for index, segment := range slices.Backward(tree.Segments) {
 		if entry := tree.Parents[index]; entry != grid.None && slices.Contains(path, segment) {
 			path = append(path, v.Model.Switches[entry].Across(segment))
-			if os.Getenv("SECTIONALIZE") != "" && slices.Contains(faultZones, segment) && v.Model.Switches[entry].Remote &&
-				v.isAvailable(entry) && v.releaser.CanOpenBeforeShot(entry) {
-				v.addSteps(plan.Step{Switch: entry})
-			}
 			hasSlowIsolation = hasSlowIsolation || slices.Contains(faultZones, segment) &&
 				v.Model.Switches[entry].Remote && v.getOpenTime(entry) > includedOpenTime
 		}
