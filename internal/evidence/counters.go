@@ -179,7 +179,11 @@ func (t *Tracker) countVoltageChange(side *Side, isLive bool, event *switchio.Ev
 		HasSag:       event.HasSag,
 		HasFalseFlag: now-t.falseFlagAt <= t.window,
 	}
-	since := min(side.Losses[len(side.Losses)-1].LostAt, now-overlapWindowCount*t.window)
+	since := side.Losses[len(side.Losses)-1].LostAt
+	if len(side.Losses) > 1 {
+		since++ // A passage in the same reading as the previous loss came with that loss.
+	}
+	since = min(since, now-overlapWindowCount*t.window)
 	for _, p := range t.recent {
 		if p.SensedAt >= since {
 			loss.Passages = append(loss.Passages, p)
