@@ -79,6 +79,7 @@ The 1,670 violations are time limits, and 67 plans that showed as applied late.
 | A new leader was deposed during its first turn. | It allocated 1 GB of tables, and 1.4 GB more for the planners. |
 | A busy leader seemed distant from the majority, and handed over. | Twice. Its stamps leave at the end of a turn. |
 | Two turns of 1.0 and 2.0 s deposed a leader. | No profile covered them. |
+| A follower that started late called up to 24,000 controllers silent. | It had not measured the narrowband collectors, so it expected heartbeats too often. That takes 11 probes, at one in 30 s. It now uses the first. |
 | Reads starved. | The loop took 8 a turn. The leader answered no status for minutes, `outages` and `repairs` timed out, and every console went at least 847 s without a refresh. |
 | Each console's stream spun on a survey that was older than its refresh interval. | 1.2 cores on every replica. |
 | A limit check was mostly cache misses. | 22% of the loop. It takes 45 µs warm and 280 µs cold. |

@@ -190,9 +190,9 @@ func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool)
 	}, now)
 }
 
-// GetHeartbeat returns the heartbeat period of the controller of sw.
+// GetHeartbeat returns the heartbeat period that the controller of sw probably has.
 func (s *Supervisor) GetHeartbeat(sw grid.SwitchIndex) time.Duration {
-	return s.Links.GetHeartbeat(sw, s.config.Settings.CollectorKbitS)
+	return s.Links.GetProbableHeartbeat(sw, s.config.Settings.CollectorKbitS)
 }
 
 // GetLinkAges returns the time since the last status of sw, and the age of the newest

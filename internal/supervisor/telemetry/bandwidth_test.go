@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -21,5 +22,21 @@ func TestStalledControllersDoNotThrottleTheirCollector(t *testing.T) {
 	addSamples(300*time.Millisecond, probeWindow)
 	if addSamples(6*time.Millisecond, 1); table.GetProbeInterval(0) != firstProbeInterval {
 		t.Errorf("after a gap that contradicts the estimate, the probe interval is %v, expected %v", table.GetProbeInterval(0), firstProbeInterval)
+	}
+}
+
+func TestOneGapGivesAFollowerTheLeadersHeartbeat(t *testing.T) {
+	const narrowbandGap = fieldlink.ProbeBytes * 8 * time.Second / 19_200
+	table := &Table{
+		model: &grid.Model{Switches: make([]grid.Switch, 1)}, bandwidths: []bandwidth{{controllerCount: 120}},
+		roundTrips: []roundTrip{{usual: time.Second}}, links: make([]Link, 1),
+	}
+	table.bandwidths[0].addSample(narrowbandGap)
+	unmeasured, probable := table.GetHeartbeat(0, 256), table.GetProbableHeartbeat(0, 256)
+	for range probeWindow {
+		table.bandwidths[0].addSample(narrowbandGap)
+	}
+	if measured := table.GetHeartbeat(0, 256); probable != measured || unmeasured >= measured {
+		t.Errorf("one gap gives %v and probably %v, expected less than and equal to %v", unmeasured, probable, measured)
 	}
 }
