@@ -54,3 +54,25 @@ func (o *Observer) addColdLoad(segment grid.SegmentIndex, factor float64, minAge
 		}), added)
 	})
 }
+
+// recordBatteryOutage precedes the replacement of the record of sw. Its battery may have run out in an outage of
+// unknown length, which the log lacks for a side that has no cold load and no other sensor in contact.
+func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
+	device := &o.Model.Switches[sw]
+	if device.BatteryS == 0 || o.Draft.Switch(sw).Cabinet == o.Links.Link(sw).Status.Cabinet {
+		return
+	}
+	isOtherSensor := func(other grid.SwitchIndex) bool {
+		return other != sw && !o.Contacts.IsSilent(other) && o.IsLogged(other)
+	}
+	for _, side := range device.Segments {
+		if o.Draft.IsDead(side) || o.Model.Segments[side].Source != grid.None ||
+			term.GetHeldColdFactor(o.Draft.Segment(side), o.StampLogTime()) > 1 ||
+			slices.ContainsFunc(o.Model.Segments[side].Switches, isOtherSensor) {
+			continue
+		}
+		for _, segment := range append([]grid.SegmentIndex{side}, o.Draft.Laterals.ListSegments(side)...) {
+			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
+		}
+	}
+}

@@ -105,25 +105,6 @@ func (o *Observer) recordUnseenTrip(sw grid.SwitchIndex, start *switchio.Event) 
 	}
 }
 
-// recordBatteryOutage precedes the replacement of the record of sw. A battery runs out only while both sides are dead,
-// so a side that no other switch senses, beside a dead one, may have had an outage of unknown length.
-func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
-	device := &o.Model.Switches[sw]
-	if device.BatteryS == 0 || o.Draft.Switch(sw).Cabinet == o.Links.Link(sw).Status.Cabinet {
-		return
-	}
-	isOtherSensor := func(other grid.SwitchIndex) bool { return other != sw && o.Model.Switches[other].Remote }
-	for _, side := range device.Segments {
-		if o.Draft.IsDead(side) || !o.Draft.IsDead(device.Across(side)) || o.Model.Segments[side].Source != grid.None ||
-			slices.ContainsFunc(o.Model.Segments[side].Switches, isOtherSensor) {
-			continue
-		}
-		for _, segment := range append([]grid.SegmentIndex{side}, o.Draft.Laterals.ListSegments(side)...) {
-			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, false)
-		}
-	}
-}
-
 // recordDroppedColdLoads logs the cold load of each outage that ended before start, the first event of the new record of sw, and that no other record holds.
 func (o *Observer) recordDroppedColdLoads(sw grid.SwitchIndex, start *switchio.Event) {
 	for side, segment := range o.Model.Switches[sw].Segments {
