@@ -127,9 +127,9 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 	}
 	o.Logger.Debug("command resolved", "switch", o.Model.Switches[sw].ID, "epoch", command.Epoch, "result", result.String())
 	o.outcomes = append(o.outcomes, outcome)
-	if record := o.Draft.Switch(sw); command.ByOperator && !command.Close && result == fieldlink.ResultDone &&
+	if record := o.Draft.Switch(sw); command.ByOperator && !command.Close && outcome.IsReached &&
 		o.Model.Switches[sw].HasReclosing() && record.Tripped && !record.Held {
-		o.setPosition(sw, false, switchio.CauseCommand) // The open has locked it out in a dead time, with no move.
+		o.setPosition(sw, false, switchio.CauseCommand) // It has locked out, by the open or before it, with no move.
 	}
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Pending, record.Stuck = nil, result == fieldlink.ResultNoMotion || record.Stuck && result != fieldlink.ResultDone

@@ -19,7 +19,7 @@ func (h *Handler) CheckOperation(sw grid.SwitchIndex, closing bool) error {
 func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 	var dropped []grid.SegmentIndex
 	if !closing {
-		dropped = h.FindInterrupted(sw)
+		dropped = h.listDroppedSegments(sw)
 		for _, segment := range dropped {
 			if h.FindAwaitedLockout(segment) != grid.None { // Only this open keeps a reclose from supplying it.
 				h.observer.HoldSegment(segment)
@@ -32,6 +32,20 @@ func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 		}
 	}
 	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_OPERATOR, []plan.Step{{Switch: sw, Close: closing, UnderLoad: !closing}}, dropped)
+}
+
+// listDroppedSegments returns the segments that an open of sw cuts off. If sw is in a dead time, and a later trip has
+// cut its supply too, those lie on the side that lost voltage first.
+func (h *Handler) listDroppedSegments(sw grid.SwitchIndex) []grid.SegmentIndex {
+	if h.Draft.MayReclose(sw) && h.IsDeadSwitch(sw) {
+		for _, event := range slices.Backward(h.Draft.Observation(sw).Events) {
+			if side := slices.Index(event.Live[:], false); side >= 0 && event.Live[1-side] {
+				isJoined := func(other grid.SwitchIndex) bool { return other != sw && h.Draft.MayBeClosed(other) }
+				return h.Walker.WalkClosed(isJoined, h.Model.Switches[sw].Segments[side]).Segments
+			}
+		}
+	}
+	return h.FindInterrupted(sw)
 }
 
 // FindProbeSwitch returns a switch that can line-test the suspect segment from a live side.
