@@ -63,7 +63,7 @@ func (b *Blocker) FindOpenExposure(sw grid.SwitchIndex) Exposure {
 	if !b.HasReclosing() || !IsStartSectionalizer(device) || b.IsDeadSwitch(sw) {
 		return Exposure{}
 	}
-	inSeries := b.Walker.FindSupplyPath(b.Draft.MayBeClosed, device.Segments[grid.From])
+	inSeries := b.ListPossibleSupplySwitches(device.Segments[grid.From])
 	if interrupted := b.FindInterrupted(sw); len(interrupted) > 0 {
 		inSeries = append(inSeries, b.listSwitchesBeyond(b.Draft.MayBeClosed, sw, interrupted[0])...)
 	}

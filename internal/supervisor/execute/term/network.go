@@ -37,6 +37,18 @@ func (t *Term) FindFeeder(segment grid.SegmentIndex) grid.FeederIndex {
 	return grid.None
 }
 
+// ListPossibleSupplySwitches returns the recorded supply path of segment, followed by the other switches of its
+// shortest path through switches in doubt. That path alone may lead through an unverified tie to another source.
+func (t *Term) ListPossibleSupplySwitches(segment grid.SegmentIndex) []grid.SwitchIndex {
+	possible := t.Walker.FindSupplyPath(t.Draft.MayBeClosed, segment)
+	if !slices.ContainsFunc(possible, func(sw grid.SwitchIndex) bool { return !t.Draft.IsClosed(sw) }) {
+		return possible
+	}
+	recorded := t.Walker.FindSupplyPath(t.Draft.IsClosed, segment)
+	isRecorded := func(sw grid.SwitchIndex) bool { return slices.Contains(recorded, sw) }
+	return append(recorded, slices.DeleteFunc(possible, isRecorded)...)
+}
+
 // FindDeadComponent returns the dead segments that closed switches join to segment.
 func (t *Term) FindDeadComponent(segment grid.SegmentIndex) []grid.SegmentIndex {
 	if !t.Draft.IsDead(segment) {

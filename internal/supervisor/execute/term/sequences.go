@@ -48,7 +48,7 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	isInDeadTime := func(sw grid.SwitchIndex) bool {
 		return t.Draft.MayReclose(sw) && (!t.Contacts.IsSilent(sw) || isRecent(sw))
 	}
-	for _, sw := range t.Walker.FindSupplyPath(t.Draft.MayBeClosed, segment) {
+	for _, sw := range t.ListPossibleSupplySwitches(segment) {
 		record := t.Draft.Switch(sw)
 		// Only its own report tells that a lost source has returned to a breaker.
 		mayHaveSupply := !t.IsDeadSwitch(sw) || t.Model.Switches[sw].Heads != grid.None && t.Contacts.IsSilent(sw)
