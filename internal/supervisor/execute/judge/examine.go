@@ -195,6 +195,9 @@ func (x *examination) applySupplies() {
 	for _, sensor := range sensors {
 		latest := state.Never
 		for _, s := range x.listSides(sensor) {
+			if x.wasDeadBeside(s) {
+				return
+			}
 			_, at, _ := x.findLastingSupply(s)
 			latest = max(latest, at)
 		}
@@ -206,6 +209,21 @@ func (x *examination) applySupplies() {
 		}
 		x.applyProof(x.convertProofTime(provedAt - x.Settings.GetMaxTripTime()))
 	}
+}
+
+// wasDeadBeside reports that a switch of the segment has sensed its present outage during a supply of other, which is
+// a side of another segment. An unmarked open then lies between the two.
+func (x *examination) wasDeadBeside(other side) bool {
+	return slices.ContainsFunc(x.sides, func(own side) bool {
+		deadFrom := boundChangeEnd(own.report, own.Losses[len(own.Losses)-1].LostAt)
+		deadUntil := x.boundChange(own.report, own.report.SampledAt)
+		overlaps := func(suppliedAt, lostAt time.Duration) bool {
+			return max(deadFrom, boundChangeEnd(other.report, suppliedAt)) <
+				min(deadUntil, x.boundChange(other.report, lostAt))
+		}
+		return !own.IsLive && (other.IsLive && overlaps(other.SuppliedAt, other.report.SampledAt) ||
+			slices.ContainsFunc(other.Losses[1:], func(l evidence.Loss) bool { return overlaps(l.SuppliedAt, l.LostAt) }))
+	})
 }
 
 // getSupplyEnd returns the cabinet time up to which s has sensed its latest supply, or state.Never.
