@@ -20,7 +20,7 @@ A substation that lost its supply stayed dead, although its ties could carry mos
 
 **The order of a round's decisions follows priority.** Competing areas are planned together only up to 256 segments, which six fused feeders reach. With 8 feeders of 41 segments and room for one, the feeder of the highest priority stayed dead.
 
-**A reported loss withdraws the closes that its source was to supply.** With a `ramp_s` of 0, a loss of 0.26 s gave a backup its full cold load between the admission and the start of a close. An unreported loss still does (`unreported-source-loss-adds-cold-load`). A fence on the switch's loss count would close that gap, but a loss just after the close overloads the feeder equally.
+**A reported loss withdraws the closes that its source was to supply.** With a `ramp_s` of 0, a loss of 0.26 s gave a backup its full cold load between the admission and the start of a close. The controller [refuses a close after an unreported loss](bugs/unreported-source-loss-adds-cold-load.md). A loss just after the close overloads the feeder all the same.
 
 ## Measured
 

@@ -4,21 +4,18 @@ Testers and reviewers (models) noted these.
 
 ## Reproduced, with no test
 
-At `2446807b`, 132 of 2,500 seeds from 20280110 failed with `--ordinary --practices`. Of its 17 closes onto faults, eight were played again: seven are fixed, and one has a case. These were not played again:
+These seeds failed with `--ordinary --practices`, and have no case. Most have an unmarked move or a late mark. A seed is valid only at its commit. The [sweeps](sweeps-of-ordinary-equipment.md) have the counts.
 
-| what | seeds |
-| --- | --- |
-| A close into a person's outage | 20282158 |
-| Admission counts a closed switch as open | 20280209, 20280751, 20281437, 20282121, 20282579 |
-| A shown fault is cleared | 20280174, 20280346 |
-| A wrong extent of a failed test | 20280897, 20281535, 20281765, 20281829 |
-| Too little cold load | 20280192 |
+| commit | what | seeds |
+| --- | --- | --- |
+| `38e36748` | Unsafe moves or wrong estimates | 31002243, 31002524, 31002915, 31003341, and with `--devices dnp3` 31100594 |
+| `65d2a9a1` | The same | 31011331, 31011836, 31012688, 31013001, 31013219, 31013337, and with `--devices dnp3` 31111457 |
+| `6d6557bf` | A shown fault is cleared | 31021226, and with `--devices dnp3` 31120372 |
+| `6d6557bf` | A verdict rises with no new observation | 31021217, and with `--devices dnp3` 31120096 |
 
-- With `--devices dnp3`, seed 1152 cleared a fault. One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
+- One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restores one segment, which the old estimator did.
 - A failover in a reclosing sequence can strand load, and a soak with `--ordinary` stranded 4.7 MW around its takeovers.
-- Admission does not count an open by grant during a close, so the partial pickup is unchecked for high voltage and phase limits.
-- A recloser that returns as a new cabinet before it is found silent gets no assumed failed shots.
 
 ## No wrong answer
 

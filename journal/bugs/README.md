@@ -165,6 +165,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
 | [go-client-cancel-without-key](go-client-cancel-without-key.md) | The Go client cancelled a key that it had just made up |
 | [go-client-overwrites-key-header](go-client-overwrites-key-header.md) | The Go client replaced a key in the caller's header |
+| [grant-cuts-pickup-short](grant-cuts-pickup-short.md) | Admission did not check a pickup that a grant's open cuts short |
 | [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
 | [group-resize-disables-local-isolation](group-resize-disables-local-isolation.md) | A backup restored into a new cluster left local isolation off |
 | [hand-close-discards-measured-load](hand-close-discards-measured-load.md) | A close by hand discarded measured load, and a pickup overloaded the backup |
@@ -335,6 +336,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [new-cabinet-after-inferred-trip](new-cabinet-after-inferred-trip.md) | A new cabinet's late report of a trip cleared the fault |
 | [new-cabinet-drops-events](new-cabinet-drops-events.md) | The retained events of a new cabinet were discarded |
 | [new-cabinet-during-failed-test](new-cabinet-during-failed-test.md) | A new cabinet kept a failed line test from being divided |
+| [new-cabinet-erases-failed-shots](new-cabinet-erases-failed-shots.md) | A new cabinet erased the failed shots of a recloser |
 | [new-cabinet-hides-planned-move](new-cabinet-hides-planned-move.md) | A new cabinet hid the last move of a cancelled plan |
 | [new-cabinet-lowers-inherited-verdict](new-cabinet-lowers-inherited-verdict.md) | A verdict falls after a new cabinet behind a silent switch |
 | [new-cabinet-widens-failed-test](new-cabinet-widens-failed-test.md) | A new cabinet widened a failed line test |
@@ -359,8 +361,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [only-diverged-replica-reaches-field](only-diverged-replica-reaches-field.md) | Queries were refused while only a diverged replica reached the field |
 | [only-field-link-returns-on-slow-radio](only-field-link-returns-on-slow-radio.md) | A leader kept polling through its dead link after a working one had returned |
 | [open-before-trip-proves-fuse-open](open-before-trip-proves-fuse-open.md) | An unmarked open just before a trip made an intact fuse count as open |
+| [open-by-hand-counts-as-trip](open-by-hand-counts-as-trip.md) | A person's outage counted as a trip or a lost source, and was backfed |
 | [open-by-hand-with-trips-in-loop](open-by-hand-with-trips-in-loop.md) | The auditor expected held load of a loop to be restored |
 | [open-cuts-fault-before-trip](open-cuts-fault-before-trip.md) | The auditor demanded the isolation of a fault that nothing had sensed |
+| [open-in-dead-time-clears-fault](open-in-dead-time-clears-fault.md) | An open by hand in a dead time cleared the fault behind it |
 | [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
@@ -368,6 +372,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [operator-open-backfed-before-its-report](operator-open-backfed-before-its-report.md) | An operator's open was backfed before its report |
 | [operator-open-never-times-out](operator-open-never-times-out.md) | An operator's open to a silent controller stayed `running` |
 | [operator-open-reported-with-dead-close](operator-open-reported-with-dead-close.md) | An operator's open held nothing if it was reported together with a later close |
+| [orders-share-a-switch](orders-share-a-switch.md) | Simultaneous orders lost or shared a switch |
 | [original-disk-beside-diverged-replica](original-disk-beside-diverged-replica.md) | Two diverged replicas blocked the election, and the status advised a harmful restore |
 | [other-fuse-leaves-reclosed-lateral-unproved](other-fuse-leaves-reclosed-lateral-unproved.md) | Other fuse leaves reclosed lateral unproved |
 | [other-version-shows-no-problem](other-version-shows-no-problem.md) | A replica of another version showed no problem |
@@ -399,6 +404,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
+| [reclose-from-overlooked-switch](reclose-from-overlooked-switch.md) | A switch that the leader had overlooked could still reclose |
 | [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
 | [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
 | [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
@@ -423,6 +429,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [renamed-open-switch-hides-fault](renamed-open-switch-hides-fault.md) | Renaming an open manual switch hid the fault behind it |
 | [reordered-marks-alternate-verdict](reordered-marks-alternate-verdict.md) | A verdict alternates after two marks arrive in the wrong order |
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
+| [repair-clears-fault-behind-failed-recloser](repair-clears-fault-behind-failed-recloser.md) | A found fault cleared another behind a failed recloser |
 | [repair-queue-omits-advisory-backup](repair-queue-omits-advisory-backup.md) | The repair queue omitted customers, and gave no reason for a low figure |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
 | [repair-report-clears-later-fault-of-new-cabinet](repair-report-clears-later-fault-of-new-cabinet.md) | An earlier repair report cleared a later fault, which was then energized again and again |
@@ -581,6 +588,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
 | [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |
 | [unrelated-radio-return-clears-unproved-fault](unrelated-radio-return-clears-unproved-fault.md) | A tie mark erased a pending verdict behind a silent breaker |
+| [unreported-source-loss-adds-cold-load](unreported-source-loss-adds-cold-load.md) | An unrecorded outage added cold load that no close had reserved |
 | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
 | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
 | [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stayed off |
