@@ -121,7 +121,7 @@ func (c *fieldCheck) runChecks() {
 		return
 	}
 	c.followLeader(c.config.Index, c.status.Term)
-	if c.inputDelay >= maxInputDelay {
+	if c.getInputDelay() >= maxInputDelay {
 		c.history, c.unansweredCount = nil, 0
 	}
 	if c.now >= c.reviewAt {
@@ -152,7 +152,7 @@ func (c *fieldCheck) reviewLinks() {
 	}
 	if c.unimpairedAt < c.now {
 		c.avoidOwnLink(best, overdueAt)
-	} else if closer, found := c.health.findCloserReplica(); found && c.inputDelay < maxInputDelay {
+	} else if closer, found := c.health.findCloserReplica(); found && c.getInputDelay() < maxInputDelay {
 		c.handOverLeadership(closer, "it is closer to a majority")
 	}
 	c.ownScore, c.bestPeer = score, best

@@ -15,8 +15,10 @@ import (
 
 // intake holds the reports since the last Flush, which takes them in on workers, shard by shard.
 type intake struct {
-	shards      []intakeShard
+	shards []intakeShard
+	// reportCount omits the deferred reports.
 	reportCount int
+	deferral    deferral
 	// payloads backs the reports of HandleDatagram.
 	payloads []byte
 }
@@ -24,6 +26,8 @@ type intake struct {
 // intakeShard holds the reports of one telemetry shard, and then their effects on what the shards share.
 type intakeShard struct {
 	reports []queuedReport
+	// deferred holds the reports that wait for the turn of their region. spare is a buffer.
+	deferred, spare []queuedReport
 	// urgent and routine are to be relayed. incomplete holds the addresses of the reports that lacked a base.
 	urgent, routine fieldlink.ReportBatch
 	incomplete      []uint32
@@ -35,7 +39,8 @@ type intakeShard struct {
 
 type queuedReport struct {
 	fieldlink.BatchedReport
-	sw grid.SwitchIndex
+	sw     grid.SwitchIndex
+	region int
 	// receiver is the index of the replica to which the controller sent it.
 	receiver      int
 	isDirectReply bool
@@ -91,22 +96,36 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 		r.intake.shards = make([]intakeShard, links.ShardCount)
 	}
 	shard := &r.intake.shards[r.supervisor.Links.GetShard(sw)]
-	shard.reports = append(shard.reports, queuedReport{report, sw, receiver, isDirectReply})
+	region := int(r.Model().Switches[sw].Substation) % regionCount
+	shard.reports = append(shard.reports, queuedReport{report, sw, region, receiver, isDirectReply})
+	if !flags.IsHeartbeat() {
+		r.intake.deferral.addUrgentReport(region, r.now)
+	}
 	r.intake.reportCount++
 	r.inputsPending = true
 }
 
 // takeReports records the queued reports, and passes their effects on in the order of the shards.
-func (r *Replica) takeReports() {
-	if r.intake.reportCount == 0 {
+// It defers the regions beyond the first maxCount urgent reports.
+func (r *Replica) takeReports(maxCount int) {
+	d := &r.intake.deferral
+	if r.intake.reportCount == 0 && !d.isPartial() {
+		d.delay = 0
 		return
 	}
-	shards, pool := r.intake.shards, r.config.Workers.LimitSize(r.intake.reportCount/telemetry.StatusesPerWorker)
+	shards, pool := r.intake.shards, r.config.Workers.LimitSize((r.intake.reportCount+d.urgentCount)/telemetry.StatusesPerWorker)
+	d.selectRegions(maxCount, r.now)
+	takeSelected := func(_, index int) {
+		r.splitReports(&shards[index])
+		r.takeShard(&shards[index])
+	}
 	if pool > 1 {
-		pool.RunTasks(len(shards), func(_, index int) { r.takeShard(&shards[index]) })
+		pool.RunTasks(len(shards), takeSelected)
 	}
 	for index := range shards {
-		r.takeShard(&shards[index])
+		if pool <= 1 {
+			takeSelected(0, index)
+		}
 		r.finishShard(&shards[index])
 	}
 	r.intake.reportCount, r.intake.payloads = 0, r.intake.payloads[:0]

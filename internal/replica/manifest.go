@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -57,7 +58,7 @@ func (r *Replica) GetLoggedManifest() LoggedManifest {
 
 // SetKeys replaces the field keyring. A leader whose keyring differs from the logged one reissues the grants, which hold peer keys.
 func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
-	r.takeReports()
+	r.takeReports(math.MaxInt)
 	r.gateway.endpoint.SetKeys(keys)
 	r.config.Keys, r.gateway.keyringDigest, r.inputsPending = keys, keys.ComputeDigest(), true
 	if r.supervisor.Leader != nil {

@@ -140,18 +140,21 @@ func (r *Replica) FinishSave(now time.Duration, err error) {
 // SetInputDelay states for how long the oldest urgent status has waited in the runtime's queues.
 func (r *Replica) SetInputDelay(delay time.Duration) { r.inputDelay = delay }
 
+// getInputDelay adds the wait of the deferred reports.
+func (r *Replica) getInputDelay() time.Duration { return r.inputDelay + r.intake.deferral.delay }
+
 // Flush makes the decisions that are due, starts any write, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.requests.stalls.noteFlush(now, wall)
-	if err := r.flushInputs(now); err != nil {
+	if err := r.flushInputs(now, maxUrgentCount); err != nil {
 		return nil, err
 	}
 	if leader := r.GetActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
 			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, DivergedIndex: r.status.DivergedIndex,
-			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay, ReplicaSettings: r.health.listSettings(),
+			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.getInputDelay(), ReplicaSettings: r.health.listSettings(),
 			ManifestDigests: r.manifest.Digests, IsManifestOnMajority: r.manifest.IsOnMajority, LacksManifest: r.lacksManifest,
 		})
 		leader.RequireWitnesses(r.status.IndexToWitness)
@@ -183,7 +186,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 // FlushCommits is the part of Flush that replicates the log, and sends the commands that have committed. It makes no
 // decision, so it is brief. A commit takes two flushes after its proposal, and under load this keeps both from being long ones.
 func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
-	if err := r.flushInputs(now); err != nil {
+	if err := r.flushInputs(now, 0); err != nil {
 		return nil, err
 	}
 	if leader := r.GetActiveLeader(); leader != nil && !r.hasUnloggedConflict() { // Only a step logs its stop.
@@ -198,15 +201,21 @@ func (r *Replica) IsAwaitingCommit() bool {
 	return r.status.Leading && r.status.Applied+1 < r.node.NextIndex()
 }
 
-func (r *Replica) flushInputs(now time.Duration) error {
+func (r *Replica) flushInputs(now time.Duration, maxUrgentCount int) error {
 	r.now = now
-	r.takeReports()
+	if r.supervisor.Leader == nil {
+		maxUrgentCount = math.MaxInt
+	}
+	if maxUrgentCount > 0 || !r.intake.deferral.isPartial() {
+		r.takeReports(maxUrgentCount)
+	}
 	r.discardMisdatedState()
 	earlier := r.Model()
 	err := r.flushNode()
 	r.checkManifest()
 	r.gateway.reserveShards()
 	if r.Model() != earlier {
+		r.intake = intake{} // Its deferred reports have the indexes of the earlier model.
 		r.revokeRemovedGrants(earlier)
 	}
 	r.routes.resetIfOutdated()
@@ -262,7 +271,7 @@ func (r *Replica) stepDown() {
 
 // NextDeadline returns when Flush is next due. It may be now.
 func (r *Replica) NextDeadline() time.Duration {
-	if r.inputsPending || len(r.reads.long) > 0 {
+	if r.inputsPending || r.intake.deferral.isPartial() || len(r.reads.long) > 0 {
 		return r.now
 	}
 	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.fieldCheck.getDeadline(),

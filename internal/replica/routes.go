@@ -94,7 +94,7 @@ func (t *routeTable) observeReply(sw grid.SwitchIndex, receiver int) {
 func (t *routeTable) isStatusDelayed(sw grid.SwitchIndex) bool {
 	link := t.supervisor.Links.Link(sw)
 	sentAt, _ := t.supervisor.Links.Clocks.Translate(link.Status.Clock, link.Status.Stamp)
-	return sentAt != state.Never && link.ReceivedAt-sentAt-(link.Status.Time-link.Status.ContactTime) > maxRouteRoundTrip+t.inputDelay
+	return sentAt != state.Never && link.ReceivedAt-sentAt-(link.Status.Time-link.Status.ContactTime) > maxRouteRoundTrip+t.getInputDelay()
 }
 
 // reviewRoutes scores the probes that are overdue, and starts those that are due.
@@ -139,7 +139,7 @@ func (t *routeTable) observeChange(r *route, substation *grid.Substation) {
 }
 
 func (t *routeTable) getReplyTimeout(substation *grid.Substation) time.Duration {
-	return min(2*t.supervisor.Links.RoundTrip(substation.Switches[0]), maxRouteRoundTrip) + t.inputDelay
+	return min(2*t.supervisor.Links.RoundTrip(substation.Switches[0]), maxRouteRoundTrip) + t.getInputDelay()
 }
 
 func (t *routeTable) isProbeDue(r *route, substation *grid.Substation, replyTimeout time.Duration) bool {

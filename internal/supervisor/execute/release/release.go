@@ -53,8 +53,14 @@ func New(t *term.Term) *Releaser {
 	}
 }
 
-// Step advances the plans that are due.
-func (r *Releaser) Step() { r.DuePlans.RunDue(r.Now, nil, r.advancePlan) }
+// maxPlansPerStep bounds the admissions of one step to some tens of milliseconds.
+const maxPlansPerStep = 512
+
+// Step advances the plans that are due, as far as its budget allows.
+func (r *Releaser) Step() {
+	planCount := 0
+	r.DuePlans.RunDue(r.Now, func() bool { planCount++; return planCount <= maxPlansPerStep }, r.advancePlan)
+}
 
 // IsOperable reports whether a command to sw can be expected to work.
 func (r *Releaser) IsOperable(sw grid.SwitchIndex) bool {

@@ -15,9 +15,11 @@ const (
 	// A segment of typicalWeight is ranked half of maxWeightCredit earlier than one with no load.
 	typicalWeight   = 1000
 	maxWeightCredit = time.Second
-	// The leader counts as backlogged for backlogHold after backlogSeedCount segments were due at once.
-	backlogSeedCount = 256
-	backlogHold      = time.Second
+	// The leader counts as backlogged for backlogHold after backlogSeedCount segments were due at once,
+	// or statuses waited for backlogInputDelay.
+	backlogInputDelay = 100 * time.Millisecond
+	backlogSeedCount  = 256
+	backlogHold       = time.Second
 	// After overloadTime, longer than a failover's backlog, an area is planned at most once in backlogPause.
 	overloadTime = 3 * time.Second
 	backlogPause = 300 * time.Millisecond

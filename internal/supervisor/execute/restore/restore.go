@@ -89,7 +89,7 @@ func (r *Restorer) Step() {
 func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
 	r.rankDueAreas()
 	r.backlog.RunDue(r.Now, func() bool { return len(seeds) < maxSeedsPerRound }, func(seed grid.SegmentIndex) { seeds = append(seeds, seed) })
-	if len(seeds) >= backlogSeedCount {
+	if len(seeds) >= backlogSeedCount || r.Progress.InputDelay >= backlogInputDelay {
 		if !r.isBacklogged() {
 			r.backloggedSince = r.Now
 		}

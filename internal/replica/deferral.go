@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// Each event costs the leader a new estimate of its outage, so the events of one Flush must be bounded. Under a backlog
+// the regions take turns, each with all of its reports. The later ones of an outage then share the estimate of the
+// first, which they would not in the order of arrival. To the supervisor, a deferred report has not arrived yet.
+
+const (
+	// regionCount is the number of sets of substations that take turns.
+	regionCount = 256
+	// A leader's Flush takes no further region once it has maxUrgentCount reports that are no heartbeats.
+	maxUrgentCount = 768
+)
+
+// deferral selects the regions whose reports a Flush takes.
+type deferral struct {
+	regions [regionCount]struct {
+		urgentCount int
+		// queuedAt is the time of the first of those reports.
+		queuedAt time.Duration
+	}
+	urgentCount int
+	// The selection is selectedCount regions from first on, cyclically.
+	first, selectedCount int
+	// delay is for how long the oldest urgent report had waited at the last selection.
+	delay time.Duration
+}
+
+func (d *deferral) addUrgentReport(region int, now time.Duration) {
+	r := &d.regions[region]
+	if r.urgentCount++; r.urgentCount == 1 {
+		r.queuedAt = now
+	}
+	d.urgentCount++
+}
+
+// selectRegions selects those after the last selection, until they have maxCount urgent reports.
+func (d *deferral) selectRegions(maxCount int, now time.Duration) {
+	wasPartial := d.isPartial()
+	d.first, d.selectedCount, d.delay = (d.first+d.selectedCount)%regionCount, regionCount, 0
+	for offset, takenCount := 0, 0; offset < regionCount && d.urgentCount > 0; offset++ {
+		if takenCount >= maxCount {
+			d.selectedCount = offset
+			break
+		}
+		r := &d.regions[(d.first+offset)%regionCount]
+		if wasPartial && r.urgentCount > 0 {
+			d.delay = max(d.delay, now-r.queuedAt)
+		}
+		takenCount, d.urgentCount, r.urgentCount = takenCount+r.urgentCount, d.urgentCount-r.urgentCount, 0
+	}
+}
+
+// isPartial reports that the last selection has left urgent reports queued.
+func (d *deferral) isPartial() bool { return d.selectedCount%regionCount != 0 }
+
+func (d *deferral) isSelected(region int) bool {
+	return (region-d.first+regionCount)%regionCount < d.selectedCount
+}
+
+// splitReports leaves in shard.reports those of the selected regions, and moves the others to shard.deferred.
+func (r *Replica) splitReports(shard *intakeShard) {
+	if !r.intake.deferral.isPartial() && len(shard.deferred) == 0 {
+		return
+	}
+	arrived, earlier := shard.reports, shard.deferred
+	shard.reports, shard.deferred = shard.spare[:0], earlier[:0]
+	for index, list := range [...][]queuedReport{earlier, arrived} {
+		for _, report := range list {
+			if r.intake.deferral.isSelected(report.region) {
+				shard.reports = append(shard.reports, report)
+				continue
+			}
+			if index > 0 { // The caller's buffer is valid only until this Flush.
+				report.Payload = slices.Clone(report.Payload)
+			}
+			shard.deferred = append(shard.deferred, report)
+		}
+	}
+	clear(arrived)
+	shard.spare = arrived
+}
