@@ -3,6 +3,10 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // Each event costs the leader a new estimate of its outage, so the events of one Flush must be bounded. Under a backlog
@@ -14,6 +18,8 @@ const (
 	regionCount = 256
 	// A leader's Flush takes no further region once it has maxUrgentCount reports that are no heartbeats.
 	maxUrgentCount = 768
+	// noReceiver marks a report that is neither relayed nor taken for a reply.
+	noReceiver = -1
 )
 
 // deferral selects the regions whose reports a Flush takes.
@@ -40,17 +46,21 @@ func (d *deferral) addUrgentReport(region int, now time.Duration) {
 
 // selectRegions selects those after the last selection, until they have maxCount urgent reports.
 func (d *deferral) selectRegions(maxCount int, now time.Duration) {
-	wasPartial := d.isPartial()
-	d.first, d.selectedCount, d.delay = (d.first+d.selectedCount)%regionCount, regionCount, 0
+	// An answer that waits here must not count as missing, so the delay covers every region.
+	if d.delay = 0; d.isPartial() || d.urgentCount > maxCount {
+		for _, r := range d.regions {
+			if r.urgentCount > 0 {
+				d.delay = max(d.delay, now-r.queuedAt)
+			}
+		}
+	}
+	d.first, d.selectedCount = (d.first+d.selectedCount)%regionCount, regionCount
 	for offset, takenCount := 0, 0; offset < regionCount && d.urgentCount > 0; offset++ {
 		if takenCount >= maxCount {
 			d.selectedCount = offset
 			break
 		}
 		r := &d.regions[(d.first+offset)%regionCount]
-		if wasPartial && r.urgentCount > 0 {
-			d.delay = max(d.delay, now-r.queuedAt)
-		}
 		takenCount, d.urgentCount, r.urgentCount = takenCount+r.urgentCount, d.urgentCount-r.urgentCount, 0
 	}
 }
@@ -60,6 +70,29 @@ func (d *deferral) isPartial() bool { return d.selectedCount%regionCount != 0 }
 
 func (d *deferral) isSelected(region int) bool {
 	return (region-d.first+regionCount)%regionCount < d.selectedCount
+}
+
+// deferUnloggedStatuses precedes a term. If too many stored statuses are ahead of the log for one Flush, it discards
+// them, and queues them as relayed reports.
+func (r *Replica) deferUnloggedStatuses() {
+	links := r.supervisor.Links
+	unlogged := workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
+		if !r.Model().Switches[sw].Remote {
+			return false
+		}
+		record, status := r.supervisor.Committed.Switch(sw), &links.Link(sw).Status
+		return status.Cabinet == record.Cabinet && status.Sequence > record.Sequence
+	})
+	if len(unlogged) <= maxUrgentCount {
+		return
+	}
+	var batch fieldlink.ReportBatch
+	for _, sw := range unlogged {
+		batch = r.relay.encodeStoredStatus(batch, sw)
+		links.DiscardLink(sw)
+	}
+	r.queueReports(batch, noReceiver)
+	r.addCount("status_deferred_at_election", len(unlogged))
 }
 
 // splitReports leaves in shard.reports those of the selected regions, and moves the others to shard.deferred.

@@ -259,6 +259,7 @@ func (r *Replica) flushNode() error {
 	}
 	if r.status.Leading && r.supervisor.Leader == nil {
 		r.suspendedLeader = nil
+		r.deferUnloggedStatuses()
 		r.supervisor.Lead(r.now, r.status.Term, r.isElectionUnproved())
 	}
 	return nil

@@ -184,7 +184,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 // NextDeadline returns when Step is next due.
 func (l *Leader) NextDeadline() time.Duration {
 	return min(l.Contacts.NextDeadline(), l.observer.NextDeadline(), l.restorer.NextDeadline(), l.reviewer.NextDeadline(),
-		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.getProposalDeadline(),
+		l.releaser.NextDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.getProposalDeadline(),
 		l.blocker.NextDeadline())
 }
 

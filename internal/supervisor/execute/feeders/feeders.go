@@ -81,8 +81,7 @@ func (r *Reviewer) Step() {
 		r.restoreUnsensedScales(sw)
 	}
 	r.MovedSwitches = r.MovedSwitches[:0]
-	reviewCount := 0
-	hasBudget := func() bool { reviewCount++; return reviewCount <= maxReviewsPerStep }
+	hasBudget := term.NewCountBudget(maxReviewsPerStep)
 	r.DueFeeders.RunDue(r.Now, hasBudget, func(feeder grid.FeederIndex) {
 		r.reviewLoad(feeder)
 		r.dueReturns.Cancel(feeder)

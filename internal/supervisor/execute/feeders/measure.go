@@ -242,25 +242,35 @@ func (r *Reviewer) measureLoad(live liveFeeder) bool {
 // MeasureBackups precedes planning. After a change of the forecast, it compares the feeders beside dead segments
 // with their breakers' last currents, so that a forecast below the measured load frees no capacity there.
 func (r *Reviewer) MeasureBackups() {
-	if !r.AreAllFeedersDue {
+	if !r.AreAllFeedersDue || r.Now < r.Since+meterSettleTime { // No feeder is steady before then.
 		return
 	}
 	var backups []grid.FeederIndex
+	finder := r.Walker.NewBreakerFinder(r.Draft.IsClosed)
 	for _, segment := range r.Draft.DeadSegments() {
 		for _, sw := range r.Model.Segments[segment].Switches {
 			if across := r.Model.Switches[sw].Across(segment); !r.Draft.IsDead(across) {
-				if feeder := r.FindFeeder(across); feeder != grid.None {
-					backups = append(backups, r.listSharingFeeders(feeder)...)
+				if breaker := finder.FindBreaker(across); breaker != grid.None && r.Model.Switches[breaker].Heads != grid.None {
+					backups = append(backups, r.listSharingFeeders(r.Model.Switches[breaker].Heads)...)
 				}
 			}
 		}
 	}
 	slices.Sort(backups)
-	for _, feeder := range slices.Compact(backups) {
-		if live := r.findLiveFeeder(feeder); live.isRadial() && r.isSteady(live) {
-			if meters, view := r.listMeters(live, r.Now); view.isExceeded(feeder, meters) {
-				r.logMeasuredScales(live, r.Now, false)
+	backups = slices.Compact(backups)
+	exceeded := make([]*liveFeeder, len(backups))
+	r.RunOnWorkers(len(backups), func(own *term.Term, task int) {
+		reader := *r
+		reader.Term = own
+		if live := reader.findLiveFeeder(backups[task]); live.isRadial() && reader.isSteady(live) {
+			if meters, view := reader.listMeters(live, r.Now); view.isExceeded(live.feeder, meters) {
+				exceeded[task] = &live
 			}
+		}
+	})
+	for _, live := range exceeded {
+		if live != nil {
+			r.logMeasuredScales(*live, r.Now, false)
 		}
 	}
 }

@@ -19,6 +19,11 @@ import (
 const (
 	// segmentsPerTask is how many segments repay the waking of a worker.
 	segmentsPerTask = 16
+	// maxTimersPerStep bounds the examinations that no report has caused.
+	maxTimersPerStep = 128
+	// A verdict that awaits reports is examined again after 1/recheckAgeDivisor of its age, up to maxRecheckDelay.
+	recheckAgeDivisor = 8
+	maxRecheckDelay   = 2 * time.Second
 	// A pending segment with more than maxPromptInputCount inputs waits for delayPerInput for each.
 	maxPromptInputCount = 64
 	delayPerInput       = time.Millisecond
@@ -183,7 +188,7 @@ func (j *Judge) NextDeadline() time.Duration {
 
 // Step logs the restrictions and the proofs that are due, and returns the segments whose verdict has changed.
 func (j *Judge) Step() (changed []grid.SegmentIndex) {
-	j.timers.RunDue(j.Now, nil, j.NoteSegment)
+	j.timers.RunDue(j.Now, term.NewCountBudget(maxTimersPerStep), j.NoteSegment)
 	if len(j.eventsAfter) > 0 {
 		defer func() { j.eventsAfter = map[grid.SwitchIndex]time.Duration{} }()
 	}
@@ -242,6 +247,10 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 		j.awaitsStatus[x.segment] = true
 	}
 	if j.timers.Cancel(x.segment); x.recheckAt != term.NoDeadline {
+		if len(x.awaited) > 0 {
+			age := j.Now - j.ToLocalTime(x.next.Restriction.RaisedMs)
+			x.recheckAt = max(x.recheckAt, j.Now+min(age/recheckAgeDivisor, maxRecheckDelay))
+		}
 		j.timers.Schedule(x.segment, x.recheckAt)
 	}
 	if !slices.Equal(j.AwaitedReports[x.segment], x.awaited) {

@@ -116,7 +116,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 // Step derives the consequences of the records so far, and returns the commands that have ended.
 func (o *Observer) Step() []Outcome {
 	o.logClockSteps()
-	o.examineInherited(inheritedCountPerStep)
+	o.examineInherited(inheritedCountPerStep, o.RecordStatus)
 	o.revokeLostTests()
 	o.dueSources.RunDue(o.Now, nil, o.reviewSource)
 	o.deriveSupply()
@@ -124,8 +124,8 @@ func (o *Observer) Step() []Outcome {
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.passages.RunDue(o.Now, nil, o.examinePassages)
 	o.sags.RunDue(o.Now, nil, o.examineSag)
-	compactionCount, hasBudget := 0, o.StartEstimateBudget()
-	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep && hasBudget() }, o.compactEvents)
+	hasCount, hasWork := term.NewCountBudget(maxCompactionsPerStep), o.StartEstimateBudget()
+	o.compactions.RunDue(o.Now, func() bool { return hasCount() && hasWork() }, o.compactEvents)
 	o.compactOverflows()
 	o.deriveSupply()
 	o.reviewLoops()

@@ -33,23 +33,31 @@ func (o *Observer) Resume() {
 		if o.Draft.Switch(sw).MayHaveTripped {
 			o.convertPossibleTrip(sw)
 		}
-		o.RecordStatus(sw)
+		if len(o.inherited) < firstInheritedCount || o.hasUnfinishedStatus(sw) {
+			o.RecordStatus(sw)
+		}
 		o.inherited = append(o.inherited, sw)
 	}
 	for _, source := range o.Draft.ListLostSources() {
 		o.dueSources.Schedule(source, o.Now)
 	}
-	o.examineInherited(firstInheritedCount)
+	o.examineInherited(firstInheritedCount, func(grid.SwitchIndex) {})
 }
 
 // mayBeUnfinished is false for a switch at rest between live segments, whose status adds nothing to the log. It changes nothing.
 func (o *Observer) mayBeUnfinished(sw grid.SwitchIndex) bool {
+	isAffected := func(side grid.SegmentIndex) bool { return o.Draft.IsDead(side) || len(o.Draft.FailedTestsOf(side)) > 0 }
+	return o.hasUnfinishedStatus(sw) || o.Draft.Switch(sw).MayHaveTripped || o.Draft.MayHaveTripped(sw) || o.hasEarlierEvents(sw) ||
+		slices.ContainsFunc(o.Model.Switches[sw].Segments[:], isAffected)
+}
+
+// hasUnfinishedStatus reports a switch that may move, or whose status differs from the log.
+func (o *Observer) hasUnfinishedStatus(sw grid.SwitchIndex) bool {
 	record, link := o.Draft.Switch(sw), o.Links.Link(sw)
-	if record.InSequence || link.Status.Equipment.Reclose == switchio.RecloseInSequence {
-		return true
-	}
-	if record.Pending != nil || record.Unverified || record.WitnessInDoubt || record.MayHaveTripped || o.Draft.MayHaveTripped(sw) || o.hasEarlierEvents(sw) ||
-		slices.ContainsFunc(o.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return o.Draft.IsDead(side) || len(o.Draft.FailedTestsOf(side)) > 0 }) {
+	if record.InSequence || link.Status.Equipment.Reclose == switchio.RecloseInSequence ||
+		record.Pending != nil || record.Unverified || record.WitnessInDoubt ||
+		link.IsHeard() && (record.Inferred != nil || o.Draft.MayHaveTripped(sw)) ||
+		o.Model.Switches[sw].Heads != grid.None && link.Status.Live != [2]bool{true, true} {
 		return true
 	}
 	status := &link.Status
@@ -62,10 +70,10 @@ func (o *Observer) hasEarlierEvents(sw grid.SwitchIndex) bool {
 }
 
 // examineInherited restores what the previous leader kept outside the log for up to count switches: time bounds and timers.
-func (o *Observer) examineInherited(count int) {
+func (o *Observer) examineInherited(count int, recordStatus func(grid.SwitchIndex)) {
 	count = min(count, len(o.inherited))
 	for _, sw := range o.inherited[:count] {
-		if o.hasEarlierEvents(sw) {
+		if recordStatus(sw); o.hasEarlierEvents(sw) {
 			o.noteChange(sw)
 			o.watchForSilentTrip(sw, o.Draft.Observation(sw).Events)
 		}

@@ -10,8 +10,9 @@ import (
 // A heartbeat is no event, but it can confirm or refute a supply that is only derived. So such a supply is derived again
 // every recheckInterval, until recheckWindow after the last change in its section.
 const (
-	recheckInterval = time.Second
-	recheckWindow   = time.Minute
+	recheckInterval    = time.Second
+	recheckWindow      = time.Minute
+	maxRechecksPerStep = 64
 )
 
 // unconfirmedSupplies holds the segments whose logged supply their own switches have not shown.
@@ -39,7 +40,8 @@ func (o *Observer) awaitConfirmation(segment grid.SegmentIndex) {
 
 func (o *Observer) recheckUnconfirmed() {
 	u := &o.unconfirmed
-	u.rechecks.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
+	u.rechecks.RunDue(o.Now, term.NewCountBudget(maxRechecksPerStep),
+		func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
 	u.isRechecking = true
 	o.deriveSupply()
 	u.isRechecking = false

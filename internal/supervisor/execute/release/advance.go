@@ -13,6 +13,7 @@ import (
 
 // advancePlan releases the steps that are ready, and finishes a plan that has none left.
 func (r *Releaser) advancePlan(id uint64) {
+	r.waitingPlans.Cancel(id)
 	active := r.Draft.ActivePlan(id)
 	if active == nil {
 		return
@@ -33,7 +34,7 @@ func (r *Releaser) advancePlan(id uint64) {
 	case !slices.ContainsFunc(active.Steps, state.IsUnfinished):
 		r.finishPlan(active)
 	case slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return IsWaiting(step) && !IsAwaitingApproval(active, step) }):
-		r.DuePlans.Schedule(id, r.Now+term.StepInterval)
+		r.waitingPlans.Schedule(id, r.Now+term.StepInterval)
 	}
 }
 

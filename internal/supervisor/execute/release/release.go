@@ -19,6 +19,8 @@ type Releaser struct {
 	// Blocker releases the commands that block reclosing.
 	Blocker      *blocking.Blocker
 	blockedSince map[uint64]time.Duration // by plan
+	// waitingPlans holds the next attempt of each plan with a step that is not ready.
+	waitingPlans term.Timers[uint64]
 	stepFailures map[grid.SwitchIndex]stepFailure
 	// requestDeadlines holds, for each operator's plan that this leader accepted, the last time at which its command may be released.
 	requestDeadlines map[uint64]time.Duration
@@ -53,13 +55,19 @@ func New(t *term.Term) *Releaser {
 	}
 }
 
-// maxPlansPerStep bounds the admissions of one step to some tens of milliseconds.
-const maxPlansPerStep = 512
+// One step advances at most maxPlansPerStep plans for which something has changed, and maxRetriesPerStep that only wait.
+// The cost of waiting would otherwise grow with a backlog.
+const maxPlansPerStep, maxRetriesPerStep = 512, 32
 
 // Step advances the plans that are due, as far as its budget allows.
 func (r *Releaser) Step() {
-	planCount := 0
-	r.DuePlans.RunDue(r.Now, func() bool { planCount++; return planCount <= maxPlansPerStep }, r.advancePlan)
+	r.DuePlans.RunDue(r.Now, term.NewCountBudget(maxPlansPerStep), r.advancePlan)
+	r.waitingPlans.RunDue(r.Now, term.NewCountBudget(maxRetriesPerStep), r.advancePlan)
+}
+
+// NextDeadline returns when Step is next due.
+func (r *Releaser) NextDeadline() time.Duration {
+	return min(r.DuePlans.GetDeadline(), r.waitingPlans.GetDeadline())
 }
 
 // IsOperable reports whether a command to sw can be expected to work.

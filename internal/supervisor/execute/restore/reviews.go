@@ -18,6 +18,8 @@ const (
 	maxSuppliedReviewLevel = 3
 	// An area at lastReviewLevel has no further timed review.
 	lastReviewLevel = 7
+	// An area waits for answers that wake none for at least 1/answerAgeDivisor of the time since its last change.
+	answerAgeDivisor = 4
 	// A review may always wait for 1/outageAgeDivisor of the age of the area's latest outage.
 	outageAgeDivisor = 50
 )
@@ -76,7 +78,7 @@ func (r *Restorer) sendPolls(d *decision, reviewLevel int) time.Duration {
 	if len(d.polls) > 0 {
 		r.MarkPolled(d.area)
 	}
-	return d.answersDueAt
+	return max(d.answersDueAt, r.Now+r.GetUnchangedTime(d.area)/answerAgeDivisor)
 }
 
 // scheduleReview returns when the next timed review of the area of d is due, or term.NoDeadline.

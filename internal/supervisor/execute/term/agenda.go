@@ -94,13 +94,18 @@ const (
 	recheckWindow = 2 * time.Minute
 )
 
-// GetBackoff returns how long periodic work on area may wait, from the last WakeSegment for any of its segments.
+// GetBackoff returns how long periodic work on area may wait.
 func (t *Term) GetBackoff(area []grid.SegmentIndex) time.Duration {
+	return max(0, t.GetUnchangedTime(area)-backoffDelay)
+}
+
+// GetUnchangedTime returns the time since the last WakeSegment for any segment of area, or since the start of the term.
+func (t *Term) GetUnchangedTime(area []grid.SegmentIndex) time.Duration {
 	changedAt := t.Since
 	for _, segment := range area {
 		changedAt = max(changedAt, t.areas[segment].changedAt)
 	}
-	return max(0, t.Now-changedAt-backoffDelay)
+	return t.Now - changedAt
 }
 
 // WakePlanOfSwitch schedules the plan, if any, that has an unfinished step for sw.

@@ -15,6 +15,11 @@ func (t *Term) GetEstimateWork() (work int) {
 	return work
 }
 
+// NewCountBudget returns a function that returns true for its first count calls.
+func NewCountBudget(count int) (hasBudget func() bool) {
+	return func() bool { count--; return count >= 0 }
+}
+
 // StartEstimateBudget returns a function that reports whether the estimates since this call have done less than maxEstimateWork.
 func (t *Term) StartEstimateBudget() (hasBudget func() bool) {
 	limit := t.GetEstimateWork() + maxEstimateWork
