@@ -26,11 +26,7 @@ type originChange struct {
 }
 
 // listOriginChanges compares the log with the estimate for dead segments. Those in renewed have had supply since they were logged as dead. It changes nothing.
-func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.SegmentIndex) (changes []originChange) {
-	if len(dead) == 0 {
-		return nil
-	}
-	finder := newOriginFinder(t, e.Timeline, renewed)
+func listOriginChanges(t *term.Term, finder *origin.Finder, dead, renewed []grid.SegmentIndex) (changes []originChange) {
 	unsettled := slices.DeleteFunc(slices.Clone(dead), func(segment grid.SegmentIndex) bool {
 		record := t.Draft.Segment(segment)
 		if t.Draft.Laterals.Contains(segment) {

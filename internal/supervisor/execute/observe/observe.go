@@ -15,6 +15,9 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
+// maxPassagesPerStep bounds the estimates for lateral incidents in one step.
+const maxPassagesPerStep = 64
+
 // Outcome is the end of a command.
 type Outcome struct {
 	Switch  grid.SwitchIndex
@@ -122,7 +125,7 @@ func (o *Observer) Step() []Outcome {
 	o.deriveSupply()
 	o.recheckUnconfirmed()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
-	o.passages.RunDue(o.Now, nil, o.examinePassages)
+	o.passages.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), o.examinePassages)
 	o.sags.RunDue(o.Now, nil, o.examineSag)
 	hasCount, hasWork := term.NewCountBudget(maxCompactionsPerStep), o.StartEstimateBudget()
 	o.compactions.RunDue(o.Now, func() bool { return hasCount() && hasWork() }, o.compactEvents)

@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/zone"
@@ -105,6 +106,7 @@ type sectionSupply struct {
 	// proved lists the segments of lateral incidents whose controllers report their supply, or no fault in them.
 	proved  []grid.SegmentIndex
 	origins []originChange
+	finder  *origin.Finder
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
@@ -144,7 +146,8 @@ func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIn
 			e.ListFailedSets(segment)
 		}
 	}
-	s.origins = listOriginChanges(t, e, dead, s.ended)
+	s.finder = newOriginFinder(t, e.Timeline, s.ended)
+	s.origins = listOriginChanges(t, s.finder, dead, s.ended)
 	return s
 }
 
@@ -153,6 +156,9 @@ func hasVoidTest(e *estimate.Estimate, segment grid.SegmentIndex) bool {
 }
 
 func (o *Observer) recordSection(s *sectionSupply) {
+	if len(s.ended) == 0 { // Otherwise it ignores the logged origins of those.
+		o.tripFinder = s.finder
+	}
 	earlier := o.listChangingRecords(s)
 	for _, segment := range s.ended {
 		o.recordColdLoads(s.estimate, segment, s.segments)

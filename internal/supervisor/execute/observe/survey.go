@@ -59,7 +59,7 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 			survey.sightings = append(survey.sightings, sighting{sw, inference})
 		}
 	}
-	survey.origins = listOriginChanges(t, e, area, nil)
+	survey.origins = listOriginChanges(t, newOriginFinder(t, e.Timeline, nil), area, nil)
 	for _, segment := range area {
 		if t.FindAwaitedLockout(segment) != grid.None {
 			survey.AwaitingLockout = append(survey.AwaitingLockout, segment) // Its fault may be temporary.

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
 // When more areas are due than a step can plan, the outages in progress go first: the oldest, and among
@@ -23,6 +24,8 @@ const (
 	// After overloadTime, longer than a failover's backlog, an area is planned at most once in backlogPause.
 	overloadTime = 3 * time.Second
 	backlogPause = 300 * time.Millisecond
+	// Each round waits for its longest search, so a search then gets overloadWorkLimit, and none is made for a transfer.
+	overloadWorkLimit = plan.DefaultWorkLimit / 8
 )
 
 // rankDueAreas moves the due areas to the backlog.

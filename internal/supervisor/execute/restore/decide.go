@@ -27,6 +27,9 @@ type decision struct {
 // decide surveys an area, and chooses its steps. It changes nothing.
 func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
 	d := &decision{planView: r.newPlanView(area)}
+	if r.isOverloaded() {
+		d.workLimit = overloadWorkLimit
+	}
 	if d.survey = observe.SurveyArea(d.Term, d.estimate, area); !d.survey.ChangesInputs() {
 		d.deferToReclosing()
 		d.chooseSteps()
@@ -172,6 +175,7 @@ func (v *planView) planAdmittedPickups(options plan.Options) plan.Result {
 	if !slices.ContainsFunc(v.area, v.CanEnergize) {
 		return plan.Result{}
 	}
+	options.WorkLimit = v.workLimit
 	options.PeakScale, options.Conditions, options.Allowances = v.PeakScale, v.buildConditions(), v.buildAllowances()
 	earlierRefused := slices.Clone(v.refused)
 	result := v.planAroundRefusals(options)

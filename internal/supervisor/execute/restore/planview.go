@@ -61,6 +61,8 @@ type planView struct {
 	// maxRelation is the highest of the segments that may be energized.
 	maxRelation faultRelation
 
+	// workLimit is plan.Options.WorkLimit.
+	workLimit             int
 	work, plannerRunCount int
 }
 

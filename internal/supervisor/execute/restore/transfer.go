@@ -79,6 +79,10 @@ func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
 	if !d.isLimited || len(d.steps) > 0 {
 		return nil
 	}
+	if r.isOverloaded() {
+		d.wakeAt = min(d.wakeAt, r.Now+term.TransferInterval)
+		return nil
+	}
 	transferCount := 0
 	for _, segment := range d.area {
 		pace := findPace(r.Term, selectTransfers, segment)
