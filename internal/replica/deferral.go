@@ -16,8 +16,12 @@ import (
 const (
 	// regionCount is the number of sets of substations that take turns.
 	regionCount = 256
-	// A leader's Flush takes no further region once it has maxUrgentCount reports that are no heartbeats.
+	// A leader's Flush takes no further region once it has reports other than heartbeats from maxUrgentCount controllers.
 	maxUrgentCount = 768
+	// Late reports cost more than long turns, since they are repeated and polled for. So each delayPerFactor that they
+	// have waited adds maxUrgentCount again, up to maxFactor times.
+	delayPerFactor = 400 * time.Millisecond
+	maxFactor      = 4
 	// noReceiver marks a report that is neither relayed nor taken for a reply.
 	noReceiver = -1
 )
@@ -25,10 +29,13 @@ const (
 // deferral selects the regions whose reports a Flush takes.
 type deferral struct {
 	regions [regionCount]struct {
-		urgentCount int
+		// urgent lists the switches with an urgent report.
+		urgent []grid.SwitchIndex
 		// queuedAt is the time of the first of those reports.
 		queuedAt time.Duration
 	}
+	// isUrgent marks those of all regions, and urgentCount counts them.
+	isUrgent    []bool
 	urgentCount int
 	// The selection is selectedCount regions from first on, cyclically.
 	first, selectedCount int
@@ -36,32 +43,39 @@ type deferral struct {
 	delay time.Duration
 }
 
-func (d *deferral) addUrgentReport(region int, now time.Duration) {
+func (d *deferral) addUrgentReport(sw grid.SwitchIndex, region int, now time.Duration) {
+	if d.isUrgent[sw] {
+		return
+	}
 	r := &d.regions[region]
-	if r.urgentCount++; r.urgentCount == 1 {
+	if r.urgent = append(r.urgent, sw); len(r.urgent) == 1 {
 		r.queuedAt = now
 	}
+	d.isUrgent[sw] = true
 	d.urgentCount++
 }
 
-// selectRegions selects those after the last selection, until they have maxCount urgent reports.
+// selectRegions selects those after the last selection, until they have maxCount urgent switches.
 func (d *deferral) selectRegions(maxCount int, now time.Duration) {
 	// An answer that waits here must not count as missing, so the delay covers every region.
 	if d.delay = 0; d.isPartial() || d.urgentCount > maxCount {
-		for _, r := range d.regions {
-			if r.urgentCount > 0 {
+		for index := range d.regions {
+			if r := &d.regions[index]; len(r.urgent) > 0 {
 				d.delay = max(d.delay, now-r.queuedAt)
 			}
 		}
 	}
 	d.first, d.selectedCount = (d.first+d.selectedCount)%regionCount, regionCount
 	for offset, takenCount := 0, 0; offset < regionCount && d.urgentCount > 0; offset++ {
-		if takenCount >= maxCount {
+		if takenCount/min(1+int(d.delay/delayPerFactor), maxFactor) >= maxCount {
 			d.selectedCount = offset
 			break
 		}
 		r := &d.regions[(d.first+offset)%regionCount]
-		takenCount, d.urgentCount, r.urgentCount = takenCount+r.urgentCount, d.urgentCount-r.urgentCount, 0
+		for _, sw := range r.urgent {
+			d.isUrgent[sw] = false
+		}
+		takenCount, d.urgentCount, r.urgent = takenCount+len(r.urgent), d.urgentCount-len(r.urgent), r.urgent[:0]
 	}
 }
 

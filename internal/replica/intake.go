@@ -15,6 +15,7 @@ import (
 
 // intake holds the reports since the last Flush, which takes them in on workers, shard by shard.
 type intake struct {
+	model  *grid.Model
 	shards []intakeShard
 	// reportCount omits the deferred reports.
 	reportCount int
@@ -92,22 +93,29 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 	if isDirectReply && receiver == r.config.Index {
 		r.fieldCheck.observeReply(report.SenderIndex, flags, report.Payload)
 	}
-	if links := r.supervisor.Links; len(r.intake.shards) != links.ShardCount { // The model changes only while the intake is empty.
-		r.intake.shards = make([]intakeShard, links.ShardCount)
-	}
+	r.followModel()
 	shard := &r.intake.shards[r.supervisor.Links.GetShard(sw)]
 	region := int(r.Model().Switches[sw].Substation) % regionCount
 	shard.reports = append(shard.reports, queuedReport{report, sw, region, receiver, isDirectReply})
 	if !flags.IsHeartbeat() {
-		r.intake.deferral.addUrgentReport(region, r.now)
+		r.intake.deferral.addUrgentReport(sw, region, r.now)
 	}
 	r.intake.reportCount++
 	r.inputsPending = true
 }
 
+// followModel empties the intake after a change of the model, since its deferred reports have the earlier indexes.
+func (r *Replica) followModel() {
+	if model := r.Model(); r.intake.model != model {
+		r.intake = intake{model: model, shards: make([]intakeShard, r.supervisor.Links.ShardCount), payloads: r.intake.payloads}
+		r.intake.deferral.isUrgent = make([]bool, len(model.Switches))
+	}
+}
+
 // takeReports records the queued reports, and passes their effects on in the order of the shards.
-// It defers the regions beyond the first maxCount urgent reports.
+// maxCount is the argument of selectRegions.
 func (r *Replica) takeReports(maxCount int) {
+	r.followModel()
 	d := &r.intake.deferral
 	if r.intake.reportCount == 0 && !d.isPartial() {
 		d.delay = 0

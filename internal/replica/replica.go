@@ -215,7 +215,6 @@ func (r *Replica) flushInputs(now time.Duration, maxUrgentCount int) error {
 	r.checkManifest()
 	r.gateway.reserveShards()
 	if r.Model() != earlier {
-		r.intake = intake{} // Its deferred reports have the indexes of the earlier model.
 		r.revokeRemovedGrants(earlier)
 	}
 	r.routes.resetIfOutdated()

@@ -16,7 +16,9 @@ const (
 	// Late reports of the same trips are matched against them meanwhile.
 	compactionDelay = 20 * time.Second
 	// maxCompactionsPerStep bounds the work of one step.
-	maxCompactionsPerStep = 16
+	maxCompactionsPerStep = 128
+	// Compactions are due at multiples of compactionInterval, so that those of one section share its estimate.
+	compactionInterval = 500 * time.Millisecond
 	// The cost of an estimate grows faster than its events. So a switch with more than maxEventCount keeps only
 	// its latest recentEventCount, at a moment when no verdict awaits reports, or at once beyond twice that many.
 	maxEventCount    = 32
@@ -25,13 +27,37 @@ const (
 	lossLead, lossTail = 4, 8
 )
 
-// compactEvents drops the events of sw that no estimate needs any more.
-func (o *Observer) compactEvents(sw grid.SwitchIndex) {
-	if o.Draft.Laterals.ContainsSwitch(&o.Model.Switches[sw]) {
-		o.reviewLateralMark(sw)
+func (o *Observer) scheduleCompaction(sw grid.SwitchIndex) {
+	o.compactions.Schedule(sw, (o.Now + compactionDelay + compactionInterval - 1).Truncate(compactionInterval))
+}
+
+// compaction is what the compactions of one step share.
+type compaction struct {
+	estimate *estimate.Estimate
+	// settled lists the switches whose events are to be dropped.
+	settled []grid.SwitchIndex
+}
+
+// compactEvents drops the events that no estimate needs any more, of the switches that are due.
+func (o *Observer) compactEvents() {
+	if o.compactions.GetDeadline() > o.Now {
 		return
 	}
-	sides, e, eventCount := o.Model.Switches[sw].Segments, o.NewEstimate(), len(o.Draft.Observation(sw).Events)
+	c, hasCount, hasWork := compaction{estimate: o.NewEstimate()}, term.NewCountBudget(maxCompactionsPerStep), o.StartEstimateBudget()
+	o.compactions.RunDue(o.Now, func() bool { return hasCount() && hasWork() }, func(sw grid.SwitchIndex) { o.reviewRecord(&c, sw) })
+	if len(c.settled) > 0 {
+		o.dropEvents(c.settled, 1)
+	}
+}
+
+// reviewRecord ends the mark of sw, or adds sw to c.settled, if no estimate needs the mark or the events any more.
+func (o *Observer) reviewRecord(c *compaction, sw grid.SwitchIndex) {
+	if o.Draft.Laterals.ContainsSwitch(&o.Model.Switches[sw]) {
+		o.reviewLateralMark(sw)
+		c.estimate = o.NewEstimate()
+		return
+	}
+	sides, e, eventCount := o.Model.Switches[sw].Segments, c.estimate, len(o.Draft.Observation(sw).Events)
 	if eventCount > maxEventCount {
 		o.overflows.Schedule(sw, o.Now)
 		return
@@ -49,18 +75,20 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	hasDeadSide := slices.ContainsFunc(sides[:], o.Draft.IsDead)
 	switch hasLiveMark := !o.Model.Switches[sw].Remote && !hasDeadSide && o.Draft.Switch(sw).Inferred != nil; {
 	case hasLiveMark && o.Draft.IsClosed(sw) && o.needsClosedMark(e, sw):
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		o.scheduleCompaction(sw)
 	case hasLiveMark:
 		o.putChangedTests(o.ListTestExtents(sides[:]))
 		o.dropSighting(sw)
+		c.estimate = o.NewEstimate()
 	case !o.IsLogged(sw) || o.Contacts.IsSilent(sw):
 	case e.IsMisaligned(sw):
 		o.startRecord(sw)
+		c.estimate = o.NewEstimate()
 	case !hasDeadSide && eventCount > 1 || eventCount > lossLead+lossTail+recentEventCount/2:
 		if o.Judge.IsInput(sw) {
 			o.postponeCompaction(sw, changedBefore)
 		} else {
-			o.dropEvents([]grid.SwitchIndex{sw}, 1)
+			c.settled = append(c.settled, sw)
 		}
 	}
 }
@@ -68,7 +96,7 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 // postponeCompaction has sw examined again. After recheckWindow only a mark is, since events can stay until the next.
 func (o *Observer) postponeCompaction(sw grid.SwitchIndex, changedBefore time.Duration) {
 	if o.Now < changedBefore+recheckWindow || !o.Model.Switches[sw].Remote && o.Draft.Switch(sw).Inferred != nil {
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		o.scheduleCompaction(sw)
 	}
 }
 
@@ -84,7 +112,7 @@ func (o *Observer) compactOverflows() {
 	}
 	var switches []grid.SwitchIndex
 	o.overflows.RunDue(o.Now, nil, func(sw grid.SwitchIndex) {
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		o.scheduleCompaction(sw)
 		if eventCount := len(o.Draft.Observation(sw).Events); eventCount > 2*maxEventCount || eventCount > maxEventCount && !o.Judge.IsInput(sw) {
 			switches = append(switches, sw)
 		}

@@ -99,7 +99,7 @@ func (o *Observer) endLateralOutage(segment, anchor grid.SegmentIndex) {
 		o.removeVoidTests(o.NewEstimate(), segment)
 	}
 	if supply := o.Draft.Laterals.GetSupplySwitch(segment); o.Draft.Switch(supply).Inferred != nil {
-		o.compactions.Schedule(supply, o.Now+compactionDelay)
+		o.scheduleCompaction(supply)
 	}
 }
 
@@ -146,7 +146,7 @@ func (o *Observer) reviewLateralMark(sw grid.SwitchIndex) {
 		o.examineLateralMark(sw)
 	case sighting == nil || slices.ContainsFunc(sides, o.Draft.IsDead):
 	case slices.ContainsFunc(sides, isRestricted):
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		o.scheduleCompaction(sw)
 	default:
 		o.dropSighting(sw)
 		for _, side := range sides {

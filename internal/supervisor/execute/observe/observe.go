@@ -127,8 +127,7 @@ func (o *Observer) Step() []Outcome {
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.passages.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), o.examinePassages)
 	o.sags.RunDue(o.Now, nil, o.examineSag)
-	hasCount, hasWork := term.NewCountBudget(maxCompactionsPerStep), o.StartEstimateBudget()
-	o.compactions.RunDue(o.Now, func() bool { return hasCount() && hasWork() }, o.compactEvents)
+	o.compactEvents()
 	o.compactOverflows()
 	o.deriveSupply()
 	o.reviewLoops()
@@ -155,7 +154,7 @@ func (o *Observer) noteChange(sw grid.SwitchIndex) {
 	}
 	o.WakeSwitch(sw)
 	o.Judge.NoteChange(sw)
-	o.compactions.Schedule(sw, o.Now+compactionDelay)
+	o.scheduleCompaction(sw)
 	if o.Draft.Switch(sw).Inferred.GetUnexamined() {
 		o.compactions.Schedule(sw, o.Now)
 	}

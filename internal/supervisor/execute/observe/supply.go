@@ -322,7 +322,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	o.removeVoidTests(e, segment)
 	for _, sw := range o.Draft.Laterals.ListOuterSwitches(o.Model, segment) {
 		o.WakeSwitch(sw)
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		o.scheduleCompaction(sw)
 	}
 }
 
