@@ -69,6 +69,15 @@ func (l *Loss) ListRecentFlags(settings Settings) []Passage {
 	})
 }
 
+// ListExpiringFlags returns the flags that are too old for ListRecentFlags by at most two group windows. The sensing of
+// a passage and that of the loss each differ by one window between switches.
+func (l *Loss) ListExpiringFlags(settings Settings) []Passage {
+	return slices.DeleteFunc(slices.Clone(l.Passages), func(p Passage) bool {
+		excess := l.LostAt - p.SensedAt - overlapWindowCount*settings.getWindow()
+		return p.Direction == switchio.NoPassage || excess <= 0 || excess > 2*settings.getWindow()
+	})
+}
+
 // Passage is a flag of the indicator, or a trip of the switch itself.
 type Passage struct {
 	SensedAt time.Duration

@@ -24,6 +24,9 @@ func (x *examination) mayMixTrips() bool {
 // entered. The trips of a loop overlap, so their passages may have been paired wrongly.
 func isBalancedLoop(z *evidence.Zone, section int) bool {
 	supplierCount, entryCount, exitCount := 0, 0, 0
+	// A passage at the age limit can be recent at its exit and not at its entry. So the balance must also hold with the
+	// flags that are just too old.
+	olderEntrySurplus := 0
 	for _, t := range z.Terminals {
 		if t.Section != section || t.ClosedUntil == evidence.Never {
 			continue
@@ -45,6 +48,13 @@ func isBalancedLoop(z *evidence.Zone, section int) bool {
 				entryCount++
 			}
 		}
+		for _, flag := range getLastLoss(&t).ListExpiringFlags(z.Settings) {
+			if flag.Direction == getExitDirection(&t) {
+				olderEntrySurplus--
+			} else {
+				olderEntrySurplus++
+			}
+		}
 	}
-	return supplierCount > 1 && exitCount > 0 && exitCount == entryCount
+	return supplierCount > 1 && exitCount > 0 && exitCount == entryCount && olderEntrySurplus <= 0
 }

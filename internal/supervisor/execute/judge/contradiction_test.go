@@ -1,0 +1,40 @@
+package judge
+
+import (
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/evidence"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// newSupplier returns a possible supplier with one loss, and a forward flag at each of the ages before that loss.
+func newSupplier(side grid.Side, agesMS ...time.Duration) evidence.Terminal {
+	loss := evidence.Loss{LostAt: time.Minute}
+	for _, ageMS := range agesMS {
+		loss.Passages = append(loss.Passages,
+			evidence.Passage{SensedAt: loss.LostAt - ageMS*time.Millisecond, Direction: switchio.Forward})
+	}
+	report := &evidence.Report{}
+	report.Sides[side] = evidence.Side{LossCount: 1, Losses: []evidence.Loss{{}, loss}}
+	return evidence.Terminal{Side: int(side), Report: report, ClosedUntil: time.Hour, SupplyUntil: time.Hour}
+}
+
+func TestPassageAtTheAgeLimitDoesNotBalanceALaterEntry(t *testing.T) {
+	for _, c := range []struct {
+		entryAgesMS, exitAgesMS []time.Duration
+		expected                bool
+	}{
+		{[]time.Duration{288, 1}, []time.Duration{276}, false},
+		{[]time.Duration{1}, []time.Duration{276}, true},
+		{[]time.Duration{300, 1}, []time.Duration{300, 100}, true},
+	} {
+		z := &evidence.Zone{Settings: evidence.Settings{SenseTime: 40 * time.Millisecond}, Terminals: []evidence.Terminal{
+			newSupplier(grid.To, c.entryAgesMS...), newSupplier(grid.From, c.exitAgesMS...),
+		}}
+		if actual := isBalancedLoop(z, 0); actual != c.expected {
+			t.Errorf("isBalancedLoop is %v, expected %+v", actual, c)
+		}
+	}
+}
