@@ -122,7 +122,9 @@ func (r *Replica) takeReports(maxCount int) {
 		return
 	}
 	shards, pool := r.intake.shards, r.config.Workers.LimitSize((r.intake.reportCount+d.urgentCount)/telemetry.StatusesPerWorker)
-	d.selectRegions(maxCount, r.now)
+	if d.selectRegions(maxCount, r.now); d.isPartial() {
+		r.addCount("flush_with_deferred_reports", 1)
+	}
 	takeSelected := func(_, index int) {
 		r.splitReports(&shards[index])
 		r.takeShard(&shards[index])

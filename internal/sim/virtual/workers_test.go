@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
 )
 
 // The network has two shards. With -race, this also checks that the workers share nothing that they change.
@@ -17,5 +19,21 @@ func TestResultDoesNotDependOnTheWorkers(t *testing.T) {
 	}
 	if serial.Counters["replica.decision_outdated"] == 0 || serial.Counters["replica.command_done"] == 0 {
 		t.Errorf("counters are %v, expected commands, and decisions of one round that conflict", serial.Counters)
+	}
+}
+
+func TestBacklogOfReportsIsSafeWithAnyNumberOfWorkers(t *testing.T) {
+	model, storm := generateStorm(t, 300, 400, time.Second)
+	storm.DurationS, storm.QueriesPerS = 6, 0
+	options := Options{Seed: 1, BatchWindow: 200 * time.Millisecond}
+	serial := runSimulation(t, model, storm, options)
+	if serial.Counters["replica.flush_with_deferred_reports"] == 0 {
+		t.Errorf("counters are %v, expected deferred reports", serial.Counters)
+	}
+	if summary := audit.Check(model, storm, serial.Records); len(summary.Violations) > 0 || summary.RestoredKW == 0 {
+		t.Errorf("violations %v, %g kW restored", summary.Violations, summary.RestoredKW)
+	}
+	if options.Workers = 4; !reflect.DeepEqual(serial, runSimulation(t, model, storm, options)) {
+		t.Error("the result with 4 workers differs from that with 1")
 	}
 }

@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,6 +15,58 @@ func (f *fixture) countDuring(counter string, duration time.Duration) uint64 {
 	before := f.getTerm().Counters[counter]
 	f.advanceTime(duration)
 	return f.getTerm().Counters[counter] - before
+}
+
+// addTiedFeeders adds the feeders x0, x1 and so on, on the source of feeder a. Each has two buses, and a tie to the last.
+func addTiedFeeders(count int) func(*grid.Network) {
+	return func(network *grid.Network) {
+		for index := range count {
+			id := fmt.Sprint("x", index)
+			network.Feeders = append(network.Feeders, grid.FeederRecord{ID: id, Breaker: id + "-cb"})
+			network.Buses = append(network.Buses, grid.BusRecord{ID: id + "-1", KW: 10}, grid.BusRecord{ID: id + "-2", KW: 10})
+			network.Switches = append(network.Switches,
+				grid.SwitchRecord{ID: id + "-cb", Kind: "breaker", From: "a0", To: id + "-1"},
+				grid.SwitchRecord{ID: id + "-s", From: id + "-1", To: id + "-2"})
+			if index > 0 {
+				network.Switches = append(network.Switches,
+					grid.SwitchRecord{ID: id + "-tie", From: id + "-2", To: fmt.Sprint("x", index-1, "-2"), NormallyOpen: true})
+			}
+		}
+	}
+}
+
+func TestCostOfAFaultDoesNotGrowWithTheOpenOutages(t *testing.T) {
+	t.Parallel()
+	const feederCount = 40
+	countWork := func(outageCount int) map[string]uint64 {
+		f := startFixture(t, addTiedFeeders(feederCount))
+		for index := range outageCount {
+			f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: fmt.Sprint("x", index, "-1")})
+		}
+		f.advanceTime(7 * time.Minute)
+		readCounts := func() map[string]uint64 {
+			leader := f.getTerm()
+			counts := map[string]uint64{"estimate": uint64(leader.GetEstimateWork()), "entries": leader.Draft.Version}
+			for _, counter := range []string{"area_decided", "planner_run", "segment_judged", "feeder_reviewed"} {
+				counts[counter] = leader.Counters[counter]
+			}
+			return counts
+		}
+		before := readCounts()
+		f.playFault("a2")
+		counts := readCounts()
+		for name := range counts {
+			counts[name] -= before[name]
+		}
+		return counts
+	}
+	alone := countWork(0)
+	for name, count := range countWork(feederCount) {
+		// The radio's draws differ, and with them the grouping of the reports.
+		if count > alone[name]*3/2+2 {
+			t.Errorf("%s rose by %d beside %d outages, expected about %d", name, count, feederCount, alone[name])
+		}
+	}
 }
 
 func TestUnchangedOutageIsRarelyPlanned(t *testing.T) {
