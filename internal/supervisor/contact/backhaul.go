@@ -63,7 +63,8 @@ func (m *Manager) retrySilent(sw grid.SwitchIndex) {
 	if m.now >= c.neededUntil {
 		c.nextAttemptAt = m.now
 	}
-	c.neededUntil, c.isPolling = max(c.neededUntil, m.now+neededTime), true
+	c.routeExpectedUntil = m.now + neededTime
+	c.neededUntil, c.isPolling = max(c.neededUntil, c.routeExpectedUntil), true
 	m.markDue(sw)
 }
 

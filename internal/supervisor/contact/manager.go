@@ -106,6 +106,8 @@ type contact struct {
 	lastCountedAt time.Duration
 	// A silent controller is asked often until neededUntil.
 	neededUntil time.Duration
+	// Until routeExpectedUntil a silent controller is likely to answer over a route, which raises its polls' priority.
+	routeExpectedUntil time.Duration
 	// requestDueAt is when a requested status is polled for. Until then, a poll has only the priority of a lost heartbeat.
 	requestDueAt time.Duration
 	// savedWitness is the highest log index that the controller has reported as on its disk.

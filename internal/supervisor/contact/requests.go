@@ -152,6 +152,8 @@ func (m *Manager) serviceContact(sw grid.SwitchIndex) {
 
 func (c *contact) getAttemptPriority(now time.Duration, hasCommand bool) priority {
 	switch {
+	case c.isSilent && now < c.routeExpectedUntil:
+		return priorityPoll
 	case c.isSilent:
 		return prioritySilentPoll
 	case hasCommand && c.attemptCount == 0 && !c.isAccepted:
