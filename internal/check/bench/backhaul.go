@@ -58,7 +58,7 @@ func isLostBackhaul(e scenario.Event) bool {
 }
 
 // MeasureLateLoad compares the run in directory with one whose backhaul works, if played loses one for good.
-// It sets metricLateLoad, for the load of that substation which the other run restores within lateLoadS of a trip.
+// It sets metricLateLoad, for the load of that substation which the other run supplies lateLoadS after a trip.
 func (r *Result) MeasureLateLoad(
 	ctx context.Context, model *grid.Model, played *scenario.Scenario, directory string,
 ) error {
@@ -88,8 +88,8 @@ func (d *Distribution) storeLateLoad(metrics map[string]float64) {
 	}
 }
 
-// compareOutages returns the load of substation that control restores within
-// lateLoadS of a trip, and the part of it that is dead for all that time in records.
+// compareOutages returns the load of substation that control supplies again
+// lateLoadS after a trip, and the part of it that is dead for all that time in records.
 func compareOutages(
 	model *grid.Model, substation grid.SubstationIndex, control, records []trace.Record,
 ) (restorableKW, lateKW float64) {
@@ -99,12 +99,14 @@ func compareOutages(
 			continue
 		}
 		for _, restored := range expected {
-			if !restored.isTrip || restored.endT > restored.lossT+lateLoadS {
+			dueT := restored.lossT + lateLoadS
+			isDeadThen := func(o outage) bool { return o.lossT <= dueT && o.endT > dueT }
+			if !restored.isTrip || slices.ContainsFunc(expected, isDeadThen) {
 				continue
 			}
 			restorableKW += model.Segments[segment].KW
 			if slices.ContainsFunc(outages[segment], func(o outage) bool {
-				return o.lossT <= restored.lossT+maxTripSkewS && o.endT > restored.lossT+lateLoadS
+				return o.lossT <= restored.lossT+maxTripSkewS && isDeadThen(o)
 			}) {
 				lateKW += model.Segments[segment].KW
 			}

@@ -29,13 +29,15 @@ func TestLoadIsLateOnlyIfTheControlRestoresItAndTheRunDoesNot(t *testing.T) {
 			{T: time.Second + outage, Type: trace.TypeSwitch, Switch: id, Position: trace.Closed},
 		}
 	}
-	const early, late = 29 * time.Second, 31 * time.Second
+	early, late := tripFor(29*time.Second), tripFor(31*time.Second)
+	trippedAgain := append(tripFor(time.Second), late[0])
+	trippedAgain[2].T = 3 * time.Second
 	substation := model.Switches[feeder.Breaker].Substation
 	for _, c := range []struct {
-		control, run               time.Duration
+		control, run               []trace.Record
 		restorableShare, lateShare float64
-	}{{early, early, 1, 0}, {early, late, 1, 1}, {late, late, 0, 0}} {
-		restorableKW, lateKW := compareOutages(model, substation, tripFor(c.control), tripFor(c.run))
+	}{{early, early, 1, 0}, {early, late, 1, 1}, {late, late, 0, 0}, {trippedAgain, late, 0, 0}} {
+		restorableKW, lateKW := compareOutages(model, substation, c.control, c.run)
 		if math.Abs(restorableKW-c.restorableShare*feederKW)+math.Abs(lateKW-c.lateShare*feederKW) > 1e-6 {
 			t.Errorf("%g of %g kW are late, expected %+v of %g kW", lateKW, restorableKW, c, feederKW)
 		}
