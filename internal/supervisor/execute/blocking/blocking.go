@@ -41,7 +41,9 @@ func (b *Blocker) Resume() {
 	if !b.HasReclosing() {
 		return
 	}
+	var unverifiedUntilMS uint64
 	for sw := range grid.SwitchIndex(len(b.Model.Switches)) {
+		unverifiedUntilMS = max(unverifiedUntilMS, b.Draft.Switch(sw).UnverifiedUntilMs)
 		if b.Links.Link(sw).Status.Equipment.OnBattery {
 			b.batteryTimers.Schedule(sw, b.Now)
 		}
@@ -58,7 +60,7 @@ func (b *Blocker) Resume() {
 			}
 		}
 	}
-	b.startVerificationWait()
+	b.startVerificationWait(unverifiedUntilMS)
 	b.requireAllBlocks()
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
 // After an unproved election or a takeover every open switch is unverified, so every recloser seems to reach every tag.
@@ -16,9 +17,10 @@ import (
 // verificationMargin is the time for fencing and polls, on top of that in which a lost close may still move a switch.
 const verificationMargin = 5 * time.Second
 
-// startVerificationWait runs at the start of a term.
-func (b *Blocker) startVerificationWait() {
-	if b.Draft.Policy().UnprovedTerm == b.Number {
+// startVerificationWait runs at the start of a term, which may follow that of the election within seconds.
+// untilMS is the highest UnverifiedUntilMs of any switch.
+func (b *Blocker) startVerificationWait(untilMS uint64) {
+	if untilMS != 0 && term.RoundUpMS(max(0, b.StampLogTime()-verificationMargin)) < untilMS {
 		b.verificationEnd = b.Since + b.GetCloseDelay() + verificationMargin
 	}
 }
