@@ -83,17 +83,18 @@ func (s finalState) LoadScale(segment grid.SegmentIndex) float64 {
 	return scale
 }
 
+// hasLostBackhaul reports an uplink_down of substation that has no end. No measurement need arrive from there.
+func (c *Case) hasLostBackhaul(substation grid.SubstationIndex) bool {
+	return slices.ContainsFunc(c.Scenario.Events, func(e scenario.Event) bool {
+		return e.Type == scenario.UplinkDown && e.Substation == c.Model.Substations[substation].ID && e.ForS == 0
+	})
+}
+
 // findSilentOverload returns a feeder or source that ends above its rating with no overload in the leader's log.
 func (m *overloadMonitor) findSilentOverload(c *Case, records []trace.Record) *Failure {
 	// measurementTime is how long the leader has to notice a forecast step.
 	const measurementTime = 10 * time.Second
 	if m.leader == nil || len(c.Scenario.Load.ListScalesFrom(c.Scenario.Duration()-measurementTime)) > 1 {
-		return nil
-	}
-	// No measurement need arrive from a substation that has lost its backhaul for good.
-	if slices.ContainsFunc(c.Scenario.Events, func(e scenario.Event) bool {
-		return e.Type == scenario.UplinkDown && e.Substation != "" && e.ForS == 0
-	}) {
 		return nil
 	}
 	isLogged := func(feeder grid.FeederIndex) bool {
@@ -105,7 +106,7 @@ func (m *overloadMonitor) findSilentOverload(c *Case, records []trace.Record) *F
 	final, solver := m.buildFinalState(c, records), powerflow.NewSolver(c.Model)
 	for index, source := range c.Model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(index), final, powerflow.Options{})
-		if err != nil || final.isSourceLost[source.ID] {
+		if err != nil || final.isSourceLost[source.ID] || c.hasLostBackhaul(source.Substation) {
 			continue
 		}
 		if result.SourceKVA > maxSilentLoading*source.RatingKVA && !slices.ContainsFunc(source.Feeders, isLogged) {

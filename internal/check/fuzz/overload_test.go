@@ -2,6 +2,7 @@ package fuzz
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -40,5 +41,16 @@ func TestSilentOverloadIsFoundInDoctoredRun(t *testing.T) {
 		if failure := monitor.findSilentOverload(&Case{Model: model, Scenario: played}, result.Records); (failure != nil) != test.expectsFailure {
 			t.Errorf("%s: findSilentOverload returned %v, expectsFailure is %t", name, failure, test.expectsFailure)
 		}
+	}
+	played.Load.ColdLoad = scenario.ColdLoad{Factor: 1, HoldS: 900}
+	events, exemptCount := played.Events, 0
+	for _, substation := range model.Substations {
+		played.Events = append(slices.Clip(events), scenario.Event{Type: scenario.UplinkDown, Substation: substation.ID})
+		if monitor.findSilentOverload(&Case{Model: model, Scenario: played}, result.Records) == nil {
+			exemptCount++
+		}
+	}
+	if exemptCount != 1 {
+		t.Errorf("the lost backhaul of %d substations exempts the overload, expected only that of its own", exemptCount)
 	}
 }
