@@ -121,6 +121,48 @@ func TestRepairReportEndsOnlyTheHoldOfATrippedLateralBehindAnOpenMark(t *testing
 	}
 }
 
+func TestHoldOfALateralEndsWithANewOutageOnlyAfterAClosedMark(t *testing.T) {
+	const mark = `{"at_s": 39, "type": "operator", "action": "mark_switch", "switches": ["fuse"], "mode": "closed"}`
+	for name, test := range map[string]struct{ isMarkedClosed, isNewOutage, isViolation bool }{
+		"mark and new outage": {true, true, false},
+		"mark alone":          {true, false, true},
+		"new outage alone":    {false, true, true},
+	} {
+		model := buildLateralModel(t)
+		draft, segment := state.NewDraft(state.New(model, 0), nil), model.GetSegmentOfBus("x")
+		leader := &term.Term{Config: term.Config{Committed: draft.State}, Model: model, Draft: draft}
+		c := comparison{NewMonitor(model), leader}
+		records := []trace.Record{
+			{T: time.Second, Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Open, Cause: trace.CauseManual},
+			{T: 2 * time.Second, SentT: 2 * time.Second, Type: trace.TypeOperator},
+		}
+		c.ObserveRecord(records[0])
+		draft.UpdateSegment(segment, func(r *statepb.Segment) { r.Dead, r.Held, r.HeldMs = true, true, 1 })
+		c.checkHold(segment)
+		draft.UpdateSegment(segment, func(r *statepb.Segment) {
+			if r.Held = false; test.isNewOutage {
+				r.DeadSinceWallMs++
+			}
+		})
+		c.now = 40 * time.Second
+		c.checkHold(segment)
+		events := strings.NewReplacer("39", "2", "closed", "open").Replace(mark)
+		if test.isMarkedClosed {
+			events += ", " + mark
+			records = append(records, trace.Record{T: c.now, SentT: 39 * time.Second, Type: trace.TypeOperator, Event: 1})
+		}
+		played, err := scenario.Parse("scenario",
+			fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 60, "events": [%s]}`, events), model)
+		if err != nil {
+			t.Fatal(err)
+		}
+		evidence := audit.NewEvidence(model, played, append(records, trace.Record{T: time.Minute, Type: trace.TypeEnd}))
+		if err := c.Check(&audit.Summary{}, evidence); (err != nil) != test.isViolation {
+			t.Errorf("%s: the error is %v, expected one: %t", name, err, test.isViolation)
+		}
+	}
+}
+
 func TestLateCommitExemptsAHoldOnlyAfterAnEarlierOutage(t *testing.T) {
 	for steps, isViolation := range map[string]bool{
 		"open draft close trip commit": false,
