@@ -11,9 +11,13 @@ import (
 // SetMode sets the mode of a feeder, of a substation, or with both grid.None, of the system.
 // Each new grant costs its controller a disk write, so only those that change are reissued.
 func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationIndex, mode state.Mode) {
-	previousSystemMode, previousModes := h.Draft.SystemMode(), make([][3]state.Mode, len(h.Model.Feeders))
+	firstFeeder, feederCount := grid.FeederIndex(0), len(h.Model.Feeders)
+	if feeder != grid.None { // One step can disable every feeder, each by its own call.
+		firstFeeder, feederCount = feeder, 1
+	}
+	previousSystemMode, previousModes := h.Draft.SystemMode(), make([][3]state.Mode, feederCount)
 	for i := range previousModes {
-		previousModes[i] = h.Draft.ListFeederModes(grid.FeederIndex(i))
+		previousModes[i] = h.Draft.ListFeederModes(firstFeeder + grid.FeederIndex(i))
 	}
 	switch {
 	case feeder != grid.None:
@@ -33,7 +37,7 @@ func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationInd
 		h.ReissueAllGrants()
 	} else {
 		for i, previous := range previousModes {
-			feeder := grid.FeederIndex(i)
+			feeder := firstFeeder + grid.FeederIndex(i)
 			isChanged = isChanged || h.Draft.ListFeederModes(feeder) != previous
 			if h.Draft.FeederMode(feeder) != slices.Max(previous[:]) {
 				h.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = h.Draft.Version })
