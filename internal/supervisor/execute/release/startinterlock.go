@@ -56,7 +56,7 @@ func (r *Releaser) mayGrantOpen(e *estimate.Estimate, sw grid.SwitchIndex) bool 
 	if status.Equipment.MayStartOpen {
 		startDelay = max(startDelay, r.Contacts.Settings.MaxSequenceTime)
 	}
-	settleDelay := r.GetSettleDelay(sw, device.GetOpenTime(r.Settings.CloseTime))
+	settleDelay := r.GetSettleDelay(sw, r.boundOpenTime(sw))
 	return r.GetTimeSinceSupply(from) < telemetry.Lengthen(startDelay+settleDelay)
 }
 
@@ -82,11 +82,20 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 	return r.Blocker.CheckExposure(r.Blocker.FindOpenExposure(sw))
 }
 
+// boundOpenTime returns the open_ms of sw or, if it has none, its closing time.
+func (r *Releaser) boundOpenTime(sw grid.SwitchIndex) time.Duration {
+	device := &r.Model.Switches[sw]
+	return device.GetOpenTime(max(r.Settings.CloseTime, device.GetCloseTime(0)))
+}
+
 // getSpareDeadTime returns by how much an open of sw, if it is released now with the default lifetime, would end before
 // a reclose can bring it voltage. The result is negative if that is not proved.
 func (r *Releaser) getSpareDeadTime(sw grid.SwitchIndex) time.Duration {
 	device := &r.Model.Switches[sw]
-	endsAt := r.Now + fieldlink.DefaultCommandLifetime + device.GetOpenTime(r.Settings.CloseTime) + term.ExpiryMargin
+	if device.Interlock == grid.InterlockStart && device.OpenMS == nil {
+		return -1 // No setting gives the duration of its open, which it would complete under fault current.
+	}
+	endsAt := r.Now + fieldlink.DefaultCommandLifetime + r.boundOpenTime(sw) + term.ExpiryMargin
 	if suppliedAt := r.BoundNextSupply(device.Segments[grid.From]); suppliedAt >= endsAt && r.IsDeadSwitch(sw) {
 		return suppliedAt - endsAt
 	}
@@ -113,7 +122,7 @@ func (r *Releaser) admitOpen(active *statepb.Plan, sw grid.SwitchIndex, command 
 	if err != nil {
 		return err
 	}
-	settleDelay := r.GetSettleDelay(sw, r.Model.Switches[sw].GetOpenTime(r.Settings.CloseTime))
+	settleDelay := r.GetSettleDelay(sw, r.boundOpenTime(sw))
 	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, r.Blocker.FindOpenExposure(sw), settleDelay)
 	if err == nil && !areBlocked {
 		return errAwaitingStatus
