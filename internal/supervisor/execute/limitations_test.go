@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -58,4 +59,16 @@ func TestUndeclaredReclosingKeepsATagUnconfirmed(t *testing.T) {
 	expectEqual(t, "the confirmation", f.getTerm().Draft.Tags()[0].Confirmed, false)
 	f.reportLimitations("a-cb", 0)
 	expectEqual(t, "the confirmation after the correction", f.getTerm().Draft.Tags()[0].Confirmed, true)
+}
+
+func TestUndeclaredReclosingKeepsATagUnconfirmedAfterARestartWithItsControllerSilent(t *testing.T) {
+	f := startFixture(t)
+	f.reportLimitations("a-cb", switchio.Recloses)
+	f.beginEvent(scenario.Event{Type: scenario.RadioDown, Switches: []string{"a-cb"}})
+	f.restartReplica()
+	f.advanceTime(15 * time.Second)
+	f.sendWrite(buildLiveLineTag("a3"), "")
+	f.advanceTime(15 * time.Second)
+	expectEqual(t, "the confirmation", f.getTerm().Draft.Tags()[0].Confirmed, false)
+	f.sendWrite(&fenmarkv1.SetModeRequest{Feeder: "a", Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "reclose_s")
 }

@@ -7,7 +7,11 @@ import (
 
 // GetUndeclaredLimitations returns what the device of sw last reported and the model does not declare.
 func (t *Table) GetUndeclaredLimitations(sw grid.SwitchIndex) switchio.Limitations {
-	reported, device := t.links[sw].Status.Equipment.Limitations, &t.model.Switches[sw]
+	return SelectUndeclared(t.links[sw].Status.Equipment.Limitations, &t.model.Switches[sw])
+}
+
+// SelectUndeclared returns those of reported that the model does not declare for device.
+func SelectUndeclared(reported switchio.Limitations, device *grid.Switch) switchio.Limitations {
 	if reported == 0 || !device.Remote {
 		return 0
 	}

@@ -752,6 +752,8 @@ type Switch struct {
 	ClosedFromMs uint64 `protobuf:"varint,211,opt,name=closed_from_ms,json=closedFromMs,proto3" json:"closedFromMs,omitempty"`
 	// The record of its previous cabinet, while the verdict of a restriction may still change by it.
 	Replaced *ReplacedRecord `protobuf:"bytes,212,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// The switchio.Limitations that its device last reported, if the model lacked one of them then. Otherwise 0.
+	ReportedLimitations uint32 `protobuf:"varint,230,opt,name=reported_limitations,json=reportedLimitations,proto3" json:"reportedLimitations,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -1010,6 +1012,13 @@ func (x *Switch) GetReplaced() *ReplacedRecord {
 		return x.Replaced
 	}
 	return nil
+}
+
+func (x *Switch) GetReportedLimitations() uint32 {
+	if x != nil {
+		return x.ReportedLimitations
+	}
+	return 0
 }
 
 // ReplacedRecord holds the events of a cabinet that has been replaced, or has restarted.
@@ -4090,6 +4099,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.InSequence = m.InSequence
 	r.ClosedUntilMs = m.ClosedUntilMs
 	r.ClosedFromMs = m.ClosedFromMs
+	r.ReportedLimitations = m.ReportedLimitations
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
 	r.TripZone = protobuf_go_lite.CloneSlice(m.TripZone)
@@ -5392,6 +5402,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ReportedLimitations != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReportedLimitations))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Replaced != nil {
 		size, err := m.Replaced.MarshalToSizedBufferVT(dAtA[:i])
@@ -8963,6 +8980,7 @@ func (m *Switch) SizeVT() (n int) {
 		l = m.Replaced.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReportedLimitations)
 	n += len(m.unknownFields)
 	return n
 }
@@ -10703,6 +10721,15 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedLimitations", wireType)
+			}
+			m.ReportedLimitations = 0
+			m.ReportedLimitations, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
