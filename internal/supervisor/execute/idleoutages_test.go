@@ -100,6 +100,46 @@ func TestOutageBesideASupplyIsNotPlannedUntilThatChanges(t *testing.T) {
 	}
 }
 
+// addTransferChain makes feeder b the only backup of feeder a, and lets it shed b2 and b3 to feeder c, and b3 to m.
+func addTransferChain(network *grid.Network) {
+	chainFeeders(network)
+	changeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" })(network)
+	network.Sources = append(network.Sources, grid.SourceRecord{ID: "m", Bus: "m0", KV: 12.47})
+	network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "m", Breaker: "m-cb"})
+	network.Buses = append(network.Buses, grid.BusRecord{ID: "m0"}, grid.BusRecord{ID: "m1", KW: 1000},
+		grid.BusRecord{ID: "b3", KW: 1000})
+	network.Switches = append(network.Switches, grid.SwitchRecord{ID: "m-cb", Kind: "breaker", From: "m0", To: "m1"},
+		grid.SwitchRecord{ID: "b23", From: "b2", To: "b3"},
+		grid.SwitchRecord{ID: "bm", From: "b3", To: "m1", NormallyOpen: true})
+	network.Feeders[1].RatingKVA = 3500
+}
+
+func TestReleaseOfATagBesideABackupPermitsATransfer(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, addTransferChain, changeSwitch("bc", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
+	tag := f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "m1", Options: &fenmarkv1.WriteOptions{Reason: "crew 1"}})
+	f.playFault("a3")
+	f.advanceTime(10 * time.Minute)
+	f.expectDead("a3 a4")
+	f.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: tag}, "")
+	f.advanceTime(30 * time.Second)
+	f.expectDead("a3")
+}
+
+func TestChangeBesideATransferredSegmentPermitsASecondTransfer(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, addTransferChain, changeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b2" }),
+		func(network *grid.Network) { network.Feeders[2].RatingKVA = 3500 })
+	tag := f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "m1", Options: &fenmarkv1.WriteOptions{Reason: "crew 1"}})
+	f.playFault("b1")
+	f.playFault("a3")
+	f.advanceTime(10 * time.Minute)
+	f.expectDead("a3 a4 b1")
+	f.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: tag}, "")
+	f.advanceTime(30 * time.Second)
+	f.expectDead("a3 b1")
+}
+
 func TestFeederWithASilentMeterIsNotPolled(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -44,12 +44,14 @@ func (h *Handler) ReleaseTag(tag *statepb.Tag) {
 func (h *Handler) noteTagChange(tag *statepb.Tag) {
 	if tag.Bus != grid.None {
 		segment := h.Model.Buses[tag.Bus].Segment
+		h.RetaggedSegments = append(h.RetaggedSegments, segment)
 		h.WakeSupplied(segment)
 		for _, member := range h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !h.Model.Switches[sw].Remote }, segment).Segments {
 			h.WakeSegment(member)
 		}
 		return
 	}
+	h.RetaggedSegments = append(h.RetaggedSegments, h.Model.Switches[tag.Switch].Segments[:]...)
 	h.ReissueGrants(grid.SwitchIndex(tag.Switch))
 	h.WakeSwitch(grid.SwitchIndex(tag.Switch))
 }

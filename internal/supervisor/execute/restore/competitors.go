@@ -82,6 +82,10 @@ func (r *Restorer) wakeCompetitors() {
 	if r.AreAllFeedersDue {
 		r.noteAllSources()
 	}
+	for _, segment := range r.RetaggedSegments {
+		r.noteSource(r.getNormalSource(segment))
+	}
+	r.RetaggedSegments = r.RetaggedSegments[:0]
 	slices.Sort(r.FreedSources)
 	for _, source := range slices.Compact(r.FreedSources) {
 		r.noteSource(source)

@@ -121,7 +121,7 @@ func (r *Restorer) collectAreas(seeds []grid.SegmentIndex) *round {
 
 // NextDeadline returns when Step is next due.
 func (r *Restorer) NextDeadline() time.Duration {
-	if len(r.FreedSources) > 0 {
+	if len(r.FreedSources) > 0 || len(r.RetaggedSegments) > 0 {
 		return r.Now
 	}
 	return r.getAreaDeadline()

@@ -14,18 +14,23 @@ import (
 // watchSources has the area of d reviewed after the next change under a source that d may have read, and when the next
 // cold load there ends.
 func (r *Restorer) watchSources(d *decision) {
-	sources := d.findBackupSources()
-	for _, segment := range d.area {
-		sources = r.appendAdjacentSources(sources, segment)
-	}
+	suppliers := d.findBackupSources()
 	if d.isLimited { // A transfer can move load to the neighbours of a backup.
 		for _, source := range d.backups {
-			for _, feeder := range r.Model.Sources[source].Feeders {
-				for _, segment := range r.Model.Feeders[feeder].Segments {
-					sources = r.appendAdjacentSources(sources, segment)
-				}
+			suppliers = r.appendNeighbourSources(suppliers, source)
+		}
+	}
+	// A change is noted at the normal source of its segment, which an earlier transfer may have replaced.
+	sources := slices.Clone(suppliers)
+	for _, source := range suppliers {
+		for _, segment := range r.listSupplied(source) {
+			if normal := r.getNormalSource(segment); !slices.Contains(sources, normal) {
+				sources = append(sources, normal)
 			}
 		}
+	}
+	for _, segment := range d.area {
+		sources = r.appendAdjacentSources(sources, segment)
 	}
 	coldLoadEnd := term.NoDeadline
 	for _, source := range sources {
@@ -38,6 +43,34 @@ func (r *Restorer) watchSources(d *decision) {
 	if coldLoadEnd != term.NoDeadline {
 		d.wakeAt = min(d.wakeAt, coldLoadEnd+reviewInterval) // Those of one pickup end milliseconds apart.
 	}
+}
+
+// listSupplied returns the segments that closed switches connect to source.
+func (r *Restorer) listSupplied(source grid.SourceIndex) []grid.SegmentIndex {
+	bus := r.Model.Sources[source].Segment
+	var heads []grid.SegmentIndex // A walk does not pass through a source.
+	for _, sw := range r.Model.Segments[bus].Switches {
+		if r.Draft.IsClosed(sw) {
+			heads = append(heads, r.Model.Switches[sw].Across(bus))
+		}
+	}
+	return r.Walker.WalkClosed(r.Draft.IsClosed, heads...).Segments
+}
+
+// appendNeighbourSources appends the normal and the present source of each segment that an open switch separates from
+// those of source, unless sources has them.
+func (r *Restorer) appendNeighbourSources(sources []grid.SourceIndex, source grid.SourceIndex) []grid.SourceIndex {
+	for _, segment := range r.listSupplied(source) {
+		sources = r.appendAdjacentSources(sources, segment)
+		for _, sw := range r.Model.Segments[segment].Switches {
+			if far := r.Model.Switches[sw].Across(segment); !r.Draft.IsClosed(sw) && !r.Draft.IsDead(far) {
+				if present := r.FindSource(far); present != grid.None && !slices.Contains(sources, present) {
+					sources = append(sources, present)
+				}
+			}
+		}
+	}
+	return sources
 }
 
 // appendAdjacentSources appends the normal sources of segment and of its neighbours, unless sources has them.

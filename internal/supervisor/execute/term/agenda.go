@@ -23,6 +23,8 @@ type Agenda struct {
 	MovedSwitches []grid.SwitchIndex
 	// FreedSources lists the sources whose load may have fallen.
 	FreedSources []grid.SourceIndex
+	// RetaggedSegments are those at which a tag has changed since the last planning step.
+	RetaggedSegments []grid.SegmentIndex
 	// FailedTransfers lists the dead segments for whose sake live customers were interrupted in vain.
 	FailedTransfers []grid.SegmentIndex
 
