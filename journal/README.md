@@ -55,6 +55,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [runtime-stalls](runtime-stalls.md) | Priorities in the event loop, and long turns that caused elections. |
 | [runtime-overload](runtime-overload.md) | What happens past the supervisor's capacity. |
 | [leader-capacity](leader-capacity.md) | Planning on workers, what each step gained in a blackout, and why its target is missed. |
+| [leader-turns](leader-turns.md) | What bounds a turn of the leader, its serial profile, and which targets remain missed. |
+| [idle-outages](idle-outages.md) | Why an unchanged outage is not planned again, and what wakes it. |
 | [million-controllers](million-controllers.md) | Sharded intake against gathering at a gateway, the cost by size, and a storm at a million controllers. |
 | [gateway](gateway.md) | Two gateways for a substation with no probes, and what bundling datagrams saves. |
 | [first-release-data](first-release-data.md) | Testing the upgrade with data that the released programs wrote in a storm. |

@@ -77,3 +77,5 @@ At 5baafb2 and a higher load they were 27 to 42 µs, 58 µs, 0.75 to 1.3 ms and 
 The event loop is serial for 3.2 to 4.1 of each 6 s, so more cores would give at most a third more. The profile is flat. In the worse of two profiles, releasing commands takes 1.7 s, of which
 the limit check is 0.5. Applying and replicating the log takes 0.6, recording statuses and supply 0.6, applying decisions 0.5, and sending 0.3.
 The next large step is to divide the draft and its admission by groups of sources that share no tie in use.
+
+[leader-turns](leader-turns.md) has the later measurements, and why that step was not taken.

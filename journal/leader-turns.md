@@ -1,0 +1,64 @@
+# Bounding the leader's turns
+
+## Problem
+
+The targets are 3,000 faults a second and a p99 of 8 s in `blackout`, a p99 of 1.5 s on feeders of 1,000 switches, and
+no turn of the event loop above 50 ms. **All three are missed.** [docs/performance.md](../docs/performance.md#the-leader)
+has the figures.
+
+## Roofline
+
+At 3,000 faults a second, the serial part of the loop may take 0.33 ms for each fault. At `38e36748` a fault in a
+blackout cost 16 ms of CPU in all, with 14 decisions. The serial part is now about 1.3 ms on a loaded machine. The loop
+also spends about 35% of its time waiting for the longest task of a parallel stage. The serial profile is flat:
+
+| stage | share |
+| --- | --- |
+| releasing commands | 18% |
+| logging the supply of a section | 15% |
+| recording statuses | 9 to 12% |
+| applying the log | 9% |
+| applying decisions | 7% |
+| reviewing feeders | 5% |
+
+These come from a closed-loop model: the simulator, with each of the leader's turns charged its measured CPU time, and
+each parallel stage its longest share on 24 cores. Unlike `simulate`, it shows the feedback of a late leader: repeated
+reports, polls and expired commands.
+
+## Decision
+
+- **Remove the quadratic work.** Walks skip dead ends and use a compact adjacency. A load fit reuses its load flow. An
+  outage finds its feeders and its incident once. The judge derives the far sides of a zone from one tree, and the
+  records of a section are compacted with one estimate. Before, the first 2 s on large feeders cost 63 s of CPU.
+- **Bound what a turn takes in** (`replica/deferral.go`). In order of arrival, a bounded turn would take a few reports
+  of every outage, and estimate each outage many times. So regions take turns, each with all of its reports. The bound
+  grows up to four times with the delay, since late reports are repeated and polled for.
+- **A new leader queues the statuses that are ahead of the log** as reports, and does not take them in its first step.
+- **Under overload** the planner has a smaller work limit and seeks no transfer.
+
+The changes to walks and load fits left simulated traces identical. For the others, a sweep of the fuzzer had the
+same failures before and after. With the bounds cut to one report, two of 300 ordinary seeds failed anew: 44200172
+ran out of time, and 44200099 had a wrong estimate, which no single bound reproduces. Its cause was not traced.
+
+## Not done: a draft for each region
+
+Ties join nearly all feeders of `blackout` into one component, so regions would have to be formed anew for each plan.
+The draft's maps, identifiers and timers are shared, and every rule of judging, release and planning writes them. No
+stage is above a fifth of the serial part, so dividing one of them gains little: all must be divided at once. That
+remains the only known way to the target.
+
+## What went wrong
+
+- **Taking turns did not shorten the p99 on real processes** in its first version: 31 to 34 s, against 29 to 33 s. It
+  cut the longest turn before the leader's kill from about 800 ms to 90 to 270 ms.
+- **It exposed an unsafe verdict**, which late reports alone also cause. Two trips 280 ms apart left the first passage
+  recent at a segment's exit and too old at its entry, so `isBalancedLoop` made a located fault doubtful, and a line
+  test reached it. With random delays, 32 of 299 runs of that feeder had the wrong verdict, and none after the fix.
+- A cache of failed tests by segment outlived a removal from the draft, so the wrong test was removed. It now pairs
+  them by id.
+
+## Open
+
+- On large feeders, each turn builds the timelines of its sections again, at about 1,000 segments each. That is the
+  largest cost there. A timeline that outlives the turn needs invalidation by switch.
+- The cost of fuses is spread over the planner's network, the load flow and the judge's walks, each linear in segments.
