@@ -72,6 +72,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | --- | --- |
 | [field-link](field-link.md) | The cost of authentication, fresh peer evidence, and the controller's schedule. |
 | [radio-pacing](radio-pacing.md) | Retries, copies and heartbeats, and what makes the tail of `restore_s`. |
+| [backhaul](backhaul.md) | Routes through peers around a substation's lost uplink. |
 | [peer-relay](peer-relay.md) | Relaying statuses through a neighbour: left out at first, and later built as detours. |
 | [compact-reports](compact-reports.md) | The field format, deferred reports, and learning a narrow collector. |
 | [feeder-gathering](feeder-gathering.md) | Pacing by the uplink's backlog won; gathering by feeder and polls on demand lost. |

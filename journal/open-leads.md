@@ -15,7 +15,10 @@ These seeds failed with `--ordinary --practices`, and have no case. Most have an
 
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restores one segment, which the old estimator did.
-- A failover in a reclosing sequence can strand load, and a soak with `--ordinary` stranded 4.7 MW around its takeovers.
+- A failover in a reclosing sequence can strand load.
+- `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
+- A return's last close can restore load through a tie in `advisory` mode, with no approval (promise 8; once, in `soak --duration 10m --feeders 100 --replicas 5 --gateways 2 --seed 42004`). The return had opened its tie when the feeder tripped.
+  An approved plan then supplied that load through another tie, and the return's close picked up the tripped feeder from the far side.
 
 ## No wrong answer
 

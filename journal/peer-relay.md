@@ -35,3 +35,5 @@ Ten simulated storms a row, pooled; [radio pacing](radio-pacing.md#method) has t
 
 Not in the product. The generated outages last 5 to 30 s. Where single uplinks fail for hours, the gain would be far larger, and the prototype would be
 the place to start. It should then relay only after several seconds of silence, and only through a peer whose own uplink is being acknowledged. That variant was not measured.
+
+The product now has [detours](detours.md), and [routes](backhaul.md) for a substation whose uplink stays down.

@@ -56,8 +56,22 @@ The price is that only running replicas count: one that is down at the switch mu
 
 Three real replicas were upgraded in turn to a build with the next format number, during faults and 104 writes. None failed, and the slowest took 272 ms.
 
-## Not built
+## Storms with a lost site
 
-**A lost backhaul.** Detours already carry sealed datagrams over two hops. A lost uplink needs routes of more hops in the grant, a budget for each radio, and a simulator that routes peers through gateways.
+[The manual](../docs/sites.md#measurements) has the figures. Nothing needed a change.
+Two real runs of each workload, on a machine with a load average above 100, are too few for a pooled p99. They gave 2.30 and 2.52 s with one site, 1.98 and 2.17 s with the site killed,
+and 2.40 and 5.71 s with it cut off. That last run was slow before the cut too, with a median of 1.3 s.
 
-**Storms.** No pooled p99 compares a storm with a lost site against one without.
+## Reclosing after a takeover
+
+One tag had nearly every recloser blocked for 15 to 27 s, since every open switch is in doubt until a lost close could have ended.
+Verifying sooner would be unsafe. But a lost entry follows a confirmed tag in the log, so a lost close had its own blocks, and the doubt needs no new ones.
+They now wait until the switch should have been verified. The first version tied that wait to the term, and a soak showed a second leader blocking everything again.
+On 30 ordinary feeders (`soak --ordinary --seed 42006`), 735 blocks were set before, with six bursts of 70 to 88 in 10 s. Now 320 are, and never over 25 in 10 s.
+
+## The soaks
+
+Six soaks of 10 minutes on 100 feeders had 3 or 4 takeovers, over 20 changes of the group and several site losses each, and one more ran on 30 ordinary feeders. None lost an acknowledged write.
+An earlier one found that [a takeover sent uncommitted closes](bugs/takeover-sends-uncommitted-closes.md). Seed 42004 and the ordinary one broke other promises, which [the open leads](open-leads.md) list.
+
+[A lost backhaul](backhaul.md) has its own entry.
