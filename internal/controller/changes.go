@@ -63,6 +63,10 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:
 		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+deferral), urgencyRoutine)
+	case s.Event.Passage != switchio.NoPassage && s.Event.Sequence != previous.Event.Sequence &&
+		s.Limitations&switchio.LatchesFlags != 0:
+		// A loss of voltage before the next heartbeat would end the cabinet's history, and this passage with it.
+		c.scheduleReport(now+switchio.GetGroupWindow(s.senseTime)+c.drawDelay(deferral/4, deferral), urgencyRoutine)
 	}
 }
 

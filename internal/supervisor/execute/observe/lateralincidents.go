@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/zone"
 )
 
@@ -28,9 +29,13 @@ func (o *Observer) getPassageReportTime(sw grid.SwitchIndex) time.Duration {
 const lateralReportTime = 2500 * time.Millisecond
 
 // schedulePassages follows new fault current at sw. An incident behind a fuse that heads no ordinary lateral restricts
-// closes, so it is sought at once. The other ones wait for the controllers' own reports.
+// closes, so it is sought at once. So is any behind a latched flag, whose history the next loss of voltage may end.
+// The other ones wait for the controllers' own reports.
 func (o *Observer) schedulePassages(sw grid.SwitchIndex) {
 	delay := o.getPassageReportTime(sw)
+	if o.Model.Switches[sw].LatchedFlags {
+		delay = min(delay, switchio.GetGroupWindow(o.Settings.SenseTime))
+	}
 	o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &o.Model.Switches[other]
 		if o.Draft.Laterals.Contains(far) {
@@ -60,6 +65,27 @@ func (o *Observer) examinePassages(sw grid.SwitchIndex) {
 	if o.Now < o.Since+reportTime { // No controller could report to this leader before its term.
 		reportTime = math.MaxInt64
 	}
+	o.examinePassagesWithin(sw, reportTime)
+}
+
+// examineLastPassages precedes the replacement of the record of sw, which drops its passages, and the exits with which
+// it explains those of its neighbours. Its own wait for no report, so their candidates extend beyond a late controller.
+func (o *Observer) examineLastPassages(sw grid.SwitchIndex) {
+	var neighbours []grid.SwitchIndex
+	o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if other != sw && o.passages.IsScheduled(other) {
+			neighbours = append(neighbours, other)
+		}
+		return !o.Model.Switches[other].Remote && !o.Draft.Laterals.Contains(far)
+	}, o.Model.Switches[sw].Segments[:]...)
+	for _, other := range neighbours {
+		o.examinePassages(other)
+	}
+	o.examinePassagesWithin(sw, 0)
+}
+
+// examinePassagesWithin is examinePassages if the other controllers have reportTime to explain a passage.
+func (o *Observer) examinePassagesWithin(sw grid.SwitchIndex, reportTime time.Duration) {
 	result := o.NewEstimate().ExaminePassages(sw, reportTime)
 	if inContact := slices.DeleteFunc(result.Awaited, o.Contacts.IsSilent); len(inContact) > 0 {
 		o.pollSensors(inContact)

@@ -44,6 +44,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	}
 	o.keepOutages(sw)
 	if record.Cabinet != 0 {
+		o.examineLastPassages(sw)
 		o.recordUnseenTrip(sw, &events[0])
 		o.recordBatteryOutage(sw)
 		o.Judge.RecordReplacement(sw)
