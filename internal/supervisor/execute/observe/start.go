@@ -208,5 +208,7 @@ func (o *Observer) getOutageNumber(segment grid.SegmentIndex, except grid.Switch
 	if wasLive && !isLive {
 		number++
 	}
+	// The record that settled an outage may be gone. A lower number would let the next outage pass as settled.
+	number = max(number, o.Draft.Segment(segment).SettledOutage)
 	return number, number == 0
 }
