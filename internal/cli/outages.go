@@ -47,20 +47,18 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 			return cluster.ListOutages(ctx, request)
 		}
 		startedAt := time.Now()
-		list, err := readPage(c.PageToken)
-		isPaged := c.Limit == 0 && list.GetNextPageToken() != ""
-		for isPaged && err == nil && list.NextPageToken != "" {
-			var page *fenmarkv1.ListOutagesResponse
-			if page, err = readPage(list.NextPageToken); err == nil {
-				list.Segments = append(list.Segments, page.Segments...)
-				list.LateralIncidents = append(list.LateralIncidents, page.LateralIncidents...)
-				list.NextPageToken = page.NextPageToken
-			}
+		var list *fenmarkv1.ListOutagesResponse
+		var pageCount int
+		var err error
+		if c.Limit == 0 {
+			list, pageCount, err = readOutagePages(readPage, c.PageToken)
+		} else {
+			list, err = readPage(c.PageToken)
 		}
 		if err != nil {
 			return err
 		}
-		if elapsed := time.Since(startedAt); isPaged && elapsed > maxReadAge {
+		if elapsed := time.Since(startedAt); pageCount > 1 && elapsed > maxReadAge {
 			fmt.Fprintf(console.Err, "warning: reading the list took %.0f s, so its first rows are that old\n", elapsed.Seconds())
 		}
 		return c.printResponse(console, list, func(table io.Writer) { printOutages(table, list) })
