@@ -46,7 +46,7 @@ func (o *Observer) findSequenceIncident(segment grid.SegmentIndex) uint64 {
 		return 0
 	}
 	hasJustTripped := func(sw grid.SwitchIndex) bool {
-		return o.Draft.MayReclose(sw) || o.Now < o.Shots[sw].ReportedBefore
+		return o.Draft.MayReclose(sw) || o.Shots[sw].IsInDeadTime || o.Now < o.Shots[sw].ReportedBefore
 	}
 	conducts := func(sw grid.SwitchIndex) bool { return o.Draft.IsClosed(sw) || hasJustTripped(sw) }
 	loadSide := segment
