@@ -81,8 +81,14 @@ func TestReturnToNormalIsNoIncident(t *testing.T) {
 			transferCount,
 		)
 	}
-	for _, event := range f.listAllEvents() {
-		if event.Incident != 0 && event.Incident != built.Incidents[0].ID {
+	// A loss that is reported before its open has another id, until the same timeline withdraws it.
+	events := f.listAllEvents()
+	for _, event := range events {
+		isWithdrawn := slices.ContainsFunc(events, func(other *fenmarkv1.Event) bool {
+			return other.Incident == event.Incident && other.Element == event.Element &&
+				other.Version >= event.Version && strings.Contains(other.Text, "is out for a transfer")
+		})
+		if event.Incident != 0 && event.Incident != built.Incidents[0].ID && !isWithdrawn {
 			t.Errorf("the event {%v} has an incident other than %d", event, built.Incidents[0].ID)
 		}
 	}

@@ -28,9 +28,14 @@ func TestTemporaryFaultIsOneMomentaryEvent(t *testing.T) {
 				t.Errorf("with line_test %t and clears_after %d: %d incidents, MAIFI %g and the events %q; "+
 					"expected 1, %g and a reclose", hasLineTest, tripCount, incidentCount, maifi, f.listTexts(""), expectedMAIFI)
 			}
-			for _, fragment := range []string{"plan", "fault", "locked out", "without a command"} {
+			for _, fragment := range []string{"locked out", "without a command"} {
 				check(t, f.checkTextAbsent(fragment))
 			}
+			// Load is picked up in the dead time after the second failed reclose.
+			if tripCount < 3 {
+				check(t, f.checkTextAbsent("plan"))
+			}
+			check(t, f.checkTextAbsent("fault"))
 		}
 	}
 }
