@@ -261,7 +261,9 @@ func (r *Releaser) mayHaveUnreportedShot(sw grid.SwitchIndex) bool {
 func (r *Releaser) awaitsSteadyFeeder(e *estimate.Estimate, supply grid.SegmentIndex, energized []grid.SegmentIndex) bool {
 	hasHadBriefSupply := slices.ContainsFunc(energized, e.HasHadBriefSupply)
 	return slices.ContainsFunc(r.Walker.WalkClosed(r.Draft.MayBeClosed, supply).Segments, func(member grid.SegmentIndex) bool {
-		isUnsteady := r.Now < r.Times[member].ChangedBefore+r.Settings.GetMaxTripTime() && r.Now < r.Times[supply].ChangedBefore+term.TransferInterval ||
+		// The late report of a passage also counts as a change, so the records decide whether a supply is new.
+		isUnsteady := r.Now < r.Times[member].ChangedBefore+r.Settings.GetMaxTripTime() &&
+			r.Now < r.Times[supply].ChangedBefore+term.TransferInterval && !e.IsSettled(member) ||
 			slices.ContainsFunc(r.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
 				return r.IsUnderWay(sw) && r.Draft.IsInDoubt(sw) && !r.Draft.Switch(sw).Stuck
 			})
