@@ -182,7 +182,8 @@ func mayHaveBlown(l *timeline.Timeline, segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(controllers, func(c timeline.Terminal) bool {
 		s := l.GetSegment(c.GetNearSegment())
 		loss, _ := l.ReadLoss(c, s.Phase)
-		return s.Phase > max(l.FindLastingSupply(s), s.FirstPhase)+1 ||
+		startsInOutage := timeline.IsDeadPhase(s.Phase) && len(c.Events) > 0 && c.GetPhase(0) >= s.Phase
+		return startsInOutage || s.Phase > max(l.FindLastingSupply(s), s.FirstPhase)+1 ||
 			l.AreApart(l.DatePhase(s, s.Phase), lostAt, 0) ||
 			(c.MayBeClosed() || c.WasEverClosed()) &&
 				(!loss.IsFinal || !c.HasUsableIndicator() || loss.HasTripped || loss.EntryCount+loss.ExitCount > 0)
