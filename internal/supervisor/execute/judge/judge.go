@@ -101,15 +101,14 @@ func (j *Judge) NoteOutage(segment grid.SegmentIndex) {
 // NoteChange follows a change of the record of sw.
 func (j *Judge) NoteChange(sw grid.SwitchIndex) {
 	changedAfter, isDated := j.eventsAfter[sw]
-	if !isDated {
+	switch {
+	case isDated:
+	case j.Now == j.Since && j.Model.Switches[sw].Remote:
+		changedAfter = term.NoDeadline // A new term reviews every record, and observes nothing.
+	default:
 		changedAfter = state.Never
 	}
-	j.noteChangeAfter(sw, changedAfter)
-}
-
-// noteChangeAfter follows a change of the record of sw that concerns no time before the local time changedAfter.
-// A fault that the flags point at is not judged again for a later change, which would only widen the time bounds.
-func (j *Judge) noteChangeAfter(sw grid.SwitchIndex, changedAfter time.Duration) {
+	// A fault that the flags point at is not judged again for a later change, which would only widen the time bounds.
 	for _, segment := range j.readers[sw] {
 		restriction := j.Draft.Segment(segment).Restriction
 		if counted := restriction.GetCounted(); counted != doubtful && counted != faulted ||
@@ -122,13 +121,10 @@ func (j *Judge) noteChangeAfter(sw grid.SwitchIndex, changedAfter time.Duration)
 
 // NoteStatus follows a status of sw that has changed something, or the start of its silence.
 func (j *Judge) NoteStatus(sw grid.SwitchIndex) {
-	switch {
-	case j.Contacts.GetSilentSince(sw) != j.Now || j.Contacts.IsSilent(sw):
-		j.noteInput(sw)
-	case j.Now == j.Since: // A new term ends every silence, and observes nothing.
-		j.noteChangeAfter(sw, term.NoDeadline)
-	default:
+	if j.Contacts.GetSilentSince(sw) == j.Now && !j.Contacts.IsSilent(sw) {
 		j.NoteChange(sw)
+	} else {
+		j.noteInput(sw)
 	}
 }
 
