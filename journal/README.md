@@ -29,6 +29,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [lateral-incidents](lateral-incidents.md) | One logged incident for fault current that no trip explains, and what ends it. |
 | [three-valued-supply](three-valued-supply.md) | Live, dead or unknown, derived and not logged. |
 | [counters](counters.md) | The count rule, the counterexamples to its first design, its oracle and shadow mode. |
+| [recounts](recounts.md) | Why the count rule failed four times as many seeds as the old estimator, and its pooled p99. |
 | [estimator-switch-over](estimator-switch-over.md) | Replacing the estimator with that rule and logged restrictions. |
 | [timeline](timeline.md) | Holds, silent positions and failed sets without the old estimator. |
 | [lost-sources](lost-sources.md) | A lost source as a logged fact that still counts as a source, and allowances in the planner. |

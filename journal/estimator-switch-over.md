@@ -53,7 +53,7 @@ These are 10 simulated storms from seed 1, before and after:
 | `no-line-tests` | 3.65, 3.86 | 30,180, 30,260 |
 | `protective-line-tests` | 3.51, 3.85 | 30,350, 30,410 |
 
-The later build has other changes too. With seed 1, `protective-line-tests` now never restores `f799-b20`, which breaks promise 6. That has not been traced.
+The later build has other changes too. With seed 1, `protective-line-tests` never restored `f799-b20`, which breaks promise 6. [Recounts](recounts.md) traces these results.
 
 ## A contradiction lowered located faults
 
@@ -66,14 +66,13 @@ trip nearby, or followed a change of leader. Four came with the rule for a misse
 | Not after a later loss at any input | 6 | 0 |
 | Also not if the outage precedes the term (chosen) | 8 | 1, `seed-930024215`, which strands load |
 
-Why a new leader sees a contradiction in the last two is not traced; `isOutlastedBy` and `isBypassedLater` are the suspects. That leader could still lower a restriction with a second outage of its own,
-which would probably restore the failing case. It was not tried. With the chosen rule, 28 of 14,340 seeds from 20270110 fail, two of them by a line test against a located fault.
+With the chosen rule, 28 of 14,340 seeds from 20270110 failed, two of them by a line test against a located fault. [Recounts](recounts.md) has the causes.
 
 ## Open
 
-A close that is released just after its cabinet was replaced leaves its target unproved, since nothing dates the start of the new cabinet. A status that carried the age of event 0 would prove that
+A close that is released just after the cabinets of its target were replaced leaves it unproved, unless one of them reported before the release, since nothing dates the start of the new cabinet. A status that carried the age of event 0 would prove that
 the old cabinet never had the command.
 
-The judge has rules of its own for fuses, loops, missed flags and new cabinets, in `counts.go`. Only the regression cases and `fuzz` check them, and not the oracle. They belong in `internal/evidence`.
+The judge has rules of its own for fuses, loops and new cabinets, in `counts.go`, `fuses.go` and `contradiction.go`. Only the regression cases and `fuzz` check them, and not the oracle. They belong in `internal/evidence`.
 
 A waiting outage is examined about once a minute for each dead segment, and never for a heartbeat.

@@ -9,12 +9,14 @@ These seeds failed with `--ordinary --practices`, and have no case. Most have an
 | commit | what | seeds |
 | --- | --- | --- |
 | `38e36748` | Unsafe moves or wrong estimates | 31002243, 31002524, 31002915, 31003341, and with `--devices dnp3` 31100594 |
-| `65d2a9a1` | The same | 31011331, 31011836, 31012688, 31013001, 31013219, 31013337, and with `--devices dnp3` 31111457 |
+| `65d2a9a1` | The same | 31011331, 31011836, 31012688, 31013219, 31013337, and with `--devices dnp3` 31111457 |
 | `6d6557bf` | A shown fault is cleared | 31021226, and with `--devices dnp3` 31120372 |
 | `6d6557bf` | A verdict rises with no new observation | 31021217, and with `--devices dnp3` 31120096 |
 
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
-- `bench protective-line-tests --mode simulate --seed 1` never restores one segment, which the old estimator did.
+- `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
+  the old estimator did in none of 10. The one that was traced had had three brief supplies.
+- After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](recounts.md) has the mechanism.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
 - A return's last close can restore load through a tie in `advisory` mode, with no approval (promise 8; once, in `soak --duration 10m --feeders 100 --replicas 5 --gateways 2 --seed 42004`). The return had opened its tie when the feeder tripped.
