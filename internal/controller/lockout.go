@@ -36,7 +36,15 @@ func (c *Controller) announcesLockout(side int) bool {
 	}
 	isCutOff := c.isolation.sides[side].own.isIn && !s.Event.Closed && s.Reclose != switchio.RecloseInSequence
 	hasAny, hasAll := c.checkPeerLockouts(1 - side)
-	return isCutOff || hasAny && hasAll && s.groupLoss(side).WasClosed
+	return isCutOff || hasAny && hasAll && s.groupLoss(side).WasClosed && !s.hasLaterFarLoss(side)
+}
+
+// hasLaterFarLoss reports that the other side has had a supply of its own since the side's present loss, as after a
+// pickup in a dead time. The lockout that ended that supply says nothing about the side's sequence.
+func (s *sensor) hasLaterFarLoss(side int) bool {
+	near, far := s.findLoss(side), s.findLoss(1-side)
+	return near >= 0 && far > near &&
+		s.events[far].Time-s.events[near].Time > switchio.GetGroupWindow(s.senseTime)+maxSensingSkew
 }
 
 // checkPeerLockouts reports whether any peer of side has announced a lockout, and whether all have through which

@@ -43,6 +43,8 @@ func TestTemporaryFaultKeepsAllOfItsShots(t *testing.T) {
 		f.advanceTime(2 * settleTime)
 		f.expectDead("")
 		expectEqual(t, "the number of moves", f.countAllAutomaticMoves(), expectedMoveCount)
+		expectEqual(t, "the number of off-normal alarms", len(f.newStateAdvisor().ListOffNormalFeeders()),
+			min(expectedMoveCount, 1))
 	}
 }
 
@@ -99,5 +101,21 @@ func TestBranchBesideAFaultIsPickedUpOnlyIfItsOwnFeederIsSlowAndCapacityIsSpare(
 			f.advanceTime(2 * settleTime)
 			f.expectDead("x")
 		})
+	}
+}
+
+func TestLockoutOfTheBackupStartsNoGrantOpenInTheDeadTime(t *testing.T) {
+	makeUndirected := func(record *grid.SwitchRecord) { record.Indicator = grid.IndicatorUndirected.String() }
+	f := startWithLastDeadTime(t, 9, changeSwitch("a12", makeUndirected), changeSwitch("a23", makeUndirected))
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+	f.waitUntil(func() bool { return f.getSwitch("ab").Closed || f.getSwitch("ac").Closed })
+	f.advanceTime(time.Second)
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.waitForLockout()
+	lockoutAt := f.now
+	f.advanceTime(settleTime)
+	index := slices.IndexFunc(f.records, func(record trace.Record) bool { return record.Switch == "a12" })
+	if startedAt := f.records[index].T - 3*time.Second; startedAt < lockoutAt {
+		t.Errorf("a12 began to open at %v, expected no start before the lockout at %v", startedAt, lockoutAt)
 	}
 }
