@@ -312,6 +312,9 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 // CanClose implements plan.View.
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
+	if v.Draft.HasDefect(sw, true) && len(v.listDeadSides(sw)) == 0 {
+		return false // Only a transfer closes it, and none interrupts customers for a retry.
+	}
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) && (!v.avoidsTies || v.releaser.IsNormalClose(sw)) &&
 		(!v.keepsCloses || v.Draft.IsReserved(sw)) && !v.HasTaggedSupply(v.IsClosed, sw) && v.checkBlocks(sw) == nil &&
