@@ -15,6 +15,7 @@ import (
 var ordinaryFeatures = []feature{
 	{name: "fuses", probability: 0.5, changeNetwork: (*drawer).addFuses},
 	{name: "reclosing", probability: 0.6, changeNetwork: (*drawer).addReclosing},
+	{name: "long-dead-times", probability: 0.1, changeNetwork: (*drawer).addLongDeadTimes},
 	{name: "indicator-kinds", probability: 0.4, changeNetwork: (*drawer).drawIndicatorKinds},
 	{name: "start-interlocks", probability: 0.3, changeNetwork: (*drawer).drawStartInterlocks},
 	{name: "batteries", probability: 0.2, changeNetwork: (*drawer).addBatteries},
@@ -81,6 +82,27 @@ func (d *drawer) addReclosing(network *grid.Network) {
 			s.RecloseS = append(s.RecloseS, math.Round(1000*d.DrawLogUniform(0.1, 6))/1000)
 		}
 		s.ResetS, s.FuseSaving = seeded.DrawElement(d, 0.0, 2, 10), d.DrawBool(0.4)
+	}
+}
+
+// addLongDeadTimes gives every breaker and recloser with a controller a third dead time, and perhaps a fourth, in
+// which a switch may have time to open.
+func (d *drawer) addLongDeadTimes(network *grid.Network) {
+	for index := range network.Switches {
+		s := &network.Switches[index]
+		if !isProtective(s) || s.Remote != nil {
+			continue
+		}
+		s.RecloseS = []float64{d.DrawLogUniform(0.1, 1), d.DrawLogUniform(0.5, 3), d.DrawUniform(3, 12)}
+		if d.DrawBool(0.2) {
+			s.RecloseS = append(s.RecloseS, d.DrawLogUniform(0.5, 12))
+		}
+		for shot, seconds := range s.RecloseS {
+			s.RecloseS[shot] = math.Round(1000*seconds) / 1000
+		}
+		if d.DrawBool(0.7) {
+			s.LineTest = new(false)
+		}
 	}
 }
 
