@@ -81,4 +81,4 @@ Avoidable minutes were sorted by the cause that the leader states at the end, wh
 | suspected of a fault, or joined to such a segment; limits | 8% |
 
 One `hurricane`, before the fixes for failed tests, had 46% unproved, and 9% behind a recloser that could not be blocked. Much of the unproved load is undecidable, so promise 1 keeps it out.
-A part is not: `late-sequence-leaves-zone-unproved` is a healthy zone that stays unproved after its radio returns. None of these causes was fixed here.
+A part is not: `late-sequence-leaves-zone-unproved` is a healthy zone that stays unproved after its radio returns. [dead-times.md](dead-times.md) has the later fixes.
