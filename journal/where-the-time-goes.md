@@ -84,3 +84,7 @@ The 1,670 violations are time limits, and 67 plans that showed as applied late.
 | Each console's stream spun on a survey that was older than its refresh interval. | 1.2 cores on every replica. |
 | A limit check was mostly cache misses. | 22% of the loop. It takes 45 µs warm and 280 µs cold. |
 | The auditor passed 44 GB. | It was stopped. Each of up to 18 replays has tables for the whole utility. |
+
+## The question for the second run
+
+What did the changes that followed gain at full size, on the same storm? And does `grid-return`, which livelocked, now run? Each again needs five replicas with their own cores, so they run side by side on 19 machines.
