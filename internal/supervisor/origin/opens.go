@@ -44,7 +44,7 @@ func (f *Finder) mayHaveEndedBackfeed(b *border) bool {
 	if !b.hasUndatedPersonOpen() || b.far != nil && b.far.phase != 0 || f.IsSource(b.GetFarSegment()) {
 		return false
 	}
-	_, hasSource := f.Walk(b.GetFarSegment(), timeline.Terminal.MayBeClosed)
+	_, hasSource := f.WalkUntilSource(b.GetFarSegment(), timeline.Terminal.MayBeClosed)
 	return hasSource
 }
 

@@ -88,7 +88,7 @@ func (v *View) findSightedCut(m *member) *loss {
 		if l.IsKnownBeyond(m.Segment, sightedAt) {
 			continue
 		}
-		if _, hasSource := l.Walk(m.Index, timeline.Terminal.MayBeClosed); !hasSource {
+		if _, hasSource := l.WalkUntilSource(m.Index, timeline.Terminal.MayBeClosed); !hasSource {
 			return &loss{moment: timeline.NewMomentBetween(l.DateRecordEnd(t.Switch), sightedAt)}
 		}
 	}

@@ -158,7 +158,7 @@ func mayHaveReturned(l *timeline.Timeline, t timeline.Terminal) bool {
 // since shown itself open, or leads to a dead segment.
 func checkSupply(l *timeline.Timeline, t timeline.Terminal) (isSupply, isOnlySupply bool) {
 	conducts := func(other timeline.Terminal) bool { return other.Switch != t.Switch && other.MayBeClosed() }
-	island, hasSource := l.Walk(t.GetNearSegment(), conducts)
+	island, hasSource := l.WalkUntilSource(t.GetNearSegment(), conducts)
 	if hasSource {
 		return false, false
 	}
@@ -172,7 +172,7 @@ func checkSupply(l *timeline.Timeline, t timeline.Terminal) (isSupply, isOnlySup
 			continue
 		}
 		if isEnclosed, isOnly := checkEnclosure(l, island, t.Switch, supply); isEnclosed {
-			_, hasSource := l.Walk(t.GetFarSegment(), conducts)
+			_, hasSource := l.WalkUntilSource(t.GetFarSegment(), conducts)
 			return hasSource, isOnly
 		}
 	}

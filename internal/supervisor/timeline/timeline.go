@@ -73,6 +73,21 @@ func (l *Timeline) Walk(start grid.SegmentIndex, conducts func(Terminal) bool) (
 	return l.walkTerminals(start, conducts, func(s *Segment) []Terminal { return s.Terminals })
 }
 
+// WalkUntilSource is Walk, but ends at the first source, so reached is whole only without one. After an
+// unproved election every tie may be closed, and a whole walk would cover the utility.
+func (l *Timeline) WalkUntilSource(
+	start grid.SegmentIndex, conducts func(Terminal) bool,
+) (reached []*Segment, hasSource bool) {
+	isFound := false
+	return l.Walk(start, func(t Terminal) bool {
+		if isFound || !conducts(t) {
+			return false
+		}
+		isFound = l.IsSource(t.GetFarSegment())
+		return true
+	})
+}
+
 // WalkWithLaterals is Walk for all the switches of each segment.
 func (l *Timeline) WalkWithLaterals(start grid.SegmentIndex, conducts func(Terminal) bool) []*Segment {
 	reached, _ := l.walkTerminals(start, conducts, l.ListAllTerminals)

@@ -201,7 +201,7 @@ func (o *Observer) mayHaveFailedShot(sw grid.SwitchIndex, target grid.SegmentInd
 	}
 	l := o.NewTimeline()
 	reachesSource := func(side grid.SegmentIndex) bool {
-		_, hasSource := l.Walk(side, func(t timeline.Terminal) bool { return t.Index != sw && t.MayBeClosed() })
+		_, hasSource := l.WalkUntilSource(side, func(t timeline.Terminal) bool { return t.Index != sw && t.MayBeClosed() })
 		return hasSource
 	}
 	if l.IsSource(supply) || reachesSource(target) {
