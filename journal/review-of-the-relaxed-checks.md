@@ -35,6 +35,10 @@ A verdict rests on reading alone unless its row names a run or a test.
 | `6f95b8f5`, `7f414e0a` | Sound | They change no event and no record. |
 | `1d469a0a`, `dfbbb4f3` (markers) | No regression shown | With 100 seeds, `logged-anchor-weaker-than-status` strands load in 4 at `38e36748` and in 6 now. `silent-tie-after-unproved-election` does in none of either. Their markers cover no safety failure. |
 | `e90c9294`, `987525a4`, `40a5102f` (markers) | Sound | New cases, each under a name in the README. |
+| `70ccfbe3` (markers) | No regression | The three cases that the auditor fails do so under 39 to 60 of 60 seeds, and under 45 to 60 at `38e36748`. |
+| `62a151e7` | Sound | It drops only load that the control run has dead at the deadline too, from both sides of the ratio. |
+| `e9be6129` | Sound | The simulated operator states the true positions, as the refusal asks. |
+| `ecb15871` | Weaker, for changed behaviour | A fault that outlasts two recloses now gets a plan, and `TestTemporaryFaultKeepsAllOfItsShots` counts its moves. A transfer's loss may carry another incident's id, but only if its timeline withdraws that. |
 
 ## Product
 
@@ -44,12 +48,14 @@ A verdict rests on reading alone unless its row names a run or a test.
 | `d7324704`, `d92ac398` | Sound | Each only withholds a proof or a command. |
 | `0d8e3b9d`, `0746e5d5` | Sound | They delay a change of leader. A leader with a turn over 50 ms between any five samples never hands over for distance. |
 | `55790550`, `d20ace8c`, `52672b95` | Sound after the fix above | The count of shots is a lower bound, and the command expires on the cabinet's clock. |
-| `98adba46` | Sound | A lost close needed a new block command, whose witness shows the loss before any unblock is sent. |
+| `98adba46`, `ecf8f25c` | Sound | A lost close needed a new block command, whose witness shows the loss before any unblock is sent. |
 | `a8f3652b`, `4a0cdaaa` | Sound | Even within the 10 s it does all that `38e36748` did, and a later entry stops closing. |
 | `9fb04848` | Sound | Statuses and commands stay sealed from end to end, with their own stamps and replay windows. A hop count bounds loops in both directions. |
 | `6b096405` | Sound | A loss is held until the position is confirmed, and an open ends the history before anything is published. |
 | `d587bc63`, `9a9f5a66`, `c2b7295e`, `d9e0a8a2`, `5f7d1b99` | No further stale cache found | Each other pairing by index with `ListFailedSets` uses a new estimate. A source's overload is found by the review of the feeder that changed, which wakes the others. |
 | `807baabd` | Sound | No reference to a draft outlives its term: a sliced list restarts with a new leader. |
+| `4737e443`, `186e99eb` | Sound | A deferred or discarded report is one that has not arrived, which safety already allows for. |
+| `781f6da2` | Confirmed | Seed 92100380, shrunk to two faults, tested a line against a located fault under 5 of 81 seeds before it, under none of 81 at `38e36748`, and under none of 481 after it. |
 | `d538d14f` (`switchlist.go`), `5427fc9b`, `cddad513` | No defect found | Every position that can be fresh is described in the last call. The console's index and the ranking were read in part. |
 
 ## Left open
