@@ -37,6 +37,9 @@ const (
 func (f *Finder) judgeSag(m *member, p *part) Origin {
 	chains, moment := f.listUncontrolledChains(m, p), m.outage.moment
 	evidence := f.judgeCurrent(moment, chains)
+	if evidence == currentPresent && f.hasLossWithoutCurrent(p, chains) {
+		evidence = currentUnknown
+	}
 	switch {
 	case len(chains) == 0 && !containsBorder(p.members, f.hasMeasuredFaultSign):
 		return NoLoss
@@ -56,6 +59,17 @@ func (f *Finder) judgeSag(m *member, p *part) Origin {
 		return Unreported
 	}
 	return Trip
+}
+
+// hasLossWithoutCurrent reports a reported loss of p with which no switch of chains has flagged fault current. A new
+// cabinet leaves the outage with no earliest time, so the current of an earlier fault can match the outage as a whole.
+func (f *Finder) hasLossWithoutCurrent(p *part, chains []supplyChain) bool {
+	terminals := slices.Concat(chains...)
+	return containsBorder(p.members, func(b *border) bool {
+		return b.isReported && !slices.ContainsFunc(terminals, func(t timeline.Terminal) bool {
+			return f.CountFaultCurrents(t.Switch, f.DateEvent(b.Switch, b.Index), 0) > 0
+		})
+	})
 }
 
 // hasMeasuredSag is false for a device with latched flags. Those sense no sag, so its adapter adds one to every loss.
