@@ -106,8 +106,11 @@ func (o *Observer) splitLoss(assumed *sharedLoss, segment grid.SegmentIndex, bou
 			candidates = append(candidates, loss)
 		}
 	}
-	for _, loss := range candidates {
+	for index, loss := range candidates {
 		if o.isCurrent(loss) && loss.overlaps(bounds) {
+			if index >= len(assumed.splits) { // An isolating open may hide it from the next segment.
+				assumed.splits = append(assumed.splits, loss)
+			}
 			return loss
 		}
 	}
