@@ -62,6 +62,6 @@ Three ways below it were estimated and not built:
 - Further opens are not covered, so a trip or an isolation can take another phase past a limit.
 - A check still costs in proportion to the buses.
 - The 10 faults of the 8500-node feeder where a limit binds strand up to 500 kW because the feeder's file gives most lines no rating. Its trunk is then above OpenDSS's default of 400 A, and is held to its normal current, which the coupling exceeds.
-- With the final check, 13,440 unbalanced seeds with the load and rating features broke no limit, and 3 left load dead that the audit could restore. One of them fails on the balanced network too.
-  The other two have a rising forecast and heavy cold load, like an earlier seed that an unconfirmed exception blocked. Their cause was not traced.
+- At `9cb67f62`, 50,000 unbalanced seeds from 32001000, with the features for load, ratings, storms and repairs, broke no limit. Twelve left load dead that the audit could restore.
+  Of three such seeds in an earlier sweep, one failed on the balanced network too, and two had a rising forecast and heavy cold load. Their cause was not traced.
 - Switched capacitors keep their normal state, and regulators of one bank are at the same edge of their bands.
