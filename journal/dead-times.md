@@ -72,6 +72,21 @@ between the two, such as the routes around a lost backhaul. Runs were stopped af
 The result's floors for p50 and p99 are 19.4 and 35.3, 16.7 and 40.6, and 17.7 and 44.0. It also had the unsafe relay above, and three plans that showed as applied late, which the baseline's runs did not.
 The rise of the energized faults in `hurricane-peak` was not traced. A pickup by command counts a hidden fault on a lateral, and the reclose that it replaces does not.
 
+## The other workloads
+
+These ran only in virtual time, on a few seeds. None had a violation or stranded load.
+
+| workload | runs, first seed | p50 | p99 | target | what sets the tail |
+| --- | --- | --- | --- | --- | --- |
+| `slow-switches` | 3, 94001 | 4.9 | 22.6 | p99 of 18: **missed** | 66 of the 71 slowest samples follow a hidden fault. With those at their floor, p99 would be 14.3. |
+| `fibre` | 2, 1 | 0.26 | 0.78 | p99 of 0.35: **missed** | Hidden faults, the failover, and the silence timeout of 400 ms. The floor is 0.17. |
+| `grid-loss --feeders 100` | 2, 95001 | 11.6 | 42.9 | Within 60 s: met by the count of samples, not checked by kW | The slowest sample took 60.6 s. |
+
+## Unsafe cases that the longer dead times found
+
+Two of 300 seeds of `fuzz --ordinary --practices --with long-dead-times,start-interlocks`, from 35000001, were unsafe. Neither has a pickup in a dead time, and both shrunk cases also fail at `38e36748`.
+They are open, as `early-open-mark-confirms-tag` and `command-opens-start-switch-in-loop`.
+
 ## What stands in the way
 
 **Promise 1 forbids a p99 of 45 s.** In the three workloads, 4.8, 6.3 and 4.1% of the samples took longer and are on segments that the auditor lists as undecidable. A quarter of the reclosers test the line, and each failed shot
