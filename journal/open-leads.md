@@ -4,7 +4,7 @@ Testers and reviewers (models) noted these.
 
 ## Reproduced, with no test
 
-These seeds failed with `--ordinary --practices`, and have no case. Most have an unmarked move or a late mark. A seed is valid only at its commit. The [sweeps](sweeps-of-ordinary-equipment.md) have the counts.
+These seeds failed with `--ordinary --practices`, and have no case. Few were examined. A seed is valid only at its commit. The [sweeps](sweeps-of-ordinary-equipment.md) have the counts.
 
 | commit | what | seeds |
 | --- | --- | --- |
@@ -12,11 +12,21 @@ These seeds failed with `--ordinary --practices`, and have no case. Most have an
 | `65d2a9a1` | The same | 31011331, 31011836, 31012688, 31013219, 31013337, and with `--devices dnp3` 31111457 |
 | `6d6557bf` | A shown fault is cleared | 31021226, and with `--devices dnp3` 31120372 |
 | `6d6557bf` | A verdict rises with no new observation | 31021217, and with `--devices dnp3` 31120096 |
+| `ec42ee67` | A forbidden move, with `--devices dnp3` | 31131213 |
+| `ec42ee67` | A line test against a located fault | 31031999 |
+| `ec42ee67` | An overload | 31031496, 31033211, and with `--devices dnp3` 31131212 |
+| `ec42ee67` | A reclose overloads a feeder by its own cold load. The audit counts that, since a command changed another feeder of its source. | 31030458 |
+| `ec42ee67` | A shown fault is cleared | 31031583, 31032232, 31033319, and with `--devices dnp3` 31130625, 31131115 |
+| `ec42ee67` | A hold ends with no release | 31030836, 31031079 |
+| `ec42ee67` | Another wrong estimate | 31030005, 31030540, 31030632, 31030660, 31031455, 31032009, and with `--devices dnp3` 31130569, 31130846, 31130910, 31130993, 31131138 |
+| `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
+| `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](recounts.md) has the mechanism.
+- A model change that wrongly drops `reclose_s` from a blocked switch leaves a live-line tag confirmed, and an alarm then advises ending the block that the tag needs. Refusing such a change would avoid it.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
 - A return's last close can restore load through a tie in `advisory` mode, with no approval (promise 8; once, in `soak --duration 10m --feeders 100 --replicas 5 --gateways 2 --seed 42004`). The return had opened its tie when the feeder tripped.
