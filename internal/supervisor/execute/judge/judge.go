@@ -56,7 +56,7 @@ type Judge struct {
 	hasNewEvents, hasNewMarks, hasEmptyRecords map[grid.SegmentIndex]bool
 }
 
-// doubt is why a segment needs a new proof. A higher one includes the lower.
+// doubt is why a segment needs a new proof.
 type doubt uint8
 
 const (
@@ -65,9 +65,16 @@ const (
 	possibleSupply
 	// sharedLoss: it has no sensor, and one that may share its supply has reported a loss.
 	sharedLoss
-	// newOutage: it has been logged as dead.
+	// newOutage: it has been logged as dead, or both of the others apply.
 	newOutage
 )
+
+func (j *Judge) addDoubt(segment grid.SegmentIndex, d doubt) {
+	if earlier := j.doubts[segment]; earlier != noDoubt && earlier != d {
+		d = newOutage
+	}
+	j.doubts[segment] = d
+}
 
 // New returns the Judge of a term.
 func New(t *term.Term) *Judge {

@@ -56,7 +56,7 @@ func (j *Judge) resumeSupply(sw grid.SwitchIndex, sides []grid.SegmentIndex, log
 			j.energizedBy[segment] = j.ToLocalTime(loggedMS)
 		}
 		if record.Dead {
-			j.doubts[segment] = max(j.doubts[segment], possibleSupply)
+			j.addDoubt(segment, possibleSupply)
 			j.NoteSegment(segment)
 		}
 	}

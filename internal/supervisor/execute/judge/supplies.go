@@ -69,7 +69,7 @@ func (j *Judge) shareLoss(segment grid.SegmentIndex, number uint32, lostAfter ti
 		}
 		if j.hasNewEvents[member] = true; !j.Draft.IsDead(member) ||
 			j.Draft.Segment(member).Restriction.GetOpenedMs() == 0 {
-			j.doubts[member] = max(j.doubts[member], sharedLoss)
+			j.addDoubt(member, sharedLoss)
 		}
 		j.NoteSegment(member)
 	}
@@ -222,7 +222,7 @@ func (j *Judge) spreadSupply(
 			if j.doubts[segment] == noDoubt && j.Draft.Segment(segment).Restriction.GetOpenedMs() == 0 {
 				j.doubtedAfterMS[segment] = afterMS
 			}
-			j.doubts[segment] = max(j.doubts[segment], possibleSupply)
+			j.addDoubt(segment, possibleSupply)
 			j.NoteSegment(segment)
 		}
 	}
