@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -71,4 +72,17 @@ func TestUndeclaredReclosingKeepsATagUnconfirmedAfterARestartWithItsControllerSi
 	f.advanceTime(15 * time.Second)
 	expectEqual(t, "the confirmation", f.getTerm().Draft.Tags()[0].Confirmed, false)
 	f.sendWrite(&fenmarkv1.SetModeRequest{Feeder: "a", Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "reclose_s")
+}
+
+func TestModelKeepsTheReclosingThatATagHasBlocked(t *testing.T) {
+	f := startFixture(t, addReclosing("a-cb"))
+	removeReclosing := changeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = nil })
+	f.sendWrite(buildLiveLineTag("a3"), "")
+	f.advanceTime(5 * time.Second)
+	if reason := f.requestModelEdit(removeReclosing); !strings.Contains(reason, "would lose reclose_s") {
+		t.Fatalf("the refusal is %q, expected one for reclose_s", reason)
+	}
+	f.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: f.getTerm().Draft.Tags()[0].Id}, "")
+	f.advanceTime(5 * time.Second)
+	f.applyModelEdit(removeReclosing)
 }

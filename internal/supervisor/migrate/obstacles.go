@@ -49,6 +49,7 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	device, record, later := &c.base.Switches[sw], c.current.Switch(sw), c.switches[sw]
 	isKept := later != grid.None && c.next.Switches[later].Remote
 	c.checkCandidate(sw)
+	c.checkRecloseBlock(sw)
 	switch {
 	// An open to a broken controller stays unresolved, and must not block every change to its feeder.
 	case record.Pending != nil && !isKept,

@@ -7,6 +7,18 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
+// checkRecloseBlock refuses to forget a block on which a tag relies. The device may still reclose.
+func (c *conversion) checkRecloseBlock(sw grid.SwitchIndex) {
+	if later := c.switches[sw]; later == grid.None || c.next.Switches[later].HasReclosing() {
+		return
+	}
+	for _, id := range c.current.Switch(sw).RecloseBlock.GetHolderIds() {
+		if c.current.Tag(id) != nil {
+			c.addObstacle("switch %q would lose reclose_s while tag %d needs its reclosing blocked", c.base.Switches[sw].ID, id)
+		}
+	}
+}
+
 // convertReclosing drops the sequence and the block from the record of a switch that no longer recloses.
 func (c *conversion) convertReclosing(device *grid.Switch, record *statepb.Switch) {
 	if device.HasReclosing() {
