@@ -9,10 +9,13 @@ import (
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
-// postToLeader returns a script that posts the standard input to a method of the leader.
+// postToLeader returns a script that posts the standard input to a method of the leader, and prints the last response.
+// It retries the code unavailable (HTTP 503), as the API requires of a client. curl truncates only a file for a retry.
 func postToLeader(method, headerKey string) string {
-	return fmt.Sprintf(`curl --silent --cacert cluster/ca.crt --header "Authorization: Bearer $(jq -r .token "$FENMARK_PROFILE")" --header 'Idempotency-Key: %s' \
-		--json @- "$(jq -r '"https://" + .replicas[0]' "$FENMARK_PROFILE")/leader/fenmark.v1.%s"`, headerKey, method)
+	return fmt.Sprintf(`{ curl --silent --retry 60 --retry-delay 1 --output response.json --cacert cluster/ca.crt \
+		--header "Authorization: Bearer $(jq -r .token "$FENMARK_PROFILE")" --header 'Idempotency-Key: %s' \
+		--json @- "$(jq -r '"https://" + .replicas[0]' "$FENMARK_PROFILE")/leader/fenmark.v1.%s" &&
+		cat response.json; }`, headerKey, method)
 }
 
 // changeRating sends a network whose first feeder has ratingKVA. fields is a jq object that is added to the request.
@@ -32,7 +35,7 @@ func TestModelChangeTakesEffectOncePerIdempotencyKey(t *testing.T) {
 	first := f.changeRating(9000, "first", "{}", "version")
 	f.changeRating(9000, "unchanged", "{}", "version")
 	f.changeRating(6000, "second", "{}", "version")
-	repeat := f.changeRating(9000, "first", "{}")
+	repeat := f.changeRating(9000, "first", "{}", "version")
 	const summary = "jq -c '[.version, .baseDigest, .differenceCount]' <<'END'\n%s\nEND"
 	if expected, actual := f.run(fmt.Sprintf(summary, first)), f.run(fmt.Sprintf(summary, repeat)); actual != expected {
 		t.Errorf("the repeat returned %s, expected %s", actual, expected)
