@@ -28,8 +28,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](recounts.md) has the mechanism.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
-- A return's last close can restore load through a tie in `advisory` mode, with no approval (promise 8; once, in `soak --duration 10m --feeders 100 --replicas 5 --gateways 2 --seed 42004`). The return had opened its tie when the feeder tripped.
-  An approved plan then supplied that load through another tie, and the return's close picked up the tripped feeder from the far side.
 
 ## No wrong answer
 

@@ -479,6 +479,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
 | [return-approves-close-behind-dead-tie](return-approves-close-behind-dead-tie.md) | A return loaded an advisory backup through a tie that was dead when the plan was made |
 | [return-approves-close-from-tie](return-approves-close-from-tie.md) | A return to normal approved a close that drew from a tie |
+| [return-close-restores-through-tie](return-close-restores-through-tie.md) | After a trip in mid-transfer, a return's close restored load through a tie with no approval |
 | [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
 | [return-leaves-transfers](return-leaves-transfers.md) | A return to normal left switches off normal, with no notice |
 | [return-loads-advisory-backup](return-loads-advisory-backup.md) | One feeder's return approved new load on an advisory backup |

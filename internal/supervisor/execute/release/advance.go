@@ -94,6 +94,8 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 	case !IsWaiting(step):
 	case step.Close && r.Draft.IsClosed(sw) || !step.Close && !r.Draft.MayBeClosed(sw):
 		r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+	case r.isReturnRestoringThroughTie(active):
+		r.cancelSequence(active, "the close would now restore load through a tie")
 	default:
 		var err error
 		startsRetest := step.UnderLoad && active.Purpose == statepb.Purpose_PURPOSE_RETEST

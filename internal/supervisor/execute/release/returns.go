@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // A return to normal covers the switches that are marked as returning at its request. Any move ends a switch's
@@ -202,9 +203,15 @@ func (r *Releaser) withdrawPendingReturn(feeder grid.FeederIndex, keepsNamed boo
 
 // IsNormalClose reports that sw is normally closed, and that no tie supplies either of its sides or is about to.
 func (r *Releaser) IsNormalClose(sw grid.SwitchIndex) bool {
+	return r.isNormalCloseAfterOpen(sw, grid.None)
+}
+
+// isNormalCloseAfterOpen is IsNormalClose in the state after opened, which may be grid.None, has opened.
+func (r *Releaser) isNormalCloseAfterOpen(sw, opened grid.SwitchIndex) bool {
 	isTie := func(other grid.SwitchIndex) bool { return r.Model.Switches[other].NormallyOpen }
+	conducts := func(other grid.SwitchIndex) bool { return other != opened && r.isClosedOrClosing(other) }
 	return !isTie(sw) && !slices.ContainsFunc(r.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
-		return slices.ContainsFunc(r.Walker.FindSupplyPath(r.isClosedOrClosing, side), isTie)
+		return slices.ContainsFunc(r.Walker.FindSupplyPath(conducts, side), isTie)
 	})
 }
 
@@ -225,4 +232,24 @@ func (r *Releaser) WithdrawReturnsAt(active *statepb.Plan) {
 func (r *Releaser) isReturnWithdrawn(active *statepb.Plan) bool {
 	return active.Purpose == statepb.Purpose_PURPOSE_RETURN_TO_NORMAL && IsWaiting(active.Steps[0]) &&
 		slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return !r.Draft.IsReturning(grid.SwitchIndex(step.Switch)) })
+}
+
+// isReturnRestoringThroughTie reports a plan of a return to normal whose close would now draw its supply through a tie,
+// or restore load behind a tie that the plan did not interrupt. The request approves neither, so a restoration plan,
+// which obeys the modes and holds, must supply that load.
+func (r *Releaser) isReturnRestoringThroughTie(active *statepb.Plan) bool {
+	if active.Purpose != statepb.Purpose_PURPOSE_RETURN_TO_NORMAL {
+		return false
+	}
+	openStep, closeStep := active.Steps[0], active.Steps[len(active.Steps)-1]
+	opened, closed := grid.SwitchIndex(openStep.Switch), grid.SwitchIndex(closeStep.Switch)
+	if !isDone(openStep) {
+		return !r.isNormalCloseAfterOpen(closed, opened)
+	}
+	isClosedTie := func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].NormallyOpen && r.Draft.IsClosed(sw) }
+	isOwnOpen := func(event switchio.Event) bool {
+		return !event.Closed && event.Cause == switchio.CauseCommand && event.Epoch == openStep.Epoch
+	}
+	return !r.IsNormalClose(closed) || !slices.ContainsFunc(r.Draft.Observation(opened).Events, isOwnOpen) &&
+		slices.ContainsFunc(r.findDeadBoundary(closed), isClosedTie)
 }
