@@ -28,9 +28,17 @@ type Agenda struct {
 	// FailedTransfers lists the dead segments for whose sake live customers were interrupted in vain.
 	FailedTransfers []grid.SegmentIndex
 
+	// lastAllAreasWake is the last WakeAllAreas, unless a segment has been planned since.
+	lastAllAreasWake allAreasWake
+
 	areas []areaPace // by segment
 	// areaEstimates holds the estimate from which each segment was planned in this step.
 	areaEstimates map[grid.SegmentIndex]*estimate.Estimate
+}
+
+type allAreasWake struct {
+	at        time.Duration
+	deadCount int
 }
 
 type areaPace struct {
@@ -119,6 +127,12 @@ func (t *Term) WakePlanOfSwitch(sw grid.SwitchIndex) {
 
 // WakeAllAreas has every dead area planned again. It does not reset GetBackoff.
 func (t *Term) WakeAllAreas() {
+	// One step can hold thousands of writes, such as an allowance for each source.
+	wake := allAreasWake{at: t.Now, deadCount: t.Draft.CountDeadSegments()}
+	if t.lastAllAreasWake == wake {
+		return
+	}
+	t.lastAllAreasWake = wake
 	for _, segment := range t.Draft.DeadSegments() {
 		t.markStale(segment)
 	}
@@ -132,6 +146,7 @@ func (t *Term) IsStale(segment grid.SegmentIndex) bool {
 // MarkPlanned notes that segment has been planned, and is not to be planned again before a time.
 func (t *Term) MarkPlanned(segment grid.SegmentIndex, notBefore time.Duration) {
 	t.DueAreas.Cancel(segment)
+	t.lastAllAreasWake = allAreasWake{}
 	t.areas[segment].isStale, t.areas[segment].notBefore = false, notBefore
 }
 
