@@ -88,3 +88,16 @@ The 1,670 violations are time limits, and 67 plans that showed as applied late.
 ## The question for the second run
 
 What did the changes that followed gain at full size, on the same storm? And does `grid-return`, which livelocked, now run? Each again needs five replicas with their own cores, so they run side by side on 19 machines.
+
+## The return of a grid
+
+**`grid-return` does not run at full size, nor without elections at a fifth of it.** No smaller size was tried on real processes. Each row is one run of seed 4402, on machines as above.
+
+| feeders | commit | result |
+| --- | --- | --- |
+| 25,000 | `40dc5ce9` | A livelock, stopped at 75 s. A million segments lost supply at once, and the leader was deposed in turns of 0.7 s. Each successor derived all of them in its first turn, of 9 to 20 s, and was deposed. No breaker opened. |
+| 25,000 | `0218cacd` | Stopped after 100 s and 16 elections, with 137 breakers open. The first turn is now bounded, but later ones took up to 12 s: in deriving outages, and in `SetAllowance`, which sorts and wakes every dead segment. |
+| 5,000 | `0218cacd` | It ran to its end. The breakers were open 24 s after the loss, but there were 109 elections, with turns of up to 7.7 s. Of the logged stacks, 57 were in the planning of areas and 29 in their ranking. |
+| 100 | before `70d68075` | In `simulate`, which charges nothing for CPU: no violation, and no close before the resume. |
+
+A turn has no bound on the size of one dead area, which here is most of the utility. Each election makes the successor plan it again.
