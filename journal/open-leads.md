@@ -25,6 +25,9 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
+- At `2d39527e`, these default seeds strand load, and are not traced: 30035308, 30036427, 30037373, 30037644, 30040076, 30041407, 30041423, 30042850, 30043486, 30043732 and 30044542.
+- At `3b0b9c26`, with `--ordinary --practices`, seed 50001068 leaves a blown lateral unlisted, and a close in seed 50001083 overloads a feeder. Neither is traced.
+- A fault that a line test had located alone left `repairs` after `admin restore`, and lost its alarm. Closes onto it stayed refused. It is not traced.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](recounts.md) has the mechanism.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.

@@ -19,6 +19,7 @@ and its own rules read flags of another time. A model traced each shrunk case wi
 | A supplier that was only possible cleared a zone which a manual switch had supplied. | The reports narrow the suppliers of a zone that is not enclosed. | `unproved-election-clears-marked-off-fault` |
 | A silent segment took its neighbour's supply for its own, across an unmarked open. | Not if its record was dead during such a supply. | `unmarked-open-before-empty-battery` |
 | A close in doubt reopened a cleared segment, which then inherited the entry that its proof had settled. A heartbeat cleared it again, with nothing in the log. | That entry stays settled, and a heartbeat that changes a final verdict is logged. | `unanswered-close-reuses-settled-entry` |
+| A silent segment had an unseen reclose and shared its loss. The second doubt replaced the first, and it stayed clear. | Both together need a full proof. | `unseen-reclose-clears-silent-zone` |
 | After a stop of the clocks, a stale lower bound showed the protection upstream as live during the trip. | No time bound stands in for a report that is still to come. | `clock-stop-behind-late-report` |
 | After such a stop, an earlier repair report seemed to follow the trip. | The present reading dates a moment only since the last stop. | `clock-stop-redates-old-repair` |
 
@@ -39,7 +40,7 @@ The most frequent cause of stranded load was a closed mark just after an electio
 ## Sweeps
 
 Each row is a range of new default seeds, rounded down to 500. Every wrong or unsafe seed is fixed, but for `new-cabinet-lowers-restriction`.
-The others are mostly stranded load after new cabinets or an election that proves nothing.
+The others are nearly all stranded load, 116 in 100,000 in the last row. Those that were traced mostly followed new cabinets, or an election that proves nothing. The last row's were not traced.
 
 | Build | First seed | Seeds | Unsafe or forbidden | Wrong estimates | Others |
 | --- | --- | --- | --- | --- | --- |
@@ -48,7 +49,8 @@ The others are mostly stranded load after new cabinets or an election that prove
 | Between those and 987525a4 | 30006200 | 4,500 | 0 | 1 | 6 |
 | The same, later | 30011000 | 6,500 | 0 | 2 | 3 |
 | About 987525a4 | 30018000 | 7,000 | 0 | 2 | 7 |
-| With the shorter wait below | 30026000 | 4,500 | 0 | 1 | 7 |
+| With the shorter wait below | 30026000 | 8,000 | 0 | 1 | 8 |
+| 2d39527e | 30035000 | 9,500 | 0 | 0 | 11 |
 
 The goal is no wrong or unsafe seed in 200,000, and at most 47 others in 100,000. Neither is met or shown. A seed takes 0.23 s of CPU time, so that sweep needs 13 core-hours.
 The oracle passed with four steps just before 987525a4, on 681,615 histories.
