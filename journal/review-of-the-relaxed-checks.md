@@ -36,6 +36,8 @@ A verdict rests on reading alone unless its row names a run or a test.
 | `1d469a0a`, `dfbbb4f3` (markers) | No regression shown | With 100 seeds, `logged-anchor-weaker-than-status` strands load in 4 at `38e36748` and in 6 now. `silent-tie-after-unproved-election` does in none of either. Their markers cover no safety failure. |
 | `e90c9294`, `987525a4`, `40a5102f` (markers) | Sound | New cases, each under a name in the README. |
 | `70ccfbe3` (markers) | No regression | The three cases that the auditor fails do so under 39 to 60 of 60 seeds, and under 45 to 60 at `38e36748`. |
+| `04b97d4a`, `aeac0b78` (markers) | **One is a regression** | Three cases fail under all 30 seeds at `38e36748` too. `hand-close-ends-grant-open-live` fails under none there, and under 9 now: see below. |
+| `34486eae`, `e615f08f` | As strict | The first adds a draw. The second retries only what the API tells a client to retry. |
 | `62a151e7` | Sound | It drops only load that the control run has dead at the deadline too, from both sides of the ratio. |
 | `e9be6129` | Sound | The simulated operator states the true positions, as the refusal asks. |
 | `ecb15871` | Weaker, for changed behaviour | A fault that outlasts two recloses now gets a plan, and `TestTemporaryFaultKeepsAllOfItsShots` counts its moves. A transfer's loss may carry another incident's id, but only if its timeline withdraws that. |
@@ -60,6 +62,8 @@ A verdict rests on reading alone unless its row names a run or a test.
 
 ## Left open
 
+- `6d6557bf` makes the race of `hand-close-ends-grant-open-live` likely. A closed mark that precedes its close records a loop. The loop's block locks out a breaker in its dead time, and the grants open their `start`
+  switches just as the crew closes. At `38e36748` the case passed with the close at each of 16 other times. Without that block a reclose can close the loop again, so it was not reverted. The block should wait until the grants are revoked.
 - Nothing compares `reclose_s` with a device's own dead times. A shorter one lets a `start` switch open during a shot, though only one that no known fault draws current through.
 - Outside dead times, a `start` switch with no `open_ms` is assumed to open no more slowly than it closes. One storm with opens of 7 s and closes of 0.4 s broke no safety promise.
 - Two of the 600 seeds with a lost backhaul strand load after a marked close of a tie: 91000420 and 91000568. Their shrunk cases fail at `38e36748` too.
