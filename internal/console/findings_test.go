@@ -10,14 +10,14 @@ func TestRepairReportStatesItsFinding(t *testing.T) {
 	b, network := startBrowser(t), buildLine(t, "")
 	network.Buses = append(network.Buses, grid.BusRecord{ID: "x", KW: 10, Customers: 5})
 	network.Switches = append(network.Switches,
-		grid.SwitchRecord{ID: "fuse", Kind: "recloser", From: "a2", To: "x", Remote: new(false)})
+		grid.SwitchRecord{ID: "fuse", Kind: "fuse", From: "a2", To: "x"})
 	u := startUtility(t, network)
 	u.injectEvent(`{"at_s": 0, "type": "fault", "bus": "a2", "for_s": 1}`)
 	u.waitForOutput(`a2 .* faulted`, "outages")
 	expectMatch(t, u.runCommand("outages", "repair", "a2", "--nothing-found"),
-		`warning: No fault is reported found.* x\.`)
-	u.waitForOutput(`x .* faulted +no fault was reported found on the trunk`, "outages")
-	expectNoText(t, u.runCommand("outages", "repair", "a2", "--found", "--dry-run"), "No fault is reported found")
+		`warning: A fault may lie behind a fuse.* x\.`)
+	u.waitForOutput(`x .* faulted +the trunk was reported, but the fault may lie behind a fuse`, "outages")
+	expectNoText(t, u.runCommand("outages", "repair", "a2", "--found", "--dry-run"), "A fault may lie behind a fuse")
 
 	b.openPage(u.url + "/#view=feeder&feeder=fa&segment=a2&token=" + u.token)
 	b.clickElement("button.control:enabled", "Report repair")
