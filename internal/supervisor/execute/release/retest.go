@@ -49,7 +49,7 @@ func (r *Releaser) CheckRetest(t Retest, opens []grid.SwitchIndex) error {
 	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool {
 		return !r.CanResupply(t.Joints[0], segment)
 	}) {
-		return errSilentRecloser
+		return errSilentBoundary
 	}
 	tested, err := r.Admission.CheckClose(view, t.Tester, view.PeakScale)
 	if err != nil {

@@ -15,7 +15,8 @@ import (
 // minContactAge is how recently, beyond two round trips, both controllers of a transfer must have answered.
 const minContactAge = 400 * time.Millisecond
 
-var errSilentRecloser = errors.New("a silent recloser could hide a fault in the interrupted segments, and the switch that would pick them up has no line test")
+var errSilentBoundary = errors.New("a silent controller could leave the interrupted segments unproved, " +
+	"and the switch that would pick them up has no line test")
 
 // prepareTransfer allows an interruption only when the pickup would be admitted
 // and both controllers have just answered.
@@ -58,7 +59,7 @@ func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Auth
 	}
 	view := r.newInterruptedView(opened, authority)
 	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool { return !r.CanResupply(closed, segment) }) {
-		return errSilentRecloser
+		return errSilentBoundary
 	}
 	energized, err := r.Admission.CheckClose(view, closed, view.PeakScale)
 	if err == nil && (len(energized) != len(view.interrupted) || r.Draft.IsDead(r.Model.Switches[closed].Across(energized[0]))) {
@@ -71,11 +72,11 @@ func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Auth
 		r.Blocker.CheckExposure(r.Blocker.FindCloseExposure(view.IsClosed, closed, energized[0])))
 }
 
-// CanResupply reports whether closed may supply an interrupted segment again. One beside a silent recloser needs a line test.
+// CanResupply reports whether closed may supply an interrupted segment again. One beside a silent controller whose switch
+// may be closed needs a line test, since no count can clear its outage.
 func (r *Releaser) CanResupply(closed grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	return r.Links.HasLineTest(closed) || !slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		device := &r.Model.Switches[sw]
-		return device.IsProtective() && device.Remote && r.Draft.IsClosed(sw) && r.Contacts.IsSilent(sw)
+		return r.Model.Switches[sw].Remote && r.Draft.MayBeClosed(sw) && r.Contacts.IsSilent(sw)
 	})
 }
 
