@@ -54,11 +54,16 @@ remains the only known way to the target.
 - **It exposed an unsafe verdict**, which late reports alone also cause. Two trips 280 ms apart left the first passage
   recent at a segment's exit and too old at its entry, so `isBalancedLoop` made a located fault doubtful, and a line
   test reached it. With random delays, 32 of 299 runs of that feeder had the wrong verdict, and none after the fix.
+- **Counting a substation's fuses toward the bound did not help `grid-return`.** At 7,500 feeders the model had turns
+  of 300 to 400 ms and needless elections with and without it, so it was dropped.
 - A cache of failed tests by segment outlived a removal from the draft, so the wrong test was removed. It now pairs
   them by id.
 
 ## Open
 
+- `38e36748` line-tested a located fault in each of three real blackouts, and the later code in none. Whether those
+  had the cause above was not traced, so an overloaded leader may still have another.
+- The loss of every source makes 38 segments dead for each feeder, serially, and still deposes a full-size leader.
 - On large feeders, each turn builds the timelines of its sections again, at about 1,000 segments each. That is the
   largest cost there. A timeline that outlives the turn needs invalidation by switch.
 - The cost of fuses is spread over the planner's network, the load flow and the judge's walks, each linear in segments.
