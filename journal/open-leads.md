@@ -31,6 +31,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](recounts.md) has the mechanism.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
+- **Unsafe.** `hurricane-full`, seed 4401, at `0218cacd`: twice a grant opened a slow `start` switch just before a recloser's last shot, after the leader had opened another recloser in that dead time ([details](where-the-time-goes.md#the-second-run-beside-the-first)).
 - After an unproved first election at 25,000 feeders, with no fault, the leader logged 30 to 174 measured overloads that did not exist. Ties in doubt may count as closed there. One simulation of 200 feeders did not show it.
 - In one such start, with a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - `grid-return` on real processes causes over 100 elections at 5,000 feeders, and a livelock at 25,000 ([measurements](where-the-time-goes.md#the-return-of-a-grid)).

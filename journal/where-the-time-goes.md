@@ -26,7 +26,7 @@ The storm plays in real time, so the job's duration says nothing. These are the 
 | the leader's loop at the peak | 1.00 s a second | about 0.25 s | 67,000 statuses at 1.5 µs, and 28 faults at the 5 ms that one took in the blackout. |
 | first close after the site's loss | 7.05 s | 0.3 s | An election timeout of 0.2 s, three round trips of 12 ms, and the radio. |
 | a query's p50 / p99 at the peak | 72 / 588 ms | 14 to 26 ms | The client's round trip, and one or two between sites for the proof of the view. So 20 ms is out of reach for a follower at another site. |
-| the leader's memory | 10.6 GiB | 4.5 GiB | Its live heap with no outage. |
+| the leader's memory | 10.4 GiB | 4.5 GiB | Its live heap with no outage. |
 | audit | 392 s, 23 GB | about 150 s | Its 1,142 s of CPU on 8 cores. It ran on an overloaded machine, with `GOGC=30`. |
 
 ### By phase
@@ -89,6 +89,57 @@ The 1,670 violations are time limits, and 67 plans that showed as applied late.
 
 What did the changes that followed gain at full size, on the same storm? And does `grid-return`, which livelocked, now run? Each again needs five replicas with their own cores, so they run side by side on 19 machines.
 
+## The second run, beside the first
+
+The same storm and placement at `0218cacd`, on other machines of the same kind. The replicas' machines lost up to 20% of a phase to other tenants. It is again one run.
+**It broke safety twice**, and missed every target. Two things differ from a clean run:
+
+- The first attempt was abandoned, since its first leader hung and the cluster did not become ready. For the second, the replicas were kept apart until all had loaded. Their election was still unproved, and the first leader hung again.
+- That replica stayed hung until it was killed at 105 s, and it rejoined at 170 s. The audit was told of the kill. The hang was a walk of the whole utility for each silent tie, which `e5a02d4f` ends. **That fix has not run at full size.**
+
+| | first run | second run | limit |
+| --- | --- | --- | --- |
+| start to ready | 118 s | 81 s | about 15 s |
+| replicas that answer: half / 90% / last | 26 / 82 / 82 s | 21 / 22 / 22 s | |
+| controllers with a grant: half / 90% / last | 76 / 90 / 116 s | 34 / 51 / 80 s | |
+| build-up's plans applied: half / 90% / last | 373 / 445 / 599 s | 367 / 455 / 544 s | |
+| `restore_s` p50 / p90 / p99 / last | 31.2 / 55.9 / 769 / 827 s | 21.1 / 44.6 / 721 / 827 s | 11.6 / 28.0 / 33.9 s, by the second run's floor, which now allows isolation within a dead time |
+| the same, restored segments only | 31.0 / 42.7 / 60.1 / 112 s | 21.0 / 36.1 / 55.5 / 101 s | |
+| samples still out after 180 s; avoidable customer-minutes | 853; 5.4% | 671; 4.3% | |
+| first close after the site's loss | 7.05 s, with one replica lost | 2.39 s, with two | 0.3 s |
+| elections, of which one is needed | 15 | 3 | 1 |
+| the leader's longest turn | 3,041 ms | 789 ms | |
+| a query's p50 / p99 at the peak, before the loss | 72 / 588 ms | 66 / 448 ms | 14 to 26 ms |
+| a console's longest gap: median / worst | 1,183 / 1,249 s | 35 / 70 s | |
+| the leader's mean cores; memory | 2.2; 10.4 GiB | 3.6; 8.3 GiB | 4.5 GiB |
+| violations: safety; plans late; time limits | 0; 67; 1,603 | **2**; 19; 607 | |
+| merge and audit | 392 s on a loaded machine | 218 s on 8 idle cores, with 1,012 s of CPU | 127 s |
+
+The benchmark gives 909 ms as the longest turn. That was the hung replica's replay after its restart, which its log's last change of leader attributes to a leader.
+
+| the leader's loop, in % | to 420 s | to 600 s | to 852 s | 862 to 1,200 s | to 1,440 s |
+| --- | --- | --- | --- | --- | --- |
+| computing | 81 | 87 | 89 | 92 | 89 |
+| sending | 0.9 | 0.8 | 0.8 | 0.5 | 0.7 |
+| waiting for a commit | 5 | 6 | 7 | 7 | 5 |
+| waiting for input | 14 | 7 | 3 | 0.4 | 4 |
+| writing the log, beside it | 8 | 4 | 5 | 5 | 3 |
+
+**The two violations.** In each, a grant began to open a `start` switch of 8 to 10 s about 1.6 s before the tripped recloser's last shot. `f1486-s3` carried fault current in travel at 409 s, and `f23583-s1` ended live at 1,083 s.
+On both feeders the leader had opened another recloser further out during that dead time, 13.3 s before the grant's open, and a missing indicator lay on the feeder. That open's lockout may have passed for the end of the sequence.
+Neither case was reduced or played on a later commit.
+
+**Why the last were last.** The slowest 106 restorations never happened, and 87 lie beside a hidden fault. Of 489 MW stranded, 415 MW is undecidable. At the start, the last tenth of the grants took 30 s, as in the first run, where narrowband collectors held them up.
+The two needless elections came at 674 and 677 s, in a series of turns of 0.4 to 0.8 s. The one stack from the deposed leader is in the choice of a route for a lost backhaul. After the site's loss the new leader was elected in 0.28 s, and its first turns took 0.66 and 0.46 s.
+
+### What stands in the way
+
+- **The loop is still 96 to 100% busy at the peak.** A profile at 650 s has 26% of its CPU in the restorer's areas, 17% in observing, 15% in the contact's `Flush` and 10% in reads. A query waits for about two turns, so only shorter turns help it.
+- **The consoles now get answers, and that costs cores.** The ranking of repairs took 0.7 cores on the leader. After the site's loss, `outages` did not list everything within 30 s, and `repairs` timed out.
+- **Memory** is a live heap of 5.1 GiB and the collector's 40%. Three copies of the state have a full record for each fuse and lateral, and the link tables have one for each switch with no controller.
+- **The tail is missing evidence, not speed.** No processor would shorten it.
+- **The comparison with `simulate` was not made.** With three replicas and 20 queries a second, it had reached 601 of 1,440 s after an hour of CPU, at 20 GB.
+
 ## The return of a grid
 
 **`grid-return` does not run at full size, nor without elections at a fifth of it.** No smaller size was tried on real processes. Each row is one run of seed 4402, on machines as above.
@@ -96,8 +147,8 @@ What did the changes that followed gain at full size, on the same storm? And doe
 | feeders | commit | result |
 | --- | --- | --- |
 | 25,000 | `40dc5ce9` | A livelock, stopped at 75 s. A million segments lost supply at once, and the leader was deposed in turns of 0.7 s. Each successor derived all of them in its first turn, of 9 to 20 s, and was deposed. No breaker opened. |
-| 25,000 | `0218cacd` | Stopped after 100 s and 16 elections, with 137 breakers open. The first turn is now bounded, but later ones took up to 12 s: in deriving outages, and in `SetAllowance`, which sorts and wakes every dead segment. |
-| 5,000 | `0218cacd` | It ran to its end. The breakers were open 24 s after the loss, but there were 109 elections, with turns of up to 7.7 s. Of the logged stacks, 57 were in the planning of areas and 29 in their ranking. |
+| 25,000 | `0218cacd` | Stopped after about 100 s and 17 elections. At 85 s, 137 switches had moved. The first turn is now bounded, but later ones took up to 12 s: in deriving outages, and in `SetAllowance`, which sorts and wakes every dead segment. |
+| 5,000 | `0218cacd` | It ran to its end. The breakers were open 24 s after the loss, but there were 109 elections, with turns of up to 7.7 s. Of the logged stacks, 57 were in the planning of areas and 29 in their ranking. Its audit was stopped after 20 minutes of CPU, so its promises and `block_current_s` are unchecked. |
 | 100 | before `70d68075` | In `simulate`, which charges nothing for CPU: no violation, and no close before the resume. |
 
 A turn has no bound on the size of one dead area, which here is most of the utility. Each election makes the successor plan it again.
