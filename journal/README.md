@@ -39,6 +39,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [retry-backoff](retry-backoff.md) | Retries of a stuck switch. |
 | [two-interruptions-per-search](two-interruptions-per-search.md) | Searching for a hidden fault within one interruption. |
 | [reclose-blocks](reclose-blocks.md) | Blocking reclosing for tags, waiting for the lockout, and what ordinary equipment still breaks. |
+| [dead-times](dead-times.md) | When to pick up load in a reclosing sequence, the designs that lost, and what keeps the storms from their targets. |
 | [per-phase-limits](per-phase-limits.md) | The per-phase load flow, and which cases the limit check solves. |
 
 ## Replication and the replica's runtime
@@ -58,6 +59,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [leader-capacity](leader-capacity.md) | Planning on workers, what each step gained in a blackout, and why its target is missed. |
 | [leader-turns](leader-turns.md) | What bounds a turn of the leader, its serial profile, and which targets remain missed. |
 | [idle-outages](idle-outages.md) | Why an unchanged outage is not planned again, and what wakes it. |
+| [where-the-time-goes](where-the-time-goes.md) | The hurricane at 200,000 controllers, by phase and beside its limit. |
+| [first-turn](first-turn.md) | What a new leader of a large utility does before its first close. |
 | [million-controllers](million-controllers.md) | Sharded intake against gathering at a gateway, the cost by size, and a storm at a million controllers. |
 | [gateway](gateway.md) | Two gateways for a substation with no probes, and what bundling datagrams saves. |
 | [first-release-data](first-release-data.md) | Testing the upgrade with data that the released programs wrote in a storm. |
@@ -86,6 +89,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | entry | decision |
 | --- | --- |
 | [console-read-models](console-read-models.md) | What the console reads, and how it stays off the event loop. |
+| [reads-at-scale](reads-at-scale.md) | Surveys, rankings, lists and a replica's start with 25,000 open outages. |
 | [history-store](history-store.md) | Keeping timelines and the audit log beyond log compaction. |
 | [input-decoding](input-decoding.md) | A JSON decoder that reports all of a file's problems in one pass. |
 | [network-import](network-import.md) | Converting pandapower and MATPOWER networks. |
@@ -126,6 +130,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [sweeps-of-ordinary-equipment](sweeps-of-ordinary-equipment.md) | Failures in new seeds, and why a deployment still refuses reclosing and `start` interlocks. |
 | [review-of-ordinary-equipment](review-of-ordinary-equipment.md) | An independent review of the plant, the auditor and the changed tests. |
 | [review-of-the-checks](review-of-the-checks.md) | Which relaxed checks stand, and what became of the old estimator's tests. |
+| [review-of-the-relaxed-checks](review-of-the-relaxed-checks.md) | An independent review of wider exemptions and of the riskiest changes, with four defects. |
 | [review-of-protocols](review-of-protocols.md) | An independent review of diverged logs, dead closes and the adapter. |
 
 ## Bugs

@@ -33,7 +33,7 @@ type fuzzCommand struct {
 	Without     []string `placeholder:"FEATURE" xor:"features" help:"Features never to draw (docs/simulation.md)."`
 	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
 	With        []string `placeholder:"FEATURE" help:"Features to draw in every case, also without --ordinary."`
-	Ordinary    bool     `xor:"draw" help:"Also draw reclosing, fuses, lost sources and imperfect devices. Most such cases fail, since the supervisor does not handle them yet."`
+	Ordinary    bool     `xor:"draw" help:"Also draw reclosing, fuses, lost sources and imperfect devices."`
 	Practices   bool     `help:"Also draw switching orders, crews who skip them or mark early and late, load allowances and automatic probes."`
 	SingleFault bool     `xor:"draw" help:"Draw one fault and no other failure, on every kind of equipment and radio."`
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`

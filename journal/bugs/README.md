@@ -28,6 +28,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [audit-matches-open-request-twice](audit-matches-open-request-twice.md) | The auditor required a hold that a person's close had ended |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
+| [backup-lockout-starts-grant-open](backup-lockout-starts-grant-open.md) | A grant opened a motor switch during a shot |
 | [backup-needs-leaders-history](backup-needs-leaders-history.md) | `admin backup` saved no history while the leader's was damaged |
 | [backup-open-delays-restoration](backup-open-delays-restoration.md) | A backup open made restoration miss 30 s |
 | [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stayed off normal after all repairs |
@@ -326,6 +327,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [model-change-needs-unlisted-keys](model-change-needs-unlisted-keys.md) | After a `key revoke`, a model change left an untouched controller unable to take a grant |
 | [model-change-orphans-return](model-change-orphans-return.md) | After a model change, a return could not be listed or withdrawn, and still approved closes |
 | [model-change-removes-closed-tie](model-change-removes-closed-tie.md) | A model change could remove a tie that carried load |
+| [model-change-reuses-settled-outage-number](model-change-reuses-settled-outage-number.md) | A fault passed as settled after a change of the model |
 | [model-change-rewrites-past-indices](model-change-rewrites-past-indices.md) | A model change altered past indices |
 | [model-change-strands-witness-set](model-change-strands-witness-set.md) | A model change removed the witnesses, and a majority acknowledged nothing |
 | [model-change-upstream-drops-hold](model-change-upstream-drops-hold.md) | A model change on the live side ended a hold |
@@ -335,6 +337,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [neighbouring-gateways-forward-in-loop](neighbouring-gateways-forward-in-loop.md) | Neighbouring gateways forwarded peer datagrams to each other for ever |
 | [new-cabinet-after-inferred-trip](new-cabinet-after-inferred-trip.md) | A new cabinet's late report of a trip cleared the fault |
 | [new-cabinet-drops-events](new-cabinet-drops-events.md) | The retained events of a new cabinet were discarded |
+| [new-cabinet-drops-unexamined-passage](new-cabinet-drops-unexamined-passage.md) | A blown fuse was lost with its cabinet's history |
 | [new-cabinet-during-failed-test](new-cabinet-during-failed-test.md) | A new cabinet kept a failed line test from being divided |
 | [new-cabinet-erases-failed-shots](new-cabinet-erases-failed-shots.md) | A new cabinet erased the failed shots of a recloser |
 | [new-cabinet-hides-planned-move](new-cabinet-hides-planned-move.md) | A new cabinet hid the last move of a cancelled plan |
@@ -344,6 +347,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [new-cluster-grants-inhibited](new-cluster-grants-inhibited.md) | After a new `init`, local isolation was off while the cluster was ready |
 | [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
 | [new-leader-and-cabinets-lose-dead-time](new-leader-and-cabinets-lose-dead-time.md) | New cabinets after a change of leader caused the highest cold load |
+| [no-leader-after-first-start](no-leader-after-first-start.md) | Five running replicas elected no leader after a first start |
 | [no-overvoltage-limit](no-overvoltage-limit.md) | A restoration took a bus to 1.13 pu |
 | [no-relief-after-forecast-raised](no-relief-after-forecast-raised.md) | An overloaded backup got no relief and no alarm if the forecast was right |
 | [normal-exception-only-at-peak](normal-exception-only-at-peak.md) | A later peak made admission less strict |
@@ -563,6 +567,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [transfer-open-explains-crew-outage](transfer-open-explains-crew-outage.md) | A transfer's open explained a crew's outage |
 | [transfer-repeats-close-without-supply](transfer-repeats-close-without-supply.md) | A transfer repeated its close while the new supply was dead |
 | [transfer-strands-load-behind-fuse](transfer-strands-load-behind-fuse.md) | A transfer dropped the load behind a replaced fuse, and did not restore it |
+| [transfer-strands-load-behind-silent-sectionalizer](transfer-strands-load-behind-silent-sectionalizer.md) | A transfer interrupted load that it could not supply again |
 | [trip-before-failure-is-seen](trip-before-failure-is-seen.md) | An operator's open stayed `failed`, although its switch had opened before anyone saw that |
 | [trip-beyond-open-tie-hides-blown-fuse](trip-beyond-open-tie-hides-blown-fuse.md) | A trip on another feeder explained a blown fuse's current |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
