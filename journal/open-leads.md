@@ -32,7 +32,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150, 88200234 and 50001068. Seed 50001083 overloads a feeder.
 - With `--with model-edits,new-cabinets`, seed 33200275 has a wrong estimate near `975bcdf5`. So has 33000151 with `--with fuses,new-cabinets,batteries`.
 - After `admin restore`, `repairs` lacked a fault that a line test had located. Closes onto it stayed refused.
-- A transfer beside a silent open tie may interrupt load that it cannot supply again.
 - If a lone replica restarts between the open and the close of a return to normal, that plan never makes the close.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.

@@ -72,12 +72,25 @@ func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Auth
 		r.Blocker.CheckExposure(r.Blocker.FindCloseExposure(view.IsClosed, closed, energized[0])))
 }
 
-// CanResupply reports whether closed may supply an interrupted segment again. One beside a silent controller whose switch
-// may be closed needs a line test, since no count can clear its outage.
+// CanResupply reports whether closed may supply an interrupted segment again. It needs a line test if no count could
+// clear the outage: a silent controller's switch may be closed, or all of the segment's controllers are silent.
 func (r *Releaser) CanResupply(closed grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	return r.Links.HasLineTest(closed) || !slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return r.Model.Switches[sw].Remote && r.Draft.MayBeClosed(sw) && r.Contacts.IsSilent(sw)
-	})
+	if r.Links.HasLineTest(closed) {
+		return true
+	}
+	hasSilent, hasReporting := false, false
+	for _, sw := range r.Model.Segments[segment].Switches {
+		switch {
+		case !r.Model.Switches[sw].Remote:
+		case !r.Contacts.IsSilent(sw):
+			hasReporting = true
+		case r.Draft.MayBeClosed(sw):
+			return false
+		default:
+			hasSilent = true
+		}
+	}
+	return hasReporting || !hasSilent
 }
 
 // CanTransfer reports whether a transfer of live load may be planned now.
