@@ -29,13 +29,12 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `3b0b9c26`, with `--ordinary --practices`, seed 50001068 leaves a blown lateral unlisted, and a close in seed 50001083 overloads a feeder. Neither is traced.
 - A fault that a line test had located alone left `repairs` after `admin restore`, and lost its alarm. Closes onto it stayed refused. It is not traced.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](recounts.md) has the mechanism.
-- Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150, 88200234 and 50001068. Seed 50001083 overloads a feeder.
+- Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150 and 88200234.
 - With `--with model-edits,new-cabinets`, seed 33200275 has a wrong estimate near `975bcdf5`. So has 33000151 with `--with fuses,new-cabinets,batteries`.
 - After `admin restore`, `repairs` lacked a fault that a line test had located. Closes onto it stayed refused.
 - If a lone replica restarts between the open and the close of a return to normal, that plan never makes the close.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
-- **Unsafe.** `hurricane-full`, seed 4401, at `0218cacd`: twice a grant opened a slow `start` switch just before a recloser's last shot, after the leader had opened another recloser in that dead time ([details](where-the-time-goes.md#the-second-run-beside-the-first)).
 - After an unproved first election at 25,000 feeders, with no fault, the leader logged 30 to 174 measured overloads that did not exist. Ties in doubt may count as closed there. One simulation of 200 feeders did not show it.
 - In one such start, with a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - `grid-return` on real processes causes over 100 elections at 5,000 feeders, and a livelock at 25,000 ([measurements](where-the-time-goes.md#the-return-of-a-grid)).

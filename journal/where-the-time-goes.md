@@ -126,8 +126,8 @@ The benchmark gives 909 ms as the longest turn. That was the hung replica's repl
 | writing the log, beside it | 8 | 4 | 5 | 5 | 3 |
 
 **The two violations.** In each, a grant began to open a `start` switch of 8 to 10 s about 1.6 s before the tripped recloser's last shot. `f1486-s3` carried fault current in travel at 409 s, and `f23583-s1` ended live at 1,083 s.
-On both feeders the leader had opened another recloser further out during that dead time, 13.3 s before the grant's open, and a missing indicator lay on the feeder. That open's lockout may have passed for the end of the sequence.
-Neither case was reduced or played on a later commit.
+The first suspect was the lockout of a recloser that the leader had opened in that dead time, and that was wrong. In each case a missed indicator hid a fault, and a backup that picked it up locked out 0.3 or 0.5 s before the grant's open.
+That is [a defect](bugs/backup-lockout-starts-grant-open.md) which `6d8ea179` fixed after this run. Each case, cut down to three feeders, fails under 12 of 12 seeds at `0218cacd`, and under none at `ad86bd73`.
 
 **Why the last were last.** The slowest 106 restorations never happened, and 87 lie beside a hidden fault. Of 489 MW stranded, 415 MW is undecidable. At the start, the last tenth of the grants took 30 s, as in the first run, where narrowband collectors held them up.
 The two needless elections came at 674 and 677 s, in a series of turns of 0.4 to 0.8 s. The one stack from the deposed leader is in the choice of a route for a lost backhaul. After the site's loss the new leader was elected in 0.28 s, and its first turns took 0.66 and 0.46 s.

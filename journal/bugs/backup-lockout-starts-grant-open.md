@@ -9,4 +9,4 @@ indicator, so it did not know that it had supplied the zone, and took that locko
 
 **Cost.** None was seen. A switch that relays nothing leaves its peers to their timeout.
 
-**Test.** `TestLockoutOfTheBackupStartsNoGrantOpenInTheDeadTime`.
+**Tests.** `TestLockoutOfTheBackupStartsNoGrantOpenInTheDeadTime`, and the regression case `backup-lockout-with-missed-indicator`, from a run of `hurricane-full`.
