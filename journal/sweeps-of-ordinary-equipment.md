@@ -12,6 +12,7 @@ Each sweep drew new seeds with `fuzz --ordinary --practices`. Most failures are 
 | `6d6557bf` | DNP3 | 31120000 | 69 of about 500 | 1 reclose through a `start` switch that was opening |
 | `ec42ee67` | native | 31030000 | 165 of about 3,500 | 4 overloads, 1 line test against a located fault |
 | `ec42ee67` | DNP3 | 31130000 | 149 of about 1,250 | 3 forbidden moves, 2 opens by a grant that ended live, 1 overload |
+| `79fc47fe` | native | 37000000 | 85 of 2,000 | 1 open by a grant that ended live, 1 tag beside a lost source, 1 overload |
 
 The share of failed seeds did not fall. Several fixes leave load dead that was restored unsafely before.
 
