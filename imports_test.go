@@ -86,7 +86,7 @@ func TestImportRules(t *testing.T) {
 }
 
 func TestStateMachinesImportNoIO(t *testing.T) {
-	forbidden := []string{"os", "net", "net/http", "syscall", "crypto/rand", "golang.org/x/sys/unix", modulePrefix + "internal/posix"}
+	forbidden := []string{"os", "net", "net/http", "syscall", "crypto/rand", "golang.org/x/sys/unix", modulePrefix + "internal/util/posix"}
 	for _, name := range []string{"adapter", "dnp3/...", "controller", "supervisor/...", "replica", "replication", "sim/plant", "sim/radio", "sim/driver"} {
 		for _, path := range runGoList(t, "-f", `{{join .Imports " "}}`, "./internal/"+name) {
 			if slices.Contains(forbidden, path) {

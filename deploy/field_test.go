@@ -11,8 +11,8 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // field stands in for a utility's own equipment: switches that move at

@@ -17,8 +17,8 @@ import (
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // readyService reports a ready cluster that hears no controller.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
-	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // These tests open what each earlier release stored when it was stopped in a storm.

@@ -11,7 +11,7 @@ second and 120,000 state files. Both must use one code path.
 ## Small processes
 
 - Package `net` links the C library whenever a C compiler is installed, and a plain `go build` does not
-  turn cgo off. `internal/posix` opens sockets with system calls instead, and all four binaries are static.
+  turn cgo off. `internal/util/posix` opens sockets with system calls instead, and all four binaries are static.
 - The launcher holds one descriptor and no thread for each child. It sees an exit as the end of the control socket.
 - A controller lowers its GC percentage to 5, since the default heap grows to 4 MiB before the first collection.
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // ProfileFormat is the value of Profile.Format.

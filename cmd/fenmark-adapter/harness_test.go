@@ -15,8 +15,8 @@ import (
 
 	"fenmark.example/fenmark/internal/adapter/adaptertest"
 	"fenmark.example/fenmark/internal/adapter/pointmap"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 const (

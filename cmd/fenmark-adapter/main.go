@@ -14,8 +14,8 @@ import (
 	"fenmark.example/fenmark/internal/adapter"
 	"fenmark.example/fenmark/internal/adapter/host"
 	"fenmark.example/fenmark/internal/adapter/pointmap"
-	"fenmark.example/fenmark/internal/exitstatus"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/util/exitstatus"
 )
 
 const usage = `Usage:

@@ -20,8 +20,8 @@ import (
 
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/dnp3/application"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 func serveTCP(t *testing.T, server *deviceServer) []string {

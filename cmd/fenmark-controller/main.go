@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/controller/host"
-	"fenmark.example/fenmark/internal/exitstatus"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/exitstatus"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // singleGCPercent lowers the heap size that first triggers a collection from

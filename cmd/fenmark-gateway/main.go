@@ -11,8 +11,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"fenmark.example/fenmark/internal/exitstatus"
 	"fenmark.example/fenmark/internal/gateway"
+	"fenmark.example/fenmark/internal/util/exitstatus"
 )
 
 func main() {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"fenmark.example/fenmark/internal/exitstatus"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/server/replicacmd"
+	"fenmark.example/fenmark/internal/util/exitstatus"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 func main() {

@@ -10,8 +10,8 @@ import (
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 type backupCommand struct {

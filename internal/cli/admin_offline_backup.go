@@ -10,10 +10,10 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/history"
-	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/pebblefs"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication/diskstore"
+	"fenmark.example/fenmark/internal/util/input"
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 type offlineBackupCommand struct {

@@ -17,10 +17,10 @@ import (
 	"fenmark.example/fenmark/internal/check/bench"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/launch"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const samplesFileName = "samples.json"

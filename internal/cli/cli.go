@@ -14,7 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // The exit statuses.

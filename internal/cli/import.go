@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"fenmark.example/fenmark/internal/importer"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 func init() {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 func init() {

@@ -16,8 +16,8 @@ import (
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/enumname"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/util/enumname"
 )
 
 // remoteFlags are common to the commands that call a running cluster.

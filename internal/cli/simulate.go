@@ -15,12 +15,12 @@ import (
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/runreport"
 	"fenmark.example/fenmark/internal/sim/virtual"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/memory"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/enumname"
+	"fenmark.example/fenmark/internal/util/enumname"
 )
 
 func init() {

@@ -11,10 +11,10 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/importer"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 func init() {

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // authoritySet holds the trusted certificate authorities: one, or two during a rotation.

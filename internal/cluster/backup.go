@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const backupFormat = "fenmark-backup/1"

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/api/client"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const (

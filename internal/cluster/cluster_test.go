@@ -17,8 +17,8 @@ import (
 	"fenmark.example/fenmark/api/client"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 var check = clustertest.Check

@@ -13,8 +13,8 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // ConfigFormat is the value of Config.Format.

@@ -13,7 +13,7 @@ import (
 	"strconv"
 
 	"fenmark.example/fenmark/api/client"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // namePattern keeps a token's name usable as a file name.

@@ -20,9 +20,9 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/diskstore"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // AdminName is the name of the administrator token that Initialize creates.

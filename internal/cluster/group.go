@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // The log decides which replicas vote, and the manifest which may connect. A change of the group therefore takes

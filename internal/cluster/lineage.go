@@ -13,7 +13,7 @@ import (
 	"os"
 	"slices"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // manifestDigestBytes is short, since every manifest lists the digests of all earlier ones, and only the authority makes manifests.

@@ -18,7 +18,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // ReplaceReplica writes a new directory, with no data, for the replica with that

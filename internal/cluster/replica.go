@@ -13,7 +13,7 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster/issuer"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // ErrOldManifest reports a manifest that does not descend from the installed one.

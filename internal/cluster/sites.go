@@ -3,7 +3,7 @@ package cluster
 import (
 	"strings"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // ListSites returns the site of each replica, by index. They are empty if the cluster names none.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"path/filepath"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // A replica that only votes stores and passes on the same signed manifest as the others. So in its cluster the field

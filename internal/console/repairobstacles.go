@@ -10,7 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // repairObstacles holds what the dead segments, and the switches at them, need besides repairs.

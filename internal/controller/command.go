@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // actuator gives the switch one request at a time.

@@ -1,6 +1,6 @@
 package controller
 
-import "fenmark.example/fenmark/internal/prefetch"
+import "fenmark.example/fenmark/internal/util/prefetch"
 
 // PrefetchHeartbeat starts to load the memory outside the Controller itself that
 // a heartbeat touches. It is optional, and changes no result.

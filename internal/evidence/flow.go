@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // crossing is the fault current through one switch in one loss of voltage. An age is the time from the sensing of a

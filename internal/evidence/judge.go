@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // Verdict is what the counters allow for a segment. A higher one is more restrictive.

@@ -5,7 +5,7 @@ package evidence_test
 import (
 	"testing"
 
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 func TestOracleCatchesPlantedBugs(t *testing.T) {

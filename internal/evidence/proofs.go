@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // The trip that caused a loss has shown a fault in the judged segment only under this hypothesis:

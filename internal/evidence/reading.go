@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // reference is the loss that is being judged, as one terminal has sensed it.

@@ -3,8 +3,8 @@ package evidence
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // Settings describes the equipment.

@@ -3,7 +3,7 @@ package evidence
 import (
 	"slices"
 
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // assessBehindSilence judges a section whose outages no terminal has reported, by the losses of the nearest segment on

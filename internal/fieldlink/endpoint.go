@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
-	"fenmark.example/fenmark/internal/prefetch"
+	"fenmark.example/fenmark/internal/util/prefetch"
 )
 
 // ReplicaEndpoint seals and opens a replica's datagrams. It is not safe for concurrent use.

@@ -6,7 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 func TestForwardedDatagramFromASecondAddressIsNotForwardedAgain(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 // socketBufferBytes is a request. The kernel caps it at net.core.rmem_max.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // maxMagnitude bounds every number in a network, so that sums stay finite.

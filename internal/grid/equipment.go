@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const (

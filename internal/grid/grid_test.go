@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const samplePath = "testdata/two_feeders.json"

@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"slices"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // Format is the value of a network file's `format` field.

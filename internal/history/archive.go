@@ -18,7 +18,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/pebblefs"
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 // An archive is the history of a backup: a gzip stream of JSON lines, which are an

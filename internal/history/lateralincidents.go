@@ -6,7 +6,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // compareLateralIncidents records when the supply behind an incident's candidates became unknown, and when the incident

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"fenmark.example/fenmark/internal/pebblefs"
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 const openRetryDelay = 10 * time.Second

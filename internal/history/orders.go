@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"fenmark.example/fenmark/internal/enumname"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/enumname"
 )
 
 // workArguments has the fields of the writes that declare or report a crew's work.

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/pebblefs"
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 const (

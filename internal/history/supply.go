@@ -12,7 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // addSupplyEvent adds the event "SEGMENT predicate (N customers)".

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/enumname"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/enumname"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // maxRequestBytes is the length at which Event.request is cut.

@@ -3,7 +3,7 @@ package importer
 import (
 	"slices"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // circuit is a file's content, independent of its format. Impedances and

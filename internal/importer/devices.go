@@ -12,8 +12,8 @@ import (
 	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/spreadsheet"
+	"fenmark.example/fenmark/internal/util/input"
+	"fenmark.example/fenmark/internal/util/spreadsheet"
 )
 
 // deviceColumn is one column of a device table. Its name is that of a switch's field in the network file.

@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // RemoteMode selects the switches that get a controller. Feeder breakers always do.

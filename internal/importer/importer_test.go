@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const matpowerSample, pandapowerSample = "testdata/kilowatts.m", "testdata/substation.json"

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // securingTimeout is how long a committed write waits to be secured. It is shorter than a client's attempt, so that the refusal arrives.

@@ -6,7 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // Each event costs the leader a new estimate of its outage, so the events of one Flush must be bounded. Under a backlog

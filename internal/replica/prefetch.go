@@ -3,7 +3,7 @@ package replica
 import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/prefetch"
+	"fenmark.example/fenmark/internal/util/prefetch"
 )
 
 // PrefetchSender starts to load the state that HandleDatagram will need for data.

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 const (

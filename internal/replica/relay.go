@@ -10,7 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 const (

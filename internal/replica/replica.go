@@ -19,7 +19,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // never is the deadline of a timer that is not set.

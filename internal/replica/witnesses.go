@@ -8,7 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replication"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // A recovering replica polls its set of witnesses once in each minWitnessPollPeriod. It also polls one controller of every substation

@@ -9,8 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/replication/replicationpb"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // The log in memory runs ahead of the disk, which takes one write at a time. Only votes and

@@ -5,7 +5,7 @@ package replication_test
 import (
 	"testing"
 
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 func TestRandomFaultsCatchPlantedBugs(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/replication/replicationpb"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 const (

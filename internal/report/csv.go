@@ -5,7 +5,7 @@ import (
 	"io"
 	"strconv"
 
-	"fenmark.example/fenmark/internal/spreadsheet"
+	"fenmark.example/fenmark/internal/util/spreadsheet"
 )
 
 // WriteCSV writes one row for each interruption. The sums of its last five columns

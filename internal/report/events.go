@@ -7,8 +7,8 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/enumname"
-	"fenmark.example/fenmark/internal/spreadsheet"
+	"fenmark.example/fenmark/internal/util/enumname"
+	"fenmark.example/fenmark/internal/util/spreadsheet"
 )
 
 // WriteEventsCSV writes a line of column names, and one row for each event of the history.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // The plots' drawing area, in SVG units. report.html.tmpl adds the margins.

@@ -10,7 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/server/peernet"
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/supervisor/unsupported"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // modelService implements fenmarkv1connect.ModelServiceHandler. It parses and

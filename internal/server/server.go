@@ -29,7 +29,7 @@ import (
 	"fenmark.example/fenmark/internal/server/peernet"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // Server is one replica's runtime.

@@ -12,11 +12,11 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // maxTakeoverBytes equals the limit of a snapshot between replicas.

@@ -11,7 +11,7 @@ import (
 	"text/tabwriter"
 	"unicode"
 
-	"fenmark.example/fenmark/internal/spreadsheet"
+	"fenmark.example/fenmark/internal/util/spreadsheet"
 )
 
 // WriteText writes the plan for a person to read.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute"
@@ -18,8 +17,9 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/util/memory"
+	"fenmark.example/fenmark/internal/util/workers"
 	"fenmark.example/fenmark/internal/witnessset"
-	"fenmark.example/fenmark/internal/workers"
 )
 
 // Settings describes the utility's equipment and load behaviour.

@@ -14,7 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/dnp3/master"
-	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 const checkPollCount = 20

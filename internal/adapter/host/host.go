@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fenmark.example/fenmark/internal/adapter"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // HasSignal reports whether a signal is mapped.

@@ -12,7 +12,7 @@ import (
 
 	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/dnp3/link"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // Format identifies the file.

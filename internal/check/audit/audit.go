@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // The files of a run's output directory, besides trace.FileName.

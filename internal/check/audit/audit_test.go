@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 func writeRun(t *testing.T, s story) string {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/sim/launch"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const (

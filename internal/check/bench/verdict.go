@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // printVerdict says in plain words what the tables amount to.

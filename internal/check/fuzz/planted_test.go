@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/check/audit"
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 const plantedSeedCount = 1000

@@ -15,9 +15,9 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 const (

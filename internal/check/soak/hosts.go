@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/sim/launch"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // settingsFileName is the file that makes a bundle that of a soak test.

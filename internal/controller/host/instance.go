@@ -10,8 +10,8 @@ import (
 
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // maxQueuedDatagrams bounds a controller's unhandled datagrams. Like a socket

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // radioLink is the link to one gateway. Its socket is not connected, since that needs a

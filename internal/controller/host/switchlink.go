@@ -6,8 +6,8 @@ import (
 	"sync"
 	"syscall"
 
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // switchLinkBufferFrames is the number of frames that one read can return.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // maxNestingDepth bounds the chain of Redirect commands.

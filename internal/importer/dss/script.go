@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // maxPropertyCount bounds the assignments of a script, which `like` and `BatchEdit` multiply.

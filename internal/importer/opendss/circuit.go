@@ -9,7 +9,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/importer/dss"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // circuit holds the elements of a script, in volts, amperes, ohms and siemens. Powers are kW + j kvar.

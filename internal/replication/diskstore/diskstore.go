@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"fenmark.example/fenmark/internal/pebblefs"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"fenmark.example/fenmark/internal/pebblefs"
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 // OpenReadOnly opens the store of a stopped replica for Load. It changes no file:

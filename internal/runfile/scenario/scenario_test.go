@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const sample = `{"format": "fenmark-scenario/1", "radio": {"loss": 0, "uplink_ms": {"p99": 900}},

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // batchBytes is the size of the lines that are decoded together, on every core.

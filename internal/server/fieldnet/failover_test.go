@@ -10,7 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldlinktest"
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 func TestDownlinkFollowsTheGatewaysThatDeliver(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/prefetch"
+	"fenmark.example/fenmark/internal/util/prefetch"
 )
 
 // A controller may send burstSize datagrams at once and 50 a second after that.

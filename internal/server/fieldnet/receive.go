@@ -10,9 +10,9 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/gateway"
-	"fenmark.example/fenmark/internal/prefetch"
-	"fenmark.example/fenmark/internal/udpbatch"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/prefetch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 // A controller that was added after a backup keeps its grant when that backup is restored. Its key no longer

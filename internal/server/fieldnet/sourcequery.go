@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 // confirmationLifetime is for how long only a later status confirms a controller's source, so that a replayed

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // errRefused marks a connection that this replica ends on purpose.

@@ -4,8 +4,8 @@ import (
 	"os"
 	"runtime/debug"
 
-	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/memory"
+	"fenmark.example/fenmark/internal/util/input"
+	"fenmark.example/fenmark/internal/util/memory"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/sim/dnp3cabinet"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // adapterLink is dnp3cabinet.Cabinets for one switch whose adapter is a process. It serves DNP3 over TCP, and relays

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/sim/plant"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 const (

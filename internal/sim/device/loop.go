@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/sim/plant"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // peerLink is the sending end of a link between two feeder processes.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/sim/radio"
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/posix"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 // radioProcess is one shard of the field network. It emulates the uplinks of its

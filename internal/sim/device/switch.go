@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/sim/dnp3cabinet"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 type switchProcess struct {

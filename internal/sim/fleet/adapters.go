@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/device"
 	"fenmark.example/fenmark/internal/sim/dnp3cabinet"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 const (

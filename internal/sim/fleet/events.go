@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/controller/host"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/device"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 var errNotRunning = errors.New("the field processes are not running")

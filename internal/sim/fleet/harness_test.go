@@ -18,7 +18,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/generate"
-	"fenmark.example/fenmark/internal/udpbatch"
+	"fenmark.example/fenmark/internal/util/udpbatch"
 )
 
 const conditionTimeout = 3 * time.Minute

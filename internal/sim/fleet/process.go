@@ -9,7 +9,7 @@ import (
 	"sync"
 	"syscall"
 
-	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // process is a child process. It holds one descriptor and no thread of the

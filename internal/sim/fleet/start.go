@@ -12,10 +12,10 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/sim/device"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 // The programs in Config.BinaryDirectory.

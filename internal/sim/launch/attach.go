@@ -15,9 +15,9 @@ import (
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/gateway"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/fleet"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // silenceTimeout is how long Attach waits for a cluster to notice that an earlier field has stopped.

@@ -12,8 +12,8 @@ import (
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // The names in a bundle, besides the network and the scenario.

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // ExternalFormat is the value of the `format` field of a file of external failures.

@@ -17,9 +17,9 @@ import (
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const loopbackAddress = "127.0.0.1"

@@ -12,8 +12,8 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/sim/fleet"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // PlacementFormat is the value of a placement file's `format` field.

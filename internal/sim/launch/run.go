@@ -8,8 +8,8 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const localHostName = "local"

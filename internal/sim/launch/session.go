@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // lastingDurationS, a year, is the duration of a utility that runs until it is interrupted.

@@ -20,8 +20,8 @@ import (
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 // s1 -cb1- a1 -rec- a2 -sw- a3 -tie- b1 -cb2- s2, with a2 -fuse- x1 -fuse2- x2, and s1 -cb3- c1.

@@ -10,9 +10,9 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/prefetch"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
+	"fenmark.example/fenmark/internal/util/prefetch"
 )
 
 const (

@@ -1,6 +1,6 @@
 package virtual
 
-import "fenmark.example/fenmark/internal/prefetch"
+import "fenmark.example/fenmark/internal/util/prefetch"
 
 // A controller's state, and a replica's state about it, leave the cache between
 // two heartbeats. The queues predict the next events, whose state loads while the

@@ -25,7 +25,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 const (

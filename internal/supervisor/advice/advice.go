@@ -16,7 +16,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/supply"
 	"fenmark.example/fenmark/internal/supervisor/topology"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // IsSilent reports whether operators are told that a controller is silent: it has missed two heartbeats,

@@ -8,7 +8,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // Effects says what a write does to customers and crews.

@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/enumname"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/enumname"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 var modeConsequences = map[state.Mode]string{

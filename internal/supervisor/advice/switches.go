@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/enumname"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/util/enumname"
 )
 
 // findCommandObstacle returns why nobody can command sw, or nil. If isClosedByHand(sw), a close has no NextAction: adviseManualClose gives it.

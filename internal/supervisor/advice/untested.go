@@ -8,7 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/util/wording"
 )
 
 // NeedsLineTest reports a leader's cause which means that only a close with a line test may energize the segment.

@@ -14,11 +14,11 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/memory"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // noDeadline is later than every event.

@@ -7,8 +7,8 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/prefetch"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/util/prefetch"
 )
 
 // shard holds the pending work of the substations of one telemetry shard. While the shards run

@@ -20,7 +20,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // The types through which a replica drives its leader.

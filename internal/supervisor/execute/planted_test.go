@@ -5,7 +5,7 @@ package execute_test
 import (
 	"testing"
 
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 func TestPlantedInDoubtAsOpenIsCaught(t *testing.T) {

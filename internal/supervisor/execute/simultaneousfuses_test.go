@@ -7,8 +7,8 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // checkOtherLateralStaysListed repairs one lateral and replaces its fuse, and requires the outages to keep the other.

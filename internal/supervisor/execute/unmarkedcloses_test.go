@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // openLateralSteps leave a3, which has no sensor, clear and released behind the open a2-a3.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/limits"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // pickupNetwork lets f2 pick up p, and q behind it, through a coupled line that is rated 100 A.

@@ -2,7 +2,7 @@ package limits
 
 import (
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/prefetch"
+	"fenmark.example/fenmark/internal/util/prefetch"
 )
 
 // prefetchStride is the number of nodes that are visited while one load completes.

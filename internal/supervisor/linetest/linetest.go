@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // Test is a close that failed its line test, or whose controller has not said whether it did.

@@ -8,8 +8,8 @@ import (
 	"io"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 func encodeModel(model *grid.Model) (*statepb.Model, error) {

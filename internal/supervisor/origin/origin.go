@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // Origin is what the records show about the start of an outage.

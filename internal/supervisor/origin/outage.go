@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // outage holds the segments that may have lost voltage at one moment, and the switches that joined them.

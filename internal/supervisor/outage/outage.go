@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // Facts supplies what is logged about a segment, apart from its switches' events.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/memory"
 )
 
 // Draft is the leader's view: the committed state plus everything it has

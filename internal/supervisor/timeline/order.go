@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // No clock is synchronized. Two readings of one clock are ordered by their difference, and those of two cabinets

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // Switch is the record of one switch.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // Timeline is one state of the Records. It reads a record when a question first needs it, so it is void once a record

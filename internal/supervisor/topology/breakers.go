@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // BreakerFinder finds the breakers that supply many segments, in time proportional to their components together.

@@ -7,9 +7,9 @@ import (
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // Each terminal needs to know whether its far side has a source or protection. A walk for each would make the cost of

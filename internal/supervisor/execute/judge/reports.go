@@ -5,11 +5,11 @@ import (
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/indexmap"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // The count rule works on the local clock. Log time can lag, so term.ToLocalTime gives only an upper bound on a logged

@@ -7,7 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // Resume derives from the log what the previous leader kept outside it: the inputs of each restriction, and the

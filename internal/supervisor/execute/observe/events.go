@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // recordEvents logs the events of sw that follow those in the draft.

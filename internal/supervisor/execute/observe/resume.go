@@ -7,7 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // The first step of a term examines up to firstInheritedCount of the switches that have earlier events, and

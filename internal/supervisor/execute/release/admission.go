@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/util/planted"
 )
 
 // WorstCase is the state that the log allows in which most is energized: every switch that may be closed is, apart from Opened.

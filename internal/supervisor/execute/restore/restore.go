@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/util/memory"
 )
 
 const (

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/memory"
 	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/admit"
@@ -20,7 +19,8 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/supervisor/topology"
-	"fenmark.example/fenmark/internal/workers"
+	"fenmark.example/fenmark/internal/util/memory"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // Config connects a term to its replica.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"fenmark.example/fenmark/internal/memory"
+	"fenmark.example/fenmark/internal/util/memory"
 )
 
 // NoDeadline is later than every event.

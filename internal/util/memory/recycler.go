@@ -1,6 +1,6 @@
 package memory
 
-import "fenmark.example/fenmark/internal/workers"
+import "fenmark.example/fenmark/internal/util/workers"
 
 // Recycler hands the same large slices to each of a series of owners, of which one exists at a time. A new slice of a
 // gigabyte costs a page fault for each page, and makes its goroutine do much of the collector's work.
