@@ -10,7 +10,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 type modelCommand struct {
@@ -91,7 +91,7 @@ func (c *exportModelCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		network := model.Network()
-		return c.writeOutput(console, network.Marshal(), describeNetwork(network)+", digest "+migrate.FormatDigest(model.GetDigest()))
+		return c.writeOutput(console, network.Marshal(), describeNetwork(network)+", digest "+modelchange.FormatDigest(model.GetDigest()))
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -25,7 +25,7 @@ func (s *adminSession) prepareRestoredModel(backup *cluster.Backup) (*grid.Model
 	}
 	var model *grid.Model
 	if snapshot.Model != nil {
-		model, err = migrate.DecodeModel(snapshot.Model)
+		model, err = modelchange.DecodeModel(snapshot.Model)
 	} else {
 		model, err = grid.Load(s.NetworkPath())
 	}

@@ -8,7 +8,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 // addBypass puts an open manual switch beside s1, before it in the file.
@@ -19,7 +19,7 @@ func addBypass(network *grid.Network) {
 }
 
 func TestRemovedControllerIsNotMatchedToABypass(t *testing.T) {
-	for name, identities := range map[string]migrate.Identities{
+	for name, identities := range map[string]modelchange.Identities{
 		"renamed":  {Renamed: map[string]string{"s1": "manual"}},
 		"replaced": {Removed: []string{"s1"}},
 	} {
@@ -29,7 +29,7 @@ func TestRemovedControllerIsNotMatchedToABypass(t *testing.T) {
 			network := g.initial.Network()
 			network.Switches[sectionalizerIndex].ID, network.Switches[sectionalizerIndex].Remote = "manual", new(false)
 			addBypass(network)
-			id := g.submitNetwork(network, migrate.Identities{})
+			id := g.submitNetwork(network, modelchange.Identities{})
 			g.expectCode(id, fenmarkv1.Refusal_CODE_UNSAFE)
 			if reason := g.responses[id].Refusal.Reason; !strings.Contains(reason, "--remove s1") {
 				t.Errorf("the refusal is %q, expected a remedy", reason)
@@ -49,7 +49,7 @@ func TestRenamedSwitchKeepsItsController(t *testing.T) {
 	g, _ := startGroupWithPeerRadio(t)
 	network := g.initial.Network()
 	network.Switches[sectionalizerIndex].ID = "renamed"
-	identities := migrate.Identities{Renamed: map[string]string{"s1": "renamed"}}
+	identities := modelchange.Identities{Renamed: map[string]string{"s1": "renamed"}}
 	for range 2 { // The repeat finds no difference.
 		g.expectCode(g.submitNetwork(network, identities), accepted)
 	}

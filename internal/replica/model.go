@@ -6,7 +6,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 type modelRequest struct {
@@ -22,7 +22,7 @@ type modelRequest struct {
 const replicaProbeTimeout = 1500 * time.Millisecond
 
 // GetModelVersion returns the committed model, and whether this replica can prove it fresh.
-func (r *Replica) GetModelVersion(now time.Duration) (version migrate.Version, isFresh bool) {
+func (r *Replica) GetModelVersion(now time.Duration) (version modelchange.Version, isFresh bool) {
 	r.now = now
 	return r.supervisor.GetModelVersion(), r.isServing()
 }

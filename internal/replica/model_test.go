@@ -14,7 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 const groupSize = 3
@@ -125,7 +125,7 @@ func (g *modelGroup) submitModel(caller replica.Caller, name string, request sup
 	leader := g.replicas[g.findLeader()]
 	base, _ := leader.GetModelVersion(g.now)
 	var err error
-	request.Change, err = migrate.Prepare(base, g.buildChangedModel(name), nil, 0)
+	request.Change, err = modelchange.Prepare(base, g.buildChangedModel(name), nil, 0)
 	g.check(err)
 	g.lastID++
 	leader.HandleModelRequest(g.now, g.lastID, caller, request)

@@ -9,7 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 func TestRemovedControllerLosesItsGrant(t *testing.T) {
@@ -25,7 +25,7 @@ func TestRemovedControllerLosesItsGrant(t *testing.T) {
 		model, err := network.Build()
 		g.check(err)
 		base, _ := leader.GetModelVersion(g.now)
-		change, err := migrate.Prepare(base, model, nil, 0)
+		change, err := modelchange.Prepare(base, model, nil, 0)
 		g.check(err)
 		g.lastID++
 		leader.HandleModelRequest(g.now, g.lastID, administrator, supervisor.ModelRequest{Change: change})
@@ -45,7 +45,7 @@ func (g *modelGroup) removeController(nextID string) {
 	g.t.Helper()
 	network := g.initial.Network()
 	network.Switches[sectionalizerIndex].ID, network.Switches[sectionalizerIndex].Remote = nextID, new(false)
-	var identities migrate.Identities
+	var identities modelchange.Identities
 	if _, exists := g.replicas[g.findLeader()].Model().SwitchByID["s1"]; exists && nextID != "s1" {
 		identities.Renamed = map[string]string{"s1": nextID}
 	}
@@ -55,16 +55,16 @@ func (g *modelGroup) removeController(nextID string) {
 // removeSectionalizer commits a network that lacks s1.
 func (g *modelGroup) removeSectionalizer(network *grid.Network) {
 	g.t.Helper()
-	g.expectCode(g.submitNetwork(network, migrate.Identities{Removed: []string{"s1"}}), accepted)
+	g.expectCode(g.submitNetwork(network, modelchange.Identities{Removed: []string{"s1"}}), accepted)
 }
 
-func (g *modelGroup) submitNetwork(network *grid.Network, identities migrate.Identities) uint64 {
+func (g *modelGroup) submitNetwork(network *grid.Network, identities modelchange.Identities) uint64 {
 	g.t.Helper()
 	leader := g.replicas[g.findLeader()]
 	model, err := network.Build()
 	g.check(err)
 	base, _ := leader.GetModelVersion(g.now)
-	change, err := migrate.PrepareWithIdentities(base, model, nil, 0, identities)
+	change, err := modelchange.PrepareWithIdentities(base, model, nil, 0, identities)
 	g.check(err)
 	g.lastID++
 	leader.HandleModelRequest(g.now, g.lastID, administrator, supervisor.ModelRequest{Change: change})

@@ -7,7 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 // submitModelWithControllers gives a controller to just the switches with those ids.
@@ -20,7 +20,7 @@ func (g *modelGroup) submitModelWithControllers(ids ...string) uint64 {
 	g.check(err)
 	leader := g.replicas[g.requireLeader()]
 	base, _ := leader.GetModelVersion(g.now)
-	change, err := migrate.Prepare(base, model, nil, 0)
+	change, err := modelchange.Prepare(base, model, nil, 0)
 	g.check(err)
 	g.lastID++
 	leader.HandleModelRequest(g.now, g.lastID, administrator, supervisor.ModelRequest{Change: change})

@@ -15,7 +15,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/supervisor/unsupported"
 	"fenmark.example/fenmark/internal/util/input"
 )
@@ -29,11 +29,11 @@ func (s *Server) mountModelService() {
 	s.mountHandler(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
 }
 
-func (s modelService) getVersion(ctx context.Context) (migrate.Version, error) {
-	var version migrate.Version
+func (s modelService) getVersion(ctx context.Context) (modelchange.Version, error) {
+	var version modelchange.Version
 	var isFresh bool
 	if err := s.Inspect(ctx, func(now time.Duration, core *replica.Replica) { version, isFresh = core.GetModelVersion(now) }); err != nil {
-		return migrate.Version{}, err
+		return modelchange.Version{}, err
 	}
 	if !isFresh {
 		return version, convertRefusal(replica.RefuseAsStale(s.directory.Config.Index))
@@ -47,7 +47,7 @@ func (s modelService) GetModel(ctx context.Context, _ *fenmarkv1.GetModelRequest
 		return nil, err
 	}
 	return &fenmarkv1.GetModelResponse{
-		Network: version.Model.Network().Marshal(), Digest: migrate.FormatDigest(version.GetDigest()),
+		Network: version.Model.Network().Marshal(), Digest: modelchange.FormatDigest(version.GetDigest()),
 		Addresses: version.Model.ListAddresses(), AddressCount: uint32(version.Model.GetAddressCount()),
 	}, nil
 }
@@ -76,7 +76,7 @@ func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.Change
 	return response, err
 }
 
-func (s modelService) prepareChange(base migrate.Version, request *fenmarkv1.ChangeModelRequest) (*migrate.Change, error) {
+func (s modelService) prepareChange(base modelchange.Version, request *fenmarkv1.ChangeModelRequest) (*modelchange.Change, error) {
 	next, err := grid.Parse("network", request.Network)
 	if err == nil {
 		err = unsupported.CheckNetwork("network", next, base.Model)
@@ -84,8 +84,8 @@ func (s modelService) prepareChange(base migrate.Version, request *fenmarkv1.Cha
 	if err != nil {
 		return nil, err
 	}
-	change, err := migrate.PrepareWithIdentities(base, next, request.Gateways, int(request.FirstFreeAddress),
-		migrate.Identities{Renamed: request.RenamedSwitches, Removed: request.RemovedSwitches})
+	change, err := modelchange.PrepareWithIdentities(base, next, request.Gateways, int(request.FirstFreeAddress),
+		modelchange.Identities{Renamed: request.RenamedSwitches, Removed: request.RemovedSwitches})
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ import (
 	"fenmark.example/fenmark/internal/server/httplimit"
 	"fenmark.example/fenmark/internal/server/peernet"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/util/workers"
 )
 
@@ -53,7 +53,7 @@ type Server struct {
 	inputDelay                  inputDelay
 	loopTimes                   loopTimes
 	// routedVersion is the model and the gateways that field was last given.
-	routedVersion migrate.Version
+	routedVersion modelchange.Version
 	// agreement is what the core was last told about its manifest.
 	agreement cluster.Agreement
 

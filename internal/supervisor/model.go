@@ -10,7 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/util/input"
@@ -28,14 +28,14 @@ type ModelRequest struct {
 	Options        *fenmarkv1.WriteOptions
 	ExpectedDigest string
 	Gateways       map[string]string
-	Change         *migrate.Change
+	Change         *modelchange.Change
 	// StrandsWitnesses is set by the leader if LosesWitnessQuorum holds while a replica takes no entries.
 	StrandsWitnesses bool
 }
 
 // GetModelVersion returns the committed model.
-func (s *Supervisor) GetModelVersion() migrate.Version {
-	return migrate.Version{Model: s.Committed.Model, Record: s.Committed.ModelRecord()}
+func (s *Supervisor) GetModelVersion() modelchange.Version {
+	return modelchange.Version{Model: s.Committed.Model, Record: s.Committed.ModelRecord()}
 }
 
 // ChangeModel checks a request against the leader's whole log. It returns the entry
@@ -89,8 +89,8 @@ func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request Model
 	return data, response, nil
 }
 
-func describeChange(change *migrate.Change) *fenmarkv1.ChangeModelResponse {
-	response := &fenmarkv1.ChangeModelResponse{BaseDigest: migrate.FormatDigest(change.Base.GetDigest()), DifferenceCount: uint32(len(change.Differences))}
+func describeChange(change *modelchange.Change) *fenmarkv1.ChangeModelResponse {
+	response := &fenmarkv1.ChangeModelResponse{BaseDigest: modelchange.FormatDigest(change.Base.GetDigest()), DifferenceCount: uint32(len(change.Differences))}
 	for _, d := range change.Differences[:min(len(change.Differences), maxListedDifferences)] {
 		response.Differences = append(response.Differences, &fenmarkv1.ModelDifference{
 			Change: d.Change, Element: d.Element, Id: d.ID, Field: d.Field, Before: d.Before, After: d.After,
@@ -106,7 +106,7 @@ func checkDigest(logged, own uint64) error {
 		return nil
 	}
 	return input.Errorf("network.json", "the network has digest %s, but the log was written for %s; put back the file with which "+
-		"the cluster was initialized, and change the model with `fenmark admin model apply`", migrate.FormatDigest(own), migrate.FormatDigest(logged))
+		"the cluster was initialized, and change the model with `fenmark admin model apply`", modelchange.FormatDigest(own), modelchange.FormatDigest(logged))
 }
 
 // isSameModel reports whether record decodes to the same model as other, which may be nil.
@@ -128,7 +128,7 @@ func (s *Supervisor) replaceState(now time.Duration, index uint64, snapshot *sta
 	case isSameModel(snapshot.Model, s.proposedModel.Record):
 		model = s.proposedModel.Model
 	default:
-		model, err = migrate.DecodeModel(snapshot.Model)
+		model, err = modelchange.DecodeModel(snapshot.Model)
 	}
 	if err != nil {
 		return err
@@ -136,10 +136,10 @@ func (s *Supervisor) replaceState(now time.Duration, index uint64, snapshot *sta
 	if model != s.Committed.Model {
 		s.tools, s.Links = term.NewTools(model, s.config.Workers), s.Links.Convert(model)
 		s.Counters["model_changed"]++
-		s.config.Logger.Info("model changed", "index", index, "digest", migrate.FormatDigest(snapshot.ModelDigest))
+		s.config.Logger.Info("model changed", "index", index, "digest", modelchange.FormatDigest(snapshot.ModelDigest))
 	}
 	restored := state.Restore(model, now, index, snapshot)
-	s.Committed, s.Leader, s.proposedModel = restored, nil, migrate.Version{}
+	s.Committed, s.Leader, s.proposedModel = restored, nil, modelchange.Version{}
 	s.tracker = changes.NewTracker(restored)
 	return nil
 }

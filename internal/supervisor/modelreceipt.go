@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -21,8 +21,8 @@ func newModelReceipt(caller Caller, request ModelRequest, outcome modelOutcome) 
 		modelOutcome
 		Digest   string            `json:"digest"`
 		Gateways map[string]string `json:"gateways,omitempty"`
-		migrate.Identities
-	}{outcome, migrate.FormatDigest(request.Change.Next.GetDigest()), request.Gateways, request.Change.Identities})
+		modelchange.Identities
+	}{outcome, modelchange.FormatDigest(request.Change.Next.GetDigest()), request.Gateways, request.Change.Identities})
 	return &statepb.Receipt{
 		Caller: caller.Name, IdempotencyKey: request.Options.GetIdempotencyKey(), Reason: strings.TrimSpace(request.Options.GetReason()),
 		Action: changeModelAction, Request: string(arguments),

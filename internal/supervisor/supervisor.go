@@ -13,7 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -78,7 +78,7 @@ type Supervisor struct {
 	startedAt  time.Duration
 	leaderless leaderlessHistory
 	// proposedModel saves the leader from parsing the model that it has just proposed.
-	proposedModel migrate.Version
+	proposedModel modelchange.Version
 	// lastChangeIndex is the index of the last entry with records, or 0 if a snapshot hides it.
 	lastChangeIndex        uint64
 	isLastEntryReplaceable bool

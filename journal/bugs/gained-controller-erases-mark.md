@@ -9,4 +9,4 @@ A controller that has reported cannot be removed while a lost command may have c
 
 **Cost.** That removal waits until the controller or its neighbours show the position.
 
-**Tests.** `TestMarkedPositionsOutlastAControllerThatNeverReports` in `internal/supervisor/execute`, and `TestTieThatALostCommandMayHaveClosedKeepsItsController` in `internal/supervisor/migrate`.
+**Tests.** `TestMarkedPositionsOutlastAControllerThatNeverReports` in `internal/supervisor/execute`, and `TestTieThatALostCommandMayHaveClosedKeepsItsController` in `internal/supervisor/modelchange`.

@@ -8,4 +8,4 @@ Seen by a tester (a model). A pickup would then have been checked with less powe
 
 **Cost.** If the load has really been removed, the figure lasts until a new forecast discards it. A nominal load of 0 keeps no measurement, and a split or merged segment keeps the scale.
 
-**Test.** `TestLowerNominalLoadKeepsTheMeasuredPowerOfADeadSegment` in `internal/supervisor/migrate`.
+**Test.** `TestLowerNominalLoadKeepsTheMeasuredPowerOfADeadSegment` in `internal/supervisor/modelchange`.

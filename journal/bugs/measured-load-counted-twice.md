@@ -8,4 +8,4 @@ Found by a tester (a model). Load rose by 1.3, the operator set the forecast to 
 
 **Cost.** An excess that is measured at night is no longer projected onto the next day's peak. If it lasts, the next measurement finds it.
 
-**Tests.** `TestMeasuredLoadDoesNotMultiplyAForecast` in `internal/supervisor/execute`, and `TestHigherNominalLoadKeepsTheMeasuredPower` in `internal/supervisor/migrate`.
+**Tests.** `TestMeasuredLoadDoesNotMultiplyAForecast` in `internal/supervisor/execute`, and `TestHigherNominalLoadKeepsTheMeasuredPower` in `internal/supervisor/modelchange`.

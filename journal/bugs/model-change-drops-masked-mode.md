@@ -8,4 +8,4 @@ Found by a tester (a model). Once the system was automatic again, a renamed, dis
 
 **Cost.** None.
 
-**Test.** `TestWiderModeDoesNotHideAnInheritedOne` in `supervisor/migrate`.
+**Test.** `TestWiderModeDoesNotHideAnInheritedOne` in `supervisor/modelchange`.

@@ -8,4 +8,4 @@ Found by a tester (a model). A tie then closed onto a located fault through it.
 
 **Cost.** None.
 
-**Test.** `TestManualSwitchKeepsItsPositionWhenItsNormalOneChanges` in `supervisor/migrate`.
+**Test.** `TestManualSwitchKeepsItsPositionWhenItsNormalOneChanges` in `supervisor/modelchange`.

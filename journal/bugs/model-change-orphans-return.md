@@ -11,4 +11,4 @@ A switch with another feeder or another normal position leaves the return, with 
 
 **Why the checks missed it.** The model edits of `fuzz` rename no feeder and move no normal open point, since the auditor judges a run against one model.
 
-**Tests.** `TestRenamedFeederKeepsItsReturn` and `TestReturnEndsForAChangedSwitch` in `internal/supervisor/migrate`.
+**Tests.** `TestRenamedFeederKeepsItsReturn` and `TestReturnEndsForAChangedSwitch` in `internal/supervisor/modelchange`.

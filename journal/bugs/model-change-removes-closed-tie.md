@@ -8,4 +8,4 @@ Found by `fenmark fuzz`. Its segments then had no supply in the model, and a lat
 
 **Cost.** The feeders must return to normal first.
 
-**Test.** `TestObstacles` in `supervisor/migrate`.
+**Test.** `TestObstacles` in `supervisor/modelchange`.

@@ -8,4 +8,4 @@ Found by a tester (a model). The controller then opened the switch under an old 
 
 **Cost.** None.
 
-**Test.** `TestSwitchTagIsConfirmedAgainByANewController` in `supervisor/migrate`.
+**Test.** `TestSwitchTagIsConfirmedAgainByANewController` in `supervisor/modelchange`.

@@ -11,4 +11,4 @@ Found by a tester (a model). A proposed pickup ran with no approval once the bac
 **Why the checks missed it.** The auditor checks each mode by itself, and would have reported the move. `fuzz` never drew a substation's mode,
 and drew both modes on one backup only when two independent actions happened to overlap. Its feature `modes-and-returns` now draws both.
 
-**Tests.** `TestSupplyOnlyKeepsTheApprovalOfAnotherScope` in `internal/supervisor/execute`, `TestInheritedAdvisoryAndSupplyOnlyBothApply` in `internal/supervisor/migrate`.
+**Tests.** `TestSupplyOnlyKeepsTheApprovalOfAnotherScope` in `internal/supervisor/execute`, `TestInheritedAdvisoryAndSupplyOnlyBothApply` in `internal/supervisor/modelchange`.

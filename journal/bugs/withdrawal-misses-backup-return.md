@@ -9,4 +9,4 @@ One list decides both the effects and the write. This only ends more returns.
 
 **Cost.** A new field, `Feeder.return_origins`. If two requests cover one backup, the withdrawal of either ends its return.
 
-**Tests.** `TestWithdrawalOfACompletedReturnEndsTheBackups` and `TestWithdrawalNamesTheBackupsOwnReturn` in `internal/supervisor/execute`, and `TestBackupsReturnFollowsItsRenamedOrigin` in `internal/supervisor/migrate`.
+**Tests.** `TestWithdrawalOfACompletedReturnEndsTheBackups` and `TestWithdrawalNamesTheBackupsOwnReturn` in `internal/supervisor/execute`, and `TestBackupsReturnFollowsItsRenamedOrigin` in `internal/supervisor/modelchange`.

@@ -7,7 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 const (
@@ -57,10 +57,10 @@ func (s *simulation) submitModel(network *grid.Network) {
 	}
 	now := s.beginInput(node)
 	base, _ := node.core.GetModelVersion(now)
-	var change *migrate.Change
+	var change *modelchange.Change
 	next, err := network.Build()
 	if err == nil {
-		change, err = migrate.Prepare(base, next, nil, 0)
+		change, err = modelchange.Prepare(base, next, nil, 0)
 	}
 	if err != nil {
 		s.fail(fmt.Errorf("change the model: %w", err))

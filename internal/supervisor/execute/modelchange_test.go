@@ -9,7 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 )
 
 // applyModelEdit commits an edit of the supervisor's model. The plant keeps its own, so the edit must keep the fixture's indexes valid.
@@ -27,7 +27,7 @@ func (f *fixture) requestModelEdit(edit func(*grid.Network)) string {
 	edit(network)
 	next, err := network.Build()
 	f.checkError(err)
-	change, err := migrate.Prepare(base, next, nil, 0)
+	change, err := modelchange.Prepare(base, next, nil, 0)
 	f.checkError(err)
 	f.lastID++
 	id := f.lastID

@@ -1,9 +1,9 @@
-// Package migrate carries the supervisor's state from one network model to the next.
+// Package modelchange carries the supervisor's state from one network model to the next.
 //
 // Prepare does the work that depends only on the two models, and may run on any
 // goroutine. The leader then calls Convert, and logs its result as one entry that
 // replaces the whole state. docs/model-change.md gives the rules.
-package migrate
+package modelchange
 
 import (
 	"maps"

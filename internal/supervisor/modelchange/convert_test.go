@@ -1,4 +1,4 @@
-package migrate_test
+package modelchange_test
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -53,21 +53,21 @@ func buildState(t *testing.T, records *statepb.Entry) *state.State {
 }
 
 // convert returns the outcome of editing the network and, without obstacles, the state that a replica builds from it.
-func convert(t *testing.T, current *state.State, edits ...func(*grid.Network)) (*state.State, migrate.Outcome) {
-	return convertWithIdentities(t, current, migrate.Identities{}, edits...)
+func convert(t *testing.T, current *state.State, edits ...func(*grid.Network)) (*state.State, modelchange.Outcome) {
+	return convertWithIdentities(t, current, modelchange.Identities{}, edits...)
 }
 
 func convertWithIdentities(
-	t *testing.T, current *state.State, identities migrate.Identities, edits ...func(*grid.Network),
-) (*state.State, migrate.Outcome) {
+	t *testing.T, current *state.State, identities modelchange.Identities, edits ...func(*grid.Network),
+) (*state.State, modelchange.Outcome) {
 	network := current.Model.Network()
 	for _, edit := range edits {
 		edit(network)
 	}
 	next, err := network.Build()
 	check(t, err)
-	base := migrate.Version{Model: current.Model, Record: current.ModelRecord()}
-	change, err := migrate.PrepareWithIdentities(base, next, nil, 0, identities)
+	base := modelchange.Version{Model: current.Model, Record: current.ModelRecord()}
+	change, err := modelchange.PrepareWithIdentities(base, next, nil, 0, identities)
 	check(t, err)
 	outcome := change.Convert(current, entryIndex, noEvents{})
 	if outcome.Entry == nil {
@@ -77,7 +77,7 @@ func convertWithIdentities(
 	check(t, err)
 	entry, err := state.Decode(data)
 	check(t, err)
-	decoded, err := migrate.DecodeModel(entry.Model)
+	decoded, err := modelchange.DecodeModel(entry.Model)
 	check(t, err)
 	return state.Restore(decoded, 0, entryIndex, entry), outcome
 }

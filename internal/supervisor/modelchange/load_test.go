@@ -1,4 +1,4 @@
-package migrate_test
+package modelchange_test
 
 import (
 	"testing"

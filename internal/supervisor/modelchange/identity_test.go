@@ -1,4 +1,4 @@
-package migrate_test
+package modelchange_test
 
 import (
 	"strings"
@@ -6,14 +6,14 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/modelchange"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 func renameS1(n *grid.Network) { n.Switches[switchS1].ID = "new" }
 
-func buildRename(oldID, newID string) migrate.Identities {
-	return migrate.Identities{Renamed: map[string]string{oldID: newID}}
+func buildRename(oldID, newID string) modelchange.Identities {
+	return modelchange.Identities{Renamed: map[string]string{oldID: newID}}
 }
 
 func TestRenamedSwitchKeepsItsState(t *testing.T) {
@@ -46,16 +46,16 @@ func TestAmbiguousChangeIsRefusedWithItsRemedy(t *testing.T) {
 	reuseID := func(n *grid.Network) { n.Switches[switchS1].ID, n.Switches[switchS2].ID = "new", "s1" }
 	for name, c := range map[string]struct {
 		edit       func(*grid.Network)
-		identities migrate.Identities
+		identities modelchange.Identities
 		fragment   string
 	}{
-		"new id":          {renameS1, migrate.Identities{}, "s1=new` if they are one device, or `--remove s1`"},
-		"moved id":        {moveS2ToS1, migrate.Identities{}, `"s2" move into its position`},
-		"swapped ids":     {swapIDs, migrate.Identities{}, "an id stays with its device"},
+		"new id":          {renameS1, modelchange.Identities{}, "s1=new` if they are one device, or `--remove s1`"},
+		"moved id":        {moveS2ToS1, modelchange.Identities{}, `"s2" move into its position`},
+		"swapped ids":     {swapIDs, modelchange.Identities{}, "an id stays with its device"},
 		"reused id":       {reuseID, buildRename("s1", "new"), "one id would name two switches"},
 		"unknown old id":  {renameS1, buildRename("s9", "new"), "the model in force lacks the first id"},
 		"unknown new id":  {renameS1, buildRename("s1", "other"), "the new network lacks the second id"},
-		"kept as removed": {renameS1, migrate.Identities{Removed: []string{"s1", "s2"}}, `"s2" is listed as removed`},
+		"kept as removed": {renameS1, modelchange.Identities{Removed: []string{"s1", "s2"}}, `"s2" is listed as removed`},
 	} {
 		_, outcome := convertWithIdentities(t, buildState(t, &statepb.Entry{}), c.identities, c.edit)
 		if text := strings.Join(outcome.Obstacles, "\n"); !strings.Contains(text, c.fragment) {
@@ -69,7 +69,7 @@ func TestTagOnASwitchThatTakesTheBusesOfARemovedControllerIsConfirmedAgain(t *te
 		Switches: []*statepb.Switch{{Index: switchS1, Closed: true, Boot: 7}},
 		Tags:     []*statepb.Tag{{Id: 4, Bus: grid.None, Switch: switchS2, Confirmed: true}},
 	}), func(n *grid.Network) { n.Switches[switchS2].Remote = new(false) })
-	next, _ := convertWithIdentities(t, current, migrate.Identities{Removed: []string{"s1"}}, moveS2ToS1)
+	next, _ := convertWithIdentities(t, current, modelchange.Identities{Removed: []string{"s1"}}, moveS2ToS1)
 	expectEqual(t, "whether s2 may have a controller", next.MayHaveRemovedController(next.Model.SwitchByID["s2"]), true)
 	expectEqual(t, "the confirmation", next.Tag(4).Confirmed, false)
 }
