@@ -19,7 +19,6 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [expected-time](expected-time.md) | Dividing a pickup among closes for the least expected time, and limits for each independent outage. |
 | [early-cuts](early-cuts.md) | Cutting an outage between its ties at the first report, and the storm figures of the planner. |
 | [slow-switches](slow-switches.md) | Capacity that a chain of slow closes reserved, and dead closes that gained too little. |
-| [backup-isolation](backup-isolation.md) | The causes of late isolation, and opens behind a boundary that may be stuck. |
 | [waiting-closes](waiting-closes.md) | A chain of closes is released at once, and each waits at its switch for supply. |
 | [repair-order](repair-order.md) | Ranking open faults by what their repair restores. |
 | [limit-check](limit-check.md) | A rating and voltage check that stays true when more switches open. |
@@ -29,7 +28,6 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [lateral-incidents](lateral-incidents.md) | One logged incident for fault current that no trip explains, and what ends it. |
 | [three-valued-supply](three-valued-supply.md) | Live, dead or unknown, derived and not logged. |
 | [counters](counters.md) | The count rule, the counterexamples to its first design, its oracle and shadow mode. |
-| [recounts](recounts.md) | Why the count rule failed four times as many seeds as the old estimator, and its pooled p99. |
 | [estimator-switch-over](estimator-switch-over.md) | Replacing the estimator with that rule and logged restrictions. |
 | [timeline](timeline.md) | Holds, silent positions and failed sets without the old estimator. |
 | [lost-sources](lost-sources.md) | A lost source as a logged fact that still counts as a source, and allowances in the planner. |
@@ -48,13 +46,9 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | --- | --- |
 | [replica-recovery](replica-recovery.md) | Rejoining after an empty, old or corrupt disk, and Pebble against bbolt. |
 | [election-timing](election-timing.md) | Seeded election timers outside the Raft library. |
-| [late-majority](late-majority.md) | Why a reachable majority was late or refused queries in 16 of 225,000 seeds. |
-| [late-answers](late-answers.md) | Plans that were shown late or as failed, and versions that fell. |
 | [partial-failures](partial-failures.md) | Handing over against routing through a follower, slow disks, and power cuts. |
-| [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended. |
 | [server-runtime](server-runtime.md) | The event loop's queues, port reservation and the strict JSON codec. |
 | [runtime-steady-state](runtime-steady-state.md) | The leader's CPU cost with no fault. |
-| [runtime-stalls](runtime-stalls.md) | Priorities in the event loop, and long turns that caused elections. |
 | [runtime-overload](runtime-overload.md) | What happens past the supervisor's capacity. |
 | [leader-capacity](leader-capacity.md) | Planning on workers, what each step gained in a blackout, and why its target is missed. |
 | [leader-turns](leader-turns.md) | What bounds a turn of the leader, its serial profile, and which targets remain missed. |
@@ -112,18 +106,14 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [simulation-speed](simulation-speed.md) | Huge pages and prefetching, and what gained nothing. |
 | [hurricane](hurricane.md) | What kept the storms from finishing, and what they leave dead, by cause. |
 | [baseline](baseline.md) | The commits that later speed is compared with, and their figures. |
-| [late-sensors](late-sensors.md) | Grouping the readings of one trip, untested closes, holds, modes, and log time without a leader. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
 | [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |
-| [holds](holds.md) | Which segments a person's open holds when it races a trip or a close, and how the auditor checks that. |
 | [operator-advice](operator-advice.md) | One source for causes, counts and next actions, and how a sent write is cancelled. |
 | [undecidable](undecidable.md) | Another history as the only excuse for a dead segment, and what stays a violation. |
 | [audit-speed](audit-speed.md) | A path search that no longer gives up, and a million switches. |
 | [simulator-review](simulator-review.md) | The plant, the radio and the fuzzer's draws, read by a second reviewer. |
 | [estimator-oracle](estimator-oracle.md) | The estimator against enumerated histories and against the plant, and what that found. |
-| [retests](retests.md) | Suspects that no line test could reach, a voltage bound that was too wide, and needless cuts. |
-| [repair-reports](repair-reports.md) | Ordering a repair report against trips and line tests, and a retry that lost its date. |
 | [plant-equipment](plant-equipment.md) | Reclosing, lost sources and batteries in the plant, and what a deployment refuses. |
 | [audit-ordinary-equipment](audit-ordinary-equipment.md) | How the audit reads the promises on that equipment. |
 | [fuzz-ordinary-equipment](fuzz-ordinary-equipment.md) | The truth monitor, the replay and the audit for that equipment, and for orders. |

@@ -32,7 +32,7 @@ No row is a valid speed result, since each misses promise 6. A segment that is n
 ## The second baseline
 
 `888ad76` is the supervisor of `238b796` made to work on a plant that behaves like real equipment, before its redesign.
-[late-sensors.md](late-sensors.md) has the changes. Every figure below comes from that commit's binaries, its auditor included.
+[late-sensors.md](bugs/late-sensors.md) has the changes. Every figure below comes from that commit's binaries, its auditor included.
 The machines were 8-core AMD EPYC virtual machines, whose speed can differ by a factor of two.
 
 ### Real processes

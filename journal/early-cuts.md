@@ -62,7 +62,7 @@ Operations now cost more in a large outage, early cuts stop at 64 segments, and 
 One Oberrhein run after it (seed 311) leaves two segments dead at the voltage limit, where the auditor finds room. I did not trace which bound is too wide.
 Before it, the 33-bus network had 3.81 and CIGRE 3.44. One fault on the 500-bus network takes 1.75 s, most of it waiting for the last of 250 reports.
 What is left to try: each replanning may add cuts, since it counts earlier ones as sunk, and the supervisor does not release dead closes, which would shorten any chain to two closes.
-[retests](retests.md) follows up the voltage bound and the cuts.
+[retests](bugs/retests.md) follows up the voltage bound and the cuts.
 
 ## What stands between `leader-kill` and 2 s
 

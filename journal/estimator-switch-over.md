@@ -53,7 +53,7 @@ These are 10 simulated storms from seed 1, before and after:
 | `no-line-tests` | 3.65, 3.86 | 30,180, 30,260 |
 | `protective-line-tests` | 3.51, 3.85 | 30,350, 30,410 |
 
-The later build has other changes too. With seed 1, `protective-line-tests` never restored `f799-b20`, which breaks promise 6. [Recounts](recounts.md) traces these results.
+The later build has other changes too. With seed 1, `protective-line-tests` never restored `f799-b20`, which breaks promise 6. [Recounts](bugs/recounts.md) traces these results.
 
 ## A contradiction lowered located faults
 
@@ -66,7 +66,7 @@ trip nearby, or followed a change of leader. Four came with the rule for a misse
 | Not after a later loss at any input | 6 | 0 |
 | Also not if the outage precedes the term (chosen) | 8 | 1, `seed-930024215`, which strands load |
 
-With the chosen rule, 28 of 14,340 seeds from 20270110 failed, two of them by a line test against a located fault. [Recounts](recounts.md) has the causes.
+With the chosen rule, 28 of 14,340 seeds from 20270110 failed, two of them by a line test against a located fault. [Recounts](bugs/recounts.md) has the causes.
 
 ## Open
 

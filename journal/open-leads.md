@@ -28,7 +28,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `2d39527e`, these default seeds strand load, and are not traced: 30035308, 30036427, 30037373, 30037644, 30040076, 30041407, 30041423, 30042850, 30043486, 30043732 and 30044542.
 - At `3b0b9c26`, with `--ordinary --practices`, seed 50001068 leaves a blown lateral unlisted, and a close in seed 50001083 overloads a feeder. Neither is traced.
 - A fault that a line test had located alone left `repairs` after `admin restore`, and lost its alarm. Closes onto it stayed refused. It is not traced.
-- After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](recounts.md) has the mechanism.
+- After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
 - Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150 and 88200234.
 - At `ad86bd73`, a restriction rises with no new observation in the default seeds 34001030, 34002087 and 34004995.
 - At `79fc47fe`, with `--ordinary --practices`: a grant's open ends live (37001015), a tag is confirmed with no open switch toward a lost source (37001338), and a close overloads a source (37001657). The first two may be known issues.

@@ -33,7 +33,7 @@ A storm of 1,500 faults in 2 s gave no result: the simulated plant tripped over 
 
 ## Joined outages
 
-The joined area was still planned as a whole, in one Step: 0.1 to 0.6 s, which spent the budget of [busy notices](runtime-stalls.md) and caused the elections.
+The joined area was still planned as a whole, in one Step: 0.1 to 0.6 s, which spent the budget of [busy notices](bugs/runtime-stalls.md) and caused the elections.
 I blamed the ties, and was wrong. Switches often joined fewer than a hundred segments of an area of thousands. The rest came from a shared plan, which never ended because
 it was always amended, and from competitors for capacity, which were registered as one list.
 

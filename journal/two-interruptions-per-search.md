@@ -2,7 +2,7 @@
 
 ## Problem
 
-A [retest](retests.md) closed one switch dead, tested half of the suspects, and gave its customers their supply back after each test. A search that had cut a row of suspects apart needed a retest for each, and one switch opened up to 11 times.
+A [retest](bugs/retests.md) closed one switch dead, tested half of the suspects, and gave its customers their supply back after each test. A search that had cut a row of suspects apart needed a retest for each, and one switch opened up to 11 times.
 
 ## Design
 

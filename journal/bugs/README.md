@@ -28,6 +28,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [audit-matches-open-request-twice](audit-matches-open-request-twice.md) | The auditor required a hold that a person's close had ended |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
+| [backup-isolation](backup-isolation.md) | The causes of late isolation, and opens behind a boundary that may be stuck |
 | [backup-lockout-starts-grant-open](backup-lockout-starts-grant-open.md) | A grant opened a motor switch during a shot |
 | [backup-needs-leaders-history](backup-needs-leaders-history.md) | `admin backup` saved no history while the leader's was damaged |
 | [backup-open-delays-restoration](backup-open-delays-restoration.md) | A backup open made restoration miss 30 s |
@@ -189,6 +190,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [history-pages-sleep-in-their-slots](history-pages-sleep-in-their-slots.md) | Pages of the history waited for it in their slots |
 | [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) | A partial resupply ended the rest of a hold |
 | [hold-ends-behind-possible-trip](hold-ends-behind-possible-trip.md) | A supply on one side of a blown fuse ended the hold on the other |
+| [holds](holds.md) | Which segments a person's open holds when it races a trip or a close, and how the auditor checks that |
 | [http2-buffers-exhaust-memory](http2-buffers-exhaust-memory.md) | HTTP/2 buffers exhausted a replica's memory |
 | [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) | A hung disk stopped a controller altogether |
 | [idempotency-key-ignores-reason](idempotency-key-ignores-reason.md) | A reused key with another reason returned the first crew's tag |
@@ -253,8 +255,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
 | [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
 | [large-sense-time-accepted](large-sense-time-accepted.md) | Settings that cannot work were accepted |
+| [late-answers](late-answers.md) | Plans that were shown late or as failed, and versions that fell |
 | [late-heartbeat-completes-move](late-heartbeat-completes-move.md) | The heartbeat that completed a move lowered a verdict, and was not logged |
 | [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
+| [late-majority](late-majority.md) | Why a reachable majority was late or refused queries in 16 of 225,000 seeds |
 | [late-mark-holds-supplied-segment](late-mark-holds-supplied-segment.md) | The check of holds missed a supply that followed a hold |
 | [late-open-mark-forgets-failed-test](late-open-mark-forgets-failed-test.md) | A late open mark does not reinstate a fault that a line test found |
 | [late-open-mark-forgets-possible-trip](late-open-mark-forgets-possible-trip.md) | A late open mark did not reinstate the fault of a possible trip |
@@ -266,6 +270,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [late-report-after-new-cabinets](late-report-after-new-cabinets.md) | A late report cleared nothing once a cabinet had been replaced |
 | [late-report-leaves-live-lateral-faulted](late-report-leaves-live-lateral-faulted.md) | A late report left a live lateral faulted |
 | [late-report-strands-unsensed-lateral](late-report-strands-unsensed-lateral.md) | A late report does not clear a segment that has a lateral with no sensor |
+| [late-sensors](late-sensors.md) | Grouping the readings of one trip, untested closes, holds, modes, and log time without a leader |
 | [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
 | [later-step-delays-cold-pickup](later-step-delays-cold-pickup.md) | A later forecast step excuses no cold load |
 | [later-trip-clears-possible-trip-zone](later-trip-clears-possible-trip-zone.md) | A later trip cleared a segment in the zone of a possible trip |
@@ -409,6 +414,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
 | [reclose-from-overlooked-switch](reclose-from-overlooked-switch.md) | A switch that the leader had overlooked could still reclose |
+| [recounts](recounts.md) | Why the count rule failed four times as many seeds as the old estimator, and its pooled p99 |
 | [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
 | [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
 | [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
@@ -440,6 +446,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | The audit counted a repair report from its acknowledgement |
 | [repair-report-forgets-blown-fuse](repair-report-forgets-blown-fuse.md) | A repair report ended the doubt about a blown fuse |
 | [repair-report-in-flight-during-test](repair-report-in-flight-during-test.md) | The audit missed a repair report that took effect between two line tests |
+| [repair-reports](repair-reports.md) | Ordering a repair report against trips and line tests, and a retry that lost its date |
 | [repair-settled-by-dead-sensor](repair-settled-by-dead-sensor.md) | A repair report behind silent switches omitted a segment that had just tripped |
 | [repair-unlists-outage-behind-silent-switch](repair-unlists-outage-behind-silent-switch.md) | A repaired segment behind a silent switch left the outages while dead |
 | [repairs-stale-after-pause](repairs-stale-after-pause.md) | After a pause, the list of repairs was 25 s stale |
@@ -477,6 +484,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
 | [resupplied-possible-trip-stays-held](resupplied-possible-trip-stays-held.md) | A resupplied possible trip stayed held |
 | [retests-cycle-one-switch](retests-cycle-one-switch.md) | Retests close one switch four times |
+| [retests](retests.md) | Suspects that no line test could reach, a voltage bound that was too wide, and needless cuts |
 | [retired-key-chooses-echoed-stamp](retired-key-chooses-echoed-stamp.md) | A retired key chose the stamp that dates a status |
 | [retired-key-still-commands-switches](retired-key-still-commands-switches.md) | A retired field key still commanded every switch |
 | [return-after-replaced-fuse-strands-load](return-after-replaced-fuse-strands-load.md) | A return to normal soon after a fuse's replacement strands load |
@@ -498,6 +506,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [rotation-blocks-removed-controllers-revocation](rotation-blocks-removed-controllers-revocation.md) | With two key generations, a removed controller ignored its empty grant |
 | [rotation-keeps-removed-controller-grant](rotation-keeps-removed-controller-grant.md) | During a key rotation, a removed controller with no uplink kept its grant |
 | [rotation-silences-detoured-controller](rotation-silences-detoured-controller.md) | With two key generations, a controller with no uplink can fall silent |
+| [runtime-stalls](runtime-stalls.md) | Priorities in the event loop, and long turns that caused elections |
 | [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
 | [second-election-on-slow-disks](second-election-on-slow-disks.md) | Plans showed as applied late on slow disks, or through a lossy leader |
 | [second-fuse-hides-first-fuse](second-fuse-hides-first-fuse.md) | A second blown fuse hid the first |
@@ -531,6 +540,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
+| [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended |
 | [stuck-joint-never-retested](stuck-joint-never-retested.md) | A tie that had once been stuck was never used for a retest |
 | [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
 | [stuck-opens-cancel-proposal](stuck-opens-cancel-proposal.md) | Retries of two stuck opens cancelled an advisory proposal |

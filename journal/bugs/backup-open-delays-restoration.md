@@ -4,7 +4,7 @@
 
 **Wrong guess.** The planner's division into sections was suspected. Its prior is zero for a single fault.
 
-**Cause.** A stuck switch shows only at the end of its travel, so the next switch [opens as a backup](../backup-isolation.md) at once. Its close then follows the tie's.
+**Cause.** A stuck switch shows only at the end of its travel, so the next switch [opens as a backup](backup-isolation.md) at once. Its close then follows the tie's.
 
 **The limits conflict.** Until the travel ends, the stuck and the working history look alike. The first needs the backup to start at once, for isolation within 14 s. The second then needs three travels, 36 s. A dead close is no faster, since the tie must wait for it.
 

@@ -15,7 +15,7 @@ The estimator counts such a switch as possibly open. `TestEarlyCloseByHandRenews
 
 **Cause.** The leader paused just before it would have declared a boundary controller silent. Its successor began that wait anew, 2.2 s after the fault.
 
-**Fix.** When the [backup](../backup-isolation.md) of a single fault is due, the switches that have reported open around each segment that still awaits one or two reports. They are dead, and no close follows before the verdict.
+**Fix.** When the [backup](backup-isolation.md) of a single fault is due, the switches that have reported open around each segment that still awaits one or two reports. They are dead, and no close follows before the verdict.
 The case failed 27 of 302 runs before, and none after.
 
 **Cost.** An open and a close for nothing, if a report that is about 2 s late then clears the segment.

@@ -1,6 +1,6 @@
 # K27: three brief supplies lock a segment out, and a slow search exceeds 60 s (open)
 
-Found by `fenmark bench`; see [retests](../retests.md) and [slow switches](../slow-switches.md) for the attempts. Both cases are expected to fail in `TestRegressions` of `internal/check/fuzz`.
+Found by `fenmark bench`; see [retests](retests.md) and [slow switches](../slow-switches.md) for the attempts. Both cases are expected to fail in `TestRegressions` of `internal/check/fuzz`.
 
 ## `three-brief-supplies-lock-out`
 

@@ -12,7 +12,7 @@ import (
 // A stuck mechanism shows only at the end of its travel, and a slow commit delays the answer to it. If the read-back of a
 // boundary switch could come too late for the isolation limit, the dead switches behind it open as a backup.
 // A working boundary is far likelier than a stuck one, so no backup opens that would make restoration miss its limit.
-// journal/backup-isolation.md has the measurements.
+// journal/bugs/backup-isolation.md has the measurements.
 
 const (
 	// A fault is single if no other preceded it within singleFaultWindow. Only then does isolationLimit apply,

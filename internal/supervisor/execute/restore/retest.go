@@ -12,7 +12,7 @@ import (
 )
 
 // A switch with no line test never energizes a suspect of a failed test. Where no other switch
-// reaches the suspects, a retest divides them from further upstream. journal/retests.md has the measurements.
+// reaches the suspects, a retest divides them from further upstream. journal/bugs/retests.md has the measurements.
 
 const (
 	// maxInterruptionsPerSearch is how often retests may interrupt one segment for the suspects of one incident. A

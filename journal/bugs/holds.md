@@ -29,7 +29,7 @@ a hold that was too wide as stranded load, but checked a narrow one only at a sw
 
 ## What remains
 
-- The rules that revised a hold are replaced: see [hold-dropped-after-partial-resupply](bugs/hold-dropped-after-partial-resupply.md) and [K6](bugs/k6-missed-holds.md).
+- The rules that revised a hold are replaced: see [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) and [K6](k6-missed-holds.md).
 - A close by hand supplies the segment of a vanished fault for 125 or 209 ms before another trip (81013017, 81045247). The auditor then counts
   it as healthy, but the estimate needs a supply that outlasts the slowest trip.
 - After a close by hand and two or more faults, the estimate is wider than the auditor's (81400045, 81404783, 81432729, 81473770, 81485299, 81493175).

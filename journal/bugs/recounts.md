@@ -1,6 +1,6 @@
 # Recounts
 
-**Problem.** After [the switch-over](estimator-switch-over.md), 28 of 14,340 default seeds failed, half of them with a wrong estimate or an unsafe close. The pooled p99 seemed 5 to 12% worse.
+**Problem.** After [the switch-over](../estimator-switch-over.md), 28 of 14,340 default seeds failed, half of them with a wrong estimate or an unsafe close. The pooled p99 seemed 5 to 12% worse.
 
 The oracle had confirmed `internal/evidence`, and nearly every failure lay outside it. The judge counted a restriction again at each event, with inputs that had changed meanwhile,
 and its own rules read flags of another time. A model traced each shrunk case with a dump of the zone's terminals at every count.

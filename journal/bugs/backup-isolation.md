@@ -15,4 +15,4 @@ At ac84c17, `fenmark fuzz` broke promise 6 in about 10 of 100,000 seeds. These a
 
 ## What is left
 
-See [K22](bugs/k22-late-isolation.md).
+See [K22](k22-late-isolation.md).

@@ -1,7 +1,7 @@
 # Late sensors, and closes that need their supply
 
 The product of `238b796` depended on an ideal plant. Its controller needed a trip, its passage and its loss of voltage in one reading, and its
-leader overlapped closes in series. This entry covers the changes that led to the [second baseline](baseline.md), `888ad76`.
+leader overlapped closes in series. This entry covers the changes that led to the [second baseline](../baseline.md), `888ad76`.
 The redesign that followed replaced most of this code.
 
 ## Grouping one trip's readings

@@ -118,7 +118,7 @@ Sweeps of 450,000 new seeds from 81000001, on successive commits between 4b2fd26
 In the first three open rows, promise 6 demands an untested close onto a member of a failed set, which Fenmark refuses. Seed 81248340 shrinks to two temporary faults.
 A recloser fails its test on segments A and B, the fault on A goes, and A passes alone. The switch from A to B and B's tie cannot test. The observations are those of a permanent fault on B, and a retest would repeat the failed test.
 
-[K26](bugs/k26-slow-sensors-strand-load.md) orders an open after a failed test by its epoch, where slow sensors cannot.
+[K26](k26-slow-sensors-strand-load.md) orders an open after a failed test by its epoch, where slow sensors cannot.
 
 ### A dead time before the last supply (lost)
 
