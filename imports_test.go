@@ -46,6 +46,11 @@ func TestImportRules(t *testing.T) {
 			[]string{"internal/sim", "internal/check", "internal/runfile", "internal/cli"},
 		},
 		{
+			"the simulator does not depend on the checks that judge it",
+			[]string{"./internal/sim/..."},
+			[]string{"internal/check", "internal/cli"},
+		},
+		{
 			"the replica's state machine does not depend on its runtime or its views",
 			[]string{"./internal/replica", "./internal/supervisor/..."},
 			[]string{"internal/server", "internal/cluster", "internal/console", "internal/history", "internal/replication/diskstore"},

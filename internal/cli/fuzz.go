@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/check/fuzz"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
@@ -154,7 +154,7 @@ func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uin
 		return err
 	}
 	replay := fmt.Sprintf("fenmark simulate --network %s --scenario %s --out %s --seed %d",
-		filepath.Join(directory, audit.NetworkFileName), filepath.Join(directory, audit.ScenarioFileName), directory, shrunk.Options.Seed)
+		filepath.Join(directory, runfile.NetworkFileName), filepath.Join(directory, runfile.ScenarioFileName), directory, shrunk.Options.Seed)
 	if shrunk.Options.Perturb {
 		replay += " --perturb"
 	}

@@ -10,8 +10,8 @@ import (
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/runreport"
 )
@@ -92,7 +92,7 @@ type traceReportCommand struct {
 }
 
 func (c *traceReportCommand) Run(context.Context, *Console) error {
-	model, err := grid.Load(filepath.Join(c.Directory, audit.NetworkFileName))
+	model, err := grid.Load(filepath.Join(c.Directory, runfile.NetworkFileName))
 	if err != nil {
 		return err
 	}

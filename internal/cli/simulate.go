@@ -15,6 +15,7 @@ import (
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/runreport"
@@ -100,9 +101,9 @@ func writeSimulation(directory string, model *grid.Model, played *scenario.Scena
 	counters, err := json.MarshalIndent(result.Counters, "", " ")
 	return errors.Join(err,
 		os.MkdirAll(directory, 0o755),
-		os.RemoveAll(filepath.Join(directory, audit.SummaryFileName)),
-		os.WriteFile(filepath.Join(directory, audit.NetworkFileName), model.Network().Marshal(), 0o644),
-		os.WriteFile(filepath.Join(directory, audit.ScenarioFileName), played.Marshal(), 0o644),
+		os.RemoveAll(filepath.Join(directory, runfile.SummaryFileName)),
+		os.WriteFile(filepath.Join(directory, runfile.NetworkFileName), model.Network().Marshal(), 0o644),
+		os.WriteFile(filepath.Join(directory, runfile.ScenarioFileName), played.Marshal(), 0o644),
 		os.WriteFile(filepath.Join(directory, countersFileName), append(counters, '\n'), 0o644),
 		trace.WriteFile(filepath.Join(directory, trace.FileName), result.Records),
 		runreport.WriteFiles(directory, model, result.Records))

@@ -12,16 +12,10 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/util/input"
-)
-
-// The files of a run's output directory, besides trace.FileName.
-const (
-	NetworkFileName  = "network.json"
-	ScenarioFileName = "scenario.json"
-	SummaryFileName  = "summary.json"
 )
 
 // Check audits records, which it does not modify. The scenario must have been
@@ -54,11 +48,11 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 // Directory audits the files in a run's output directory, and writes
 // summary.json there. A missing or malformed file gives an *input.Error.
 func Directory(directory string) (*Summary, error) {
-	model, err := grid.Load(filepath.Join(directory, NetworkFileName))
+	model, err := grid.Load(filepath.Join(directory, runfile.NetworkFileName))
 	if err != nil {
 		return nil, err
 	}
-	s, err := scenario.Load(filepath.Join(directory, ScenarioFileName), model)
+	s, err := scenario.Load(filepath.Join(directory, runfile.ScenarioFileName), model)
 	if err != nil {
 		return nil, err
 	}

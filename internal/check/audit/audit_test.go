@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/util/input"
 )
@@ -18,8 +19,8 @@ func writeRun(t *testing.T, s story) string {
 	model, parsed, records := s.build(t)
 	directory := t.TempDir()
 	if err := errors.Join(
-		os.WriteFile(filepath.Join(directory, NetworkFileName), model.Network().Marshal(), 0o644),
-		os.WriteFile(filepath.Join(directory, ScenarioFileName), parsed.Marshal(), 0o644),
+		os.WriteFile(filepath.Join(directory, runfile.NetworkFileName), model.Network().Marshal(), 0o644),
+		os.WriteFile(filepath.Join(directory, runfile.ScenarioFileName), parsed.Marshal(), 0o644),
 		trace.WriteFile(filepath.Join(directory, trace.FileName), records),
 	); err != nil {
 		t.Fatal(err)
@@ -32,7 +33,7 @@ func TestDirectoryWritesEverySummaryField(t *testing.T) {
 	if _, err := Directory(directory); err != nil {
 		t.Fatal(err)
 	}
-	data, err := os.ReadFile(filepath.Join(directory, SummaryFileName))
+	data, err := os.ReadFile(filepath.Join(directory, runfile.SummaryFileName))
 	var fields map[string]json.RawMessage
 	if err := errors.Join(err, json.Unmarshal(data, &fields)); err != nil {
 		t.Fatal(err)

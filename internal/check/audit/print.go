@@ -5,6 +5,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"fenmark.example/fenmark/internal/runfile"
 )
 
 // maxPrintedCount limits each list that Print writes; summary.json has the rest.
@@ -109,6 +111,6 @@ func printList[T any](w io.Writer, values []T, format func(T) string) {
 		fmt.Fprintln(w, "  "+format(value))
 	}
 	if len(values) > maxPrintedCount {
-		fmt.Fprintf(w, "  and %d more in %s\n", len(values)-maxPrintedCount, SummaryFileName)
+		fmt.Fprintf(w, "  and %d more in %s\n", len(values)-maxPrintedCount, runfile.SummaryFileName)
 	}
 }

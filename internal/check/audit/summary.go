@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"fenmark.example/fenmark/internal/runfile"
 )
 
 // Kind names the promise that a violation breaks.
@@ -212,7 +214,7 @@ func (s *Summary) WriteFile(directory string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, SummaryFileName), append(data, '\n'), 0o644)
+	return os.WriteFile(filepath.Join(directory, runfile.SummaryFileName), append(data, '\n'), 0o644)
 }
 
 func (s *Summary) addViolation(kind Kind, t time.Duration, elements []string, format string, arguments ...any) {

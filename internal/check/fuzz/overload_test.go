@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/check/truth"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
@@ -15,11 +15,11 @@ import (
 // TestSilentOverloadIsFoundInDoctoredRun changes the cold load after a run that needed no alarm. The feeder has large capacitors, so less load overloads it too.
 func TestSilentOverloadIsFoundInDoctoredRun(t *testing.T) {
 	directory := filepath.Join(regressionDirectory, "overload-check-omits-cold-load")
-	model, err := grid.Load(filepath.Join(directory, audit.NetworkFileName))
+	model, err := grid.Load(filepath.Join(directory, runfile.NetworkFileName))
 	if err != nil {
 		t.Fatal(err)
 	}
-	played, err := scenario.Load(filepath.Join(directory, audit.ScenarioFileName), model)
+	played, err := scenario.Load(filepath.Join(directory, runfile.ScenarioFileName), model)
 	if err != nil {
 		t.Fatal(err)
 	}

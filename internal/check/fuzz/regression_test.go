@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/util/knownbug"
@@ -118,11 +118,11 @@ func (e seedError) Error() string {
 
 // iterateRegressionFailures plays the seeds of playRegression on demand, and yields each failure.
 func iterateRegressionFailures(t *testing.T, name string, changeScenario func(*scenario.Scenario), seedCount uint64) iter.Seq[seedError] {
-	model, err := grid.Load(filepath.Join(regressionDirectory, name, audit.NetworkFileName))
+	model, err := grid.Load(filepath.Join(regressionDirectory, name, runfile.NetworkFileName))
 	if err != nil {
 		t.Fatal(err)
 	}
-	played, err := scenario.Load(filepath.Join(regressionDirectory, name, audit.ScenarioFileName), model)
+	played, err := scenario.Load(filepath.Join(regressionDirectory, name, runfile.ScenarioFileName), model)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/util/input"
@@ -124,10 +125,10 @@ type Recording struct {
 // readRecording reads the output of Run or Merge.
 func readRecording(directory string) (r *Recording, err error) {
 	r, run := new(Recording), filepath.Join(directory, RunDirectoryName)
-	if r.Model, err = grid.Load(filepath.Join(run, audit.NetworkFileName)); err != nil {
+	if r.Model, err = grid.Load(filepath.Join(run, runfile.NetworkFileName)); err != nil {
 		return nil, err
 	}
-	if r.Scenario, err = scenario.Load(filepath.Join(run, audit.ScenarioFileName), r.Model); err != nil {
+	if r.Scenario, err = scenario.Load(filepath.Join(run, runfile.ScenarioFileName), r.Model); err != nil {
 		return nil, err
 	}
 	if r.Records, err = trace.ReadFile(filepath.Join(run, trace.FileName)); err != nil {
@@ -150,8 +151,8 @@ func CheckDirectory(directory string) (*Report, error) {
 	report, merged := recording.Check()
 	return report, errors.Join(
 		os.WriteFile(filepath.Join(directory, ReportFileName), input.EncodeJSON(report), 0o644),
-		os.WriteFile(filepath.Join(directory, audit.NetworkFileName), merged.Model.Network().Marshal(), 0o644),
-		os.WriteFile(filepath.Join(directory, audit.ScenarioFileName), merged.Scenario.Marshal(), 0o644),
+		os.WriteFile(filepath.Join(directory, runfile.NetworkFileName), merged.Model.Network().Marshal(), 0o644),
+		os.WriteFile(filepath.Join(directory, runfile.ScenarioFileName), merged.Scenario.Marshal(), 0o644),
 		trace.WriteFile(filepath.Join(directory, trace.FileName), merged.Records),
 		report.Audit.WriteFile(directory))
 }

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/util/input"
 )
@@ -72,10 +72,10 @@ func OpenBundle(path string) (*Bundle, error) {
 	if _, err := fmt.Sscan(settings.Seed, &b.Seed); err != nil || settings.Format != bundleFormat {
 		return nil, input.Errorf(settingsPath, "format is %.80q and seed is %.80q, expected %q and an integer", settings.Format, settings.Seed, bundleFormat)
 	}
-	if b.Model, err = grid.Load(filepath.Join(path, audit.NetworkFileName)); err != nil {
+	if b.Model, err = grid.Load(filepath.Join(path, runfile.NetworkFileName)); err != nil {
 		return nil, err
 	}
-	if b.Scenario, err = scenario.Load(filepath.Join(path, audit.ScenarioFileName), b.Model); err != nil {
+	if b.Scenario, err = scenario.Load(filepath.Join(path, runfile.ScenarioFileName), b.Model); err != nil {
 		return nil, err
 	}
 	b.placement, err = LoadPlacement(filepath.Join(path, placementFile), b.Model, b.Scenario.Replicas)

@@ -14,9 +14,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/util/input"
@@ -97,8 +97,8 @@ func (w *Workload) writeInputs(directory string) error {
 		return err
 	}
 	return errors.Join(
-		os.WriteFile(filepath.Join(directory, audit.NetworkFileName), w.Model.Network().Marshal(), 0o644),
-		os.WriteFile(filepath.Join(directory, audit.ScenarioFileName), w.Scenario.Marshal(), 0o644))
+		os.WriteFile(filepath.Join(directory, runfile.NetworkFileName), w.Model.Network().Marshal(), 0o644),
+		os.WriteFile(filepath.Join(directory, runfile.ScenarioFileName), w.Scenario.Marshal(), 0o644))
 }
 
 func (w *Workload) buildSettings() cluster.Settings {

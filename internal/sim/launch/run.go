@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/runfile"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/util/input"
 )
@@ -49,7 +49,7 @@ func Run(ctx context.Context, workload Workload, environment Environment) error 
 // prepareOutput writes the inputs, and removes the results of any earlier run.
 func prepareOutput(directory string, workload *Workload) error {
 	err := workload.writeInputs(directory)
-	for _, name := range []string{trace.FileName, audit.SummaryFileName, ResourcesFile} {
+	for _, name := range []string{trace.FileName, runfile.SummaryFileName, ResourcesFile} {
 		if err == nil {
 			err = os.RemoveAll(filepath.Join(directory, name))
 		}
