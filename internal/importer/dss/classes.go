@@ -70,6 +70,9 @@ var propertiesByClass = splitProperties(map[string]string{
 	"swtcontrol": "switchedobj switchedterm action lock delay normal state reset" + elementProperties,
 })
 
+// unlistedClassProperties are the only ones that an object of any other class keeps.
+var unlistedClassProperties = []string{"enabled", "useactual"}
+
 // inertClasses have no effect on a snapshot, unless through a property that the converter refuses.
 var inertClasses = strings.Fields("energymeter growthshape linespacing loadshape monitor priceshape sensor spectrum " +
 	"tcc_curve tsdata tshape xycurve")

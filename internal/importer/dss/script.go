@@ -259,8 +259,10 @@ func (r *interpreter) editObject(object *Object, parameters []parameter) {
 	names, index := propertiesByClass[object.Class], -1
 	for _, p := range parameters {
 		if names == nil {
-			if ResolveAbbreviation([]string{"enabled"}, p.name) == 0 {
-				r.addProperty(object, "enabled", p.value)
+			if index := ResolveAbbreviation(unlistedClassProperties, p.name); index >= 0 {
+				r.addProperty(object, unlistedClassProperties[index], p.value)
+			} else if p.name == "like" && r.FindObject(object.Class+"."+p.value) != nil { // Built-in ones are absent.
+				r.copyProperties(object, r.FindObject(object.Class+"."+p.value))
 			}
 			continue
 		}

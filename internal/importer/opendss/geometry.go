@@ -15,6 +15,8 @@ const (
 	roundGMRRatio = 0.7788
 	// acResistanceRatio estimates one of the AC and DC resistances from the other.
 	acResistanceRatio = 1.02
+	// emergencyRatio is a wire's emergamps over its normamps, if it gives only one.
+	emergencyRatio = 1.5
 )
 
 type earthModel uint8
@@ -86,7 +88,7 @@ func (c *circuit) readWire(reference value, class string) wire {
 		dcResistance: cmp.Or(numbers["rdc"], numbers["rac"]/acResistanceRatio) / resistanceUnit,
 		gmr:          cmp.Or(numbers["gmrac"]*gmrUnit, numbers["radius"]*unit*roundGMRRatio),
 		radius:       cmp.Or(numbers["radius"]*unit, numbers["gmrac"]*gmrUnit/roundGMRRatio),
-		ratingA:      numbers["normamps"],
+		ratingA:      cmp.Or(numbers["normamps"], numbers["emergamps"]/emergencyRatio),
 	}
 	if class == "cndata" {
 		count, radius := numbers["k"], (numbers["diacable"]-numbers["diastrand"])*unit/2

@@ -88,8 +88,12 @@ func computePowerFactor(kw, kvar float64) float64 {
 	return math.Copysign(kw/cmp.Or(math.Hypot(kw, kvar), 1), kw*kvar)
 }
 
+// formByFactor names the property that each factor scales. Setting the factor sizes the load by that property again.
+var formByFactor = map[string]string{"allocationfactor": "xfkva", "kwhdays": "kwh", "cfactor": "kwh"}
+
 func (c *circuit) readLoad(object *dss.Object) {
 	k, form, command, isFixed := newConnection(), "kw", 0, false
+	var sizingShape *value // names a load shape in kW, if no later property has sized the load
 	numbers := map[string]float64{
 		"kw":               10,
 		"pf":               0.88,
@@ -105,17 +109,27 @@ func (c *circuit) readLoad(object *dss.Object) {
 		}
 		switch k.applyValue(v); v.Name {
 		case "kw", "kvar", "kva", "xfkva", "kwh":
-			numbers[v.Name], form = v.parseNumber(), v.Name
-		case "pf":
-			if numbers[v.Name] = v.parseNumber(); form == "kvar" {
-				form = "kw"
+			if numbers[v.Name], form = v.parseNumber(), v.Name; form != "kvar" {
+				sizingShape = nil
 			}
-		case "allocationfactor", "kwhdays", "cfactor", "numcust", "model":
+		case "allocationfactor", "kwhdays", "cfactor":
+			if numbers[v.Name] = v.parseNumber(); numbers[formByFactor[v.Name]] > 0 {
+				form, sizingShape = formByFactor[v.Name], nil
+			}
+		case "pf", "numcust", "model": // A pf does not replace a kvar.
 			numbers[v.Name] = v.parseNumber()
+		case "yearly", "daily", "duty":
+			if shape := c.script.FindObject("loadshape." + v.Value); shape != nil && c.getFlag(shape, "useactual", false) {
+				sizingShape = &v
+			}
 		case "status":
 			isFixed = v.parseKeyword("variable", "fixed", "exempt") > 0
 		}
 		command = v.Command
+	}
+	if sizingShape != nil {
+		sizingShape.reportProblem("is %.80q, a load shape with useactual=yes, whose peak replaces the load's kw. "+
+			"That is not supported; set kw after %s", sizingShape.Value, sizingShape.Name)
 	}
 	kw, powerFactor := numbers["kw"], numbers["pf"]
 	switch form {

@@ -55,7 +55,10 @@ func (t *transformer) applyWindingValue(w *winding, name string, v value) {
 	case "kv":
 		w.kv = v.parsePositive()
 	case "kva":
-		w.kva = v.parsePositive()
+		// A new kva resets normhkva. A lower one is kept, since the script's author has derated the transformer.
+		if w.kva = v.parsePositive(); w == &t.windings[0] && t.limit > w.kva {
+			t.limit = 0
+		}
 	case "tap":
 		w.tap, t.tapCommand = v.parsePositive(), v.Command
 	case "%r":
