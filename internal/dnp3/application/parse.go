@@ -108,7 +108,7 @@ func (p *parser) readObjects(h header) error {
 				ControlStatus(p.readUint(1)),
 			})
 		} else if value := p.readValue(index, l); h.Group == groupCommonTime {
-			p.commonTimeMS, p.hasCommonTime = value.TimeMS, true
+			p.commonTimeMS, p.hasCommonTime = value.TimeMS, value.HasTime
 		} else if l.kind != kindIgnored {
 			p.objects.Values = append(p.objects.Values, value)
 		}
@@ -149,7 +149,9 @@ func (p *parser) readValue(index uint16, l layout) Value {
 	default:
 		value.Number = float64(int32(bits))
 	}
-	value.TimeMS, value.HasTime = p.readUint(l.timeSize), l.timeSize > 0
+	// A timed variation cannot omit its time, so 0 counts as none. Such events would otherwise pass for duplicates.
+	value.TimeMS = p.readUint(l.timeSize)
+	value.HasTime = value.TimeMS != 0
 	if l.timeSize == relativeTimeSize {
 		value.TimeMS, value.HasTime = value.TimeMS+p.commonTimeMS, p.hasCommonTime
 	}

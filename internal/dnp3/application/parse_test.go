@@ -56,6 +56,12 @@ var valueCases = map[string]struct {
 	"relative time with no common time": {"02 03 17 01 02 01 0500", []Value{
 		{Point: Point{Binary, 2}, Quality: Online, IsEvent: true, TimeMS: 5},
 	}},
+	"absolute time of 0": {"02 02 17 01 02 01 000000000000", []Value{
+		{Point: Point{Binary, 2}, Quality: Online, IsEvent: true},
+	}},
+	"common time of 0": {"33 02 07 01 000000000000  02 03 17 01 02 01 0000", []Value{
+		{Point: Point{Binary, 2}, Quality: Online, IsEvent: true},
+	}},
 	"signed analog": {"1e 04 00 00 00 feff", []Value{{Point: Point{Analog, 0}, Number: -2, Quality: Online}}},
 	"floating point": {
 		"1e 05 00 01 01 01 0000c03f",
