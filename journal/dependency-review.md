@@ -59,3 +59,37 @@ ports that it picks, and another process could bind one while its replica was do
 
 Reading those tests for other causes showed a fault in the client: it took one replica's rejection of a token as final, although a replica that was down or
 cut off lacks a new token. Now only a majority's rejection is.
+
+## Third review: DNP3, OpenDSS, joint consensus and Pebble
+
+A third model, which wrote none of the code, made this review. Neither the text of IEEE 1815 nor the OpenDSS engine was available.
+
+| subject | compared with |
+| --- | --- |
+| OpenDSS | `Line.pas`, `Load.pas`, `Recloser.pas` and `SwtControl.pas` of DSS C-API, and the handling of ratings in the transformer and conductor units. Sources, regulators, capacitors, generators and inverters were checked from memory only. |
+| DNP3 | tshark 4.0.17, on one response for each of the 94 object layouts, and excerpts of the conformance logs at `dnp3.github.io`. The rules for sequence numbers, confirmations and selects were checked from memory only. |
+| Raft | `membership.go`, `groupchange.go`, `persist.go` and `disk.go`, against the library's handling of changes in version 3.7.0 |
+| Pebble | Both stores and `pebblefs`, against the creation, rotation and syncing of write-ahead logs in version 2.1.7 |
+
+Each row has a test that failed before its fix. The three IEEE feeders import to the same bytes as before.
+
+| subject | the code assumed | in fact | effect |
+| --- | --- | --- | --- |
+| OpenDSS | A load shape does not affect a snapshot. | One with `useactual=yes` replaces the load's kW by its peak. | A load of 900 kW came in at its placeholder, 1 kW. It is now refused by name. |
+| OpenDSS | A factor only scales a load that is already sized by `xfkva` or `kwh`. | `allocationfactor`, `cfactor` and `kwhdays` each size it that way again. | After a `kw`, the factor was ignored: 1 kW for 400. |
+| OpenDSS | A `pf` replaces an earlier `kvar`. | It has no effect then. | 14 kvar for 75. |
+| OpenDSS | `normhkva` stays until it is set again. | A new `kva` resets it. | A transformer of 10 MVA that was `like` a larger one was rated at that one's 40 MVA. |
+| OpenDSS | A wire without `normamps` has no rating. | It has two thirds of its `emergamps`. | 400 A for 100. |
+| DNP3 | Two events of a point with the same value and time are one event, sent again. | Nothing in a timed event says that its time is valid. | With a time of 0 in every event, the adapter dropped the second brief outage and kept its lease. A time of 0 now counts as none, which ends the history. |
+
+A device whose clock stands still at another value can still hide an outage that is shorter than two polls. The manual requires a running clock.
+
+**Left as they are.** A device's `normal`, `state` and `action` are taken in their order, where OpenDSS solves with the state: the network needs the normal position.
+A load's `xfkva` takes the last `pf`, where OpenDSS takes the one set before it. `Set earthmodel` also applies to earlier lines.
+
+**No mismatch found.**
+
+- tshark agrees with 79 of the layouts. It does not decode 13 (group 4 variation 3, and some of the groups 31, 33, 51 and 52). It misplaces the object after group 43's variations 1 and 3, although it agrees on the other six variations of that group.
+- Raft: the leader's configuration changes before the entry leaves, a snapshot names every learner (the library refuses one that omits its receiver), and the placeholder of `resetProgress` lowers no quorum in a group of 2, 3 or 4. That confirms [the earlier reading](group.md#a-second-reading).
+- Pebble: every write of the log is synced, as `checkNewestWAL` requires. The event that writes the marker follows the directory's sync, also for a recycled file. A log is closed, and so synced, before the next is created.
+  The history's format precedes the one that records synced offsets. Neither store uses checkpoints.
