@@ -109,7 +109,7 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 				exemptions = append(exemptions, c.exemptUntilSupplyReported(side, 0))
 			}
 		}
-	} else if !(release.WorstCase{LoadView: term.LoadView{Term: c.leader}, Opened: grid.None}).IsClosed(index) {
+	} else if !(release.WorstCase{LoadView: term.LoadView{Data: (*term.Data)(c.leader)}, Opened: grid.None}).IsClosed(index) {
 		c.failUnlessExempt(exemptions, "switch %q is closed, but admission counts it as open", c.model.Switches[sw].ID)
 	}
 	if !c.allowsPosition(index, actual.isClosed) {

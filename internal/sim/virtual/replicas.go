@@ -171,7 +171,7 @@ func (s *simulation) flushReplica(node *replicaNode) {
 	}
 	if leader := node.core.GetActiveLeader(); s.driver != nil && leader != nil && leader.Term == s.leaderTerm {
 		if s.ledger.checkLeader(leader); s.Monitor != nil {
-			s.Monitor.ObserveLeader(s.now-s.timeZero, leader.Handler.Term)
+			s.Monitor.ObserveLeader(s.now-s.timeZero, leader.GetTerm())
 		}
 	}
 	node.flushAt = max(node.clock.convertToGlobal(node.core.NextDeadline()), s.now+s.BatchWindow)

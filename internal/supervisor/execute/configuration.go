@@ -13,7 +13,7 @@ import (
 // recordKeyring reissues every grant if their peer keys derive from another keyring than this replica's.
 func (l *Leader) recordKeyring() {
 	if digest := l.Field.GetKeyringDigest(); digest != l.Draft().Policy().KeyringDigest {
-		l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.KeyringDigest = digest })
+		l.sharedTerm.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.KeyringDigest = digest })
 		l.ReissueAllGrants()
 	}
 }
@@ -21,7 +21,7 @@ func (l *Leader) recordKeyring() {
 // recordManifest logs the first of digests if the others, its ancestors, include the logged one.
 func (l *Leader) recordManifest(digests []string) {
 	if logged := l.Draft().Policy().ManifestDigest; logged == "" && len(digests) > 0 || slices.Index(digests, logged) > 0 {
-		l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+		l.sharedTerm.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 			policy.ManifestDigest, policy.ManifestIndex = digests[0], l.Draft().Version
 		})
 	}
@@ -35,7 +35,7 @@ func (l *Leader) recordReplicaSettings(heard []*statepb.Settings) {
 	}) {
 		return
 	}
-	l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+	l.sharedTerm.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.ReplicaSettings = make([]*statepb.Settings, len(heard))
 		copy(policy.ReplicaSettings, earlier.ReplicaSettings)
 		for index, settings := range heard {
@@ -74,7 +74,7 @@ func (l *Leader) recordSlowestController(updates []grid.SwitchIndex) {
 		}
 	}
 	if slowest.GetSenseUs() != logged.GetSenseUs() || slowest.GetAddress() != logged.GetAddress() {
-		l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.SlowestController = slowest })
+		l.sharedTerm.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.SlowestController = slowest })
 	}
 	if slowest.GetSenseUs() != logged.GetSenseUs() {
 		l.AdoptSettings()

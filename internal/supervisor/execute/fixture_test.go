@@ -275,7 +275,7 @@ func (f *fixture) sendWrite(request proto.Message, expectedRefusal string) {
 	}
 }
 
-func (f *fixture) getTerm() *term.Term { return f.replica.GetActiveLeader().Handler.Term }
+func (f *fixture) getTerm() *term.Term { return f.replica.GetActiveLeader().GetTerm() }
 
 func (f *fixture) getSwitch(id string) *statepb.Switch {
 	return f.getTerm().Draft.Switch(f.model.SwitchByID[id])

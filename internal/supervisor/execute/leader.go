@@ -36,13 +36,16 @@ type (
 // logTimeInterval bounds the log time that a restart of all replicas loses.
 const logTimeInterval = 5 * time.Second
 
+// sharedTerm names the embedded field, since Leader.Term is the Raft term.
+type sharedTerm = term.Term
+
 // Leader makes every decision of one term.
 type Leader struct {
 	*request.Handler
+	*sharedTerm
 	// Term is the Raft term.
 	Term uint64
 
-	shared   *term.Term
 	observer *observe.Observer
 	restorer *restore.Restorer
 	reviewer *feeders.Reviewer
@@ -61,14 +64,17 @@ func NewLeader(config Config, now time.Duration) *Leader {
 	t := term.New(config, now)
 	observer, releaser := observe.New(t), release.New(t)
 	return &Leader{
-		Handler: request.New(t, observer, releaser), Term: config.Number, shared: t, proposedAt: now,
+		Handler: request.New(t, observer, releaser), Term: config.Number, sharedTerm: t, proposedAt: now,
 		observer: observer, restorer: restore.New(t, observer, releaser), reviewer: feeders.New(t, releaser), releaser: releaser,
 		blocker: releaser.Blocker, securer: newSecurer(t, now),
 	}
 }
 
 // Draft returns the state with the leader's uncommitted changes.
-func (l *Leader) Draft() *state.State { return l.shared.Draft.State }
+func (l *Leader) Draft() *state.State { return l.sharedTerm.Draft.State }
+
+// GetTerm returns what the stages share, for the checks that compare it with the plant.
+func (l *Leader) GetTerm() *term.Term { return l.sharedTerm }
 
 // HandleStatus notes that the telemetry table has a newer status for sw.
 func (l *Leader) HandleStatus(sw grid.SwitchIndex) { l.Contacts.HandleStatus(sw) }
@@ -171,11 +177,11 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 	l.ConfirmTags()
 	l.blocker.Step()
 	l.Contacts.Flush()
-	if !force && !l.securer.needsEntry() && !l.shared.Draft.HasChanges() && l.Now < l.getProposalDeadline() {
+	if !force && !l.securer.needsEntry() && !l.sharedTerm.Draft.HasChanges() && l.Now < l.getProposalDeadline() {
 		return nil
 	}
 	l.proposedAt = l.Now
-	if err := l.shared.Draft.Propose(propose); err != nil {
+	if err := l.sharedTerm.Draft.Propose(propose); err != nil {
 		return err
 	}
 	return l.padLog(propose)

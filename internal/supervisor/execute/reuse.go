@@ -27,7 +27,7 @@ func (l *Leader) countMissingEntries() uint64 {
 func (l *Leader) padLog(propose func(data []byte) error) error {
 	for count := uint64(1); count < l.countMissingEntries() && l.Draft().Version+count <= l.Committed.Version+maxPendingPadding; count++ {
 		l.Counters["padding_entry"]++
-		if err := l.shared.Draft.Propose(propose); err != nil {
+		if err := l.sharedTerm.Draft.Propose(propose); err != nil {
 			return err
 		}
 	}

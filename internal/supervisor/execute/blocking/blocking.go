@@ -16,7 +16,7 @@ import (
 
 // Blocker keeps the blocks in line with the tags.
 type Blocker struct {
-	*term.Term
+	*termView
 	// planEnds holds when the blocks of each plan end, as planTimers does.
 	planEnds   map[uint64]time.Duration
 	planTimers term.Timers[uint64]
@@ -33,7 +33,7 @@ type Blocker struct {
 
 // New returns the Blocker of a term.
 func New(t *term.Term) *Blocker {
-	return &Blocker{Term: t, switchesByHolder: map[uint64][]grid.SwitchIndex{}, planEnds: map[uint64]time.Duration{}}
+	return &Blocker{termView: newTermView(t), switchesByHolder: map[uint64][]grid.SwitchIndex{}, planEnds: map[uint64]time.Duration{}}
 }
 
 // Resume takes over the blocks of earlier terms, and of an earlier model.

@@ -21,7 +21,7 @@ const (
 
 // Reviewer reviews the feeders that are due.
 type Reviewer struct {
-	*term.Term
+	*termView
 	releaser        *release.Releaser
 	notedAmps       []uint32        // by switch
 	moveTimes       []time.Duration // by switch
@@ -49,7 +49,7 @@ type Reviewer struct {
 // New returns the Reviewer of a term.
 func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 	return &Reviewer{
-		Term: t, releaser: releaser, notedAmps: memory.MakeSlice[uint32](t.Tables, len(t.Model.Switches)),
+		termView: newTermView(t), releaser: releaser, notedAmps: memory.MakeSlice[uint32](t.Tables, len(t.Model.Switches)),
 		moveTimes:    memory.MakeSlice[time.Duration](t.Tables, len(t.Model.Switches)),
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
 		reliefHistories: map[grid.SegmentIndex]reliefHistory{}, reliefMargins: map[grid.FeederIndex][]reliefMargin{},

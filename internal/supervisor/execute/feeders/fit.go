@@ -26,6 +26,7 @@ const (
 // presentView is the load at one moment, where release.WorstCase bounds it over the forecast.
 type presentView struct {
 	release.WorstCase
+	term          termServices
 	forecastScale float64
 	// fitted replaces the LoadScale of its segments.
 	fitted map[grid.SegmentIndex]float64
@@ -46,11 +47,11 @@ func (v presentView) IsClosed(sw grid.SwitchIndex) bool {
 	if v.isReadBack {
 		return v.Draft.IsClosed(sw)
 	}
-	return v.WorstCase.IsClosed(sw) && !isStuckOpen(v.Term, sw)
+	return v.WorstCase.IsClosed(sw) && !isStuckOpen(v.Data, sw)
 }
 
 // isStuckOpen reports a switch whose retries would credit measured load to the dead segments behind it, or show a loop at every review.
-func isStuckOpen(t *term.Term, sw grid.SwitchIndex) bool {
+func isStuckOpen(t *term.Data, sw grid.SwitchIndex) bool {
 	return t.Draft.HasDefect(sw, true) && !t.Draft.IsClosed(sw)
 }
 
@@ -119,7 +120,7 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 	v.fitCommonFactor(feeder, tree.Segments, meters)
 	for _, sw := range tree.Parents[1:] {
 		if v.Model.Switches[sw].NormallyOpen {
-			v.fitCommonFactor(feeder, v.FindInterrupted(sw), meters)
+			v.fitCommonFactor(feeder, v.term.FindInterrupted(sw), meters)
 		}
 	}
 	// Each zone changes the voltage of the others, so a second pass corrects the first.

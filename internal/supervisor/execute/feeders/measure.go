@@ -119,7 +119,7 @@ func (r *Reviewer) invalidateFeeder(feeder grid.FeederIndex) {
 // findLiveFeeder returns the segments that feeder may supply now. It has none if its breaker is open.
 func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
 	return r.walkFeeder(feeder, func(sw grid.SwitchIndex) bool {
-		return r.Draft.MayBeClosed(sw) && !isStuckOpen(r.Term, sw)
+		return r.Draft.MayBeClosed(sw) && !isStuckOpen(r.Data, sw)
 	})
 }
 
@@ -194,7 +194,7 @@ func (r *Reviewer) listMeters(live liveFeeder, since time.Duration) (meters []gr
 func (r *Reviewer) newPresentView(since time.Duration) presentView {
 	return presentView{
 		WorstCase:     release.WorstCase{LoadView: r.NewLoadView(since), Opened: grid.None},
-		forecastScale: r.GetScaleInForce(since), fitted: map[grid.SegmentIndex]float64{},
+		forecastScale: r.GetScaleInForce(since), fitted: map[grid.SegmentIndex]float64{}, term: r.termServices,
 	}
 }
 
@@ -261,7 +261,7 @@ func (r *Reviewer) MeasureBackups() {
 	exceeded := make([]*liveFeeder, len(backups))
 	r.RunOnWorkers(len(backups), func(own *term.Term, task int) {
 		reader := *r
-		reader.Term = own
+		reader.termView = newTermView(own)
 		if live := reader.findLiveFeeder(backups[task]); live.isRadial() && reader.isSteady(live) {
 			if meters, view := reader.listMeters(live, r.Now); view.isExceeded(live.feeder, meters) {
 				exceeded[task] = &live

@@ -117,7 +117,7 @@ func (x *examination) startsAfterOutage(sw grid.SwitchIndex) bool {
 		return false
 	}
 	startedAt := max(report.Sides[grid.From].Losses[0].LostAt, report.Sides[grid.To].Losses[0].LostAt)
-	_, startedBefore := boundReading(x.Term, sw, startedAt)
+	_, startedBefore := boundReading(x.termView, sw, startedAt)
 	return startedBefore >= x.ToLocalTime(x.next.Restriction.OpenedMs)-time.Second
 }
 
@@ -162,8 +162,8 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 	if grid.SegmentIndex(t.Segment) != x.segment && t.Report.Cabinet != x.Draft.Switch(s.sw).Cabinet {
 		number = s.getLossNumber(0) // No anchor dates a replaced record.
 	} else if grid.SegmentIndex(t.Segment) != x.segment {
-		provedBy := max(findLoggedCabinetTime(x.Term, s.sw, x.next.ProvedMs),
-			boundCabinetTime(x.Term, s.sw, x.next.RepairedMs)+x.Settings.TripTime)
+		provedBy := max(findLoggedCabinetTime(x.termView, s.sw, x.next.ProvedMs),
+			boundCabinetTime(x.termView, s.sw, x.next.RepairedMs)+x.Settings.TripTime)
 		for _, loss := range s.Losses[1:] {
 			if settlesLateReports && x.next.ProvedMs != 0 &&
 				x.boundChange(s.report, loss.LostAt) <= x.ToLocalTime(x.next.ProvedMs) {
@@ -173,13 +173,13 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 		if number, isSettled = s.findLastLossBefore(provedBy); !isSettled {
 			// The segment had no restriction when the record began.
 			number = s.getLossNumber(0)
-			isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.Term, s.sw, restriction.OpenedMs) &&
+			isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.termView, s.sw, restriction.OpenedMs) &&
 				number <= x.Draft.Segment(grid.SegmentIndex(t.Segment)).SettledOutage
 		}
 	} else if s.getLossNumber(0) == number && restriction.EnergizedByMs != 0 && !s.IsLive && len(s.Losses) == 1 {
 		// A cabinet that may have started after the supply cannot tell which outage it is in.
 		provedMS := max(x.next.ProvedMs, x.next.RepairedMs, x.doubtedAfterMS)
-		isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.Term, s.sw, provedMS)
+		isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.termView, s.sw, provedMS)
 	}
 	if isSettled {
 		t.Baseline = evidence.Baseline{Cabinet: t.Report.Cabinet, LossCount: number}
@@ -310,7 +310,7 @@ func (x *examination) countPassagesSince(t *evidence.Terminal, since time.Durati
 		return -1
 	}
 	for _, event := range slices.Backward(x.Draft.Observation(sw).Events) {
-		if _, before := boundReading(x.Term, sw, event.Time); before < since {
+		if _, before := boundReading(x.termView, sw, event.Time); before < since {
 			return passageCount
 		} else if event.Sequence == t.Report.FirstSequence {
 			break

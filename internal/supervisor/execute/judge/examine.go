@@ -134,7 +134,7 @@ func (r reader) isClosedOrClosing(sw grid.SwitchIndex) bool {
 // isLossBefore reports that the latest reported loss provably precedes a log time.
 func (x *examination) isLossBefore(logTimeMS uint64) bool {
 	return slices.ContainsFunc(x.sides, func(s side) bool {
-		number, isFound := s.findLastLossBefore(boundCabinetTime(x.Term, s.sw, logTimeMS) + x.Settings.SenseTime)
+		number, isFound := s.findLastLossBefore(boundCabinetTime(x.termView, s.sw, logTimeMS) + x.Settings.SenseTime)
 		return isFound && number == x.lastOutage
 	})
 }
@@ -277,7 +277,7 @@ func (x *examination) applyRepair() {
 // settleBefore settles the losses that were sensed at most margin after a log time.
 func (x *examination) settleBefore(logTimeMS uint64, margin time.Duration) {
 	for _, s := range x.sides {
-		if number, isFound := s.findLastLossBefore(boundCabinetTime(x.Term, s.sw, logTimeMS) + margin); isFound {
+		if number, isFound := s.findLastLossBefore(boundCabinetTime(x.termView, s.sw, logTimeMS) + margin); isFound {
 			x.settleOutages(number)
 		}
 	}

@@ -61,7 +61,7 @@ func TestOnlyAContradictionLowersALocatedFault(t *testing.T) {
 		{count{verdict: doubtful, reason: evidence.Contradiction, hasWrongFlag: true}, false, true, 3 * time.Second},
 	} {
 		x := newFaultedExamination()
-		x.Term = &term.Term{Draft: &state.Draft{State: &state.State{}}, Since: c.termStart}
+		x.termView = newTermView(&term.Term{Draft: &state.Draft{State: &state.State{}}, Since: c.termStart})
 		if x.isRaised = c.isRaised; x.keepsVerdict(c.result) != c.isKept {
 			t.Errorf("%+v: keepsVerdict returns %v", c, !c.isKept)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // newRandomTerm returns a term at 100 s in which some switches have moved, so that there are loops and dead sections.
-func newRandomTerm(t *testing.T, seed uint64) *term.Term {
+func newRandomTerm(t *testing.T, seed uint64) *termView {
 	options := generate.NetworkOptions{FeederCount: 6, Seed: seed}
 	if seed%2 == 0 {
 		options.Family = generate.FamilyOrdinary
@@ -37,7 +37,7 @@ func newRandomTerm(t *testing.T, seed uint64) *term.Term {
 			})
 		}
 	}
-	return &term.Term{Model: model, Draft: draft, Now: 100 * time.Second, Tools: &term.Tools{Walker: topology.NewWalker(model)}}
+	return newTermView(&term.Term{Model: model, Draft: draft, Now: 100 * time.Second, Tools: &term.Tools{Walker: topology.NewWalker(model)}})
 }
 
 func TestSharedTreesAgreeWithAWalkForEachTerminal(t *testing.T) {

@@ -96,7 +96,7 @@ func (x *examination) awaitLateralIncident(z *evidence.Zone) (awaited []grid.Swi
 	if len(awaited) > 0 {
 		return awaited, true
 	}
-	isRecent := x.Now < x.ToLocalTime(x.next.Restriction.RaisedMs)+getReportHorizon(x.Term)
+	isRecent := x.Now < x.ToLocalTime(x.next.Restriction.RaisedMs)+getReportHorizon(x.termView)
 	if isAwaited = isRecent && x.NewEstimate().HasUnexaminedPassage(x.segment); isAwaited {
 		x.recheckAt = min(x.recheckAt, x.Now+examinationInterval)
 	}

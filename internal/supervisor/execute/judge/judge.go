@@ -31,7 +31,7 @@ const (
 
 // Judge examines a segment again only when one of its inputs has changed.
 type Judge struct {
-	*term.Term
+	*termView
 	// due lists the segments for the next Step, and timers holds those for a later one.
 	due    []grid.SegmentIndex
 	timers term.Timers[grid.SegmentIndex]
@@ -79,7 +79,7 @@ func (j *Judge) addDoubt(segment grid.SegmentIndex, d doubt) {
 // New returns the Judge of a term.
 func New(t *term.Term) *Judge {
 	return &Judge{
-		Term: t, doubts: map[grid.SegmentIndex]doubt{}, energizedBy: map[grid.SegmentIndex]time.Duration{},
+		termView: newTermView(t), doubts: map[grid.SegmentIndex]doubt{}, energizedBy: map[grid.SegmentIndex]time.Duration{},
 		inputs: map[grid.SegmentIndex][]grid.SwitchIndex{}, readers: map[grid.SwitchIndex][]grid.SegmentIndex{},
 		sharedAfter: map[grid.SegmentIndex]time.Duration{}, eventsAfter: map[grid.SwitchIndex]time.Duration{},
 		doubtedAfterMS: map[grid.SegmentIndex]uint64{},
@@ -119,7 +119,7 @@ func (j *Judge) NoteChange(sw grid.SwitchIndex) {
 	for _, segment := range j.readers[sw] {
 		restriction := j.Draft.Segment(segment).Restriction
 		if counted := restriction.GetCounted(); counted != doubtful && counted != faulted ||
-			changedAfter <= j.ToLocalTime(restriction.RaisedMs)+getReportHorizon(j.Term) {
+			changedAfter <= j.ToLocalTime(restriction.RaisedMs)+getReportHorizon(j.termView) {
 			j.hasNewEvents[segment] = true
 		}
 	}
@@ -205,7 +205,7 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 	taskCount := (len(segments) + segmentsPerTask - 1) / segmentsPerTask
 	caches := make([]stepCache, min(taskCount, len(j.WorkerTools)))
 	j.RunOnWorkers(taskCount, func(own *term.Term, task int) {
-		r := reader{own, &caches[own.WorkerIndex]}
+		r := reader{newTermView(own), &caches[own.WorkerIndex]}
 		for index := task * segmentsPerTask; index < min((task+1)*segmentsPerTask, len(segments)); index++ {
 			results[index] = j.examineSegment(r, segments[index])
 		}

@@ -22,7 +22,7 @@ func (j *Judge) RecordReplacement(sw grid.SwitchIndex) {
 		j.hasEmptyRecords[segment] = j.hasEmptyRecords[segment] || j.Links.Link(sw).Status.Sequence == 0
 	}
 	if logged := j.Draft.Observation(sw); j.IsInput(sw) && len(logged.Events) > 1 {
-		kept := timeline.Observation{Events: logged.Events, CompleteUntil: getCompleteUntil(j.Term, sw)}
+		kept := timeline.Observation{Events: logged.Events, CompleteUntil: getCompleteUntil(j.termView, sw)}
 		replaced := &statepb.ReplacedRecord{
 			Cabinet: j.Draft.Switch(sw).Cabinet, Observation: state.EncodeObservation(sw, &kept, true),
 			ReplacedMs: term.RoundUpMS(j.StampLogTime()),
@@ -57,7 +57,7 @@ func (r reader) getReplacedReport(sw grid.SwitchIndex, raisedMS uint64) *evidenc
 				lossIndex >= len(s.Losses) {
 				continue
 			}
-			after, before := boundReading(r.Term, s.sw, s.Losses[lossIndex].LostAt)
+			after, before := boundReading(r.termView, s.sw, s.Losses[lossIndex].LostAt)
 			age := report.SampledAt - own.Losses[len(own.Losses)-1].LostAt
 			report.SampledAfter = max(report.SampledAfter, after-window+telemetry.Shorten(age))
 			report.ReceivedAt = min(report.ReceivedAt, before+window+telemetry.Lengthen(age))

@@ -17,7 +17,7 @@ import (
 
 // reader derives the counters of each switch from its logged events, once. It changes nothing.
 type reader struct {
-	*term.Term
+	*termView
 	*stepCache
 }
 
@@ -32,8 +32,8 @@ func (r reader) getReport(sw grid.SwitchIndex) *evidence.Report {
 	report := r.reports.Get(sw)
 	if events := r.Draft.Observation(sw).Events; report == nil && len(events) > 0 {
 		report = r.countEvents(r.Draft.Switch(sw).Cabinet, events)
-		report.SampledAt = getCompleteUntil(r.Term, sw)
-		report.SampledAfter, report.ReceivedAt = boundReading(r.Term, sw, report.SampledAt)
+		report.SampledAt = getCompleteUntil(r.termView, sw)
+		report.SampledAfter, report.ReceivedAt = boundReading(r.termView, sw, report.SampledAt)
 		r.reports.Set(sw, report)
 	}
 	return report
@@ -54,7 +54,7 @@ func (r reader) countEvents(cabinet uint32, events []switchio.Event) *evidence.R
 
 // getReportHorizon returns for how long after an outage, or after its last event, the record of a switch is read.
 // The bounds of a later reading would only add the drift of its clock.
-func getReportHorizon(t *term.Term) time.Duration { return 5*time.Second + 8*t.Settings.SenseTime }
+func getReportHorizon(t *termView) time.Duration { return 5*time.Second + 8*t.Settings.SenseTime }
 
 // getReportAt is getReport for the outages before the local time lostBefore.
 func (r reader) getReportAt(sw grid.SwitchIndex, lostBefore time.Duration) *evidence.Report {
@@ -62,19 +62,19 @@ func (r reader) getReportAt(sw grid.SwitchIndex, lostBefore time.Duration) *evid
 	if report == nil {
 		return nil
 	}
-	events, horizon := r.Draft.Observation(sw).Events, getReportHorizon(r.Term)
+	events, horizon := r.Draft.Observation(sw).Events, getReportHorizon(r.termView)
 	excess := min(report.SampledAt-events[len(events)-1].Time, report.SampledAfter-lostBefore) - horizon
 	if report.SampledAfter == state.Never || excess <= 0 {
 		return report
 	}
 	earlier := *report
 	earlier.SampledAt -= excess
-	earlier.SampledAfter, earlier.ReceivedAt = boundReading(r.Term, sw, earlier.SampledAt)
+	earlier.SampledAfter, earlier.ReceivedAt = boundReading(r.termView, sw, earlier.SampledAt)
 	return &earlier
 }
 
 // getCompleteUntil returns the cabinet time up to which the draft holds every event of sw.
-func getCompleteUntil(t *term.Term, sw grid.SwitchIndex) time.Duration {
+func getCompleteUntil(t *termView, sw grid.SwitchIndex) time.Duration {
 	completeUntil, record, link := t.Draft.Observation(sw).CompleteUntil, t.Draft.Switch(sw), t.Links.Link(sw)
 	if t.IsLogged(sw) {
 		return link.Status.Time
@@ -87,7 +87,7 @@ func getCompleteUntil(t *term.Term, sw grid.SwitchIndex) time.Duration {
 
 // boundReading returns the local times between which the logged cabinet of sw read cabinetTime, which is no later
 // than its newest status. The first is state.Never without a proof.
-func boundReading(t *term.Term, sw grid.SwitchIndex, cabinetTime time.Duration) (after, before time.Duration) {
+func boundReading(t *termView, sw grid.SwitchIndex, cabinetTime time.Duration) (after, before time.Duration) {
 	after, before = state.Never, t.Now
 	link := t.Links.Link(sw)
 	if link.IsHeard() && link.Status.Cabinet == t.Draft.Switch(sw).Cabinet && link.Status.Time >= cabinetTime {
@@ -113,7 +113,7 @@ func boundReading(t *term.Term, sw grid.SwitchIndex, cabinetTime time.Duration) 
 
 // boundCabinetTime returns a time that the logged cabinet of sw had reached by the log time logTimeMS, or state.Never.
 // Log time never runs faster than real time, so each earlier arrival gives one.
-func boundCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) time.Duration {
+func boundCabinetTime(t *termView, sw grid.SwitchIndex, logTimeMS uint64) time.Duration {
 	bound, logTime := state.Never, term.FromMS(logTimeMS)
 	for _, anchor := range t.Draft.Observation(sw).Anchors {
 		if anchor.IsArrival && anchor.LogTime <= logTime {
@@ -130,7 +130,7 @@ func boundCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) time.
 
 // findLoggedCabinetTime returns the cabinet time of sw that the log had reached at the log time logTimeMS, or
 // state.Never. A proof of that time has seen no later event.
-func findLoggedCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) time.Duration {
+func findLoggedCabinetTime(t *termView, sw grid.SwitchIndex, logTimeMS uint64) time.Duration {
 	reached := state.Never
 	for _, anchor := range t.Draft.Observation(sw).Anchors {
 		if anchor.IsArrival && anchor.LogTime <= term.FromMS(logTimeMS) {
@@ -141,7 +141,7 @@ func findLoggedCabinetTime(t *term.Term, sw grid.SwitchIndex, logTimeMS uint64) 
 }
 
 // findLoggingTime returns a log time by which the cabinet of sw had read cabinetTime, the time of a logged event.
-func findLoggingTime(t *term.Term, sw grid.SwitchIndex, cabinetTime time.Duration) uint64 {
+func findLoggingTime(t *termView, sw grid.SwitchIndex, cabinetTime time.Duration) uint64 {
 	for _, anchor := range t.Draft.Observation(sw).Anchors {
 		if anchor.IsArrival && anchor.CabinetTime >= cabinetTime {
 			return term.RoundUpMS(anchor.LogTime)

@@ -36,7 +36,7 @@ func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
 	}
 	for index := len(logged.Events) - 1; index > 0; index-- {
 		if sides := j.listSuppliedSides(sw, &logged.Events[index-1], &logged.Events[index]); len(sides) > 0 {
-			j.resumeSupply(sw, sides, findLoggingTime(j.Term, sw, logged.Events[index].Time))
+			j.resumeSupply(sw, sides, findLoggingTime(j.termView, sw, logged.Events[index].Time))
 			return
 		}
 	}

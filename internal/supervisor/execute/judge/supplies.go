@@ -18,7 +18,7 @@ import (
 func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) {
 	if _, isDated := j.eventsAfter[sw]; !isDated && len(j.readers[sw]) > 0 {
 		if j.eventsAfter[sw] = state.Never; event.Sequence == previous.Sequence+1 {
-			j.eventsAfter[sw], _ = boundReading(j.Term, sw, event.Time)
+			j.eventsAfter[sw], _ = boundReading(j.termView, sw, event.Time)
 		}
 	}
 	sides := j.listSuppliedSides(sw, previous, event)
@@ -26,12 +26,12 @@ func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) 
 		j.RecordUnseenClose(sw)
 	}
 	if len(sides) > 0 {
-		after, before := boundReading(j.Term, sw, event.Time)
+		after, before := boundReading(j.termView, sw, event.Time)
 		j.spreadSupply(sw, sides, after-switchio.GetGroupWindow(j.Settings.SenseTime), before, true)
 	}
 	for side, segment := range j.Model.Switches[sw].Segments {
 		if previous.Live[side] && !event.Live[side] && event.HasSag {
-			after, _ := boundReading(j.Term, sw, event.Time)
+			after, _ := boundReading(j.termView, sw, event.Time)
 			j.shareLoss(segment, event.LossCounts[side], after-switchio.GetGroupWindow(j.Settings.SenseTime))
 		}
 	}

@@ -219,7 +219,7 @@ func (v zoneView) boundLoggedLosses(z *evidence.Zone) uint64 {
 			untilMS = max(untilMS, v.Draft.Switch(sw).Replaced.ReplacedMs)
 		} else if t.Report != nil {
 			losses := t.Report.Sides[t.Side].Losses
-			untilMS = max(untilMS, findLoggingTime(v.Term, sw, losses[len(losses)-1].LostAt))
+			untilMS = max(untilMS, findLoggingTime(v.termView, sw, losses[len(losses)-1].LostAt))
 		}
 	}
 	return untilMS

@@ -26,7 +26,7 @@ type originChange struct {
 }
 
 // listOriginChanges compares the log with the estimate for dead segments. Those in renewed have had supply since they were logged as dead. It changes nothing.
-func listOriginChanges(t *term.Term, finder *origin.Finder, dead, renewed []grid.SegmentIndex) (changes []originChange) {
+func listOriginChanges(t *termView, finder *origin.Finder, dead, renewed []grid.SegmentIndex) (changes []originChange) {
 	unsettled := slices.DeleteFunc(slices.Clone(dead), func(segment grid.SegmentIndex) bool {
 		record := t.Draft.Segment(segment)
 		if t.Draft.Laterals.Contains(segment) {
@@ -75,7 +75,7 @@ func listOriginChanges(t *term.Term, finder *origin.Finder, dead, renewed []grid
 }
 
 // newOriginFinder returns the Finder of the draft. The segments in renewed have had supply since they were logged as dead.
-func newOriginFinder(t *term.Term, l *timeline.Timeline, renewed []grid.SegmentIndex) *origin.Finder {
+func newOriginFinder(t *termView, l *timeline.Timeline, renewed []grid.SegmentIndex) *origin.Finder {
 	return origin.NewFinder(l, func(segment grid.SegmentIndex) time.Duration {
 		if !t.Draft.IsOutageUnexplained(segment) || slices.Contains(renewed, segment) {
 			return 0
@@ -86,7 +86,7 @@ func newOriginFinder(t *term.Term, l *timeline.Timeline, renewed []grid.SegmentI
 
 // findSourceIncident returns the incident of the loss of source with which the outage of record began. It returns 0
 // if record has that incident, or if the loss is not logged.
-func findSourceIncident(t *term.Term, source grid.SourceIndex, record *statepb.Segment) uint64 {
+func findSourceIncident(t *termView, source grid.SourceIndex, record *statepb.Segment) uint64 {
 	loss := t.Draft.GetSourceLoss(source)
 	if loss == nil || loss.Incident == record.Incident || !t.Draft.IsSourceLost(source) &&
 		(!record.Dead || record.Origin == statepb.Origin_ORIGIN_SOURCE || loss.ReturnedWallMs < record.DeadSinceWallMs) {
@@ -97,7 +97,7 @@ func findSourceIncident(t *term.Term, source grid.SourceIndex, record *statepb.S
 
 // isOriginFinal reports that events of the start of the outage of segment have been dropped, and that this step logs no person's open around it.
 // Each earlier open was judged with those events, and without them would only seem unordered.
-func isOriginFinal(t *term.Term, finder *origin.Finder, segment grid.SegmentIndex) bool {
+func isOriginFinal(t *termView, finder *origin.Finder, segment grid.SegmentIndex) bool {
 	undated := finder.ListUndatedSwitches(segment)
 	return undated != nil &&
 		!slices.ContainsFunc(
@@ -235,7 +235,7 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 // isSupplyProved reports that the switches of a held segment show its supply. If none has a controller, those of the held segments joined to it must, or else the marked positions.
 // Unless they have just reported the end of an outage, their records must reach beyond the start of the hold: a silent switch's record stays live.
 // No supply is proved through a switch that may have tripped.
-func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
+func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
 	hasSensor := func(member grid.SegmentIndex) bool {
 		return slices.ContainsFunc(
 			t.Model.Segments[member].Switches,

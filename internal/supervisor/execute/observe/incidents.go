@@ -73,7 +73,7 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 // getTripFinder returns one Finder for all the segments of e, so that each trip is collected once.
 func (o *Observer) getTripFinder(e *estimate.Estimate) *origin.Finder {
 	if o.tripFinder == nil || o.tripFinder.Timeline != e.Timeline {
-		o.tripFinder = newOriginFinder(o.Term, e.Timeline, nil)
+		o.tripFinder = newOriginFinder(o.termView, e.Timeline, nil)
 	}
 	return o.tripFinder
 }

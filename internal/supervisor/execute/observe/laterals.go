@@ -17,7 +17,7 @@ import (
 
 // isLateralDead reports that a segment of an ordinary lateral counts as dead, given the record of its parent.
 // A suspect does until its repair report, since a closed mark proves no repair.
-func isLateralDead(t *term.Term, segment grid.SegmentIndex) bool {
+func isLateralDead(t *termView, segment grid.SegmentIndex) bool {
 	supply, record := t.Draft.Laterals.GetSupplySwitch(segment), t.Draft.Segment(segment)
 	return t.Draft.IsDead(t.Model.Switches[supply].Across(segment)) || !t.Draft.IsClosed(supply) ||
 		t.Draft.HasBlown(supply) || record.Restriction.GetImposed() >= statepb.Restriction_VERDICT_IN_ZONE
@@ -26,7 +26,7 @@ func isLateralDead(t *term.Term, segment grid.SegmentIndex) bool {
 // recordLaterals brings the records of the ordinary laterals of anchor up to date with its own.
 func (o *Observer) recordLaterals(anchor grid.SegmentIndex) {
 	for _, segment := range o.Draft.Laterals.ListSegments(anchor) {
-		switch dead, wasDead := isLateralDead(o.Term, segment), o.Draft.IsDead(segment); {
+		switch dead, wasDead := isLateralDead(o.termView, segment), o.Draft.IsDead(segment); {
 		case dead && !wasDead && o.Draft.IsDead(anchor):
 			record := o.Draft.Segment(anchor)
 			o.SetLossTime(segment, o.Times[anchor].LostAfter)

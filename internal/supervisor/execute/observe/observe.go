@@ -31,7 +31,7 @@ type Outcome struct {
 
 // Observer turns statuses into log records.
 type Observer struct {
-	*term.Term
+	*termView
 	// Judge keeps the restrictions.
 	Judge *judge.Judge
 	// inheritedVersion is the end of the log at the start of the term.
@@ -81,10 +81,11 @@ type Observer struct {
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
-	inheritSequences(t)
+	view := newTermView(t)
+	inheritSequences(view)
 	return &Observer{
 		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{}, sharedLosses: map[grid.SegmentIndex]*sharedLoss{},
-		Term: t, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
+		termView: view, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
 		loggedOutages: map[grid.SegmentIndex][]loggedOutage{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
 		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},

@@ -34,7 +34,7 @@ func (o *Observer) recordSequence(sw grid.SwitchIndex, status *fieldlink.Status)
 
 // inferPosition is position.Infer, except that a switch that recloses counts as open only with no shot left.
 // Fault current that it has cleared proves nothing, since it may have reclosed since.
-func inferPosition(t *term.Term, l *timeline.Timeline, sw grid.SwitchIndex) position.Inference {
+func inferPosition(t *termView, l *timeline.Timeline, sw grid.SwitchIndex) position.Inference {
 	inference, record := position.Infer(l, sw), t.Draft.Switch(sw)
 	isNeverClosed := inference.HasStayedOpen && !record.Closed && !record.InSequence
 	if t.Model.Switches[sw].HasReclosing() && inference.Position == position.Open && !isNeverClosed &&

@@ -19,7 +19,7 @@ const shotReportTime = 2 * time.Second
 
 // inheritSequences counts each logged sequence as in a dead time until the first status of its switch in this term,
 // since any of its shots may have come while there was no leader.
-func inheritSequences(t *term.Term) {
+func inheritSequences(t *termView) {
 	for sw := range grid.SwitchIndex(len(t.Model.Switches)) {
 		if t.Draft.Switch(sw).InSequence {
 			t.Shots[sw] = term.Shot{IsInDeadTime: true}

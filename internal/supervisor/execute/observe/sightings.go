@@ -58,7 +58,7 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
 	}
 	isUrgent := o.Now < settledAt+inferenceWindow
 	if isSilent && o.Now >= settledAt {
-		if inference := inferPosition(o.Term, o.NewTimeline(), sw); inference.Position != position.Unknown {
+		if inference := inferPosition(o.termView, o.NewTimeline(), sw); inference.Position != position.Unknown {
 			o.recordSighting(sw, inference)
 		} else if isUrgent {
 			o.pollSensors(inference.Sensors)

@@ -66,7 +66,7 @@ func (o *Observer) deriveOutages() {
 			first, isChanged := firstIndexes[segment]
 			return isChanged && first < index
 		}) {
-			sections[index] = estimateSupply(own, e, segments)
+			sections[index] = estimateSupply(newTermView(own), e, segments)
 		}
 		return segments
 	})
@@ -110,7 +110,7 @@ type sectionSupply struct {
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
-func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIndex) *sectionSupply {
+func estimateSupply(t *termView, e *estimate.Estimate, section []grid.SegmentIndex) *sectionSupply {
 	s := &sectionSupply{estimate: e, segments: section}
 	for _, segment := range s.segments {
 		if len(e.ListOutages(segment, t.Draft.Segment(segment).OutageCount)) > 0 {
@@ -198,7 +198,7 @@ func (o *Observer) recordSection(s *sectionSupply) {
 }
 
 // isDead reports that segment has no supply. One that holds a known fault, or was probed, counts as dead until it has outlasted a trip.
-func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+func isDead(t *termView, e *estimate.Estimate, segment grid.SegmentIndex) bool {
 	if t.Draft.Laterals.Contains(segment) {
 		return isLateralDead(t, segment)
 	}
@@ -207,7 +207,7 @@ func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool 
 
 // hasUnrefutedFault reports that segment is logged with a fault, and that no controller has reported its supply.
 // A supply that is only inferred ends no fault: a closed mark may precede its close, and a silent switch may have opened.
-func hasUnrefutedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+func hasUnrefutedFault(t *termView, e *estimate.Estimate, segment grid.SegmentIndex) bool {
 	if t.Draft.Segment(segment).Unpatrolled && e.GetLoggedVerdict(segment) < estimate.InZone {
 		return false // A fault there would show in the supply of the trunk.
 	}
@@ -215,7 +215,7 @@ func hasUnrefutedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentI
 }
 
 // needsImposedFault reports an unrefuted fault whose verdict, against which every close is checked, must be imposed.
-func needsImposedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+func needsImposedFault(t *termView, e *estimate.Estimate, segment grid.SegmentIndex) bool {
 	if !hasUnrefutedFault(t, e, segment) || t.Draft.HasBlownItsFuse(segment) || t.Draft.Laterals.Contains(segment) {
 		return false
 	}
@@ -227,7 +227,7 @@ func needsImposedFault(t *term.Term, e *estimate.Estimate, segment grid.SegmentI
 }
 
 // hasMarkInZone reports that a person has marked, or ordered a move of, a switch that may join segment to a controller.
-func hasMarkInZone(t *term.Term, segment grid.SegmentIndex) (hasMark bool) {
+func hasMarkInZone(t *termView, segment grid.SegmentIndex) (hasMark bool) {
 	t.Walker.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool {
 		record := t.Draft.Switch(sw)
 		hasMark = hasMark || record.Inferred.GetByPerson() || record.SightingDroppedMs != 0 || record.IndicatorBad ||
@@ -238,7 +238,7 @@ func hasMarkInZone(t *term.Term, segment grid.SegmentIndex) (hasMark bool) {
 }
 
 func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
-	switch dead, wasDead := isDead(o.Term, e, segment), o.Draft.IsDead(segment); {
+	switch dead, wasDead := isDead(o.termView, e, segment), o.Draft.IsDead(segment); {
 	case dead:
 		if o.SetLossTime(segment, o.BoundLossTime(e, segment)); !wasDead {
 			o.markDead(e, segment)

@@ -45,8 +45,15 @@ func (s *Survey) ChangesInputs() bool {
 	return len(s.sightings)+len(s.origins)+len(s.untested)+len(s.unrefuted) > 0 || s.extendsTest
 }
 
+// Surveyor surveys dead areas. Each worker has its own.
+type Surveyor struct{ view *termView }
+
+// NewSurveyor returns a Surveyor that reads t.
+func NewSurveyor(t *term.Term) Surveyor { return Surveyor{newTermView(t)} }
+
 // SurveyArea compares a dead area with its estimate. It changes nothing.
-func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
+func (s Surveyor) SurveyArea(e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
+	t := s.view
 	var examined []grid.SwitchIndex
 	l := t.NewTimeline()
 	examine := func(sw grid.SwitchIndex) {
@@ -92,7 +99,7 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 }
 
 // listSilentSuppliers returns, for a live segment that has no supply in the log, the silent switches that a crew may have closed to supply it.
-func listSilentSuppliers(t *term.Term, segment grid.SegmentIndex) (suppliers []grid.SwitchIndex) {
+func listSilentSuppliers(t *termView, segment grid.SegmentIndex) (suppliers []grid.SwitchIndex) {
 	if t.Draft.IsDead(segment) || t.Draft.Segment(segment).OutageCount == 0 {
 		return nil
 	}
@@ -108,7 +115,7 @@ func listSilentSuppliers(t *term.Term, segment grid.SegmentIndex) (suppliers []g
 }
 
 // deriveCondition returns what the operators are told about a dead segment.
-func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) statepb.Condition {
+func deriveCondition(t *termView, e *estimate.Estimate, segment grid.SegmentIndex) statepb.Condition {
 	verdict, record := e.GetVerdict(segment), t.Draft.Segment(segment)
 	isLeftSuspect := false
 	for _, set := range e.ListFailedSets(segment) {
@@ -136,7 +143,7 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 }
 
 // canDivide reports that a working switch lies between two of segments.
-func canDivide(t *term.Term, segments []grid.SegmentIndex) bool {
+func canDivide(t *termView, segments []grid.SegmentIndex) bool {
 	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
 		return slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 			record := t.Draft.Switch(sw)

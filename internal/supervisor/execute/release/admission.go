@@ -34,6 +34,11 @@ type admissionView struct {
 	authority Authority
 	// interrupted lists the segments that lose supply when Opened opens.
 	interrupted []grid.SegmentIndex
+	term        *termView
+}
+
+func (t *termView) newAdmissionView(e *estimate.Estimate, authority Authority) admissionView {
+	return admissionView{WorstCase: WorstCase{t.NewLoadView(t.Now), grid.None}, estimate: e, authority: authority, term: t}
 }
 
 func (v admissionView) IsDead(segment grid.SegmentIndex) bool {
@@ -48,7 +53,7 @@ func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 }
 
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
-	v.estimate = cmp.Or(v.FindSharedEstimate(segments), v.estimate)
+	v.estimate = cmp.Or(v.term.FindSharedEstimate(segments), v.estimate)
 	isProbe := (v.authority == Probe || v.authority == AutomaticProbe) && v.Links.HasLineTest(sw)
 	if err := v.checkObstacles(segments); err != nil {
 		return err
@@ -56,7 +61,7 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 	for _, segment := range segments {
 		isProbe = isProbe && !v.Draft.Segment(segment).Probed
 		if v.Draft.IsDead(segment) {
-			v.SetLossTime(segment, v.BoundLossTime(v.estimate, segment))
+			v.term.SetLossTime(segment, v.term.BoundLossTime(v.estimate, segment))
 		}
 	}
 	if isProbe {
@@ -77,7 +82,7 @@ func (v admissionView) CheckSupply(segments []grid.SegmentIndex) error {
 }
 
 func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
-	if v.MayTestLine(sw) {
+	if v.term.MayTestLine(sw) {
 		return errors.New("a dead close would bypass the switch's own line test")
 	}
 	return cmp.Or(v.checkObstacles(segments), v.estimate.CheckJoin(segments), checkSegmentModes(v.Draft, segments, v.authority))
@@ -86,12 +91,12 @@ func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentInd
 // MayBeClosingDead also covers a dead close that a lost log entry may have released.
 func (v admissionView) MayBeClosingDead(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
-	return (record.Pending.GetDead() || record.Unverified && v.MayLackLineTest(sw)) && v.Now < v.GetSettledTime(sw)
+	return (record.Pending.GetDead() || record.Unverified && v.term.MayLackLineTest(sw)) && v.Now < v.term.GetSettledTime(sw)
 }
 
 func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
 	for _, segment := range segments {
-		if cause := FindObstacle(v.Term, segment, v.authority); cause != nil {
+		if cause := v.term.FindObstacle(segment, v.authority); cause != nil {
 			return fmt.Errorf("segment %s: %w", v.Model.SegmentID(segment), cause)
 		}
 	}
@@ -111,7 +116,7 @@ var (
 )
 
 // FindObstacle returns what, apart from the indications, forbids energizing segment, or nil.
-func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) error {
+func (t *termView) FindObstacle(segment grid.SegmentIndex, authority Authority) error {
 	switch record := t.Draft.Segment(segment); {
 	case !t.Draft.HasOnlyLiveLineTags(segment):
 		return ErrTagged
@@ -127,7 +132,7 @@ func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) 
 		return ErrHeld
 	case t.Draft.IsOutageUnexplained(segment) && authority != ByOperator: // A suspect is listed as faulted, so the caller of a probe may not know.
 		return ErrUnexplained
-	case authority < ByOperator && FindSilentHeldSwitch(t, segment) != grid.None:
+	case authority < ByOperator && t.FindSilentHeldSwitch(segment) != grid.None:
 		return ErrSilentHeld
 	}
 	return nil
@@ -135,7 +140,7 @@ func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) 
 
 // FindSilentHeldSwitch returns a held switch with a silent controller between segment and a dead one that is held or tagged, or grid.None.
 // A crew may be at that switch, and no sensor shows its close while both sides are dead.
-func FindSilentHeldSwitch(t *term.Term, segment grid.SegmentIndex) grid.SwitchIndex {
+func (t *termView) FindSilentHeldSwitch(segment grid.SegmentIndex) grid.SwitchIndex {
 	for _, sw := range t.Model.Segments[segment].Switches {
 		if device := &t.Model.Switches[sw]; t.Draft.Switch(sw).Held && device.Remote && t.Contacts.IsSilent(sw) {
 			if far := device.Across(segment); t.Draft.IsDead(far) && (t.Draft.Segment(far).Held || t.Draft.IsSegmentTagged(far)) {
@@ -157,6 +162,6 @@ func (r *Releaser) CheckClose(sw grid.SwitchIndex, authority Authority) error {
 
 // checkClose runs the admission check, and returns the segments that the close energizes.
 func (r *Releaser) checkClose(e *estimate.Estimate, sw grid.SwitchIndex, authority Authority) ([]grid.SegmentIndex, error) {
-	view := admissionView{WorstCase: WorstCase{r.NewLoadView(r.Now), grid.None}, estimate: e, authority: authority}
+	view := r.newAdmissionView(e, authority)
 	return r.Admission.CheckClose(view, sw, view.PeakScale)
 }

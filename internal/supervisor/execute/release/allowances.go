@@ -9,7 +9,7 @@ func (v admissionView) GetAllowanceKW(source grid.SourceIndex) float64 {
 
 // GetUtilityKW implements admit.Allowances. A segment that is about to be interrupted adds only its cold load.
 func (v admissionView) GetUtilityKW(energized []grid.SegmentIndex) float64 {
-	v.RefreshUtilityLoad(0)
+	v.term.RefreshUtilityLoad(0)
 	kw := v.UtilityLoad.KW
 	for _, segment := range energized {
 		if kw += max(0, v.Model.Segments[segment].KW) * v.LoadScale(segment); !v.Draft.IsDead(segment) {

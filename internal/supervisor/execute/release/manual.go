@@ -31,7 +31,8 @@ func (r *Releaser) CheckCompletedClose(sw grid.SwitchIndex) error {
 }
 
 func (r *Releaser) checkManualView(sw grid.SwitchIndex, assumedClosed, assumedOpen []grid.SwitchIndex, assumedDead []grid.SegmentIndex) error {
-	view := admissionView{WorstCase: WorstCase{r.NewLoadView(r.Now), grid.None}, estimate: r.NewEstimate(), authority: ByOperator, interrupted: assumedDead}
+	view := r.newAdmissionView(r.NewEstimate(), ByOperator)
+	view.interrupted = assumedDead
 	energized, err := r.Admission.CheckClose(manualView{view, assumedClosed, assumedOpen}, sw, view.PeakScale)
 	if err == nil && r.reachesUnansweredTest(energized) {
 		return errAwaitingClose

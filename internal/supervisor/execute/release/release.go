@@ -15,7 +15,7 @@ import (
 
 // Releaser carries out the plans.
 type Releaser struct {
-	*term.Term
+	*termView
 	// Blocker releases the commands that block reclosing.
 	Blocker      *blocking.Blocker
 	blockedSince map[uint64]time.Duration // by plan
@@ -47,12 +47,19 @@ type stepFailure struct {
 // New returns the Releaser of a term.
 func New(t *term.Term) *Releaser {
 	return &Releaser{
-		pacer: pacer{},
-		Term:  t, Blocker: blocking.New(t),
+		pacer:    pacer{},
+		termView: newTermView(t), Blocker: blocking.New(t),
 		blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
 		stepFailures: map[grid.SwitchIndex]stepFailure{}, replacedRecords: map[grid.SwitchIndex]*replacedRecord{},
 		failedPlans: map[grid.SwitchIndex][]*statepb.Plan{}, failureCommitTimes: map[uint64]time.Duration{},
 	}
+}
+
+// CopyWithTerm returns the Releaser through which a worker reads.
+func (r *Releaser) CopyWithTerm(own *term.Term) *Releaser {
+	releaser := *r
+	releaser.termView = newTermView(own)
+	return &releaser
 }
 
 // One step advances at most maxPlansPerStep plans for which something has changed, and maxRetriesPerStep that only wait.

@@ -114,7 +114,7 @@ func (r *Releaser) recordInterruptions(active *statepb.Plan) {
 
 // admitDeadClose admits a dead close, and completes its command.
 func (r *Releaser) admitDeadClose(e *estimate.Estimate, sw grid.SwitchIndex, command *statepb.Command) error {
-	joined, err := r.Admission.CheckDeadClose(admissionView{WorstCase: WorstCase{r.NewLoadView(r.Now), grid.None}, estimate: e}, sw)
+	joined, err := r.Admission.CheckDeadClose(r.newAdmissionView(e, Automatic), sw)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,9 @@ func (r *Releaser) checkContact(switches ...grid.SwitchIndex) (err error) {
 
 // newInterruptedView returns the state after opened has opened under load.
 func (r *Releaser) newInterruptedView(opened grid.SwitchIndex, authority Authority) admissionView {
-	return admissionView{WorstCase{r.NewLoadView(r.Now), opened}, r.NewEstimate(), authority, r.FindInterrupted(opened)}
+	view := r.newAdmissionView(r.NewEstimate(), authority)
+	view.Opened, view.interrupted = opened, r.FindInterrupted(opened)
+	return view
 }
 
 // CheckTransfer checks that closing one switch would be admitted after opening another under load.

@@ -16,7 +16,7 @@ import (
 
 // Handler carries out requests, and confirms tags.
 type Handler struct {
-	*term.Term
+	*termView
 	observer  *observe.Observer
 	releaser  *release.Releaser
 	tagTimers term.Timers[uint64]
@@ -26,7 +26,7 @@ type Handler struct {
 
 // New returns the Handler of a term.
 func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *Handler {
-	h := &Handler{Term: t, observer: observer, releaser: releaser, tagsSeenAt: map[uint64]time.Duration{}}
+	h := &Handler{termView: newTermView(t), observer: observer, releaser: releaser, tagsSeenAt: map[uint64]time.Duration{}}
 	for _, tag := range t.Draft.Tags() {
 		h.tagTimers.Schedule(tag.Id, t.Now)
 	}

@@ -36,16 +36,18 @@ func (r *Restorer) refreshReservations() {
 				steps = append(steps, plan.Step{Switch: grid.SwitchIndex(step.Switch), Close: step.Close})
 			}
 		}
-		r.reservations.kwByPlan[active.Id] = sumPickupKW(view, steps)
+		r.reservations.kwByPlan[active.Id] = sumPickupKW(r.termServices, view, steps)
 		r.reservations.totalKW += r.reservations.kwByPlan[active.Id]
 	}
 }
 
 // sumPickupKW returns the load that the closes among steps add to term.UtilityLoad.
-func sumPickupKW(v term.LoadView, steps []plan.Step) float64 { return v.SumKW(listPickups(v, steps)) }
+func sumPickupKW(services termServices, v term.LoadView, steps []plan.Step) float64 {
+	return v.SumKW(listPickups(services, v, steps))
+}
 
 // listPickups returns the dead segments that the closes among steps energize, and no released close does.
-func listPickups(v term.LoadView, steps []plan.Step) []grid.SegmentIndex {
+func listPickups(services termServices, v term.LoadView, steps []plan.Step) []grid.SegmentIndex {
 	isClosed := func(sw grid.SwitchIndex) bool {
 		return v.Draft.MayBeClosed(sw) && !slices.Contains(steps, plan.Step{Switch: sw})
 	}
@@ -57,7 +59,7 @@ func listPickups(v term.LoadView, steps []plan.Step) []grid.SegmentIndex {
 			}
 		}
 	}
-	return v.ListJoinedDead(isClosed, starts)
+	return services.ListJoinedDead(isClosed, starts)
 }
 
 // sumOwnReservedKW returns what the area's own plans reserve, whose waiting steps are decided anew.
@@ -76,7 +78,7 @@ func (v *planView) buildAllowances() *plan.Allowances {
 	allowances := &plan.Allowances{GetKW: v.Draft.GetAllowanceKW}
 	if v.Draft.HasUtilityAllowance() {
 		allowances.UtilityKW = v.UtilityLoad.KW + v.reservations.totalKW - v.sumOwnReservedKW() +
-			sumPickupKW(v.LoadView, v.steps)
+			sumPickupKW(v.termServices, v.LoadView, v.steps)
 	}
 	return allowances
 }
@@ -86,7 +88,7 @@ func (r *Restorer) reserveUtilityLoad(d *decision) bool {
 	if !r.Draft.HasUtilityAllowance() {
 		return true
 	}
-	addedKW := sumPickupKW(d.LoadView, d.steps[:d.approvalFrom]) - d.sumOwnReservedKW()
+	addedKW := sumPickupKW(d.termServices, d.LoadView, d.steps[:d.approvalFrom]) - d.sumOwnReservedKW()
 	if addedKW > 0 && r.reservations.totalKW > d.reservations.totalKW &&
 		r.UtilityLoad.KW+r.reservations.totalKW+addedKW > r.Draft.GetAllowanceKW(grid.None) {
 		return false

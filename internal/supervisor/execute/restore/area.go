@@ -18,7 +18,7 @@ const (
 )
 
 // isIsolatedFault reports a known fault that open switches enclose. Ordinary laterals are enclosed with their anchor.
-func isIsolatedFault(t *term.Term, segment grid.SegmentIndex) bool {
+func isIsolatedFault(t *term.Data, segment grid.SegmentIndex) bool {
 	isEnclosed := func(faulted grid.SegmentIndex, switches []grid.SwitchIndex) bool {
 		return t.Draft.HoldsKnownFault(faulted) && !slices.ContainsFunc(switches, t.Draft.MayBeClosed)
 	}
@@ -34,7 +34,7 @@ func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex
 	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &r.Model.Switches[sw]
 		return r.Draft.IsDead(far) && (r.Draft.Laterals.ContainsSwitch(device) && r.Draft.IsClosed(sw) ||
-			!isIsolatedFault(r.Term, far) && !isIsolatedFault(r.Term, device.Across(far)))
+			!isIsolatedFault(r.Data, far) && !isIsolatedFault(r.Data, device.Across(far)))
 	}
 	var joined topology.Component
 	isWhole := !r.isBacklogged()

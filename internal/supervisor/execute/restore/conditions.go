@@ -7,7 +7,6 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -76,7 +75,7 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 	for _, sw := range v.Model.Segments[segment].Switches {
 		travelTime = max(travelTime, v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime())+v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime))
 	}
-	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime + exposureMargin
+	exposure := min(v.LoadView.GetDeadTime(segment), stormWindow) + travelTime + exposureMargin
 	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10, maxExpectedFaults/float64(len(v.area)))
 }
 
@@ -92,7 +91,7 @@ func (f *faultRate) getCount(now time.Duration) float64 {
 }
 
 // observeIncident counts the incident of a dead segment, unless it has been counted. Ids rise, so a new leader counts some earlier ones too.
-func (f *faultRate) observeIncident(t *term.Term, record *statepb.Segment) {
+func (f *faultRate) observeIncident(t *termView, record *statepb.Segment) {
 	if record.Incident > f.lastIncident {
 		age := t.Draft.GetOutageAge(record)
 		*f = faultRate{f.getCount(t.Now) + math.Exp(-float64(max(0, age))/float64(stormWindow)), t.Now, record.Incident}
@@ -100,6 +99,6 @@ func (f *faultRate) observeIncident(t *term.Term, record *statepb.Segment) {
 }
 
 // getPerSegment returns the expected faults a second in one segment near an outage. The outage's own fault does not count.
-func (f *faultRate) getPerSegment(t *term.Term) float64 {
+func (f *faultRate) getPerSegment(t *termView) float64 {
 	return clusterFactor * max(0, f.getCount(t.Now)-1) / stormWindow.Seconds() / float64(max(len(t.Model.Segments), 1000))
 }

@@ -30,7 +30,7 @@ func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
 	if r.isOverloaded() {
 		d.workLimit = overloadWorkLimit
 	}
-	if d.survey = observe.SurveyArea(d.Term, d.estimate, area); !d.survey.ChangesInputs() {
+	if d.survey = r.surveyor.SurveyArea(d.estimate, area); !d.survey.ChangesInputs() {
 		d.deferToReclosing()
 		d.chooseSteps()
 	}
@@ -327,7 +327,7 @@ func (d *decision) listServedBy(step plan.Step) (served []grid.SegmentIndex) {
 // A heartbeat can still prove that a fault preceded a repair report.
 func (d *decision) mayChangeByItself(segment grid.SegmentIndex) bool {
 	record := d.Draft.Segment(segment)
-	return !isIsolatedFault(d.Term, segment) || !d.estimate.IsDead(segment) ||
+	return !isIsolatedFault(d.Data, segment) || !d.estimate.IsDead(segment) ||
 		record.RepairedMs != 0 && d.ToLocalTime(record.RepairedMs) > d.Times[segment].LostAfter-reviewInterval
 }
 

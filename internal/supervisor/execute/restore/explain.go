@@ -123,7 +123,7 @@ func (v *planView) findRefusal(segment grid.SegmentIndex) string {
 
 // findCause returns the cause that takes precedence over the planner's, or "", and the switch that it concerns, or grid.None.
 func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (string, grid.SwitchIndex) {
-	s, obstacle := v.getSegment(segment), release.FindObstacle(v.Term, segment, release.Automatic)
+	s, obstacle := v.getSegment(segment), v.releaser.FindObstacle(segment, release.Automatic)
 	set := slices.IndexFunc(v.failedSets, func(set *estimate.FailedSet) bool { return !set.IsExplained && slices.Contains(set.Suspects, segment) })
 	findSwitch := func(matches func(grid.SwitchIndex) bool) grid.SwitchIndex {
 		if index := slices.IndexFunc(v.Model.Segments[segment].Switches, matches); index >= 0 {
@@ -144,7 +144,7 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 	case s.holdsFault:
 		return causeFaulted, grid.None
 	case errors.Is(obstacle, release.ErrSilentHeld):
-		return causeInDoubt, release.FindSilentHeldSwitch(v.Term, segment)
+		return causeInDoubt, v.releaser.FindSilentHeldSwitch(segment)
 	case obstacle != nil:
 		return obstacleCauses[obstacle], grid.None
 	case v.isUnsettled(segment):

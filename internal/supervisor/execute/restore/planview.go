@@ -18,6 +18,7 @@ import (
 // all other plans count as done, which is how a logged plan reserves capacity.
 type planView struct {
 	term.LoadView
+	termServices
 	releaser *release.Releaser
 	estimate *estimate.Estimate
 	// area is sorted, and segments has an element for each of its members.
@@ -82,8 +83,8 @@ type segmentView struct {
 
 func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
 	v := &planView{
-		LoadView: r.NewLoadView(r.Now), releaser: r.releaser, estimate: r.NewEstimate(), area: area,
-		segments: make([]segmentView, len(area)), positions: map[grid.SwitchIndex]bool{}, faultsPerSecond: r.faultRate.getPerSegment(r.Term), recentFaults: r.recentFaults,
+		LoadView: r.NewLoadView(r.Now), termServices: r.termServices, releaser: r.releaser, estimate: r.NewEstimate(), area: area,
+		segments: make([]segmentView, len(area)), positions: map[grid.SwitchIndex]bool{}, faultsPerSecond: r.faultRate.getPerSegment(r.termView), recentFaults: r.recentFaults,
 	}
 	for index, segment := range area {
 		v.segments[index] = v.readSegment(segment)
@@ -332,7 +333,7 @@ func (v *planView) CanEnergize(segment grid.SegmentIndex) bool {
 	}
 	s := v.getSegment(segment)
 	return !s.isExcluded && !s.holdsFault && s.verdict.AllowsLineTest() && (mode == state.Automatic || mode == state.Advisory && !v.isAutomaticOnly) &&
-		!v.awaitsLockout(segment) && release.FindObstacle(v.Term, segment, release.Automatic) == nil
+		!v.awaitsLockout(segment) && v.releaser.FindObstacle(segment, release.Automatic) == nil
 }
 
 // addSteps decides steps. A close of a switch that an earlier step opens is left

@@ -41,8 +41,8 @@ func (d *decision) choosePolls() time.Duration {
 	}
 	polled := map[poll]bool{} // All the segments of a zone miss the same reports.
 	for index, segment := range d.area {
-		wakeIfLater(findPace(d.Term, selectTransfers, segment).notBefore)
-		wakeIfLater(findPace(d.Term, selectRetests, segment).notBefore)
+		wakeIfLater(findPace(&termView{d.Data, d.termServices}, selectTransfers, segment).notBefore)
+		wakeIfLater(findPace(&termView{d.Data, d.termServices}, selectRetests, segment).notBefore)
 		isUnsettled := d.isUnsettled(segment)
 		for _, sw := range d.estimate.ListMissingReports(segment) {
 			if polled[poll{sw: sw, isUrgent: isUnsettled}] {

@@ -31,8 +31,9 @@ const (
 
 // Restorer keeps a plan for every dead area.
 type Restorer struct {
-	*term.Term
+	*termView
 	observer *observe.Observer
+	surveyor observe.Surveyor
 	releaser *release.Releaser
 	// backlog holds the due areas by rank, which is a past time.
 	backlog                          term.Timers[grid.SegmentIndex]
@@ -66,7 +67,7 @@ type segmentMark struct {
 // New returns the Restorer of a term.
 func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *Restorer {
 	return &Restorer{
-		Term: t, observer: observer, releaser: releaser,
+		termView: newTermView(t), observer: observer, surveyor: observe.NewSurveyor(t), releaser: releaser,
 		competitors:  map[grid.SourceIndex][]grid.SegmentIndex{},
 		backlog:      term.NewDenseTimers[grid.SegmentIndex](t.Tables, len(t.Model.Segments)),
 		marks:        memory.MakeSlice[segmentMark](t.Tables, len(t.Model.Segments)),
@@ -163,7 +164,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		delete(r.explanations, segment)
 		r.marks[segment].isLimited = d.isLimited
 		if !d.awaitsLockout(segment) && !r.Draft.Laterals.Contains(segment) {
-			r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))
+			r.faultRate.observeIncident(r.termView, r.Draft.Segment(segment))
 		}
 		if d.segments[index].holdsFault {
 			r.recentFaults.addFault(locatedFault{r.Draft.Segment(segment).Incident, d.segments[index].lostAfter})

@@ -47,7 +47,7 @@ func (r *Restorer) retestSuspects(d *decision) {
 		case len(set.Suspects) > 1:
 			suspects = append(suspects, set.Suspects...)
 		// The last suspect is healthy only if the fault was temporary. It gets a retest only if the outage has had none.
-		case findPace(r.Term, selectRetests, set.Suspects[0]).count == 0:
+		case findPace(r.termView, selectRetests, set.Suspects[0]).count == 0:
 			lastSuspects = append(lastSuspects, set.Suspects[0])
 		}
 	}
@@ -75,7 +75,7 @@ func (r *Restorer) startRetest(candidate retestCandidate, selected retestSelecti
 	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, selected.ListSteps(),
 		slices.Sorted(slices.Values(selected.tested)))
 	for _, segment := range selected.tested {
-		r.putPace(selectRetests, segment, r.getPace(findPace(r.Term, selectRetests, segment).count+1, maxRetestsPerOutage))
+		r.putPace(selectRetests, segment, r.getPace(findPace(r.termView, selectRetests, segment).count+1, maxRetestsPerOutage))
 	}
 	for _, segment := range candidate.interrupted {
 		searches := r.Draft.Segment(segment).RetestInterruptions
@@ -127,7 +127,7 @@ func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex) (is
 	searched := d.listSearchedSegments()
 	isBusy := func(segment grid.SegmentIndex) bool {
 		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || slices.Contains(searched, segment) ||
-			r.Now < findPace(r.Term, selectRetests, segment).notBefore
+			r.Now < findPace(r.termView, selectRetests, segment).notBefore
 	}
 	for _, retriesJoints := range []bool{false, true} {
 		for _, candidate := range candidates {

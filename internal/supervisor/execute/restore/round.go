@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
@@ -42,8 +43,9 @@ func (r *Restorer) addArea(current *round, area []grid.SegmentIndex) bool {
 
 // copyWithTerm returns the Restorer through which a worker reads.
 func (r *Restorer) copyWithTerm(own *term.Term) *Restorer {
-	releaser, restorer := *r.releaser, *r
-	releaser.Term, restorer.Term, restorer.releaser = own, own, &releaser
+	restorer := *r
+	restorer.termView, restorer.surveyor = newTermView(own), observe.NewSurveyor(own)
+	restorer.releaser = r.releaser.CopyWithTerm(own)
 	return &restorer
 }
 
@@ -77,7 +79,8 @@ func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 	})
 	segmentCount, plannerRunCount := 0, 0
 	for _, d := range decisions {
-		d.Term, d.releaser = r.Term, r.releaser
+		r.AdoptLoadView(&d.LoadView)
+		d.termServices, d.releaser = r.termServices, r.releaser
 		r.workInStep += d.work + workPerSegment*len(d.area)
 		segmentCount, plannerRunCount = segmentCount+len(d.area), plannerRunCount+d.plannerRunCount
 	}

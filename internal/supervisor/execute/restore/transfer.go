@@ -39,7 +39,7 @@ func (r *Restorer) getPace(count, freeCount int) transferPace {
 func (r *Restorer) pauseFailedTransfers() {
 	for _, segment := range r.FailedTransfers {
 		if r.Draft.IsDead(segment) {
-			r.putPace(selectTransfers, segment, r.getPace(max(findPace(r.Term, selectTransfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
+			r.putPace(selectTransfers, segment, r.getPace(max(findPace(r.termView, selectTransfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
 		}
 	}
 	r.FailedTransfers = nil
@@ -52,7 +52,7 @@ func selectTransfers(record *statepb.Segment) **statepb.Backoff { return &record
 
 func selectRetests(record *statepb.Segment) **statepb.Backoff { return &record.Retests }
 
-func findPace(t *term.Term, field backoffField, segment grid.SegmentIndex) transferPace {
+func findPace(t *termView, field backoffField, segment grid.SegmentIndex) transferPace {
 	record := t.Draft.Segment(segment)
 	if backoff := *field(record); backoff != nil && backoff.Incident == record.Incident {
 		return transferPace{int(backoff.Count), t.ToLocalTime(backoff.NotBeforeMs)}
@@ -85,7 +85,7 @@ func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
 	}
 	transferCount := 0
 	for _, segment := range d.area {
-		pace := findPace(r.Term, selectTransfers, segment)
+		pace := findPace(r.termView, selectTransfers, segment)
 		isPaused := r.Now < max(pace.notBefore, r.marks[segment].transferSearchAt)
 		if d.isUnsettled(segment) || isPaused || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
 			return !r.releaser.IsStalled(r.Draft.ActivePlan(id))

@@ -13,7 +13,8 @@ import (
 
 // LoadView gives each segment's load multiplier at the highest forecast load.
 type LoadView struct {
-	*Term
+	*Data
+	term *Term
 	// logTime decides which cold loads are past.
 	logTime   time.Duration
 	PeakScale float64
@@ -23,8 +24,11 @@ type LoadView struct {
 
 // NewLoadView returns the view that bounds the load from now on, with the cold loads that had not ended at the local time since.
 func (t *Term) NewLoadView(since time.Duration) LoadView {
-	return LoadView{t, t.Draft.LogTime(since), t.forecast.scales[len(t.forecast.scales)-1], nil}
+	return LoadView{(*Data)(t), t, t.Draft.LogTime(since), t.forecast.scales[len(t.forecast.scales)-1], nil}
 }
+
+// AdoptLoadView makes a view that a worker built read t.
+func (t *Term) AdoptLoadView(v *LoadView) { v.Data, v.term = (*Data)(t), t }
 
 // ForecastScales implements limits.State.
 func (v LoadView) ForecastScales() []float64 { return v.forecast.scales }
@@ -38,7 +42,7 @@ func (v LoadView) MayBeOpen(sw grid.SwitchIndex) bool {
 // there by evidence that the leader lacks, and open sw before that close ends.
 func (v LoadView) mayOpenByGrant(sw grid.SwitchIndex) bool {
 	device := &v.Model.Switches[sw]
-	return device.Remote && v.IsDeadSwitch(sw) && slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+	return device.Remote && v.term.IsDeadSwitch(sw) && slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
 		counted := estimate.Verdict(v.Draft.Segment(side).Restriction.GetCounted())
 		return counted != estimate.Clear && counted.AllowsLineTest()
 	})
@@ -100,7 +104,7 @@ func (v LoadView) WarmScale(segment grid.SegmentIndex) float64 {
 
 // LoadScale includes cold load: for a dead segment, what a close released now could cause.
 func (v LoadView) LoadScale(segment grid.SegmentIndex) float64 {
-	if v.Draft.IsDead(segment) && (v.Draft.IsBehindBlownRecloser(segment) || v.isCutOffByRecloser(segment)) {
+	if v.Draft.IsDead(segment) && (v.Draft.IsBehindBlownRecloser(segment) || v.term.isCutOffByRecloser(segment)) {
 		return 0
 	}
 	return v.WarmScale(segment) * v.GetColdFactor(segment)
@@ -110,14 +114,14 @@ func (v LoadView) LoadScale(segment grid.SegmentIndex) float64 {
 func (v LoadView) GetColdFactor(segment grid.SegmentIndex) float64 {
 	factor := v.getHeldColdFactor(segment)
 	if v.Draft.IsDead(segment) {
-		factor = max(factor, v.Settings.ColdLoad.GetFactor(v.GetDeadTime(segment)+v.GetCloseDelay()))
+		factor = max(factor, v.Settings.ColdLoad.GetFactor(v.GetDeadTime(segment)+v.closeDelay))
 	}
 	return factor
 }
 
 // InterruptedScale is LoadScale for a live segment after a transfer.
 func (v LoadView) InterruptedScale(segment grid.SegmentIndex) float64 {
-	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment), v.Settings.ColdLoad.GetFactor(v.GetCloseDelay()+BlockedTimeout))
+	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment), v.Settings.ColdLoad.GetFactor(v.closeDelay+BlockedTimeout))
 }
 
 // getHeldColdFactor returns the factor that earlier outages still cause.
@@ -161,7 +165,7 @@ func (t *Term) GetDeadTime(segment grid.SegmentIndex) time.Duration {
 // GetDeadTime is Term.GetDeadTime by the view's loss times.
 func (v LoadView) GetDeadTime(segment grid.SegmentIndex) time.Duration {
 	if v.GetLossTime == nil {
-		return v.Term.GetDeadTime(segment)
+		return v.term.GetDeadTime(segment)
 	}
 	return telemetry.Lengthen(v.Now - v.GetLossTime(segment))
 }
@@ -198,4 +202,20 @@ func (t *Term) GetRetainedDeadTime(segment grid.SegmentIndex) (time.Duration, bo
 		return 0, false
 	}
 	return max(t.Now-lostAfter, t.Draft.GetOutageAge(record)), true
+}
+
+// GetMeasuredScale implements limits.State.
+func (v LoadView) GetMeasuredScale(segment grid.SegmentIndex) float64 {
+	return v.term.GetMeasuredScale(segment)
+}
+
+// GetNearScale implements limits.State.
+func (v LoadView) GetNearScale() float64 { return v.term.GetNearScale() }
+
+// GetPresentScale implements limits.State.
+func (v LoadView) GetPresentScale() float64 { return v.term.GetPresentScale() }
+
+// GetSegmentFraction implements limits.State.
+func (v LoadView) GetSegmentFraction(segment grid.SegmentIndex) float64 {
+	return v.term.GetSegmentFraction(segment)
 }

@@ -106,8 +106,12 @@ func NewTools(model *grid.Model, pool workers.Pool) (tools []*Tools) {
 	return tools
 }
 
-// Term is the state that the leader's parts share.
-type Term struct {
+// Term is the state that the leader's stages share, with the methods that query and change it.
+// Each stage holds its Data, and an interface of only the methods that it calls.
+type Term Data
+
+// Data has the fields of a Term, and none of its methods.
+type Data struct {
 	Config
 	*Tools
 	Agenda
