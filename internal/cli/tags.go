@@ -57,7 +57,7 @@ type placeTagCommand struct {
 	writeFlags
 	Bus      string   `required:"" xor:"target" placeholder:"ID" help:"Do not energize this bus's segment."`
 	Switch   string   `required:"" xor:"target" placeholder:"ID" help:"Do not operate this switch."`
-	OpenFuse []string `placeholder:"ID" sep:"none" help:"Attest that this fuse above the bus is visibly open, so that the tag does not block the trunk; repeatable."`
+	OpenFuse []string `placeholder:"ID" sep:"none" help:"Attest that this fuse above the bus, or this manual switch, is visibly open, so that the tag does not depend on its supply side; repeatable."`
 	LiveLine bool     `help:"With --bus: work on the live segment. Reclosing is blocked, and it stays supplied."`
 }
 

@@ -10,20 +10,7 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	model := w.draft.Model
 	switch r := request.(type) {
 	case *fenmarkv1.PlaceTagRequest:
-		if r.GetBus() != "" {
-			if r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE {
-				effects := w.advisor.PredictLiveLineTag(model.GetSegmentOfBus(r.GetBus()))
-				if len(r.GetOpenFuses()) > 0 {
-					effects = append(effects, advice.PredictAttestation(r.GetOpenFuses())...)
-				}
-				return effects
-			}
-			if len(r.GetOpenFuses()) > 0 {
-				return advice.PredictAttestation(r.GetOpenFuses())
-			}
-			return w.advisor.PredictTag(model.GetSegmentOfBus(r.GetBus()))
-		}
-		return w.advisor.PredictSwitchTag(model.SwitchByID[r.GetSwitch()])
+		return w.predictTag(r)
 	case *fenmarkv1.ReleaseTagRequest:
 		return w.advisor.PredictRelease(w.draft.Tag(r.GetId()))
 	case *fenmarkv1.ReportRepairRequest:
@@ -68,4 +55,29 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 		return w.predictForecast(r)
 	}
 	return w.predictOrderEffects(request)
+}
+
+func (w writer) predictTag(r *fenmarkv1.PlaceTagRequest) (effects advice.Effects) {
+	model := w.draft.Model
+	if r.GetBus() == "" {
+		return w.advisor.PredictSwitchTag(model.SwitchByID[r.GetSwitch()])
+	}
+	var attested []string
+	for _, id := range r.GetOpenFuses() {
+		if w.leader.MayPrecedeClosedMark(model.SwitchByID[id]) {
+			effects = append(effects, advice.PredictIgnoredAttestation(id)...)
+		} else {
+			attested = append(attested, id)
+		}
+	}
+	switch segment := model.GetSegmentOfBus(r.GetBus()); {
+	case r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE:
+		effects = append(effects, w.advisor.PredictLiveLineTag(segment)...)
+	case len(attested) == 0:
+		effects = append(effects, w.advisor.PredictTag(segment)...)
+	}
+	if len(attested) > 0 {
+		effects = append(effects, advice.PredictAttestation(attested)...)
+	}
+	return effects
 }

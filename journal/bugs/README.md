@@ -565,6 +565,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [tag-of-cluster-before-restore](tag-of-cluster-before-restore.md) | A tag of the cluster before a restore did not stop closing |
 | [tag-page-freezes-console](tag-page-freezes-console.md) | Thousands of tags freeze the console's list of tags |
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
+| [tag-relies-on-outdated-open](tag-relies-on-outdated-open.md) | A tag relied on an open that had not happened, or had ended |
 | [takeover-sends-uncommitted-closes](takeover-sends-uncommitted-closes.md) | A takeover sent closes that had never committed |
 | [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
 | [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |

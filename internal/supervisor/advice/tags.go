@@ -64,6 +64,12 @@ func PredictAttestation(ids []string) Effects {
 		wording.JoinNames(ids))
 }
 
+// PredictIgnoredAttestation returns the effects of an attestation of the switch id that may precede its closed mark.
+func PredictIgnoredAttestation(id string) Effects {
+	return buildWarning("Ignores your attestation of %s, which was marked CLOSED recently. "+
+		"If it is open now, mark it open, and place the tag again.", id)
+}
+
 // PredictLiveLineTag returns the effects of a live-line tag on segment.
 func (a *Advisor) PredictLiveLineTag(segment grid.SegmentIndex) Effects {
 	return buildWarning("Segment %s stays LIVE. Wait until the tag is confirmed, with reclosing blocked.",

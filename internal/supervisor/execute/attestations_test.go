@@ -48,3 +48,34 @@ func TestWarningOfAClosedMarkNamesATagBeforeTheHolds(t *testing.T) {
 	f.expectEffects(&fenmarkv1.MarkSwitchRequest{Switch: "s-x", Mark: fenmarkv1.MarkSwitchRequest_MARK_CLOSED},
 		`(reaches|includes) tagged segment y9`)
 }
+
+func TestAttestationDoesNotOverrideARecentClosedMark(t *testing.T) {
+	f := startFixture(t, addLateralOfKindFuse("a3", "x"))
+	f.moveByHand("s-x", scenario.PositionOpen)
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.advanceTime(time.Minute)
+	f.replaceFuse("s-x")
+	request := &fenmarkv1.PlaceTagRequest{Bus: "x", OpenFuses: []string{"s-x"}}
+	f.expectEffects(request, "Ignores your attestation of s-x")
+	expectEqual(t, "whether s-x is recorded as closed", f.getSwitch("s-x").Closed, true)
+	expectEqual(t, "the number of attested fuses", len(f.getTerm().Draft.Tags()[0].OpenFuses), 0)
+
+	f.advanceTime(20 * time.Second)
+	f.moveByHand("s-x", scenario.PositionOpen)
+	f.expectEffects(request, "Records s-x as open")
+	expectEqual(t, "whether s-x is recorded as closed", f.getSwitch("s-x").Closed, false)
+}
+
+func TestOpenMarkSeparatesATagFromALostSourceOnlyIfAttested(t *testing.T) {
+	f := startFixture(t, makeManual("a12", ""))
+	f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a-cb"}})
+	f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.advanceTime(time.Second)
+	attesting := &fenmarkv1.PlaceTagRequest{Bus: "a2", OpenFuses: []string{"a12"}}
+	f.sendWrite(attesting, "is not marked open")
+	f.markPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a2"}, "")
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether the tag is confirmed", f.getTerm().Draft.Tags()[0].Confirmed, false)
+	f.placeConfirmedTag(attesting)
+}

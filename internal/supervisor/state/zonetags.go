@@ -24,6 +24,13 @@ func (s *State) MayReachTag(tag *statepb.Tag, sw grid.SwitchIndex) bool {
 	return s.MayBeClosed(sw) || s.isOpenFuse(sw) && !s.isAttested(tag, sw)
 }
 
+// IsUnattestedOpenMark reports that only a mark records sw as open, and that the holder of tag has not attested it.
+// Such a mark may precede its move.
+func (s *State) IsUnattestedOpenMark(tag *statepb.Tag, sw grid.SwitchIndex) bool {
+	return !s.Model.Switches[sw].Remote && !s.IsClosed(sw) && s.switches[sw].Inferred.GetByPerson() &&
+		!s.isAttested(tag, sw)
+}
+
 // FindTagBehindFuse returns a do-not-energize tag that blocks segment across one of its fuses, or nil.
 func (s *State) FindTagBehindFuse(segment grid.SegmentIndex) *statepb.Tag {
 	if len(s.segmentTags) == 0 {

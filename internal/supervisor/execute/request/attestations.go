@@ -2,10 +2,23 @@ package request
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
+
+// writeReorderingWindow bounds the time between the commits of two writes that waited for the same outage of the
+// cluster or of the clients' network. It exceeds the longest timeout of one attempt of api/client.
+const writeReorderingWindow = 20 * time.Second
+
+// MayPrecedeClosedMark reports that an attestation of sw which arrives now may be older than its closed mark, as when
+// both requests waited for a leader. Fault current since that mark makes the attestation credible again.
+func (h *Handler) MayPrecedeClosedMark(sw grid.SwitchIndex) bool {
+	record := h.Draft.Switch(sw)
+	return record.Closed && record.Inferred.GetByPerson() && !h.Draft.MayHaveTripped(sw) &&
+		h.Now < max(h.Since, h.ToLocalTime(record.Inferred.LogTimeMs))+writeReorderingWindow
+}
 
 // CheckAttestations follows a status of sw. It ends the attestations that a voltage at sw disproves.
 func (h *Handler) CheckAttestations(sw grid.SwitchIndex) {

@@ -16,6 +16,7 @@ const orphanDetectionTime = 8 * time.Second
 
 // PlaceTag logs a tag on a bus or on a switch; the other is grid.None. The tag
 // blocks admission from now on, and is confirmed once it is safe to rely on. Its holder attests openFuses.
+// An attestation that may precede a closed mark has no effect.
 func (h *Handler) PlaceTag(
 	bus grid.BusIndex, sw grid.SwitchIndex, openFuses []grid.SwitchIndex, isLiveLine bool, holder, reason string,
 ) uint64 {
@@ -24,6 +25,9 @@ func (h *Handler) PlaceTag(
 		PlacedWallMs: h.Draft.WallMS(), Version: h.Draft.Version, LiveLine: isLiveLine,
 	}
 	for _, fuse := range openFuses {
+		if h.MayPrecedeClosedMark(fuse) {
+			continue
+		}
 		h.observer.MarkPosition(fuse, false)
 		tag.OpenFuses, tag.AttestedMs = append(tag.OpenFuses, int32(fuse)), term.RoundUpMS(h.StampLogTime())
 	}
@@ -127,27 +131,6 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 	}
 	return !h.mayBeEnergizedUnseen(tag, segment) && !h.MayCloseThrough(segment) && !h.mayBeReclosedUnblocked(segment) &&
 		(h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
-}
-
-// mayHaveLostSource reports that no open switch separates segment from some source which is lost, or for which no
-// reading since the placing of tag shows voltage. A loss is reported late, so silence about one proves nothing.
-func (h *Handler) mayHaveLostSource(tag *statepb.Tag, segment grid.SegmentIndex) bool {
-	return h.Draft.IsLostSourceSegment(segment) ||
-		slices.ContainsFunc(h.Walker.WalkClosed(h.Draft.MayBeClosed, segment).Breakers, func(sw grid.SwitchIndex) bool {
-			source := h.GetBreakerSource(sw)
-			return h.Draft.IsSourceLost(source) ||
-				!h.ProveSourceVoltage(source, h.tagsSeenAt[tag.Id]) && h.hasController(source)
-		})
-}
-
-// hasController reports that some controller which has ever reported could sense the voltage of source.
-func (h *Handler) hasController(source grid.SourceIndex) bool {
-	supplied := h.Walker.ListSuppliedSegments(h.Draft.IsClosed, h.Model.Sources[source].Segment)
-	return slices.ContainsFunc(supplied, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(h.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			return h.Draft.Switch(sw).Boot != 0
-		})
-	})
 }
 
 // mayBeEnergizedUnseen reports whether an in-doubt close could energize segment, or the zone that its tag blocks.

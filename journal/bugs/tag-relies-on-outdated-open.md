@@ -1,0 +1,18 @@
+# A tag relied on an open that had not happened, or had ended
+
+Found by `fuzz --ordinary --practices`, in seeds 35000059, 37001338 and 31111264.
+
+**Cause.** The test for a lost source followed the recorded positions. It stopped at an open mark that preceded its move, and even at a fuse that the tag's holder had not attested.
+Separately, a tag request that waited for a leader committed after the closed mark of its fuse, and recorded that fuse as open again.
+
+**Fix.** The test crosses every unattested open mark. If the source beyond is lost, the tag waits for an open by a controller, for an attestation, or for the return and then a reading from
+each side. A holder can now attest any manual switch that is marked open, since a stuck or silent breaker would otherwise leave no way to confirm a tag.
+An attestation has no effect for 20 s after a closed mark, or after an election that follows one, unless fault current has entered the zone since.
+
+**Rejected.** A dry run cannot date the request, as it does a repair report: with no leader, the dry run waits too. An age that the client sends would protect only those clients that send it.
+Blocking reclosing beyond every open mark would turn each temporary fault on the supply side into a lockout, and a commanded close could still pass the switch.
+
+**Limit.** With a live or restorable supply side and no sensed voltage beyond the mark, an early mark and a true one give the same readings. Promise 6 requires the confirmation and the restoration in the second history.
+
+**Tests.** `TestOpenMarkSeparatesATagFromALostSourceOnlyIfAttested`, `TestAttestationDoesNotOverrideARecentClosedMark`, and the cases `early-open-mark-confirms-tag`,
+`marked-fuse-hides-lost-source-from-tag` and `delayed-tag-overrides-closed-mark`.
