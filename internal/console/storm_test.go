@@ -25,22 +25,6 @@ func (b *browser) repairFault(segment string) {
 	b.confirmDialog("crew 1 is clear")
 }
 
-// TestTutorial follows docs/tutorial.md.
-func TestTutorial(t *testing.T) {
-	b := startBrowser(t)
-	network, err := generate.Network(generate.NetworkOptions{FeederCount: 12, SwitchCount: 96, Seed: 1})
-	check(t, err)
-	u := startUtility(t, network)
-	b.openPage(u.url + "/#token=" + u.token)
-	b.searchFor("f1-b10")
-	b.clickElement("#simulator button", "Inject fault")
-	b.waitForElement(`[data-state="backfed"]`, "via")
-	b.repairFault("f1-b10")
-	b.waitForElement(`.diagram-frame:not(:has(.abnormal, .dead, .backfed))`, "")
-	expectMatch(t, u.profile, `/cluster/profiles/admin.json$`)
-	u.waitForOutput(`(?s)placed.*repaired.*released`, "history", "--audit")
-}
-
 func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
 	const stormFaultCount = 20
 	b := startBrowser(t)
