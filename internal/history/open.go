@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -67,31 +66,6 @@ func (s *Store) openAndMigrate() (*database, error) {
 		return nil, errors.Join(err, d.close())
 	}
 	return d, nil
-}
-
-// migrateLegacyFile copies the events of a legacy file into d, and renames the
-// file once they are durable. After an interruption it starts again.
-func (s *Store) migrateLegacyFile(d *database) error {
-	path := s.path + legacySuffix
-	err := readFile(s.fs, path, func(batch Batch) error {
-		if err := s.checkSpace(reserveBytes); err != nil {
-			return err
-		}
-		return d.appendBatches(batch)
-	})
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case errors.Is(err, errDamaged):
-		return s.setAside(path, err)
-	case err != nil:
-		return err
-	}
-	if err := s.fs.RunDurably(func() error { return d.appendBatches() }); err != nil {
-		return err
-	}
-	s.logger.Info("history is migrated", "from", path, "to", s.path)
-	return s.fs.Rename(path, path+".migrated")
 }
 
 // close syncs and closes the database, if it is open.

@@ -5,7 +5,6 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/contact"
-	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/workers"
 )
@@ -84,13 +83,4 @@ func (o *Observer) examineInherited(count int, recordStatus func(grid.SwitchInde
 		}
 	}
 	o.inherited = o.inherited[count:]
-}
-
-// replaceSegmentGrants raises the version of the grants from format 3, which gave none for a zone of several segments.
-func (o *Observer) replaceSegmentGrants() {
-	if !o.Draft.Policy().GrantsCoverZones && slices.ContainsFunc(o.Model.Switches, func(s grid.Switch) bool { return !s.Remote }) {
-		o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
-			policy.GrantsCoverZones, policy.GrantVersion = true, o.Draft.Version
-		})
-	}
 }

@@ -57,8 +57,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.recordExtentsBeforeRestart(sw)
 	}
 	start, observation := events[0], estimate.Observation{CompleteUntil: status.Time}
-	// Format 1 logged the position and no cabinet. Its grants also opened switches to sectionalize, which locates no fault.
-	if record.Cabinet == 0 && record.Sequence == 0 && record.Boot != 0 && !record.Closed && start.Cause == switchio.CauseGrant {
+	if mayBeSectionalizingOpen(record, start) {
 		start.Cause = switchio.CauseNone
 	}
 	start.LossCounts[grid.From] += offsets[grid.From]

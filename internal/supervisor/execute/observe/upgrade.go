@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // Format 3 flagged each switch that may have cleared fault current, and did not count the passages. The switches of one
@@ -71,4 +72,20 @@ func (o *Observer) splitUncountedIncident(incident *statepb.LateralIncident, fou
 		remaining.Id = o.Draft.AllocateID()
 		o.putIncident(remaining)
 	}
+}
+
+// replaceSegmentGrants raises the version of the grants from format 3, which gave none for a zone of several segments.
+func (o *Observer) replaceSegmentGrants() {
+	if !o.Draft.Policy().GrantsCoverZones && slices.ContainsFunc(o.Model.Switches, func(s grid.Switch) bool { return !s.Remote }) {
+		o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+			policy.GrantsCoverZones, policy.GrantVersion = true, o.Draft.Version
+		})
+	}
+}
+
+// mayBeSectionalizingOpen reports a grant's open of a switch whose record has format 1, which logged the position and
+// no cabinet. Its grants also opened switches to sectionalize, which locates no fault.
+func mayBeSectionalizingOpen(record *statepb.Switch, start switchio.Event) bool {
+	return record.Cabinet == 0 && record.Sequence == 0 && record.Boot != 0 && !record.Closed &&
+		start.Cause == switchio.CauseGrant
 }

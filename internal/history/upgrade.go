@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"fenmark.example/fenmark/internal/history/boltfile"
@@ -100,4 +101,29 @@ func (r *legacyReader) finishBatch(entries Range) error {
 	batch := r.pending
 	batch.Range, r.pending = entries, Batch{}
 	return r.visit(batch)
+}
+
+// migrateLegacyFile copies the events of a legacy file into d, and renames the
+// file once they are durable. After an interruption it starts again.
+func (s *Store) migrateLegacyFile(d *database) error {
+	path := s.path + legacySuffix
+	err := readFile(s.fs, path, func(batch Batch) error {
+		if err := s.checkSpace(reserveBytes); err != nil {
+			return err
+		}
+		return d.appendBatches(batch)
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, errDamaged):
+		return s.setAside(path, err)
+	case err != nil:
+		return err
+	}
+	if err := s.fs.RunDurably(func() error { return d.appendBatches() }); err != nil {
+		return err
+	}
+	s.logger.Info("history is migrated", "from", path, "to", s.path)
+	return s.fs.Rename(path, path+".migrated")
 }
