@@ -117,6 +117,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [plant-equipment](plant-equipment.md) | Reclosing, lost sources and batteries in the plant, and what a deployment refuses. |
 | [audit-ordinary-equipment](audit-ordinary-equipment.md) | How the audit reads the promises on that equipment. |
 | [fuzz-ordinary-equipment](fuzz-ordinary-equipment.md) | The truth monitor, the replay and the audit for that equipment, and for orders. |
+| [start-switch-opens](start-switch-opens.md) | Why the leader opens a switch that cannot abort, and its grant is only the fallback. |
 | [sweeps-of-ordinary-equipment](sweeps-of-ordinary-equipment.md) | Failures in new seeds, and why a deployment still refuses reclosing and `start` interlocks. |
 | [review-of-ordinary-equipment](review-of-ordinary-equipment.md) | An independent review of the plant, the auditor and the changed tests. |
 | [review-of-the-checks](review-of-the-checks.md) | Which relaxed checks stand, and what became of the old estimator's tests. |

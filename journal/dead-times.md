@@ -85,7 +85,7 @@ These ran only in virtual time, on a few seeds. None had a violation or stranded
 ## Unsafe cases that the longer dead times found
 
 Two of 300 seeds of `fuzz --ordinary --practices --with long-dead-times,start-interlocks`, from 35000001, were unsafe. Neither has a pickup in a dead time, and both shrunk cases also fail at `38e36748`.
-They are open, as `early-open-mark-confirms-tag` and `command-opens-start-switch-in-loop`.
+They became `early-open-mark-confirms-tag` and `command-opens-start-switch-in-loop`, which is [fixed](start-switch-opens.md).
 
 ## What stands in the way
 

@@ -31,7 +31,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
 - Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150 and 88200234.
 - At `ad86bd73`, a restriction rises with no new observation in the default seeds 34001030, 34002087 and 34004995.
-- At `79fc47fe`, with `--ordinary --practices`: a grant's open ends live (37001015), and a close overloads a source (37001657). The first may be a known issue.
+- At `79fc47fe`, with `--ordinary --practices`: a close overloads a source (37001657).
   Seeds 37000557, 37000577, 37001599, 37001703 and 37001944 have wrong estimates.
 - The audit can blame a tag for a block of reclosing that a plan has taken over.
 - With `--with model-edits,new-cabinets`, seed 33200275 has a wrong estimate near `975bcdf5`. So has 33000151 with `--with fuses,new-cabinets,batteries`.

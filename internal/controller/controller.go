@@ -99,7 +99,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		endpoint:     *endpoint,
 		sensor:       sensor{ownSenseTime: config.SenseTime.Round(time.Microsecond)},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
-		isolation:    isolation{deadline: Never, sequenceEnd: Never},
+		isolation:    isolation{deadline: Never, waitEnd: Never},
 		pacing:       &defaultPacing,
 		logger:       config.Logger,
 	}
@@ -219,7 +219,7 @@ func (c *Controller) NextDeadline() time.Duration {
 	if c.isSilent || !c.sensor.isAttached {
 		return Never
 	}
-	return min(c.getUplinkDeadline(), c.isolation.deadline, c.isolation.sequenceEnd, c.getGrantCheckDeadline(),
+	return min(c.getUplinkDeadline(), c.isolation.deadline, c.isolation.waitEnd, c.getGrantCheckDeadline(),
 		c.actuator.getDeadline(), c.storage.saveAt, c.getForwardDeadline())
 }
 

@@ -96,50 +96,6 @@ func TestSwitchWithNoIndicatorReportsNoEvidenceWhileAFarPeerIsSilent(t *testing.
 	}
 }
 
-func createStartChain(t *testing.T) []*fixture {
-	return createChain(t, 2, func(_ int, grant *fieldpb.Grant) { grant.HasStartInterlock = true })
-}
-
-func (f *fixture) expectMayStartOpen(expected bool) {
-	f.t.Helper()
-	if actual := f.pollStatus().Equipment.MayStartOpen; actual != expected {
-		f.t.Fatalf("MayStartOpen is %t, expected %t", actual, expected)
-	}
-}
-
-func TestStartInterlockReportsWhetherItsGrantMayOpenIt(t *testing.T) {
-	chain := createStartChain(t)
-	chain[0].expectMayStartOpen(false)
-	tripFeeder(2, chain...)
-	chain[0].expectMayStartOpen(true)
-	exchangeReports(100*ms, chain...)
-	chain[0].expectMayStartOpen(false)
-	chain[0].expectRequestCount(0)
-}
-
-func TestStartInterlockNeverOpensAfterDenyingThatItMay(t *testing.T) {
-	for name, deny := range map[string]func(*fixture){
-		"timeout": func(f *fixture) { f.advanceTime(fieldlink.StartEvidenceTimeout) },
-		"reboot":  func(f *fixture) { f.rebootController() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			chain := createStartChain(t)
-			tripFeeder(1, chain...)
-			deny(chain[0])
-			chain[0].expectMayStartOpen(false)
-			exchangeReports(2*grantCheckTimeout, chain...)
-			chain[0].expectRequestCount(0)
-
-			for _, f := range chain {
-				f.restoreVoltage()
-			}
-			tripFeeder(1, chain...)
-			exchangeReports(time.Second, chain...)
-			chain[0].expectRequestCount(1)
-		})
-	}
-}
-
 func TestFaultInALoopIsIsolatedOnlyAfterBothLockouts(t *testing.T) {
 	chain := createChain(t, 4, func(_ int, grant *fieldpb.Grant) { grant.MaxSequenceMs = 30_000 })
 	chain[3].changeReading(func(r *switchio.Reading) { r.Reclose = switchio.RecloseInSequence })
@@ -156,10 +112,4 @@ func TestFaultInALoopIsIsolatedOnlyAfterBothLockouts(t *testing.T) {
 	exchangeReports(time.Second, chain...)
 	chain[1].expectRequestCount(1)
 	chain[2].expectRequestCount(1)
-}
-
-func TestStartInterlockAwaitsNoEvidenceAboutALossWithNoSag(t *testing.T) {
-	chain := createStartChain(t)
-	tripFeeder(0, chain...)
-	chain[0].expectMayStartOpen(false)
 }

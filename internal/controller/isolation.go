@@ -35,9 +35,9 @@ const (
 type isolation struct {
 	// deadline is when the next peer report is due.
 	deadline time.Duration
-	// sequenceEnd is when the wait for a lockout times out.
-	sequenceEnd time.Duration
-	sides       [2]segmentView
+	// waitEnd is when the wait for a lockout or for the leader times out.
+	waitEnd time.Duration
+	sides   [2]segmentView
 	// isGrantUnchecked holds from a boot with a stored grant until a leader answers, or grantCheckTimeout.
 	isGrantUnchecked bool
 }
@@ -146,7 +146,7 @@ func (c *Controller) observeSegments(now time.Duration, previous *switchio.Event
 	for side, isLive := range event.Live {
 		view, own := &c.isolation.sides[side], c.computeIndication(side)
 		hasClosed := event.Closed && !previous.Closed
-		if hasClosed {
+		if hasClosed && !c.durable.grant.GetHasStartInterlock() {
 			view.hasActed, view.isAuthorityEnded = false, false
 		}
 		// An open switch has asked for no evidence, so a close starts the exchange of a dead side again.
@@ -270,7 +270,11 @@ func (c *Controller) isolateIfFaulted(now time.Duration) {
 		return
 	}
 	for side := range c.isolation.sides {
-		if c.hasAuthority(now, side) && c.sumEvidence(side).isFaulted() && !c.awaitsLockout(now, side) {
+		switch {
+		case !c.hasAuthority(now, side) || !c.sumEvidence(side).isFaulted() || c.awaitsLockout(now, side):
+		case now < c.getEarliestOpenTime(side):
+			c.isolation.waitEnd = min(c.isolation.waitEnd, c.getEarliestOpenTime(side))
+		default:
 			c.isolation.sides[side].hasActed = true
 			c.counters.add(grantOpens)
 			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)

@@ -62,9 +62,11 @@ func (c *Controller) checkPeerLockouts(side int) (hasAny, hasAll bool) {
 
 // awaitsLockout reports that a reclose may still end the side's present outage.
 func (c *Controller) awaitsLockout(now time.Duration, side int) bool {
-	if now >= c.getSequenceEnd(side) {
-		return false
-	}
+	return now < c.getSequenceEnd(side) && c.lacksLockout(side)
+}
+
+// lacksLockout reports that some switch which supplied the side's segment has not announced its lockout.
+func (c *Controller) lacksLockout(side int) bool {
 	hasAny, hasAll := c.checkPeerLockouts(side)
 	return !hasAll || !c.announcesLockout(side) && (!hasAny || c.isolation.sides[side].own.isIn)
 }
@@ -81,7 +83,7 @@ func (c *Controller) needsLockout(now time.Duration, side int, p *peer) bool {
 
 // relayLockout has a lockout sent to the peers that lack it, and sets the timer for the end of the wait.
 func (c *Controller) relayLockout(now time.Duration) {
-	c.isolation.sequenceEnd = Never
+	c.isolation.waitEnd = Never
 	if c.getMaxSequenceTime() == 0 {
 		return
 	}
@@ -91,7 +93,7 @@ func (c *Controller) relayLockout(now time.Duration) {
 			c.schedulePeerReports(now, side)
 		}
 		if view.hasAnnouncedLockout = isDue; c.awaitsLockout(now, side) {
-			c.isolation.sequenceEnd = min(c.isolation.sequenceEnd, c.getSequenceEnd(side))
+			c.isolation.waitEnd = min(c.isolation.waitEnd, c.getSequenceEnd(side))
 		}
 	}
 }

@@ -66,16 +66,7 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 	if !blocking.IsStartSectionalizer(device) {
 		return nil
 	}
-	// A crew may have closed a manual switch with no mark, so a sequence beyond one counts too.
-	sides := slices.Clone(device.Segments[:])
-	if r.HasReclosing() && r.IsDeadSwitch(sw) {
-		r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-			if !r.Draft.IsClosed(other) && r.IsDeadManualSwitch(other) {
-				sides = append(sides, far)
-			}
-			return r.Draft.IsClosed(other) && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
-		}, device.Segments[grid.From])
-	}
+	sides := append(r.listSegmentsBeyondManualSwitches(sw), device.Segments[:]...)
 	if slices.ContainsFunc(sides, func(side grid.SegmentIndex) bool { return r.FindAwaitedLockout(side) != grid.None }) {
 		return errAwaitingLockout
 	}
@@ -110,6 +101,9 @@ func (r *Releaser) CanOpenBeforeShot(sw grid.SwitchIndex) bool { return r.getSpa
 func (r *Releaser) admitOpen(active *statepb.Plan, sw grid.SwitchIndex, command *statepb.Command) error {
 	if r.isUnderTest(sw) {
 		return errAwaitingClose
+	}
+	if r.mayLoopHideSequence(sw) {
+		return errAwaitingStatus
 	}
 	err := r.CheckOpen(sw)
 	if errors.Is(err, errAwaitingLockout) && active.Purpose == statepb.Purpose_PURPOSE_RESTORATION {

@@ -24,7 +24,6 @@ type termServices interface {
 	GetSettledTime(sw grid.SwitchIndex) time.Duration
 	GetTimeSinceSupply(segment grid.SegmentIndex) time.Duration
 	HasReclosing() bool
-	IsDeadManualSwitch(sw grid.SwitchIndex) bool
 	IsDeadSwitch(sw grid.SwitchIndex) bool
 	IsDebugging() bool
 	IsLogged(sw grid.SwitchIndex) bool
@@ -34,6 +33,7 @@ type termServices interface {
 	MayHaveLostTag(sw grid.SwitchIndex) bool
 	MayLackLineTest(sw grid.SwitchIndex) bool
 	MayTestLine(sw grid.SwitchIndex) bool
+	ListPossibleSupplySwitches(segment grid.SegmentIndex) []grid.SwitchIndex
 	NewCommand(sw grid.SwitchIndex) *statepb.Command
 	NewEstimate() *estimate.Estimate
 	NewLoadView(since time.Duration) term.LoadView

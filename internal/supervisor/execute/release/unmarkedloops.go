@@ -1,0 +1,70 @@
+package release
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/zone"
+)
+
+// A crew may have closed a manual switch with no mark. A recloser beyond it then supplies the dead section too, and
+// its shots could drive fault current through a sectionalizer with a start interlock.
+
+// listSegmentsBeyondManualSwitches returns the far side of each open manual switch around the dead section of sw.
+func (r *Releaser) listSegmentsBeyondManualSwitches(sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
+	if !r.HasReclosing() || !r.IsDeadSwitch(sw) {
+		return nil
+	}
+	r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		device, isClosed := &r.Model.Switches[other], r.Draft.IsClosed(other)
+		if !isClosed && !device.Remote && !r.Draft.Laterals.ContainsSwitch(device) {
+			segments = append(segments, far)
+		}
+		return isClosed && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
+	}, r.Model.Switches[sw].Segments[grid.From])
+	return segments
+}
+
+// mayLoopHideSequence reports that sw, a dead start sectionalizer, may share an unreported sequence with a segment
+// beyond a manual switch that is recorded as live. It polls the controllers that can exclude that.
+func (r *Releaser) mayLoopHideSequence(sw grid.SwitchIndex) (mayHide bool) {
+	device := &r.Model.Switches[sw]
+	if !blocking.IsStartSectionalizer(device) {
+		return false
+	}
+	near := device.Segments[grid.From]
+	hasReclosing := func(other grid.SwitchIndex) bool { return r.Model.Switches[other].HasReclosing() }
+	for _, far := range r.listSegmentsBeyondManualSwitches(sw) {
+		if r.Draft.IsDead(far) || !slices.ContainsFunc(r.ListPossibleSupplySwitches(far), hasReclosing) ||
+			r.GetTimeSinceSupply(near) >= r.Contacts.Settings.MaxSequenceTime {
+			continue
+		}
+		sensors := zone.Find(r.Model, r.Draft.IsClosed, far).Boundary
+		if !slices.ContainsFunc(sensors, func(sensor zone.Terminal) bool { return r.showsLastingSupply(sensor, near) }) {
+			mayHide = true
+			for _, sensor := range sensors {
+				r.Contacts.RequestStatus(sensor.Switch, 0, !r.Contacts.IsSilent(sensor.Switch))
+			}
+		}
+	}
+	return mayHide
+}
+
+// showsLastingSupply reports that sensor has sensed voltage since the last change of dead, and for longer than a shot
+// onto a fault lasts.
+func (r *Releaser) showsLastingSupply(sensor zone.Terminal, dead grid.SegmentIndex) bool {
+	link, events := r.Links.Link(sensor.Switch), r.Draft.Observation(sensor.Switch).Events
+	if !r.IsLogged(sensor.Switch) || !link.Status.Live[sensor.Side] ||
+		link.SampledAfter < r.Times[dead].ChangedBefore+r.Settings.SenseTime {
+		return false
+	}
+	shotTime := telemetry.Lengthen(r.Settings.GetMaxTripTime() + r.Settings.SenseTime)
+	for index := len(events) - 1; index > 0 && link.Status.Time-events[index].Time <= shotTime; index-- {
+		if !events[index-1].Live[sensor.Side] {
+			return false
+		}
+	}
+	return true
+}
