@@ -204,10 +204,15 @@ func (o *Observer) getOutageNumber(segment grid.SegmentIndex, except grid.Switch
 			}
 		}
 	}
+	// The record that settled an outage may be gone, and with it any sign of a later supply. The settled number
+	// would let a later outage pass as settled.
+	settled := o.Draft.Segment(segment).SettledOutage
+	if settled > number && len(o.Draft.Observation(except).Events) == 0 {
+		number, wasLive = settled, true
+	}
 	if wasLive && !isLive {
 		number++
 	}
-	// The record that settled an outage may be gone. A lower number would let the next outage pass as settled.
-	number = max(number, o.Draft.Segment(segment).SettledOutage)
+	number = max(number, settled)
 	return number, number == 0
 }
