@@ -13,6 +13,10 @@ import (
 // never precedes every time, and can be subtracted from one.
 const never = time.Duration(math.MinInt64 / 2)
 
+// exitWindowCount exceeds the age, in group windows, up to which the supervisor can take a passage for the exit of a
+// loss's own trip. A latched flag may have merged the entries that should balance it.
+const exitWindowCount = 4
+
 var passagesBySignal = map[pointmap.SignalName]switchio.Direction{
 	pointmap.Fault:        switchio.Undirected,
 	pointmap.FaultForward: switchio.Forward,
@@ -239,6 +243,7 @@ func (a *Adapter) recordPendingChanges(now time.Duration) {
 // findAmbiguity tells why the fault flags do not show whether current passed at a loss of voltage, or returns "".
 func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	e, window := &a.evidence, a.config.SenseTime
+	overlapTime := max(a.points.ClearingTime+window, exitWindowCount*switchio.GetGroupWindow(window))
 	hasPassage := slices.ContainsFunc(changes, func(c change) bool { return passagesBySignal[c.signal] != 0 })
 	hasVoltage := func(isOn bool) bool {
 		return slices.Contains(changes, change{pointmap.FromVoltage, isOn}) ||
@@ -254,9 +259,9 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	case now-e.passedAt <= window && e.returnedAt < e.passedAt && !hasVoltage(true): // The same trip.
 	case isFlagged || now-e.flaggedAt <= window:
 		return "voltage was lost while a fault flag was still set"
-	case now-e.passedAt <= switchio.PassageWindow && e.lostAt < e.passedAt:
+	case now-e.passedAt <= overlapTime && e.lostAt < e.passedAt:
 		return "a fault flag rose more than sense_ms before the loss of voltage"
-	case now-e.clearedAt <= switchio.PassageWindow && e.lostAt < e.clearedAt:
+	case now-e.clearedAt <= overlapTime && e.lostAt < e.clearedAt:
 		return "a fault flag was reset shortly before the loss of voltage"
 	}
 	return ""

@@ -141,10 +141,6 @@ func (f *fixture) interruptBriefly() {
 }
 
 func TestPossibleGapInTheHistoryBeginsANewCabinet(t *testing.T) {
-	loseBothSides := func(f *fixture) {
-		f.setSignal(pointmap.FromVoltage, pointmap.Off)
-		f.setSignal(pointmap.ToVoltage, pointmap.Off)
-	}
 	for name, causeGap := range map[string]func(*fixture){
 		"device restart": func(f *fixture) { f.device.Restart() },
 		"event overflow": func(f *fixture) {
@@ -214,6 +210,24 @@ func TestPossibleGapInTheHistoryBeginsANewCabinet(t *testing.T) {
 				t.Fatalf("InhibitVersion is %d, expected 7", f.reading.InhibitVersion)
 			}
 		})
+	}
+}
+
+func loseBothSides(f *fixture) {
+	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.setSignal(pointmap.ToVoltage, pointmap.Off)
+}
+
+func TestOnlyALossWithinTheClearingTimeOfAPassageEndsTheHistory(t *testing.T) {
+	for delay, cabinetCount := range map[time.Duration]int{900 * ms: 2, 1500 * ms: 1} {
+		f := createFixture(t, "recloser", false)
+		f.points.ClearingTime = time.Second
+		f.closeAndSupply()
+		f.setSignal(pointmap.FaultForward, pointmap.On)
+		f.advanceTime(delay)
+		loseBothSides(f)
+		f.advanceTime(time.Second)
+		f.expectCabinetCount(cabinetCount)
 	}
 }
 

@@ -22,7 +22,11 @@ const (
 	maxSelectTimeoutMS = 1000
 	maxTravelMS        = 120_000
 	maxReportMS        = 1000
+	maxClearingMS      = 60_000
 )
+
+// defaultClearingMS allows for slow time-overcurrent protection.
+const defaultClearingMS = 5000
 
 // SignalName is a key of a map's inputs.
 type SignalName string
@@ -83,6 +87,7 @@ type mapRecord struct {
 	MasterAddress     uint16                   `json:"master_address" input:"required"`
 	OutstationAddress uint16                   `json:"outstation_address" input:"required"`
 	ReportMS          float64                  `json:"report_ms" input:"required,positive"`
+	ClearingMS        float64                  `json:"clearing_ms" input:"positive"`
 	SelectTimeoutMS   float64                  `json:"select_timeout_ms" input:"positive"`
 	TravelMS          float64                  `json:"travel_ms" input:"positive"`
 	Unsolicited       bool                     `json:"unsolicited"`
@@ -112,6 +117,8 @@ type Map struct {
 	MasterAddress, OutstationAddress uint16
 	// ReportTime bounds the delay from a physical change until a poll returns it.
 	ReportTime time.Duration
+	// ClearingTime bounds the time for which a fault current passes the device, until protection clears it.
+	ClearingTime time.Duration
 	// SelectTimeout is the device's setting. TravelTime bounds the time from an operate until a move has ended.
 	SelectTimeout, TravelTime time.Duration
 	IsUnsolicited             bool
@@ -152,6 +159,7 @@ func Parse(path string, data []byte) (*Map, error) {
 		Path: path, Switch: record.Switch, IsUnsolicited: record.Unsolicited,
 		MasterAddress: record.MasterAddress, OutstationAddress: record.OutstationAddress,
 		ReportTime:    convertTime("report_ms", record.ReportMS, maxReportMS),
+		ClearingTime:  convertTime("clearing_ms", cmp.Or(record.ClearingMS, defaultClearingMS), maxClearingMS),
 		SelectTimeout: convertTime("select_timeout_ms", record.SelectTimeoutMS, maxSelectTimeoutMS),
 		TravelTime:    convertTime("travel_ms", record.TravelMS, maxTravelMS),
 		Signals:       convertEntries(problems, "inputs", record.Inputs, SignalNames, convertSignal),

@@ -9,6 +9,9 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
+// clearingMarginMS allows for a trip that a busy host delays.
+const clearingMarginMS = 500
+
 type record = map[string]any
 
 // FormatPointMap returns the point map file of the simulated device of a switch with a controller.
@@ -44,7 +47,7 @@ func FormatPointMap(device *grid.Switch, switching *scenario.Switching) []byte {
 	content, err := json.MarshalIndent(record{
 		"format": pointmap.Format, "switch": device.ID, "master_address": 1, "outstation_address": 10,
 		"report_ms": scenario.DNP3ReportMS, "select_timeout_ms": 1000, "travel_ms": travelTime.Milliseconds() + 1,
-		"unsolicited": true, "inputs": inputs, "controls": controls,
+		"clearing_ms": switching.TripMS + clearingMarginMS, "unsolicited": true, "inputs": inputs, "controls": controls,
 	}, "", " ")
 	if err != nil {
 		panic(fmt.Sprintf("encode the point map of switch %q: %v", device.ID, err)) // Only an unsupported type fails.
