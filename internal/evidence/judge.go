@@ -180,6 +180,26 @@ func (z *Zone) FindEarliestLoss() time.Duration {
 	return earliest
 }
 
+// MayHaveSupplied reports whether t, one of z.Terminals with a SupplyUntil, may have supplied the zone at an unsettled
+// loss. It excludes a path through a switch that has reported itself open at each of them.
+func (z *Zone) MayHaveSupplied(t *Terminal) bool {
+	hasLoss := false
+	for index := range z.Terminals {
+		if z.Terminals[index].Report == nil {
+			continue
+		}
+		h := z.Terminals[index].getHistory(z.Settings)
+		for lossIndex := h.findFirstUnsettled(); lossIndex < len(h.Losses); lossIndex++ {
+			if hasLoss = true; lossIndex == 0 {
+				return true
+			} else if isPossible, _ := newReference(h, lossIndex).traceSource(t); isPossible {
+				return true
+			}
+		}
+	}
+	return !hasLoss
+}
+
 // showsOutage reports that h was dead after the last close that may have supplied it.
 func (z *Zone) showsOutage(h history) bool {
 	isCurrent := h.boundOutage(h.getLastIndex()).last > z.EnergizedBy

@@ -17,7 +17,7 @@ func (x *examination) hasUncountedLatch(z *evidence.Zone) bool {
 	}
 	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
 		return t.SupplyUntil != evidence.Never &&
-			view.mayHideEntry(grid.SwitchIndex(t.Switch), grid.SegmentIndex(t.Segment))
+			view.mayHideEntry(grid.SwitchIndex(t.Switch), grid.SegmentIndex(t.Segment)) && z.MayHaveSupplied(&t)
 	})
 }
 
