@@ -161,6 +161,9 @@ func (f *Finder) followBorder(o *outage, b *border) (mayBeClosed bool) {
 	if b.FarPhase == 0 && !f.MayHaveJoined(b.Switch) {
 		return true
 	}
+	if f.isProvedOpen(b.Switch) {
+		return false
+	}
 	if b.far = o.byIndex.Get(far.Index); b.far != nil {
 		return true
 	}
@@ -173,6 +176,25 @@ func (f *Finder) followBorder(o *outage, b *border) (mayBeClosed bool) {
 		return true
 	}
 	return b.isReported || !f.wasDeadThrough(far, o.moment)
+}
+
+// isProvedOpen reports a switch with no controller and no mark whose load side has kept its first recorded
+// supply through an outage of its other side. The switch is open, so no later trip beyond it explains a loss there.
+func (f *Finder) isProvedOpen(s *timeline.Switch) bool {
+	if s.Device.Remote || s.Sighting != nil {
+		return false
+	}
+	from, to := f.GetSegment(s.Device.Segments[grid.From]), f.GetSegment(s.Device.Segments[grid.To])
+	if !timeline.IsLivePhase(to.FirstPhase) || to.Phase > to.FirstPhase+1 {
+		return false
+	}
+	for phase := range from.IterateOutages {
+		lostAt := f.DatePhase(from, phase)
+		if f.WasLiveAt(to, lostAt) && f.IsBeforeBy(lostAt, f.DatePhase(to, to.FirstPhase+1), 2*f.Window) {
+			return true
+		}
+	}
+	return false
 }
 
 // precedesOutage reports that the outage of segment was logged as unexplained before o began.
