@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -81,4 +82,30 @@ func TestOverloadAfterATripAloneIsLogged(t *testing.T) {
 	f.playFault("b2")
 	f.expectOffNormal("b12")
 	f.expectOverload("line cable carries 74")
+}
+
+// addTieToLongFeeder gives source b a rating and a second feeder, d, with the tie dc to feeder c. Feeder c gets more
+// segments than the review of a feeder in a loop visits.
+func addTieToLongFeeder(network *grid.Network) {
+	network.Sources[1].RatingKVA = 2500
+	network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "d", Breaker: "d-cb"})
+	network.Buses = append(network.Buses, grid.BusRecord{ID: "d1", KW: 1000})
+	network.Switches = append(network.Switches,
+		grid.SwitchRecord{ID: "d-cb", Kind: "breaker", From: "b0", To: "d1"},
+		grid.SwitchRecord{ID: "dc", From: "d1", To: "c1", NormallyOpen: true, CloseMS: new(5000.0)})
+	for index := range 300 {
+		bus := fmt.Sprint("x", index)
+		addLateral("c1", bus)(network)
+		removeController("s-" + bus)(network)
+	}
+}
+
+func TestTieInDoubtCausesNoOverload(t *testing.T) {
+	f := startFixture(t, addTieToLongFeeder, removeController("ab"))
+	f.restartReplica()
+	f.waitUntil(func() bool { return f.replica.GetActiveLeader() != nil && f.getSwitch("dc").Unverified })
+	f.waitUntil(func() bool {
+		f.expectOverload("")
+		return !f.getSwitch("dc").Unverified
+	})
 }

@@ -45,7 +45,7 @@ func (v presentView) LoadScale(segment grid.SegmentIndex) float64 {
 // IsClosed implements limits.State.
 func (v presentView) IsClosed(sw grid.SwitchIndex) bool {
 	if v.isReadBack {
-		return v.Draft.IsClosed(sw)
+		return sw != v.Opened && v.Draft.IsClosed(sw)
 	}
 	return v.WorstCase.IsClosed(sw) && !isStuckOpen(v.Data, sw)
 }

@@ -71,15 +71,20 @@ func (r *Reviewer) checkLimits(live liveFeeder) {
 	}
 	r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
 	for _, other := range r.listSharingFeeders(feeder) {
-		r.estimateLoads(r.findLiveFeeder(other), view.fitted)
+		sharing := r.findLiveFeeder(other)
+		r.estimateLoads(sharing, view.fitted)
+		// Through ties in doubt, that feeder would add the load of other sources, and so would the prediction.
+		view.isReadBack = view.isReadBack || len(sharing.Segments) > 0 && !sharing.isRadial()
 	}
 	present := r.Limits.ListViolations(view, feeder)
 	if len(present) > 0 {
 		r.logOverload(feeder, &present[0], r.Contacts.IsSilent(live.Parents[0]))
 	} else if shared, isMeasured := r.listSharedViolations(view, feeder); len(shared) > 0 {
 		r.logOverload(feeder, &shared[0], !isMeasured || r.Contacts.IsSilent(live.Parents[0]))
-	} else {
+	} else if !view.isReadBack {
 		r.logOverload(feeder, predicted, true)
+	} else if !r.Draft.Feeder(feeder).Overload.GetForecastOnly() {
+		r.logOverload(feeder, nil, false)
 	}
 	// Restoration would undo the relief of a state that admission accepts.
 	if predicted != nil {
