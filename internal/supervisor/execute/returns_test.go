@@ -226,3 +226,17 @@ func TestWithdrawalEndsTheApprovalOfAReturn(t *testing.T) {
 		})
 	}
 }
+
+func TestReturnMakesItsCloseAfterAnUnprovedElection(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.playFault("a2")()
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2", ReturnToNormal: true}, "")
+	f.waitUntil(func() bool { return f.countMovesOf("ab") == 2 })
+	id := f.getOnlyActivePlan().Id
+	f.restartReplica()
+	f.advanceTime(settleTime)
+	f.expectOffNormal("")
+	plans := f.getTerm().Draft.FinishedPlans(0)
+	expectEqual(t, "the id of the last plan", plans[len(plans)-1].Id, id)
+	expectEqual(t, "its state", plans[len(plans)-1].State, statepb.PlanState_PLAN_STATE_APPLIED)
+}

@@ -111,7 +111,9 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 			r.recordInterruptions(active)
 		}
 		// Contact is renewed more often than BlockedTimeout, so waiting for it must not restart that timeout.
-		if !errors.Is(err, errAwaitingStatus) && (index == 0 || !isAwaitingReports(err)) &&
+		// The verification of sw after an unproved election takes longer, and would delay a restoration too.
+		isAwaited := index > 0 && (isAwaitingReports(err) || r.Draft.Switch(sw).Unverified)
+		if !errors.Is(err, errAwaitingStatus) && !isAwaited &&
 			r.isBlockedTooLong(active.Id, err != nil) {
 			r.cancelSequence(active, err.Error())
 		}
