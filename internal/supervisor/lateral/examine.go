@@ -132,7 +132,8 @@ func (x Examiner) isEntry(t timeline.Terminal, index int) bool {
 	}
 	moment := x.timeline.DateEvent(t.Switch, index)
 	_, isFedFromFar := x.timeline.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
-		return other.Switch != t.Switch && position.MayBeClosedAt(x.timeline, other.Switch, moment)
+		return other.Switch != t.Switch &&
+			(position.MayBeClosedAt(x.timeline, other.Switch, moment) || x.mayBeUnmarkedSupply(other.Switch, moment))
 	})
 	return isFedFromFar
 }
@@ -214,7 +215,7 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 		conducts := func(t timeline.Terminal) bool {
 			return t.Switch != entry.Switch && (extent == beyondMissedIndicator || !x.hasIndicated(t, c)) &&
 				(t.MayBeClosed() || x.mayBeMarkedAfter(t, c) || !t.Device.Remote && extent == beyondUnmarkedClose ||
-					t.Device.Remote && position.MayBeClosedAt(l, t.Switch, first))
+					t.Device.Remote && position.MayBeClosedAt(l, t.Switch, first) || x.mayBeUnmarkedSupply(t.Switch, first))
 		}
 		// A trip beyond a switch that may have been open all along explains nothing.
 		hasConducted := func(t timeline.Terminal) bool {
