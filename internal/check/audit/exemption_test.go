@@ -47,6 +47,20 @@ func TestExpiredRequestNeverRuns(t *testing.T) {
 	})
 }
 
+func TestSlowCloseOfAnOperatorIsNotAutomatic(t *testing.T) {
+	run := func(script string) story {
+		return story{
+			network: equip("sA3", `"close_ms": 12000`),
+			events:  makeOperation(18, `"operate_switch", "switches": ["sA3"], "position": "closed"`),
+			script:  "5 open sA3\n6 tag_confirmed a4 live_line\n18.1 operator 0 id=7\n" + script,
+		}
+	}
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"prompt start", "", run("30.5 close sA3 plan=7 command_t=18.5")},
+		{"late start", "confirmed tag", run("42 close sA3 plan=7 command_t=30")},
+	})
+}
+
 func TestUnansweredRequestMatchesNoAutomaticPlan(t *testing.T) {
 	request := func(position string) string {
 		return makeOperation(3, `"operate_switch", "switches": ["sA3"], "position": "`+position+`"`)

@@ -13,8 +13,10 @@ func (r *replay) isRequestedProbe(record *trace.Record) bool {
 	return record.Probe &&
 		slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
 			probed := r.collectComponent(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus), &variant{})
-			sides := r.model.Switches[r.model.SwitchByID[record.Switch]].Segments
-			return r.isOperatorEventRecent(event) && (slices.Contains(probed, sides[grid.From]) || slices.Contains(probed, sides[grid.To]))
+			index := r.model.SwitchByID[record.Switch]
+			sides := r.model.Switches[index].Segments
+			return r.isOperatorEventRecent(event, r.getCommandTime(index, record)) &&
+				(slices.Contains(probed, sides[grid.From]) || slices.Contains(probed, sides[grid.To]))
 		})
 }
 

@@ -17,16 +17,17 @@ func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record)
 	if r.isRequestedProbe(record) {
 		return true
 	}
-	requests := r.operatorRequests[index]
+	requests, startedAt := r.operatorRequests[index], r.getCommandTime(index, record)
 	i := slices.IndexFunc(requests, func(event int) bool {
 		if plan := r.timeline.operations.writes[event].plan; plan != "" {
 			// A late open is still the operator's, and so is held. A late close has no exemption.
-			return plan == record.Plan && (record.Position == trace.Open || r.isOperatorEventRecent(event))
+			return plan == record.Plan && (record.Position == trace.Open || r.isOperatorEventRecent(event, startedAt))
 		}
 		if sightings := r.timeline.operations.sightings[record.Plan]; len(sightings) > 0 && sightings[0].Purpose != "" && sightings[0].Purpose != trace.PurposeOperator {
 			return false // A request that was never answered would otherwise match every later move.
 		}
-		return (r.scenario.Events[event].Position == scenario.PositionOpen) == (record.Position == trace.Open) && r.isOperatorEventRecent(event)
+		return (r.scenario.Events[event].Position == scenario.PositionOpen) == (record.Position == trace.Open) &&
+			r.isOperatorEventRecent(event, startedAt)
 	})
 	if i >= 0 {
 		r.operatorRequests[index] = slices.Delete(requests, i, i+1)
@@ -40,7 +41,7 @@ func (r *replay) matchOpenRequest(index grid.SwitchIndex) (isPossible, isCertain
 	for _, event := range r.operatorRequests[index] {
 		w := &r.timeline.operations.writes[event]
 		if r.scenario.Events[event].Position != scenario.PositionOpen || w.answeredAt < r.switches[index].movedAt ||
-			!r.isOperatorEventRecent(event) && (!w.isAccepted || w.sentAt <= r.now || w.sentAt > r.findReportTime(index, r.now)) {
+			!r.isOperatorEventRecent(event, r.now) && (!w.isAccepted || w.sentAt <= r.now || w.sentAt > r.findReportTime(index, r.now)) {
 			continue
 		}
 		failedAt, isLatestMove := r.findFailureTime(w.plan), r.history.findPeriod(index, w.answeredAt) <= r.history.findPeriod(index, r.now)
@@ -101,8 +102,9 @@ func (r *replay) checkRequestExpiry(index grid.SwitchIndex, record *trace.Record
 	}
 }
 
-// isOperatorEventRecent reports whether the event's write may be, or has just been, accepted.
-func (r *replay) isOperatorEventRecent(index int) bool {
+// isOperatorEventRecent reports whether the event's write may have been accepted by now, and
+// was recent at startedAt, the start of a move.
+func (r *replay) isOperatorEventRecent(index int, startedAt time.Duration) bool {
 	w := &r.timeline.operations.writes[index]
-	return w.mayPrecede(r.now) && r.now <= r.timeline.majority.unreachable.findGapEnd(w.answeredAt, operatorMatchTime)
+	return w.mayPrecede(r.now) && startedAt <= r.timeline.majority.unreachable.findGapEnd(w.answeredAt, operatorMatchTime)
 }
