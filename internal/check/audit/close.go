@@ -78,7 +78,7 @@ func (r *replay) handleEnergization(e *episode) {
 			r.discardGoneFaults(segment)
 		}
 	}
-	if !isReclose(e.record) {
+	if !isReclose(e.record) && e.record.Cause != trace.CauseManual {
 		r.switchedFeeders[r.segments[e.segments[0]].supplier] = true
 	}
 	switch {

@@ -252,6 +252,9 @@ func (r *replay) findOverload(e *episode, level loadLevel, v *variant) *hazard {
 	if source == grid.None {
 		return nil
 	}
+	if isReclose(e.record) {
+		feeder = r.selectCommandedFeeder(feeder)
+	}
 	after := loadCase{replay: r, variant: *v, loadLevel: level}
 	before := after
 	before.positions = map[grid.SwitchIndex]bool{e.root: false}

@@ -81,6 +81,25 @@ func (r *replay) findUndoneReclose(index grid.SwitchIndex, record *trace.Record,
 	return nil
 }
 
+// selectCommandedFeeder returns the feeder whose limits a reclose on feeder must keep. If no command has added load to
+// feeder, that is another one of its source, so that only the limits which they share count.
+func (r *replay) selectCommandedFeeder(feeder grid.FeederIndex) grid.FeederIndex {
+	isCommandedClose := func(move *trace.Record) bool {
+		return move.T <= r.now && move.Cause == trace.CauseCommand && move.Position == trace.Closed
+	}
+	if r.switchedFeeders[feeder] || slices.ContainsFunc(r.listSuppliedSegments(feeder), func(s grid.SegmentIndex) bool {
+		return slices.ContainsFunc(r.history.moves[r.segments[s].parent], isCommandedClose)
+	}) {
+		return feeder
+	}
+	for _, other := range r.model.Sources[r.model.Feeders[feeder].Source].Feeders {
+		if other != feeder {
+			return other
+		}
+	}
+	return feeder
+}
+
 // checkRatingsAfterReclose checks promise 3 on the reclose e, if a command has changed the load of its source.
 // It does not blame the reclose for load that a close which is exempt from that promise has added.
 func (r *replay) checkRatingsAfterReclose(e *episode) {

@@ -188,6 +188,17 @@ func TestRecloseIsBlamedOnlyForLoadThatACommandAdded(t *testing.T) {
 		{"cold load after a close by hand elsewhere", "", story{
 			network: network, settings: instantColdLoad, script: deadTime + "3 manual sA3 open\n4 manual sA3 closed",
 		}},
+		{"cold load after a command on another feeder of the source", "", story{
+			network: network, settings: instantColdLoad, script: deadTime + "3 open sA3\n4 close sA3",
+		}},
+		{"cold load after a command on its own feeder", `closing switch "cbC" left feeder "C"`, story{
+			network: network, settings: instantColdLoad, script: deadTime + "3 open cbC\n4 close cbC",
+		}},
+		{"later step after a close by hand", "", story{
+			network: network, script: deadTime + "3 manual cbC open\n4 manual cbC closed",
+			settings: `"load": {"profile": [{"at_s": 0, "scale": 0.5}, {"at_s": 50, "scale": 1}],
+				"cold_load": {"factor": 2, "ramp_s": 0}}`,
+		}},
 		{"dead close in the dead time", `closing switch "cbC" left feeder "C"`, story{
 			network: network, script: deadTime + "5 open sA3\n12 close tieC dead",
 		}},

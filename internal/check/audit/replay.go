@@ -44,7 +44,7 @@ type replay struct {
 	refusedPlans []string
 	// inDoubtBySource lists the switches that have been in doubt beside each source's island.
 	inDoubtBySource [][]grid.SwitchIndex
-	// switchedFeeders marks the feeders that a close has ever added load to.
+	// switchedFeeders marks the feeders to which a command or the return of a source has ever added load.
 	switchedFeeders []bool
 	// commandedSources marks the sources to which a commanded close has added load, live or dead.
 	commandedSources []bool
