@@ -111,6 +111,22 @@ func TestTagNeedsRecloseBlocks(t *testing.T) {
 	})
 }
 
+func TestPlanMayTakeOverTheBlockOfATag(t *testing.T) {
+	run := func(equipment, script string) story {
+		return story{
+			network: slices.Concat(reclosingA, equip("sA3", equipment)),
+			script:  "1 block cbA\n1.5 open sA3\n2 tag_confirmed a3 live_line\n4 tag_released a3 live_line\n" + script,
+		}
+	}
+	const untested, late = `"line_test": false`, `"cbA" was still blocked`
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"close with no line test", "", run(untested, "12 close sA3\n21 unblock cbA")},
+		{"block outlasts that close", late, run(untested, "12 close sA3\n23 unblock cbA")},
+		{"close after the limit", late, run(untested, "16 close sA3\n21 unblock cbA")},
+		{"close with a line test", late, run(`"line_test": true`, "12 close sA3\n21 unblock cbA")},
+	})
+}
+
 func TestCloseThatLostItsSupplyNeedsRecloseBlocks(t *testing.T) {
 	network := slices.Concat(equip("tieB", `"interlock": "start", "line_test": false`),
 		equip("cbB", `"reclose_s": [15]`))

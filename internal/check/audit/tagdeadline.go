@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -95,10 +96,10 @@ func (d *runData) measureRestOfSequence(g *tag, deadline time.Duration) (longest
 }
 
 // checkBlocksEnd checks that each reclose block ends within tagLimit of the release of the last tag near its device.
-// The limit runs while the device is operable, with a majority.
+// The limit runs while the device is operable, with a majority. A move that needs the block restarts it.
 func checkBlocksEnd(d *runData) {
 	blocks := d.collectPeriods(trace.TypeRecloseBlock, func(record *trace.Record) bool { return record.Blocked })
-	tagged := map[grid.SwitchIndex][]interval{}
+	tagged, nearby := map[grid.SwitchIndex][]interval{}, map[grid.SwitchIndex][]grid.SwitchIndex{}
 	for _, g := range d.timeline.tags {
 		period := interval{g.start, g.end + maxEventLateness}
 		if g.release != nil {
@@ -108,7 +109,7 @@ func checkBlocksEnd(d *runData) {
 		}
 		for _, index := range slices.Concat(g.neighbours, g.devices) {
 			if len(blocks[index]) > 0 {
-				tagged[index] = append(tagged[index], period)
+				tagged[index], nearby[index] = append(tagged[index], period), append(nearby[index], g.neighbours...)
 			}
 		}
 	}
@@ -120,6 +121,11 @@ func checkBlocksEnd(d *runData) {
 		unavailable := unite(d.timeline.switches[index].inoperable, d.timeline.majority.unreachable)
 		for _, period := range periods {
 			deadline := unavailable.findGapEnd(period.end, tagLimit)
+			for _, move := range d.listMovesNeedingBlocks(nearby[index]) {
+				if move.T > period.end && move.CommandT <= deadline {
+					deadline = unavailable.findGapEnd(move.T, tagLimit)
+				}
+			}
 			if deadline < d.end && !periods.overlaps(period.end, deadline) && blocks[index].contains(deadline) &&
 				!d.isLaterBlock(index, blocks[index].getSuffix(deadline)[0], period.end) {
 				id := d.model.Switches[index].ID
@@ -129,6 +135,22 @@ func checkBlocksEnd(d *runData) {
 			}
 		}
 	}
+}
+
+// listMovesNeedingBlocks returns, in order, the commanded moves of switches for which a plan may take over the block
+// of a tag: closes with no line test, and opens with a start interlock.
+func (d *runData) listMovesNeedingBlocks(switches []grid.SwitchIndex) (moves []*trace.Record) {
+	for _, index := range slices.Compact(slices.Sorted(slices.Values(switches))) {
+		device := &d.model.Switches[index]
+		for _, move := range d.history.moves[index] {
+			if move.Cause == trace.CauseCommand && (move.Position == trace.Closed && !device.LineTest ||
+				move.Position == trace.Open && device.Interlock == grid.InterlockStart) {
+				moves = append(moves, move)
+			}
+		}
+	}
+	slices.SortFunc(moves, func(a, b *trace.Record) int { return cmp.Compare(a.T, b.T) })
+	return moves
 }
 
 // isLaterBlock reports a block that serves another purpose than a tag that was released at releasedAt, such as a move:
