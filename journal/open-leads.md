@@ -12,12 +12,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 | `65d2a9a1` | The same | 31011331, 31011836, 31012688, 31013219, 31013337, and with `--devices dnp3` 31111457 |
 | `6d6557bf` | A shown fault is cleared | 31021226, and with `--devices dnp3` 31120372 |
 | `6d6557bf` | A verdict rises with no new observation | 31021217, and with `--devices dnp3` 31120096 |
-| `ec42ee67` | A forbidden move, with `--devices dnp3` | 31131213 |
-| `ec42ee67` | A line test against a located fault | 31031999 |
-| `ec42ee67` | An overload | 31031496, 31033211, and with `--devices dnp3` 31131212 |
-| `ec42ee67` | A reclose overloads a feeder by its own cold load. The audit counts that, since a command changed another feeder of its source. | 31030458 |
 | `ec42ee67` | A shown fault is cleared | 31031583, 31032232, 31033319, and with `--devices dnp3` 31130625, 31131115 |
-| `ec42ee67` | A hold ends with no release | 31030836, 31031079 |
 | `ec42ee67` | Another wrong estimate | 31030005, 31030540, 31030632, 31030660, 31031455, 31032009, and with `--devices dnp3` 31130569, 31130846, 31130910, 31130993, 31131138 |
 | `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
 | `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
@@ -26,24 +21,27 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
 - At `2d39527e`, these default seeds strand load, and are not traced: 30035308, 30036427, 30037373, 30037644, 30040076, 30041407, 30041423, 30042850, 30043486, 30043732 and 30044542.
-- At `3b0b9c26`, with `--ordinary --practices`, seed 50001068 leaves a blown lateral unlisted, and a close in seed 50001083 overloads a feeder. Neither is traced.
-- A fault that a line test had located alone left `repairs` after `admin restore`, and lost its alarm. Closes onto it stayed refused. It is not traced.
+- At `3b0b9c26`, with `--ordinary --practices`, seed 50001068 leaves a blown lateral unlisted.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
 - Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150 and 88200234.
 - At `ad86bd73`, a restriction rises with no new observation in the default seeds 34001030, 34002087 and 34004995.
-- At `79fc47fe`, with `--ordinary --practices`: a close overloads a source (37001657).
-  Seeds 37000557, 37000577, 37001599, 37001703 and 37001944 have wrong estimates.
-- The audit can blame a tag for a block of reclosing that a plan has taken over.
+- At `79fc47fe`, with `--ordinary --practices`, seeds 37000557, 37000577, 37001599, 37001703 and 37001944 have wrong estimates.
 - With `--with model-edits,new-cabinets`, seed 33200275 has a wrong estimate near `975bcdf5`. So has 33000151 with `--with fuses,new-cabinets,batteries`.
-- After `admin restore`, `repairs` lacked a fault that a line test had located. Closes onto it stayed refused.
-- If a lone replica restarts between the open and the close of a return to normal, that plan never makes the close.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
-- After an unproved first election at 25,000 feeders, with no fault, the leader logged 30 to 174 measured overloads that did not exist. Ties in doubt may count as closed there. One simulation of 200 feeders did not show it.
-- In one such start, with a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
+- In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - `grid-return` on real processes causes over 100 elections at 5,000 feeders, and a livelock at 25,000 ([measurements](where-the-time-goes.md#the-return-of-a-grid)).
 
 ## No wrong answer
+
+These failures are stated limits, or errors of a check. The seeds need `--ordinary --practices`.
+
+| seed | failure | cause |
+| --- | --- | --- |
+| 37001657 at `79fc47fe`, 31033211 at `ec42ee67`, 50001083 at `3b0b9c26` | A close overloads a feeder or a source. | The limit of an open mark that precedes its move. None fails when its open marks come 18 s later. |
+| 31031999 at `ec42ee67` | A line test meets a located fault. | The limit of a fuse that blows together with a trip above it. The breaker has no indicator, so one fault on the trunk beside that fuse gives the same readings. |
+| 31030836 at `ec42ee67` | A hold ends with no release. | An early open mark held live segments, and their voltage ended the hold. Both commits waited for a majority until after the real open, whose outage was then not restored. |
+| 31031079 at `ec42ee67` | The same | A found fault ends the hold of a second segment behind the same open fuse, as in seed 38300302 below. No close reaches it. |
 
 - Three seeds fail the check of estimates with `--with fuses,no-controller,crews,mark-timing,undeclared-work,reclosing`. In 38300302, a found fault ends the hold of a second segment behind the same blown fuse, and the check
   exempts only the reported one. In 38300846, the only indicator that carried the current misses it, and the check expects a flag from the loop's other supply. 38300390 is the stated limit of a pulled fuse with a fault behind it.
@@ -66,3 +64,4 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 | An unrepaired fault left the list for up to 3 s, around failures of replicas and radios. | Explained. In 600 seeds with both kinds of failure, a located fault left the list six times. Four were in a leader's uncommitted entries, which its successor lacked until the reports arrived; the guarantees say that the list shows such state. In two, wrong or masked indications had cleared the segment, and a close really supplied it until the trip. | |
 | After an early closed mark, the report ended a sensed outage 3 s early. | Not seen with the present estimator. In 80 variants, with marks 1 to 3 s early and a reclose of the trunk, no end was over 0.8 s early. Eight were 1 to 2.5 s late. | |
 | With failovers, a repair report for three segments left two `faulted`. | Gone with the stored findings. A report that cannot be dated still names the segments that it leaves, which is a stated limit. None of 600 seeds with repairs, zone reports, and failures of replicas and radios stranded load behind a repaired segment. | |
+| After `admin restore`, `repairs` and the alarms lacked a fault that a line test had located. | Explained. In 90 variants, a backup that held the test always kept the fault. With an older backup, it was lost only if the testing switch was silent or had lost its events. The guarantees now state that. The tester's own run was not kept. | `TestRestoreKeepsAFaultThatALineTestLocated` |

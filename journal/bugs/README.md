@@ -21,6 +21,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
 | [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks |
 | [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late behind one slow datagram (open) |
+| [audit-blames-commands-and-tags](audit-blames-commands-and-tags.md) | The audit reported three kinds of violation that were none |
 | [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
 | [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
 | [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |
@@ -574,6 +575,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
 | [tie-mark-hides-unreported-trip](tie-mark-hides-unreported-trip.md) | A closed mark on a tie hid an unreported trip |
 | [tie-supply-ends-operator-hold](tie-supply-ends-operator-hold.md) | A crew's tie ends the hold of an operator's open (no bug) |
+| [ties-in-doubt-invent-overload](ties-in-doubt-invent-overload.md) | Ties in doubt caused measured overloads that did not exist |
 | [time-limit-seeds](time-limit-seeds.md) | Late restoration and isolation in `fuzz`, by cause |
 | [transfer-open-explains-crew-outage](transfer-open-explains-crew-outage.md) | A transfer's open explained a crew's outage |
 | [transfer-repeats-close-without-supply](transfer-repeats-close-without-supply.md) | A transfer repeated its close while the new supply was dead |
@@ -582,6 +584,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [trip-before-failure-is-seen](trip-before-failure-is-seen.md) | An operator's open stayed `failed`, although its switch had opened before anyone saw that |
 | [trip-beyond-open-tie-hides-blown-fuse](trip-beyond-open-tie-hides-blown-fuse.md) | A trip on another feeder explained a blown fuse's current |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
+| [trip-explains-open-of-unmarked-tie](trip-explains-open-of-unmarked-tie.md) | A trip explained the open of an unmarked tie |
 | [trip-filed-under-earlier-incident](trip-filed-under-earlier-incident.md) | A trip was filed under an earlier incident |
 | [trip-just-after-new-cabinets-beside-hold](trip-just-after-new-cabinets-beside-hold.md) | Clock drift raises a verdict 32 s after new cabinets |
 | [trip-raises-capacitor-current](trip-raises-capacitor-current.md) | A trip and a falling forecast overload a capacitor's line |
@@ -591,6 +594,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unanswered-test-energizes-suspect](unanswered-test-energizes-suspect.md) | A switch with no line test closed onto the suspect of an unanswered test |
 | [uncommitted-write-stops-all-closing](uncommitted-write-stops-all-closing.md) | A write that never committed stopped all closing |
 | [undated-outage-gets-full-cold-load](undated-outage-gets-full-cold-load.md) | An outage of seconds counted with the highest cold load |
+| [undirected-flag-behind-unmarked-tie](undirected-flag-behind-unmarked-tie.md) | Undirected flags behind an unmarked tie blamed the wrong fuse |
 | [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
 | [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
 | [unlogged-heartbeat-lowers-verdict](unlogged-heartbeat-lowers-verdict.md) | A heartbeat that was not logged lowered a verdict |
@@ -601,6 +605,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unmarked-open-upstream-of-trip](unmarked-open-upstream-of-trip.md) | A recloser's trip hid an unmarked open on its supply side |
 | [unobserved-tag-shown-as-not-live](unobserved-tag-shown-as-not-live.md) | A tag with silent controllers was listed as not live |
 | [unordered-open-holds-trip-outage](unordered-open-holds-trip-outage.md) | A person's open held the outage of an earlier trip |
+| [unproved-election-cancels-return](unproved-election-cancels-return.md) | An unproved election cancelled a return between its open and its close |
 | [unproved-election-forgets-failed-test](unproved-election-forgets-failed-test.md) | An unproved election and a new cabinet forgot a failed line test |
 | [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
 | [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |

@@ -12,7 +12,9 @@ An attestation has no effect for 20 s after a closed mark, or after an election 
 **Rejected.** A dry run cannot date the request, as it does a repair report: with no leader, the dry run waits too. An age that the client sends would protect only those clients that send it.
 Blocking reclosing beyond every open mark would turn each temporary fault on the supply side into a lockout, and a commanded close could still pass the switch.
 
-**Limit.** With a live or restorable supply side and no sensed voltage beyond the mark, an early mark and a true one give the same readings. Promise 6 requires the confirmation and the restoration in the second history.
+**Open,** as `early-open-mark-exposes-tag`. With a live or restorable supply side and no sensed voltage beyond the mark, an early mark and a true one give the same readings.
+It was first stated as a limit. A reviewer (a model) showed that it is a trade-off: a tag could block its zone across every unattested open mark, as it does across a fuse.
+That would leave the supply side dead after every true mark, which the audit counts as stranded, and which earlier releases restored.
 
 **Tests.** `TestOpenMarkSeparatesATagFromALostSourceOnlyIfAttested`, `TestAttestationDoesNotOverrideARecentClosedMark`, and the cases `early-open-mark-confirms-tag`,
 `marked-fuse-hides-lost-source-from-tag` and `delayed-tag-overrides-closed-mark`.

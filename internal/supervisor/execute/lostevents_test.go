@@ -2,10 +2,12 @@ package execute_test
 
 import (
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -121,4 +123,15 @@ func TestRestoredReleaseDoesNotCoverALaterOutage(t *testing.T) {
 	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
 	f.advanceTime(settleTime)
 	f.expectDead("a4")
+}
+
+func TestRestoreKeepsAFaultThatALineTestLocated(t *testing.T) {
+	f := startFixture(t)
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
+	f.advanceTime(120 * time.Millisecond)
+	f.playFault("a3")
+	backup := f.takeBackup()
+	f.replaceCabinets("a12", "a23", "ab", "ac")
+	f.restoreBackup(backup)
+	expectEqual(t, "the condition of a3", f.getSegment("a3").Condition, statepb.Condition_CONDITION_FAULTED)
 }

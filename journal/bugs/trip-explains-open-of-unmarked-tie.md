@@ -1,0 +1,11 @@
+# A trip explained the open of an unmarked tie
+
+Found by `fuzz --ordinary --practices --devices dnp3`, in seed 31131213 at `ec42ee67`. A crew opened a tie that it had closed with no mark, 0.6 s before a shot of the section's normal breaker tripped.
+Automation restored that section with no release.
+
+**Cause.** With 250 ms of sensing, the two losses could not be ordered, so they formed one outage across the blown fuse between them.
+
+**Fix.** The section had kept its voltage through two earlier trips of that breaker, which proves the fuse open. An outage no longer extends across such a switch.
+Discounting the fault current on the supply path did not help, since the outage itself held the trip.
+
+**Test.** The case `open-of-unmarked-tie-in-dead-time`.
