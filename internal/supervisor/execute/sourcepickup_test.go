@@ -209,3 +209,17 @@ func TestReturnedSourceRestoresTheFeederOfTheHighestPriorityFirst(t *testing.T) 
 	f.advanceTime(pickupTime)
 	expectEqual(t, "whether f6 is dead", f.getSegment("f6").Dead, false)
 }
+
+// The records of a1 no longer hold the first loss when a-cb opens, so they cannot show that a12 began the outage of a3.
+func TestSecondLossOfASourceHoldsNoLoadThatIsDeadSinceTheFirst(t *testing.T) {
+	f := startFixture(t, removeTies, removeController("a12"))
+	returnSource := f.loseSource("a")
+	f.advanceTime(pickupTime)
+	f.sendWrite(&fenmarkv1.SetAllowanceRequest{Source: "a", Kw: new(2500.0)}, "")
+	returnSource()
+	f.advanceTime(time.Minute)
+	f.expectDead("a3 a4")
+	f.loseSource("a")
+	f.advanceTime(pickupTime)
+	expectEqual(t, "whether a3 is held", f.getSegment("a3").Held, false)
+}

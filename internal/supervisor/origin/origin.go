@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/indexmap"
@@ -280,6 +281,7 @@ func (f *Finder) isCutByManualSwitch(o *outage, p *part) bool {
 	return len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary, func(b *border) bool { return b.Device.Remote }) &&
 		!containsBorder(p.members, func(b *border) bool { return b.Device.Remote && b.mayHaveOpenedUnreported() }) &&
 		!slices.ContainsFunc(f.listSupplyingTerminals(p), func(t timeline.Terminal) bool {
-			return t.Device.Remote && t.MayBeClosed() && !f.IsRecordedAround(t.Switch, o.moment)
+			wasClosed := t.WasEverClosed() && position.MayBeClosedAt(f.Timeline, t.Switch, o.moment)
+			return t.Device.Remote && (t.MayBeClosed() || wasClosed) && !f.IsRecordedAround(t.Switch, o.moment)
 		})
 }
