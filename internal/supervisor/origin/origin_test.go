@@ -63,6 +63,32 @@ func TestGetOrigin(t *testing.T) {
 	}
 }
 
+// Segment c has no sensor, and its outage is logged as unexplained before a reclose and a further trip.
+func TestLaterTripExplainsAnUnmeasuredSegmentOnlyIfTheRecloseSuppliedBothOfItsSides(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOpenedByHand bool
+		expected       origin.Origin
+	}{"first trip": {false, origin.Trip}, "unmarked open": {true, origin.Person}} {
+		for seed := range uint64(20) {
+			s := timelinetest.New(t, seed, "s-a:breaker", "a-b:recloser", "b-c:manual", "c-d:manual", "d-e")
+			if test.isOpenedByHand {
+				s.Move("b-c", false, switchio.CauseManual)
+			}
+			s.Trip("b")
+			loggedAt := map[grid.SegmentIndex]time.Duration{s.GetSegment("c"): s.Now}
+			s.Wait(time.Second)
+			s.Move("a-b", true, switchio.CauseReclose)
+			s.Trip("b")
+			finder := origin.NewFinder(s.NewTimeline(), func(index grid.SegmentIndex) time.Duration { return loggedAt[index] })
+			for _, bus := range []string{"c", "d"} {
+				if actual := finder.GetOrigin(s.GetSegment(bus)); actual != test.expected {
+					t.Fatalf("%s, seed %d: the origin of %s is %d, expected %d", name, seed, bus, actual, test.expected)
+				}
+			}
+		}
+	}
+}
+
 func TestWorkGrowsInProportionToTheOutage(t *testing.T) {
 	measureWork := func(segmentCount int) int {
 		switches := []string{"s-b0:breaker"}

@@ -197,10 +197,25 @@ func (f *Finder) isProvedOpen(s *timeline.Switch) bool {
 	return false
 }
 
-// precedesOutage reports that the outage of segment was logged as unexplained before o began.
+// precedesOutage reports that the outage of segment was logged as unexplained before o began, and may have lasted.
 func (f *Finder) precedesOutage(segment grid.SegmentIndex, o *outage) bool {
 	loggedAt := f.getUnexplainedTime(segment)
-	return loggedAt != 0 && f.IsBefore(timeline.NewLogInstant(loggedAt), o.moment)
+	logged := timeline.NewLogInstant(loggedAt)
+	return loggedAt != 0 && f.IsBefore(logged, o.moment) && !f.hasSupplyOnAllSidesAfter(segment, logged)
+}
+
+// hasSupplyOnAllSidesAfter reports that segment is unmeasured, and that every measured segment which may be joined to
+// it has had supply after moment, as in a reclose. A person's open would have left one of them dead.
+func (f *Finder) hasSupplyOnAllSidesAfter(segment grid.SegmentIndex, moment timeline.Moment) bool {
+	if !f.HasJoinedSupplyAfter(segment, moment) {
+		return false
+	}
+	joined, _ := f.Walk(segment, func(t timeline.Terminal) bool {
+		return t.MayBeClosed() && f.GetSegment(t.GetNearSegment()).Phase == timeline.Unmeasured
+	})
+	return !slices.ContainsFunc(joined, func(s *timeline.Segment) bool {
+		return s.Phase != timeline.Unmeasured && !f.IsBefore(moment, f.DatePhase(s, s.Phase|1))
+	})
 }
 
 // findSimultaneousPhase returns the latest dead phase of the segment of t that may have begun with o, or 0.
