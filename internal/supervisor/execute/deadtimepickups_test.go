@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
@@ -118,4 +119,19 @@ func TestLockoutOfTheBackupStartsNoGrantOpenInTheDeadTime(t *testing.T) {
 	if startedAt := f.records[index].T - 3*time.Second; startedAt < lockoutAt {
 		t.Errorf("a12 began to open at %v, expected no start before the lockout at %v", startedAt, lockoutAt)
 	}
+}
+
+func TestSegmentsBeyondDoubtfulZonesArePickedUpInTheLastDeadTime(t *testing.T) {
+	makeUndirected := func(record *grid.SwitchRecord) { record.Indicator = grid.IndicatorUndirected.String() }
+	f := startWithLastDeadTime(t, 10, changeSwitch("a23", makeUndirected))
+	f.beginEvent(scenario.Event{Type: scenario.IndicatorFail, Switches: []string{"a23"}, Mode: "false"})
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
+	// The verdict is Faulted until the last report of each shot, so the ties are unavailable until then.
+	endLocalMode := f.beginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ab", "ac"}})
+	f.waitUntil(func() bool { return f.countCause(trace.CauseReclose) == 2 })
+	f.advanceTime(time.Second)
+	expectEqual(t, "the verdict of a1", f.getVerdict("a1"), estimate.Doubtful)
+	endLocalMode()
+	f.waitForLockout()
+	f.expectDead("a1 a2 a3")
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
@@ -48,6 +49,7 @@ func (d *decision) deferToReclosing() {
 }
 
 // relateToFaults lowers the faultRelation of the segments behind recloser that no known fault draws current through.
+// Each zone at which contradictory indications point counts as faulted.
 func (v *planView) relateToFaults(recloser grid.SwitchIndex) {
 	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return v.Draft.IsClosed(sw) && v.Draft.IsDead(far)
@@ -59,7 +61,8 @@ func (v *planView) relateToFaults(recloser grid.SwitchIndex) {
 	}
 	tree := v.Walker.Walk(isJoined, v.listDeadSides(recloser)...)
 	faultZones := listZones(slices.DeleteFunc(slices.Clone(tree.Segments), func(segment grid.SegmentIndex) bool {
-		return !v.getSegment(segment).holdsFault || v.Draft.Laterals.Contains(segment)
+		s := v.getSegment(segment)
+		return !s.holdsFault && s.verdict != estimate.Doubtful || v.Draft.Laterals.Contains(segment)
 	}))
 	path, hasSlowIsolation := slices.Clone(faultZones), false
 	for index, segment := range slices.Backward(tree.Segments) {
