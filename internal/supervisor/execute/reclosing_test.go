@@ -319,3 +319,17 @@ func TestDeadRecloserIsBlockedBeforeItsBatteryIsEmpty(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.expectBlocked("")
 }
+
+func TestUntestedClosesOntoOneBackupOverlapAfterASequence(t *testing.T) {
+	f := startFixture(t, addLateral("a1", "x"), addReclosing("a-cb"), removeLineTests,
+		changeSwitch("ac", func(record *grid.SwitchRecord) { record.From, record.To = "x", "b1" }))
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
+	f.advanceTime(2 * settleTime)
+	f.expectDead("a1")
+	getCloseTime := func(id string) time.Duration {
+		return f.records[slices.IndexFunc(f.records, func(record trace.Record) bool { return record.Switch == id })].T
+	}
+	if gap := (getCloseTime("ab") - getCloseTime("ac")).Abs(); gap > time.Second {
+		t.Errorf("ab and ac closed %v apart, expected at most 1s", gap)
+	}
+}

@@ -256,10 +256,13 @@ func (r *Releaser) mayHaveUnreportedShot(sw grid.SwitchIndex) bool {
 		!r.IsDeadSwitch(sw) && (r.Draft.MayReclose(sw) || r.Draft.IsClosed(sw))
 }
 
-// awaitsSteadyFeeder reports that an untested close from supply onto energized must wait for a segment on that feeder which is being energized,
-// or has just been. A trip would count against both, so it waits if one of its own has had a brief supply, or the other has only this one left.
+// awaitsSteadyFeeder reports that an untested close from supply onto energized must wait for a segment on that feeder
+// which is being energized, or has just been. A trip would count against both, so it waits if a brief supply already
+// counts against one of its own, or the other has only this one left. The supply of a reclose does not count.
 func (r *Releaser) awaitsSteadyFeeder(e *estimate.Estimate, supply grid.SegmentIndex, energized []grid.SegmentIndex) bool {
-	hasHadBriefSupply := slices.ContainsFunc(energized, e.HasHadBriefSupply)
+	hasHadBriefSupply := slices.ContainsFunc(energized, func(segment grid.SegmentIndex) bool {
+		return r.Draft.Segment(segment).UntestedSupplyCount > 0 && e.HasHadBriefSupply(segment)
+	})
 	return slices.ContainsFunc(r.Walker.WalkClosed(r.Draft.MayBeClosed, supply).Segments, func(member grid.SegmentIndex) bool {
 		// The late report of a passage also counts as a change, so the records decide whether a supply is new.
 		isUnsteady := r.Now < r.Times[member].ChangedBefore+r.Settings.GetMaxTripTime() &&
