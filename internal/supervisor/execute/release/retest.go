@@ -55,10 +55,13 @@ func (r *Releaser) CheckRetest(t Retest, opens []grid.SwitchIndex) error {
 	if err != nil {
 		return err
 	}
+	// A blown fuse leaves its lateral dead on a live feeder.
+	hasLostSupply := slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool {
+		return r.Draft.IsDead(segment) && !r.Draft.Laterals.Contains(segment)
+	})
 	for _, joint := range t.Joints {
 		device := &r.Model.Switches[joint]
-		if !slices.Contains(tested, device.Segments[grid.From]) ||
-			slices.ContainsFunc(view.interrupted, r.Draft.IsDead) {
+		if !slices.Contains(tested, device.Segments[grid.From]) || hasLostSupply {
 			return fmt.Errorf("switch %s no longer supplies switch %s", r.Model.Switches[t.Tester].ID, device.ID)
 		}
 		if err := view.CheckJoin(joint, tested); err != nil {

@@ -120,7 +120,12 @@ func (v *planView) encloseRetest(candidate retestCandidate, entries []grid.Switc
 func (v *planView) canRetest(tested, interrupted []grid.SegmentIndex) bool {
 	reached := slices.Concat(tested, interrupted)
 	isUnreached := func(segment grid.SegmentIndex) bool { return !slices.Contains(reached, segment) }
-	return !slices.ContainsFunc(reached, func(segment grid.SegmentIndex) bool { return !v.CanEnergize(segment) }) &&
+	// Admission decides on a lateral whose fuse has blown while its trunk is live. It lies outside the area.
+	isForbidden := func(segment grid.SegmentIndex) bool {
+		isBlown := v.Draft.IsDead(segment) && v.Draft.Laterals.Contains(segment) && slices.Contains(interrupted, segment)
+		return !isBlown && !v.CanEnergize(segment)
+	}
+	return !slices.ContainsFunc(reached, isForbidden) &&
 		!slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
 			// Leaving out a member that has passed, and has lost its supply since, does not change the outcome.
 			changesOutcome := func(segment grid.SegmentIndex) bool {
