@@ -18,8 +18,10 @@ type rollback struct {
 	leader, follower, lagging int
 }
 
-func prepareRollback(t *testing.T) rollback {
-	f := startField(t)
+func prepareRollback(t *testing.T) rollback { return prepareRollbackOf(startField(t)) }
+
+func prepareRollbackOf(f *field) rollback {
+	t := f.t
 	leader, err := strconv.Atoi(strings.TrimSpace(f.run(`fenmark status --wait leader --json | jq '[.. | .leader? | numbers] | max'`)))
 	check(t, err)
 	r := rollback{f, leader, (leader + 1) % replicaCount, (leader + 2) % replicaCount}
