@@ -144,14 +144,20 @@ func (c *Controller) advanceCommand(now time.Duration) {
 	}
 }
 
-// hasUnadmittedLoss reports a close whose supply side has had a loss that followed the command's stamp, or that no
-// leader has acknowledged. Its admission has not counted the cold load of that outage. The leader cancels a close for
-// a loss that it logs later.
+// hasUnadmittedLoss reports a loss of voltage that the admission of request has not counted. For a close, a loss of its
+// supply adds cold load; the leader cancels it for one that it logs later. For the open of a dead switch that cannot
+// abort, a loss may begin a reclosing sequence.
 func (c *Controller) hasUnadmittedLoss(request *switchio.Request) bool {
-	events, side := c.sensor.events, int(request.SupplySide)
-	if !request.Close || request.DeadClose {
-		return false
+	if request.Close {
+		return !request.DeadClose && c.isLossUnadmitted(int(request.SupplySide))
 	}
+	return request.OnlyIfDead && c.durable.grant.GetHasStartInterlock() && c.sensor.Event.Closed &&
+		!c.actuator.isQueuedOpenUnderWay() && (c.isLossUnadmitted(fromSide) || c.isLossUnadmitted(toSide))
+}
+
+// isLossUnadmitted reports that the last loss of side followed the command's stamp, or that no leader has acknowledged it.
+func (c *Controller) isLossUnadmitted(side int) bool {
+	events := c.sensor.events
 	for index := len(events) - 1; index > 0; index-- {
 		if switchio.IsLoss(events, index, side) {
 			return events[index].Time > c.actuator.stamp || events[index].Sequence > c.history.acknowledgedSequence

@@ -54,6 +54,7 @@ type segmentView struct {
 	isZoneChanged bool
 	// isAuthorityEnded means that the switch will not open for the present loss of voltage.
 	isAuthorityEnded bool
+	handover         handover
 	// own is this switch's evidence about the present outage.
 	own   indication
 	peers []peer
@@ -135,6 +136,7 @@ func (c *Controller) resetIsolation(now time.Duration) {
 func (c *Controller) forgetOutage(side int) {
 	view := &c.isolation.sides[side]
 	view.liveReading, view.hasActed, view.isZoneChanged, view.isAuthorityEnded = c.sensor.Number, false, false, false
+	view.handover = handover{}
 	for i := range view.peers {
 		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
 	}

@@ -13,9 +13,22 @@ import (
 // Its statuses tell whether the grant may still start an open, and the leader energizes it only after one that denies
 // this. Such a denial is final for the outage: no later report, grant, boot or close gives the authority back.
 
-// leaderTimeout is how long after a loss of voltage the grant waits for the leader's acknowledgement of it. With an
-// open of 1 s, that leaves 0.5 s of the time limit for isolation.
-const leaderTimeout = 1500 * time.Millisecond
+const (
+	// leaderTimeout is how long after a loss of voltage the grant waits for the leader's acknowledgement of it. With an
+	// open of 1 s, that leaves 0.5 s of the time limit for isolation.
+	leaderTimeout = 1500 * time.Millisecond
+	// A lockout can follow the loss by a whole sequence, in which the leader may fail. If the last acknowledged status
+	// is then older than maxAcknowledgedAge, the grant waits renewalTimeout for the acknowledgement of another.
+	maxAcknowledgedAge = 500 * time.Millisecond
+	renewalTimeout     = 1200 * time.Millisecond
+)
+
+// handover tracks an acknowledgement of a side's loss of voltage that has preceded the lockout.
+type handover struct {
+	isAcknowledgedEarly bool
+	// lockoutAt is when the controller then learnt of the lockout, or 0.
+	lockoutAt time.Duration
+}
 
 // endUnneededAuthority ends the authority over each dead side whose loss a leader has committed, or that shows no fault,
 // or has not shown one in time. A loss with no sag, as in a transfer, shows none.
@@ -36,14 +49,34 @@ func (c *Controller) mayNeedStartOpen(now time.Duration, side int) bool {
 	// With no announced lockout, the cause may be a lost source, which can return at any time.
 	isLockoutOverdue := c.getMaxSequenceTime() != 0 && now >= c.getSequenceEnd(side) && c.lacksLockout(side)
 	isEvidenceOverdue := sum.isPartial && now-loss.Time > fieldlink.StartEvidenceTimeout
-	return c.history.acknowledgedSequence < loss.Sequence && sum.mayBeFaulted() && c.sensor.groupLoss(side).HasSag &&
-		!isEvidenceOverdue && !isLockoutOverdue
+	return sum.mayBeFaulted() && c.sensor.groupLoss(side).HasSag && !isEvidenceOverdue && !isLockoutOverdue &&
+		(c.history.acknowledgedSequence < loss.Sequence || !c.advanceHandover(now, side))
+}
+
+// advanceHandover follows the acknowledgement of the side's loss. It reports whether a leader has answered since about
+// the lockout, and otherwise asks for that answer.
+func (c *Controller) advanceHandover(now time.Duration, side int) (isComplete bool) {
+	h := &c.isolation.sides[side].handover
+	if c.awaitsLockout(now, side) {
+		h.isAcknowledgedEarly = true
+		return false
+	}
+	if h.isAcknowledgedEarly && h.lockoutAt == 0 {
+		if h.lockoutAt = now; c.history.acknowledgedTime < now-maxAcknowledgedAge {
+			c.history.changedAt[getBitIndex(fieldlink.GroupState)] = now.Truncate(time.Millisecond)
+			c.scheduleReport(now, urgencyMove)
+		}
+	}
+	return !h.isAcknowledgedEarly || c.history.acknowledgedTime >= h.lockoutAt-maxAcknowledgedAge
 }
 
 // getEarliestOpenTime returns when the grant may first open the switch for side. It requires hasAuthority for side.
 func (c *Controller) getEarliestOpenTime(side int) time.Duration {
 	if !c.durable.grant.GetHasStartInterlock() {
 		return 0
+	}
+	if lockoutAt := c.isolation.sides[side].handover.lockoutAt; lockoutAt != 0 {
+		return lockoutAt + renewalTimeout
 	}
 	return c.sensor.events[c.sensor.findLoss(side)].Time - c.sensor.senseTime + leaderTimeout
 }

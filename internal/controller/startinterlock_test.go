@@ -91,3 +91,18 @@ func TestStartInterlockNeedsAnAnnouncedLockout(t *testing.T) {
 		f.expectRequestCount(0)
 	}
 }
+
+func TestStartInterlockRefusesAnOpenAfterAnUnacknowledgedLoss(t *testing.T) {
+	f := createStartChain(t)[0]
+	tripFeeder(0, f)
+	command := f.buildCommand(1, false)
+	command.OnlyIfDead = true
+	f.sendCommand(command)
+	f.expectResult(1, fieldlink.ResultExpired, false)
+
+	f.sendDownlink(f.buildAnswer())
+	command = f.buildCommand(2, false)
+	command.OnlyIfDead = true
+	f.sendCommand(command)
+	f.expectRequestCount(1)
+}
