@@ -78,11 +78,21 @@ func (e *Estimate) MayShareFault(segment, other grid.SegmentIndex) bool {
 	for phase := range tripped.IterateOutages {
 		lostAt := l.DatePhase(tripped, phase)
 		if hasOutage = true; phase > l.FindLastingSupply(tripped) && !e.wasDeadThrough(segment, lostAt) &&
+			!e.hasOutlasted(segment, lostAt) &&
 			(repairedAt == 0 || !l.IsBefore(lostAt, timeline.NewLogInstant(repairedAt))) {
 			return true
 		}
 	}
 	return !hasOutage
+}
+
+// hasOutlasted reports that a lasting supply of segment continued after a trip that ended at moment, for longer than
+// its own protection would have taken.
+func (e *Estimate) hasOutlasted(segment grid.SegmentIndex, moment timeline.Moment) bool {
+	l, s := e.Timeline, e.Timeline.GetSegment(segment)
+	lasting := l.FindLastingSupply(s)
+	return lasting != timeline.Unmeasured &&
+		l.IsBeforeBy(moment, l.DatePhase(s, lasting+1), l.Settings.MaxTripTime+2*l.Window)
 }
 
 // wasDeadThrough reports that segment had no supply during a trip that ended at moment.

@@ -306,12 +306,15 @@ func (x Examiner) isPassageAtOpen(t timeline.Terminal, index int) bool {
 
 // hasUnexaminedPassage reports that t holds fault current which may yet prove to be a lateral incident.
 func (x Examiner) hasUnexaminedPassage(t timeline.Terminal) bool {
+	var entries []int
 	for index := range t.Events {
-		if isUnexaminedPassage(t.Switch, index) && x.isEntry(t, index) && x.timeline.HasOutlastedEvent(t, index) {
-			return true
+		if isUnexaminedPassage(t.Switch, index) && x.isEntry(t, index) {
+			entries = append(entries, index)
 		}
 	}
-	return false
+	return slices.ContainsFunc(entries, func(index int) bool {
+		return x.timeline.HasOutlastedEvent(t, index) || isSuperseded(t, index, entries)
+	})
 }
 
 // ListExaminers returns the controllers that may flag fault current toward sw, a marked switch of an ordinary lateral.

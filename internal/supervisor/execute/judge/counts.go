@@ -6,7 +6,6 @@ import (
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -247,6 +246,7 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	for index := range z.Terminals {
 		t := &z.Terminals[index]
 		if record := x.Draft.Switch(grid.SwitchIndex(t.Switch)); t.IsSilent && t.ClosedUntil != evidence.Never &&
+			!x.isSampledAfterTrips(t.Report) &&
 			result.reason != evidence.OuterFlagsOnly && result.reason != evidence.Contradiction {
 			result.isBesideSilence = true
 			result.isCutByTrip = result.isCutByTrip || t.SupplyUntil != evidence.Never && record.Inferred != nil &&
@@ -254,8 +254,13 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		}
 	}
 	switch reason := result.reason; {
-	case reason == evidence.NoReason, x.isProtectedByFuse(z, &result):
+	case reason == evidence.NoReason:
 		result.verdict = cleared
+	case x.isProtectedByFuse(z, &result):
+		// A fuse can fail to open. The restriction of the trunk covers that only while the two are joined.
+		if result.verdict = cleared; reason != evidence.UnseenTrip && !x.isJoinedToSupplier(z) {
+			result.verdict, result.awaited = unproved, nil
+		}
 	case reason == evidence.EntryLeftOver:
 		result.verdict = faulted
 	case reason == evidence.EntryBesideSilence:
@@ -397,16 +402,8 @@ func (x *examination) awaitsSilence(z *evidence.Zone) (isAwaited bool) {
 
 // listAwaited returns the inputs in contact whose newest status may precede the end of the latest trip.
 func (x *examination) listAwaited() (awaited []grid.SwitchIndex) {
-	raisedAt := max(x.ToLocalTime(x.next.Restriction.RaisedMs), x.energizedBy)
 	for _, sw := range x.inputs {
-		if !x.Model.Switches[sw].Remote || x.Contacts.IsSilent(sw) {
-			continue
-		}
-		sampledAfter := state.Never
-		if report := x.getReport(sw); report != nil {
-			sampledAfter = report.SampledAfter
-		}
-		if sampledAfter <= raisedAt+4*switchio.GetGroupWindow(x.Settings.SenseTime) {
+		if x.Model.Switches[sw].Remote && !x.Contacts.IsSilent(sw) && !x.isSampledAfterTrips(x.getReport(sw)) {
 			awaited = append(awaited, sw)
 		}
 	}
@@ -415,6 +412,12 @@ func (x *examination) listAwaited() (awaited []grid.SwitchIndex) {
 		return unreported
 	}
 	return awaited
+}
+
+// isSampledAfterTrips reports that report, which may be nil, follows the end of the latest trip.
+func (x *examination) isSampledAfterTrips(report *evidence.Report) bool {
+	raisedAt := max(x.ToLocalTime(x.next.Restriction.RaisedMs), x.energizedBy)
+	return report != nil && report.SampledAfter > raisedAt+4*switchio.GetGroupWindow(x.Settings.SenseTime)
 }
 
 // hasReportedOutage reports that the record of sw shows each side that is logged as dead in its latest outage.

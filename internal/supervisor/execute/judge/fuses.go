@@ -53,6 +53,14 @@ func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
 	return false
 }
 
+// isJoinedToSupplier reports that switches which have no controller, and are recorded as closed, join the segment to
+// that of the first supplier of z.
+func (x *examination) isJoinedToSupplier(z *evidence.Zone) bool {
+	return slices.Contains(x.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return !x.Model.Switches[sw].Remote && x.Draft.IsClosed(sw)
+	}, x.segment).Segments, grid.SegmentIndex(listSuppliers(z.Terminals)[0].Segment))
+}
+
 // hasTripped reports that t has tripped with the latest loss of its side.
 func hasTripped(t *evidence.Terminal) bool { return t.Report != nil && getLastLoss(t).HasTripped }
 

@@ -115,6 +115,14 @@ func (j *Judge) NoteChange(sw grid.SwitchIndex) {
 	default:
 		changedAfter = state.Never
 	}
+	j.noteChangeAfter(sw, changedAfter)
+}
+
+// NoteReview follows a change of the record of sw that adds no event and no position.
+func (j *Judge) NoteReview(sw grid.SwitchIndex) { j.noteChangeAfter(sw, term.NoDeadline) }
+
+// noteChangeAfter notes that the record of sw has gained something that happened after the local time changedAfter.
+func (j *Judge) noteChangeAfter(sw grid.SwitchIndex, changedAfter time.Duration) {
 	// A fault that the flags point at is not judged again for a later change, which would only widen the time bounds.
 	for _, segment := range j.readers[sw] {
 		restriction := j.Draft.Segment(segment).Restriction

@@ -27,7 +27,9 @@ func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
 	logged, record, device := j.Draft.Observation(sw), j.Draft.Switch(sw), &j.Model.Switches[sw]
 	if sighting := record.Inferred; sighting != nil && record.Closed && !j.Draft.Laterals.ContainsSwitch(device) &&
 		(record.ClosedUntilMs != 0 || device.NormallyOpen) {
-		j.resumeSupply(sw, j.Model.Switches[sw].Segments[:], sighting.LogTimeMs)
+		j.resumeSupply(sw, slices.DeleteFunc(slices.Clone(device.Segments[:]), func(side grid.SegmentIndex) bool {
+			return j.hasStayedDeadSince(device.Across(side), sw, sighting.LogTimeMs)
+		}), sighting.LogTimeMs)
 	}
 	for index := len(logged.Events) - 1; index > 0; index-- {
 		if sides := j.listSuppliedSides(sw, &logged.Events[index-1], &logged.Events[index]); len(sides) > 0 {
@@ -35,6 +37,12 @@ func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
 			return
 		}
 	}
+}
+
+// hasStayedDeadSince reports that the controllers of segment cleared its present outage before the log time loggedMS,
+// and that it has no possible supply but through sw.
+func (j *Judge) hasStayedDeadSince(segment grid.SegmentIndex, sw grid.SwitchIndex, loggedMS uint64) bool {
+	return !j.mayHaveSupply(segment, sw) && j.getProofTime(segment) < loggedMS && len(j.listRecorded(segment)) > 0
 }
 
 func (j *Judge) resumeSupply(sw grid.SwitchIndex, sides []grid.SegmentIndex, loggedMS uint64) {

@@ -175,17 +175,18 @@ func (j *Judge) noteUnansweredCloses(segment grid.SegmentIndex) {
 // noteUnsensedSupply follows a close of sw, before the local time closedBy, that its own switch has not reported.
 func (j *Judge) noteUnsensedSupply(sw grid.SwitchIndex, closedBy time.Duration) {
 	device := &j.Model.Switches[sw]
-	mayConduct := func(other grid.SwitchIndex) bool { return other != sw && j.Draft.MayBeClosed(other) }
 	for _, segment := range device.Segments {
-		// The supply may have tripped since.
-		supply := device.Across(segment)
-		if j.Model.Segments[supply].Source != grid.None || !j.Draft.IsDead(supply) ||
-			j.Walker.FindSupplyPath(mayConduct, supply) != nil || j.Draft.Segment(supply).Restriction != nil {
-			if j.Draft.IsDead(segment) {
-				j.spreadSupply(sw, []grid.SegmentIndex{segment}, j.Now, closedBy, false)
-			}
+		if j.Draft.IsDead(segment) && j.mayHaveSupply(device.Across(segment), sw) {
+			j.spreadSupply(sw, []grid.SegmentIndex{segment}, j.Now, closedBy, false)
 		}
 	}
+}
+
+// mayHaveSupply reports that segment may have a supply that does not pass sw, or one that has tripped and is not judged.
+func (j *Judge) mayHaveSupply(segment grid.SegmentIndex, sw grid.SwitchIndex) bool {
+	mayConduct := func(other grid.SwitchIndex) bool { return other != sw && j.Draft.MayBeClosed(other) }
+	return j.Model.Segments[segment].Source != grid.None || !j.Draft.IsDead(segment) ||
+		j.Walker.FindSupplyPath(mayConduct, segment) != nil || j.Draft.Segment(segment).Restriction != nil
 }
 
 // spreadSupply notes a supply that began between two local times at the given sides of sw. isSensed means that sw has

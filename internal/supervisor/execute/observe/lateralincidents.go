@@ -96,7 +96,7 @@ func (o *Observer) examinePassagesWithin(sw grid.SwitchIndex, reportTime time.Du
 	if result.ExaminedSequence != 0 {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ExaminedSequence = result.ExaminedSequence })
 		o.WakeSwitch(sw)
-		o.Judge.NoteChange(sw)
+		o.Judge.NoteReview(sw)
 	}
 	for _, passage := range result.Passages {
 		o.openIncident(sw, passage, o.Links.Link(sw).CurrentDrop)

@@ -40,6 +40,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.ReissueGrants(sw)
 	}
 	o.putSighting(sw, sighting)
+	if isClosed && !isLateral {
+		o.recordExoneratedSegments(sw)
+	}
 	o.deriveSupply()
 	for _, segment := range dropped {
 		o.holdPossiblyDeadSegment(segment)

@@ -42,6 +42,25 @@ func (o *Observer) recordExtentsBeforeMark(sw grid.SwitchIndex) {
 	o.putChangedTests(slices.DeleteFunc(tests, (*statepb.FailedTest).GetAssumed))
 }
 
+// recordExoneratedSegments follows a closed mark of sw, which may extend the failed tests beside it. The proofs for the
+// added segments rest on time bounds that widen with age, so they are logged at once.
+func (o *Observer) recordExoneratedSegments(sw grid.SwitchIndex) {
+	for _, side := range o.Model.Switches[sw].Segments {
+		tests := slices.Clone(o.Draft.FailedTestsOf(side))
+		for index, set := range o.NewEstimate().ListFailedSets(side) {
+			test := tests[index].CloneVT()
+			for _, member := range set.Exonerated {
+				if !slices.Contains(set.Segments, member) && !slices.Contains(set.Passed, member) {
+					test.Passed = append(test.Passed, int32(member))
+				}
+			}
+			if !test.Assumed && len(test.Passed) > len(tests[index].Passed) {
+				o.Draft.PutFailedTest(test)
+			}
+		}
+	}
+}
+
 // recordExtentsBeforeRestart precedes the replacement of the whole record of sw, and of its clock.
 func (o *Observer) recordExtentsBeforeRestart(sw grid.SwitchIndex) {
 	tests := o.ListTestExtents(o.Model.Switches[sw].Segments[:])
