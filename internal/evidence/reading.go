@@ -172,6 +172,11 @@ func (r *reference) readHistory(own *reading, h history, s scope) Reason {
 // matchLoss returns the index of the reference in h, or the reason why h has none.
 func (r *reference) matchLoss(h history) (index int, gap Reason) {
 	index, isAligned := r.findMatchingLoss(r.index, h)
+	if r.settings.MatchesByTime && h.Segment != r.Segment {
+		if only := h.findOnlyLoss(r.bound); only > 0 {
+			index, isAligned = only, true
+		}
+	}
 	switch {
 	case isAligned && index <= 0 || h.boundLoss(0).first > r.bound.last:
 		return 0, HistoryMissing

@@ -15,6 +15,9 @@ type Settings struct {
 	MaxTripTime time.Duration
 	// UsualTripTime, unless 0, is the time after which protection is late. A longer supply contradicts a located fault.
 	UsualTripTime time.Duration
+	// MatchesByTime matches the losses of two segments by their times, where those allow only one match. That can take
+	// another trip's exit for the loss's own, so the result may raise a verdict, and never lower one.
+	MatchesByTime bool
 }
 
 func (s Settings) getWindow() time.Duration { return switchio.GetGroupWindow(s.SenseTime) }
@@ -223,6 +226,19 @@ func (h history) findMatchingLoss(index int, other history) (otherIndex int, ok 
 func (h history) hasSameNumber(index int, other history, otherIndex int) bool {
 	return h.IsNumbered && other.IsNumbered && h.Segment == other.Segment &&
 		h.LossCount-uint32(h.getLastIndex()-index) == other.LossCount-uint32(other.getLastIndex()-otherIndex)
+}
+
+// findOnlyLoss returns the index of the one loss that may lie within bound, or 0.
+func (h history) findOnlyLoss(bound interval) (only int) {
+	for index := 1; index < len(h.Losses); index++ {
+		if h.boundLoss(index).overlaps(bound) {
+			if only != 0 {
+				return 0
+			}
+			only = index
+		}
+	}
+	return only
 }
 
 // findSupply returns the index of the latest supply whose boundSupply matches, or 0.

@@ -27,7 +27,8 @@ func listOtherTerminals(
 
 // countExplanations counts the exits and the trips at c around the zone that conducts bounds. The current of a trip on
 // the supply side can leave through several switches, so the exits that came with a loss count at one switch only.
-func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool) (count int) {
+// They count at none if the entry of c had no loss, since they then belong to another trip or to one in the zone.
+func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool, hasEntryLoss bool) (count int) {
 	l, maxSharedCount := x.timeline, 0
 	zone, _ := l.Walk(c.entry.GetNearSegment(), conducts)
 	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
@@ -53,7 +54,21 @@ func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) 
 		sharedCount = min(sharedCount, max(exitCount-tripCount, 0))
 		count, maxSharedCount = count+max(tripCount, exitCount)-sharedCount, max(maxSharedCount, sharedCount)
 	}
-	return count + maxSharedCount
+	if hasEntryLoss {
+		count += maxSharedCount
+	}
+	return count
+}
+
+// mayHaveLossWith reports that a loss of voltage at t may have come with one of the passages at indexes.
+func (x Examiner) mayHaveLossWith(t timeline.Terminal, indexes []int) bool {
+	return slices.ContainsFunc(indexes, func(index int) bool {
+		_, end, _ := t.FindRun(index)
+		return !x.timeline.HasOutlastedEvent(t, index) ||
+			slices.ContainsFunc(t.Events[index:end], func(later switchio.Event) bool {
+				return !later.Live[t.Side] && later.Time <= t.Events[index].Time+3*x.timeline.Window
+			})
+	})
 }
 
 // isLastBeforeLoss reports that the passage at index came with a loss of voltage at t, and that no other lies between.

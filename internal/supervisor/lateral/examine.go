@@ -222,7 +222,7 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 			return conducts(t) && !x.isLoopContradicted(t, c) &&
 				(!t.Device.Remote || t.IsKnownClosed() || t.Sighting != nil || t.WasEverClosed())
 		}
-		count := min(len(cleared), len(indexes)-x.countExplanations(c, hasConducted))
+		count := min(len(cleared), len(indexes)-x.countExplanations(c, hasConducted, x.mayHaveLossWith(entry, indexes)))
 		if count <= 0 {
 			return nil
 		}

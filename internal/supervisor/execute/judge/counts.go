@@ -37,6 +37,11 @@ func (x *examination) applyCounts() {
 		(result.isCutByTrip || result.isBesideSilence && x.isInSilentZoneWithEntry()) {
 		result = count{verdict: inZone, reason: evidence.EntryBesideSilence, awaited: result.awaited}
 	}
+	// The counts of two segments differ if they were joined after an outage of one.
+	if result.verdict == unproved && (result.reason == evidence.ReportMissing || result.reason == evidence.LossesDiffer) &&
+		x.countPassages(zoneView{matchesByTime: true}).verdict == faulted {
+		result = count{verdict: inZone, reason: evidence.EntryLeftOver}
+	}
 	// A mark lowers no verdict. A suspect that it adds holds a fault only if an indicator is wrong.
 	if slices.ContainsFunc(x.inputs, func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }) &&
 		result.verdict < pending {
@@ -123,7 +128,7 @@ func (x *examination) startsAfterOutage(sw grid.SwitchIndex) bool {
 // buildZone returns the zone of the segment as it may have been during the unsettled outages.
 func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 	z.Settings = evidence.Settings{SenseTime: x.Settings.SenseTime, MaxTripTime: x.Settings.GetMaxTripTime()}
-	z.UsualTripTime = x.Settings.GetUsualTripTime()
+	z.UsualTripTime, z.MatchesByTime = x.Settings.GetUsualTripTime(), view.matchesByTime
 	if z.EnergizedBy = x.energizedBy; x.endsLive() {
 		z.EnergizedBy = x.Now // A switch that is still dead has yet to report that supply.
 	}

@@ -24,6 +24,8 @@ type zoneView struct {
 	usesMarks bool
 	// joinsSilent makes a switch whose controller is silent count as one with none.
 	joinsSilent bool
+	// matchesByTime is that of evidence.Settings.
+	matchesByTime bool
 	// inputs collects the switches that have been read.
 	inputs *[]grid.SwitchIndex
 }
