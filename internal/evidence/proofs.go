@@ -225,6 +225,9 @@ func (r *reference) listTripAges(t *Terminal) []time.Duration {
 		return nil
 	}
 	own := r.readTerminal(t, ownSection)
+	if own.isEntryInferred {
+		return nil
+	}
 	if len(own.tripAges) > 0 || own.loss == nil {
 		return own.tripAges
 	}

@@ -147,9 +147,11 @@ func (r *reference) readHistory(own *reading, h history, s scope) Reason {
 	if gap != NoReason {
 		return gap
 	}
-	window, maySupply := r.settings.getWindow(), h.SupplyUntil >= r.since
+	window := r.settings.getWindow()
 	own.loss = &h.Losses[index]
 	own.isFinal = h.Report.SampledAt-own.loss.LostAt > window
+	// A trip that left the far side live has cut a supply, whatever the positions say.
+	maySupply := h.SupplyUntil >= r.since || own.loss.HasTripped && h.hasFarSideOutlasted(index)
 	if own.lead = r.lead; h.Segment != r.Segment {
 		own.lead += max(r.bound.last-h.boundLoss(index).first, 0)
 	}
@@ -259,6 +261,18 @@ func (own *reading) noteExit(age, window time.Duration) {
 	own.hasConcurrentExit, own.hasRecentExit = own.hasConcurrentExit ||
 		age <= window, own.hasRecentExit ||
 		age <= 3*window
+}
+
+// hasFarSideOutlasted reports that one supply of the far side began before loss index, and continued after it.
+func (h history) hasFarSideOutlasted(index int) bool {
+	far := history{h.Terminal, &h.Report.Sides[1-h.Terminal.Side], h.settings}
+	lostAt, window := h.Losses[index].LostAt, h.settings.getWindow()
+	for supply := 1; supply <= len(far.Losses); supply++ {
+		if from, until, ok := far.getSupplyTimes(supply); ok && from < lostAt-2*window && until > lostAt+window {
+			return true
+		}
+	}
+	return false
 }
 
 // hasStayedDead reports that the switch sensed no supply for longer than duration after loss index.

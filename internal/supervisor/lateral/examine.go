@@ -324,6 +324,7 @@ func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.Switch
 	l, s := x.timeline, x.timeline.GetSwitch(sw)
 	mayHaveConducted := func(t timeline.Terminal) bool { return l.MayHaveJoined(t.Switch) || t.WasEverClosed() }
 	anchor := l.Settings.Laterals.GetAnchor(s.Device.Segments[grid.From])
+	markedAt := timeline.NewLogInstant(s.Sighting.LogTime)
 	zone, isUnindicated := l.Walk(anchor, func(t timeline.Terminal) bool {
 		return !t.HasUsableIndicator() && mayHaveConducted(t)
 	})
@@ -333,8 +334,10 @@ func (x Examiner) ListExaminers(sw grid.SwitchIndex) (all, awaited []grid.Switch
 				continue
 			}
 			all = append(all, t.Index)
-			if !l.IsCompleteBeyond(t.Switch, timeline.NewLogInstant(s.Sighting.LogTime)) || x.hasUnexaminedPassage(t) {
+			if !l.IsCompleteBeyond(t.Switch, markedAt) || x.hasUnexaminedPassage(t) {
 				awaited = append(awaited, t.Index)
+			} else if t.Events[0].Sequence == 0 && !l.IsRecordedAround(t.Switch, markedAt) {
+				isUnindicated = true // Its cabinet has started since, as after an empty battery.
 			}
 		}
 	}

@@ -178,16 +178,22 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 			// The segment had no restriction when the record began.
 			number = s.getLossNumber(0)
 			isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.termView, s.sw, restriction.OpenedMs) &&
-				number <= x.Draft.Segment(grid.SegmentIndex(t.Segment)).SettledOutage
+				number <= x.Draft.Segment(grid.SegmentIndex(t.Segment)).SettledOutage && !x.mayFollowSupply(s)
 		}
-	} else if s.getLossNumber(0) == number && restriction.EnergizedByMs != 0 && !s.IsLive && len(s.Losses) == 1 {
-		// A cabinet that may have started after the supply cannot tell which outage it is in.
-		provedMS := max(x.next.ProvedMs, x.next.RepairedMs, x.doubtedAfterMS)
-		isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.termView, s.sw, provedMS)
+	} else if s.getLossNumber(0) == number {
+		isSettled = !x.mayFollowSupply(s)
 	}
 	if isSettled {
 		t.Baseline = evidence.Baseline{Cabinet: t.Report.Cabinet, LossCount: number}
 	}
+}
+
+// mayFollowSupply reports that s holds one outage, and that its cabinet may have started after a possible supply of the
+// segment. It cannot tell which outage it is in.
+func (x *examination) mayFollowSupply(s side) bool {
+	provedMS := max(x.next.ProvedMs, x.next.RepairedMs, x.doubtedAfterMS)
+	return x.next.Restriction.EnergizedByMs != 0 && !s.IsLive && len(s.Losses) == 1 &&
+		s.Losses[0].LostAt > boundCabinetTime(x.termView, s.sw, provedMS)
 }
 
 // countPassages judges the segment by its own section or, if that has no controller, by the nearest ones that have.

@@ -89,6 +89,7 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		x.doubtedAfterMS = j.doubtedAfterMS[segment]
 	}
 	x.applySupplies()
+	x.reinstateFault()
 	x.applyRepair()
 	x.addOutages(j.doubts[segment])
 	if x.isOpen() {
@@ -207,7 +208,24 @@ func (x *examination) applySupplies() {
 		if x.convertProofTime(provedAt) > x.next.ProvedMs {
 			x.next.UntestedSupplyCount = 0
 		}
-		x.applyProof(x.convertProofTime(provedAt - x.Settings.GetMaxTripTime()))
+		isLocated := x.next.Restriction.Counted >= inZone
+		if x.applyProof(x.convertProofTime(provedAt - x.Settings.GetMaxTripTime())); isLocated && !x.isOpen() &&
+			len(x.sides) > 0 {
+			x.next.AssumedSupplyMs = x.nowMS
+		}
+	}
+}
+
+// reinstateFault imposes a fault that an assumed supply has ended, if a switch of the segment was dead throughout.
+func (x *examination) reinstateFault() {
+	assumedAt, restriction := x.ToLocalTime(x.next.AssumedSupplyMs), x.next.Restriction
+	if x.next.AssumedSupplyMs > x.next.RepairedMs && restriction.Imposed < inZone &&
+		slices.ContainsFunc(x.sides, func(s side) bool {
+			lostBefore := boundChangeEnd(s.report, s.Losses[len(s.Losses)-1].LostAt)
+			return !s.IsLive && s.LossCount == x.next.SettledOutage && s.report.SampledAfter > assumedAt &&
+				lostBefore < assumedAt-x.Settings.GetMaxTripTime()
+		}) {
+		restriction.Imposed, restriction.ImposedMs = inZone, x.nowMS
 	}
 }
 

@@ -282,6 +282,7 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	j.Draft.UpdateSegment(x.segment, func(record *statepb.Segment) {
 		record.Restriction, record.SettledOutage = x.next.Restriction, x.next.SettledOutage
 		record.ProvedMs, record.UntestedSupplyCount = x.next.ProvedMs, x.next.UntestedSupplyCount
+		record.AssumedSupplyMs = x.next.AssumedSupplyMs
 	})
 	if j.IsDebugging() {
 		j.Logger.Debug("segment judged", "segment", j.Model.SegmentID(x.segment), "reason", x.reason,
