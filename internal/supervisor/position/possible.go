@@ -226,6 +226,8 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 		case !isRecorded && !c.MayBeClosed() && !c.WasEverClosed() && len(c.Events) > 0 && c.GetPhase(0) < phase:
 		case !isRecorded || loss.FollowsBriefSupply || !loss.IsFinal && c.Device.IsProtective():
 			return true
+		case c.MayBeClosed() && lacksLaterLoss(l, c, t):
+			return true
 		case c.Device.Indicator != grid.IndicatorDirectional && loss.HasSag:
 			return true // The controllers derive its direction from the others'.
 		case loss.HasTripped && loss.EntryCount == 0:
@@ -235,6 +237,16 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 		}
 	}
 	return balance > 0
+}
+
+// lacksLaterLoss reports that the record of c, on another segment than t, may end before the latest loss of t.
+func lacksLaterLoss(l *timeline.Timeline, c, t timeline.Terminal) bool {
+	own, other := l.GetSegment(c.GetNearSegment()), l.GetSegment(t.GetNearSegment())
+	if own == other {
+		return false
+	}
+	lostAt := l.DatePhase(other, other.Phase)
+	return l.IsBefore(l.DatePhase(own, own.Phase), lostAt) && !l.IsCompleteBeyond(c.Switch, lostAt)
 }
 
 // grantRenewalTime bounds the time from a mark until a controller in contact has finished an open under its earlier grant.

@@ -70,12 +70,24 @@ func (t Terminal) IsEntry(index int) bool {
 }
 
 // HasOutlastedEvent reports that t stayed closed and live after an event for longer than it takes to sense a change.
+// A switch can sense the current of its own close before that close.
 func (l *Timeline) HasOutlastedEvent(t Terminal, index int) bool {
-	_, end, completeUntil := t.FindRun(index)
-	until := t.Events[index].Time + l.Window
-	return completeUntil > until && !slices.ContainsFunc(t.Events[index:end], func(later switchio.Event) bool {
-		return later.Time <= until && (!later.Closed || !later.Live[t.Side])
-	})
+	first, end, completeUntil := t.FindRun(index)
+	sensedAt := t.Events[index].Time
+	isSupplied := func(event switchio.Event) bool { return event.Closed && event.Live[t.Side] }
+	for end > index && t.Events[end-1].Time > sensedAt+l.Window {
+		end--
+	}
+	supplied := slices.IndexFunc(t.Events[index:end], isSupplied)
+	if completeUntil <= sensedAt+l.Window || supplied < 0 {
+		return false
+	}
+	for earlier := index; supplied > 0 && earlier > first && t.Events[earlier].Time >= sensedAt-l.Window; earlier-- {
+		if isSupplied(t.Events[earlier-1]) {
+			return false // That supply has ended with the event.
+		}
+	}
+	return !slices.ContainsFunc(t.Events[index+supplied:end], func(later switchio.Event) bool { return !isSupplied(later) })
 }
 
 // DatePhaseAt returns the moment at which a phase began, by the record of t alone.

@@ -148,13 +148,18 @@ func (o *Observer) NextDeadline() time.Duration {
 
 // noteChange follows new observations of sw.
 func (o *Observer) noteChange(sw grid.SwitchIndex) {
+	o.Judge.NoteChange(sw)
+	o.scheduleReviews(sw)
+}
+
+// scheduleReviews has all but the verdicts derived again from the record of sw.
+func (o *Observer) scheduleReviews(sw grid.SwitchIndex) {
 	for _, segment := range o.Model.Switches[sw].Segments {
 		if o.Model.Segments[segment].Source == grid.None {
 			o.changed, o.Times[segment].ChangedBefore = append(o.changed, segment), o.Now
 		}
 	}
 	o.WakeSwitch(sw)
-	o.Judge.NoteChange(sw)
 	o.scheduleCompaction(sw)
 	if o.Draft.Switch(sw).Inferred.GetUnexamined() {
 		o.compactions.Schedule(sw, o.Now)

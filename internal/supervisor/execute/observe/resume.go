@@ -73,7 +73,8 @@ func (o *Observer) examineInherited(count int, recordStatus func(grid.SwitchInde
 	count = min(count, len(o.inherited))
 	for _, sw := range o.inherited[:count] {
 		if recordStatus(sw); o.hasEarlierEvents(sw) {
-			o.noteChange(sw)
+			o.Judge.NoteReview(sw)
+			o.scheduleReviews(sw)
 			o.watchForSilentTrip(sw, o.Draft.Observation(sw).Events)
 		}
 		for _, side := range o.Model.Switches[sw].Segments {
