@@ -27,7 +27,10 @@ func (r *reference) traceSource(t *Terminal) (isPossible, isCertain bool) {
 	}
 	wasClosed, far := own.loss.WasClosed || len(own.tripAges) > 0, r.crossSwitch(t, &own)
 	if far == nil {
-		return true, wasClosed && own.isFinal && !r.isExhausted()
+		// A source whose bus shared the loss may have been lost before, and have had its voltage from this side.
+		source := history{t, &t.Report.Sides[1-t.Side], r.settings}
+		hasSharedLoss := t.IsAtSource && source.findLossAt(own.loss.LostAt) > 0
+		return true, wasClosed && own.isFinal && !hasSharedLoss && !r.isExhausted()
 	}
 	beyond := t.ListBeyond()
 	for index := range beyond {

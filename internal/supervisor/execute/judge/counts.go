@@ -298,10 +298,13 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 }
 
 // lacksWitness reports that the only switches of the dead segment that have reported since its last possible supply
-// may have started after that supply, and hold no loss.
+// may have started after that supply, and hold no loss. If none has reported, those of its zone stand in.
 func (x *examination) lacksWitness(z *evidence.Zone) (isLacking bool) {
+	isOwn := func(t evidence.Terminal) bool { return grid.SegmentIndex(t.Segment) == x.segment }
+	isCurrent := func(t evidence.Terminal) bool { return t.Report != nil && t.Report.SampledAfter > z.EnergizedBy }
+	hasOwnReport := slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool { return isOwn(t) && isCurrent(t) })
 	for _, t := range z.Terminals {
-		if t.Report == nil || grid.SegmentIndex(t.Segment) != x.segment || t.Report.SampledAfter <= z.EnergizedBy {
+		if !isCurrent(t) || hasOwnReport && !isOwn(t) {
 			continue
 		}
 		if t.Baseline.Cabinet != 0 || len(t.Report.Sides[t.Side].Losses) > 1 || t.Report.Sides[t.Side].IsLive {

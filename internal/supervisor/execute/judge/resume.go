@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/util/workers"
 )
