@@ -275,8 +275,7 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 		return false
 	}
 	j.StampLogTime()
-	if counted := logged.Restriction.GetCounted(); !x.hasNewEvents && isFinalVerdict(counted) &&
-		counted != x.next.Restriction.GetCounted() {
+	if counted := logged.Restriction.GetCounted(); isFinalVerdict(counted) && counted != x.next.Restriction.GetCounted() {
 		j.logHeartbeats(earlierInputs)
 	}
 	j.Draft.UpdateSegment(x.segment, func(record *statepb.Segment) {
@@ -295,12 +294,19 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 }
 
 // logHeartbeats logs the statuses with no event that have just arrived from switches, since a verdict rests on them.
+// It also logs the last one of a cabinet whose replacement the draft does not hold yet.
 func (j *Judge) logHeartbeats(switches []grid.SwitchIndex) {
 	for _, sw := range switches {
-		link := j.Links.Link(sw)
-		if j.IsLogged(sw) && link.ReceivedAt == j.Now && link.Status.Time > j.Draft.Observation(sw).CompleteUntil {
-			anchors := j.AppendStatusAnchors(nil, sw, j.Now)
-			j.Draft.PutObservation(sw, timeline.Observation{CompleteUntil: link.Status.Time, Anchors: anchors}, false)
+		added := timeline.Observation{CompleteUntil: getCompleteUntil(j.termView, sw)}
+		switch {
+		case added.CompleteUntil <= j.Draft.Observation(sw).CompleteUntil:
+		case !j.IsLogged(sw):
+			loggedAt := term.FromMS(term.RoundUpMS(j.StampLogTime()))
+			added.Anchors = []timeline.Anchor{{LogTime: loggedAt, CabinetTime: added.CompleteUntil, IsArrival: true}}
+			j.Draft.PutObservation(sw, added, false)
+		case j.Links.Link(sw).ReceivedAt == j.Now:
+			added.Anchors = j.AppendStatusAnchors(nil, sw, j.Now)
+			j.Draft.PutObservation(sw, added, false)
 		}
 	}
 }
