@@ -128,9 +128,28 @@ func (c comparison) noteJoinedCloses(sw grid.SwitchIndex) {
 			joined := c.listJoined(c.model.Switches[other].Segments[grid.From])
 			if slices.ContainsFunc(c.model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
 				c.switches[sw].joinedCloses[other] = c.exemptUntilMoveReported(other)
+			} else if c.switches[sw].joinedCloses[other] == nil && c.mayShareGrantZone(sw, joined) {
+				c.switches[sw].joinedCloses[other] = exemptUntilReportDue(sw, c.now)
 			}
 		}
 	}
+}
+
+// mayShareGrantZone reports that a grant has opened sw, and that an unmarked open divides a side of sw from one of
+// joined. The grant still names the controllers there, so their flags can open sw with no change of its voltage.
+func (c comparison) mayShareGrantZone(sw grid.SwitchIndex, joined []grid.SegmentIndex) bool {
+	own := c.listJoined(slices.Clone(c.model.Switches[sw].Segments[:])...)
+	for other := range grid.SwitchIndex(len(c.switches)) {
+		device, index := &c.model.Switches[other], c.convertSwitch(other)
+		isUnmarkedOpen := !device.Remote && c.switches[other].isMovedByHand && !c.switches[other].isClosed &&
+			index != grid.None && c.leader.Draft.IsClosed(index)
+		for _, side := range device.Segments {
+			if isUnmarkedOpen && slices.Contains(own, side) && slices.Contains(joined, device.Across(side)) {
+				return c.switches[sw].cause == trace.CauseGrant
+			}
+		}
+	}
+	return false
 }
 
 func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
