@@ -27,8 +27,8 @@ func listOtherTerminals(
 
 // countExplanations counts the exits and the trips at c around the zone that conducts bounds. The current of a trip on
 // the supply side can leave through several switches, so the exits that came with a loss count at one switch only.
-// They count at none if the entry of c had no loss, since they then belong to another trip or to one in the zone.
-func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool, hasEntryLoss bool) (count int) {
+// With isOutlasted, the entry of c had no loss, and so an exit that may belong to another of its trips does not count.
+func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool, isOutlasted bool) (count int) {
 	l, maxSharedCount := x.timeline, 0
 	zone, _ := l.Walk(c.entry.GetNearSegment(), conducts)
 	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
@@ -45,7 +45,7 @@ func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) 
 			if t.IsTrip(index) {
 				tripCount++
 			}
-			if x.isExit(t, index) {
+			if x.isExit(t, index) && (!isOutlasted || !x.mayPairWithOtherEntry(t, index, c)) {
 				if exitCount++; x.isLastBeforeLoss(t, index) {
 					sharedCount++
 				}
@@ -54,21 +54,25 @@ func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) 
 		sharedCount = min(sharedCount, max(exitCount-tripCount, 0))
 		count, maxSharedCount = count+max(tripCount, exitCount)-sharedCount, max(maxSharedCount, sharedCount)
 	}
-	if hasEntryLoss {
-		count += maxSharedCount
-	}
-	return count
+	return count + maxSharedCount
 }
 
-// mayHaveLossWith reports that a loss of voltage at t may have come with one of the passages at indexes.
-func (x Examiner) mayHaveLossWith(t timeline.Terminal, indexes []int) bool {
-	return slices.ContainsFunc(indexes, func(index int) bool {
-		_, end, _ := t.FindRun(index)
-		return !x.timeline.HasOutlastedEvent(t, index) ||
-			slices.ContainsFunc(t.Events[index:end], func(later switchio.Event) bool {
-				return !later.Live[t.Side] && later.Time <= t.Events[index].Time+3*x.timeline.Window
-			})
-	})
+// mayPairWithOtherEntry reports that the exit of t at index came with a loss of voltage, and may belong to a passage
+// that came with one at the entry of c, and is no part of c.
+func (x Examiner) mayPairWithOtherEntry(t timeline.Terminal, index int, c current) bool {
+	l, entry := x.timeline, c.entry
+	if !x.isLastBeforeLoss(t, index) {
+		return false
+	}
+	for other := 1; other < len(entry.Events); other++ {
+		if entry.IsPassage(other) && x.isLastBeforeLoss(entry, other) {
+			moment := l.DateEvent(entry.Switch, other)
+			if l.AreApart(moment, c.moment, 0) && !l.AreApart(moment, l.DateEvent(t.Switch, index), 0) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isLastBeforeLoss reports that the passage at index came with a loss of voltage at t, and that no other lies between.

@@ -211,6 +211,7 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 	}
 	first, last := l.DateEvent(entry.Switch, indexes[0]), l.DateEvent(entry.Switch, indexes[len(indexes)-1])
 	c := current{entry, timeline.NewMomentBetween(first, last)}
+	isOutlasted := !slices.ContainsFunc(indexes, func(index int) bool { return !l.HasOutlastedEvent(entry, index) })
 	for _, extent := range []searchExtent{indicatedZone, beyondMissedIndicator, beyondUnmarkedClose} {
 		conducts := func(t timeline.Terminal) bool {
 			return t.Switch != entry.Switch && (extent == beyondMissedIndicator || !x.hasIndicated(t, c)) &&
@@ -222,7 +223,7 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 			return conducts(t) && !x.isLoopContradicted(t, c) &&
 				(!t.Device.Remote || t.IsKnownClosed() || t.Sighting != nil || t.WasEverClosed())
 		}
-		count := min(len(cleared), len(indexes)-x.countExplanations(c, hasConducted, x.mayHaveLossWith(entry, indexes)))
+		count := min(len(cleared), len(indexes)-x.countExplanations(c, hasConducted, isOutlasted))
 		if count <= 0 {
 			return nil
 		}
