@@ -100,3 +100,28 @@ Retrying after half a burst time gave none in 18, but raised p99 from 7.78 to 8.
 
 Since e8abea0 a controller does not answer a repeat of a command that crosses its reply, and on a narrow collector it lets the result of a close be the reply. Over 6 storms from seed 7003,
 the top 5% went from 2.84 to 2.70 s at 64 kbit/s and from 5.95 to 5.84 s at 19.2 kbit/s, which is close to the noise. It stays because it only removes datagrams.
+
+## The count rule needs the deferred reports
+
+On the same 12 simulated storms (`collector-19`, from seed 520001), p50 / p99 went from 1.27 / 5.38 s at `6ad9d68` to 2.08 / 6.86 s at `4c09f4e0`. `leader-kill` hardly changed.
+A bisection on three reduced storms found `de08e9eb`, [the switch-over to the count rule](estimator-switch-over.md), which took their p50 from 1.44 to 2.07 s.
+
+The old estimator cleared a whole branch by the report of the switch at its start. The count rule clears each zone by the report of its own supplier, since an indicator further away may have missed.
+So it needs the reports that the controllers defer. In one traced outage of 19 switches on an idle collector, the fault was located 0.29 s after the trip, the polls for the other reports arrived from 0.92 s on,
+and the tie's close was sent after about 2 s. At `bf84d1c9` that close arrived after 0.47 s.
+
+The guess was that sending those reports sooner would repair it. Each row is 12 reduced storms from seed 1, as under [Method](#method), and a change of one or two constants that was not committed.
+
+| Change | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| `6ad9d68` | 1.25 | | 3.57 |
+| **None** | 2.03 | 3.13 | 4.53 |
+| No deferral of a loss of voltage | 1.82 | 3.26 | 5.65 |
+| That, and polls after a whole burst time instead of half | 1.86 | 3.57 | 5.75 |
+| A twentieth of the deferral | 1.86 | 3.41 | 5.54 |
+| About that, and polls after a whole burst time | 1.96 | 3.55 | 5.88 |
+| Polls with no burst time | 1.89 | 3.10 | 5.32 |
+| Polls a further fifth of a burst time sooner | 1.81 | 3.15 | 5.59 |
+
+Each gains at most 0.22 s of p50, and all six have a worse p99, so nothing changed. The air time is in the way: 20 to 30 reports take 0.6 to 0.9 s at 19.2 kbit/s, in any order.
+Only fewer reports would help. A tie with a line test could close onto zones whose reports are outstanding, once a switch before them has reported no passage. That changes what may be energized, and was not built.
