@@ -47,6 +47,9 @@ func isOnlyProtection(l *timeline.Timeline, entry, supply timeline.Terminal, at 
 	region, hasSource := l.Walk(entry.GetNearSegment(), func(t timeline.Terminal) bool {
 		return t.Switch != entry.Switch && t.MayBeClosed()
 	})
+	if !slices.Contains(region, l.GetSegment(supply.GetNearSegment())) {
+		return false // The current flowed away from it.
+	}
 	for _, member := range region {
 		if len(l.Settings.Laterals.ListSegments(member.Index)) > 0 {
 			return false // One of their fuses may have cleared it.
