@@ -23,7 +23,8 @@ func (r *replay) listReclosingDevices(g *tag, v *variant) (devices []grid.Switch
 			for _, index := range r.model.Segments[segment].Switches {
 				if r.model.Switches[index].Heads != grid.None && isClosed(index) {
 					devices = append(devices, r.buildTree(index, segment, isClosed).listPath(start)...)
-				} else if r.isInDeadTime(index) && !r.segments[segment].live && r.segments[segment].parent == index {
+				} else if r.isInDeadTime(index) && !r.segments[segment].live && r.segments[segment].parent == index &&
+					!r.losesSourceIn(v, r.model.Switches[index].Across(segment)) {
 					devices = append(devices, index)
 				}
 			}
@@ -32,6 +33,11 @@ func (r *replay) listReclosingDevices(g *tag, v *variant) (devices []grid.Switch
 	return slices.DeleteFunc(devices, func(index grid.SwitchIndex) bool {
 		return !r.model.Switches[index].HasReclosing()
 	})
+}
+
+// losesSourceIn reports that segment is joined to a source, and would not be in the state v.
+func (r *replay) losesSourceIn(v *variant, segment grid.SegmentIndex) bool {
+	return r.findSourceIn(v, segment) == grid.None && r.findSourceIn(&variant{}, segment) != grid.None
 }
 
 // checkRecloseBlocks checks that reclosing is blocked in each device that could energize the confirmed

@@ -111,6 +111,20 @@ func TestTagNeedsRecloseBlocks(t *testing.T) {
 	})
 }
 
+func TestUnreportedCloseByHandExemptsTheSequenceThatItStarts(t *testing.T) {
+	run := func(confirmedAtS string) story {
+		return story{
+			network: equip("sA3", `"kind": "recloser", "reclose_s": [30]`),
+			script: "1 open sA1\n2 fault a2\n10 manual tieB closed\n10.1 trip sA3\n" + confirmedAtS +
+				" tag_confirmed a3\n30 end",
+		}
+	}
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"before its report", "", run("10.2")},
+		{"after its report", `"sA3" could reclose`, run("25")},
+	})
+}
+
 func TestPlanMayTakeOverTheBlockOfATag(t *testing.T) {
 	run := func(equipment, script string) story {
 		return story{
