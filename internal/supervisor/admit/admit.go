@@ -31,6 +31,8 @@ type View interface {
 	CheckJoin(grid.SwitchIndex, []grid.SegmentIndex) error
 	// MayBeClosingDead reports that a dead close may still move the switch.
 	MayBeClosingDead(grid.SwitchIndex) bool
+	// IsOpenMarkContradicted reports a switch that is marked open, although no other supply explains a live side.
+	IsOpenMarkContradicted(grid.SwitchIndex) bool
 }
 
 // ErrNoSupply refuses a close that no source could reach.
@@ -64,6 +66,18 @@ type withClosed struct {
 func (v withClosed) IsClosed(sw grid.SwitchIndex) bool { return sw == v.sw || v.View.IsClosed(sw) }
 
 func (v withClosed) MayBeOpen(sw grid.SwitchIndex) bool { return sw == v.sw || v.View.MayBeOpen(sw) }
+
+// withLiveLoad adds the load that is still live behind open marks, which may precede their moves.
+// It is only for the limits, since no close may draw its supply through such a switch.
+type withLiveLoad struct{ withClosed }
+
+func (v withLiveLoad) IsClosed(sw grid.SwitchIndex) bool {
+	return v.withClosed.IsClosed(sw) || v.IsOpenMarkContradicted(sw)
+}
+
+func (v withLiveLoad) MayBeOpen(sw grid.SwitchIndex) bool {
+	return v.withClosed.MayBeOpen(sw) || v.IsOpenMarkContradicted(sw)
+}
 
 // CheckClose returns the segments that closing sw energizes, the adjacent one
 // first, or the reason why the close is unsafe.
@@ -106,11 +120,11 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 	if err := view.CheckSupply(c.walker.ListSupplySegments(view.IsClosed, device.Segments[supply])); err != nil {
 		return nil, err
 	}
-	feeder := c.model.Switches[live.Breakers[0]].Heads
-	if violation := c.limits.Check(withClosed{view, sw}, feeder, peakScale); violation != nil {
+	feeder, loaded := c.model.Switches[live.Breakers[0]].Heads, withLiveLoad{withClosed{view, sw}}
+	if violation := c.limits.Check(loaded, feeder, peakScale); violation != nil {
 		return nil, errors.New(violation.String())
 	}
-	if err := c.checkAllowances(withClosed{view, sw}, c.model.Feeders[feeder].Source, dead.Segments); err != nil {
+	if err := c.checkAllowances(loaded, c.model.Feeders[feeder].Source, dead.Segments); err != nil {
 		return nil, err
 	}
 	return c.checkOrders(view, sw, dead.Segments, peakScale)

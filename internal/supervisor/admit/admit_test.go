@@ -99,6 +99,8 @@ func (v *testView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) 
 	return v.CheckEnergize(sw, segments)
 }
 
+func (v *testView) IsOpenMarkContradicted(grid.SwitchIndex) bool { return false }
+
 func (v *testView) MayBeClosingDead(sw grid.SwitchIndex) bool {
 	return slices.Contains(v.closingDead, sw)
 }

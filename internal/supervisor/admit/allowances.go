@@ -26,7 +26,7 @@ func (c *Checker) SumSourceKW(s limits.State, source grid.SourceIndex) (kw float
 }
 
 // checkAllowances checks the state after a close that energizes segments from source.
-func (c *Checker) checkAllowances(after withClosed, source grid.SourceIndex, segments []grid.SegmentIndex) error {
+func (c *Checker) checkAllowances(after View, source grid.SourceIndex, segments []grid.SegmentIndex) error {
 	if allowedKW := after.GetAllowanceKW(source); !math.IsInf(allowedKW, 1) {
 		if kw := c.SumSourceKW(after, source); kw > allowedKW {
 			return fmt.Errorf("source %s would supply %.0f kW, above its allowance of %.0f kW",

@@ -94,6 +94,18 @@ func (v admissionView) MayBeClosingDead(sw grid.SwitchIndex) bool {
 	return (record.Pending.GetDead() || record.Unverified && v.term.MayLackLineTest(sw)) && v.Now < v.term.GetSettledTime(sw)
 }
 
+func (v admissionView) IsOpenMarkContradicted(sw grid.SwitchIndex) bool {
+	device := &v.Model.Switches[sw]
+	if device.Remote || v.Draft.IsClosed(sw) || device.NormallyOpen && !v.Draft.Switch(sw).Inferred.GetByPerson() ||
+		slices.ContainsFunc(device.Segments[:], v.Draft.IsDead) {
+		return false
+	}
+	return slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+		return v.Model.Segments[side].Source == grid.None && !v.Walker.WalkToSource(
+			func(other grid.SwitchIndex, _ grid.SegmentIndex) bool { return v.Draft.MayBeClosed(other) }, side).IsSupplied()
+	})
+}
+
 func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
 	for _, segment := range segments {
 		if cause := v.term.FindObstacle(segment, v.authority); cause != nil {
