@@ -72,3 +72,12 @@ func TestUnmarkedTieEndsOperatorHoldOnlyBySupply(t *testing.T) {
 		})
 	}
 }
+
+func TestUnmarkedOpenOnABackfeedIsAPersons(t *testing.T) {
+	f := startFixture(t, makeManual("a34", ""))
+	f.playFault("a1")
+	f.advanceTime(compactionTime)
+	f.moveByHand("a34", scenario.PositionOpen)
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether a3 is held", f.getSegment("a3").Held, true)
+}

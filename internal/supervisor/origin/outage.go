@@ -161,7 +161,7 @@ func (f *Finder) followBorder(o *outage, b *border) (mayBeClosed bool) {
 	if b.FarPhase == 0 && !f.MayHaveJoined(b.Switch) {
 		return true
 	}
-	if f.isProvedOpen(b.Switch) {
+	if f.wasOpenBefore(o, b.Switch) {
 		return false
 	}
 	if b.far = o.byIndex.Get(far.Index); b.far != nil {
@@ -178,9 +178,9 @@ func (f *Finder) followBorder(o *outage, b *border) (mayBeClosed bool) {
 	return b.isReported || !f.wasDeadThrough(far, o.moment)
 }
 
-// isProvedOpen reports a switch with no controller and no mark whose load side has kept its first recorded
-// supply through an outage of its other side. The switch is open, so no later trip beyond it explains a loss there.
-func (f *Finder) isProvedOpen(s *timeline.Switch) bool {
+// wasOpenBefore reports a switch with no controller and no mark whose load side has kept its first recorded
+// supply through an outage of its other side before o. The switch is open, so no later trip beyond it explains o.
+func (f *Finder) wasOpenBefore(o *outage, s *timeline.Switch) bool {
 	if s.Device.Remote || s.Sighting != nil {
 		return false
 	}
@@ -189,6 +189,9 @@ func (f *Finder) isProvedOpen(s *timeline.Switch) bool {
 		return false
 	}
 	for phase := range from.IterateOutages {
+		if m := o.byIndex.Get(from.Index); m != nil && m.phase == phase {
+			break
+		}
 		lostAt := f.DatePhase(from, phase)
 		if f.WasLiveAt(to, lostAt) && f.IsBeforeBy(lostAt, f.DatePhase(to, to.FirstPhase+1), 2*f.Window) {
 			return true
