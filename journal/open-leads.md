@@ -8,8 +8,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
 | commit | what | seeds |
 | --- | --- | --- |
-| `38e36748` | Unsafe moves or wrong estimates | 31002243, 31002524, 31002915, 31003341, and with `--devices dnp3` 31100594 |
-| `65d2a9a1` | The same | 31011331, 31011836, 31012688, 31013219, 31013337, and with `--devices dnp3` 31111457 |
+| `65d2a9a1` | A shown fault is cleared after a tie is closed by hand. The second seed can also close onto it. | 31013337, and with `--devices dnp3` 31111457 |
 | `6d6557bf` | A shown fault is cleared | 31021226, and with `--devices dnp3` 31120372 |
 | `6d6557bf` | A verdict rises with no new observation | 31021217, and with `--devices dnp3` 31120096 |
 | `ec42ee67` | A shown fault is cleared | 31031583, 31032232, 31033319, and with `--devices dnp3` 31130625, 31131115 |
@@ -21,7 +20,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
 - At `2d39527e`, these default seeds strand load, and are not traced: 30035308, 30036427, 30037373, 30037644, 30040076, 30041407, 30041423, 30042850, 30043486, 30043732 and 30044542.
-- At `3b0b9c26`, with `--ordinary --practices`, seed 50001068 leaves a blown lateral unlisted.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
 - Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150 and 88200234.
 - At `ad86bd73`, a restriction rises with no new observation in the default seeds 34001030, 34002087 and 34004995.
@@ -38,7 +36,7 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
 
 | seed | failure | cause |
 | --- | --- | --- |
-| 37001657 at `79fc47fe`, 31033211 at `ec42ee67`, 50001083 at `3b0b9c26` | A close overloads a feeder or a source. | The limit of an open mark that precedes its move. None fails when its open marks come 18 s later. |
+| 37001657 at `79fc47fe`, 50001083 at `3b0b9c26`, 42000270 and 42000862 at `4c09f4e0` | A close overloads a feeder or a source. | The limit of an open mark that precedes its move, with load behind it that is dead or has no sensor. |
 | 31031999 at `ec42ee67` | A line test meets a located fault. | The limit of a fuse that blows together with a trip above it. The breaker has no indicator, so one fault on the trunk beside that fuse gives the same readings. |
 | 31030836 at `ec42ee67` | A hold ends with no release. | An early open mark held live segments, and their voltage ended the hold. Both commits waited for a majority until after the real open, whose outage was then not restored. |
 | 31031079 at `ec42ee67` | The same | A found fault ends the hold of a second segment behind the same open fuse, as in seed 38300302 below. No close reaches it. |
@@ -65,3 +63,4 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
 | After an early closed mark, the report ended a sensed outage 3 s early. | Not seen with the present estimator. In 80 variants, with marks 1 to 3 s early and a reclose of the trunk, no end was over 0.8 s early. Eight were 1 to 2.5 s late. | |
 | With failovers, a repair report for three segments left two `faulted`. | Gone with the stored findings. A report that cannot be dated still names the segments that it leaves, which is a stated limit. None of 600 seeds with repairs, zone reports, and failures of replicas and radios stranded load behind a repaired segment. | |
 | After `admin restore`, `repairs` and the alarms lacked a fault that a line test had located. | Explained. In 90 variants, a backup that held the test always kept the fault. With an older backup, it was lost only if the testing switch was silent or had lost its events. The guarantees now state that. The tester's own run was not kept. | `TestRestoreKeepsAFaultThatALineTestLocated` |
+| Seeds 31002243, 31002915 and, with `--devices dnp3`, 31100594 at `38e36748` | Gone. Their shrunk cases pass under their own seeds and three others. | |

@@ -21,7 +21,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
 | [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks |
 | [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late behind one slow datagram (open) |
-| [audit-blames-commands-and-tags](audit-blames-commands-and-tags.md) | The audit reported three kinds of violation that were none |
+| [audit-blames-commands-and-tags](audit-blames-commands-and-tags.md) | The audit reported four kinds of violation that were none |
 | [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
 | [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
 | [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |
@@ -286,6 +286,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [line-test-meets-located-fault](line-test-meets-located-fault.md) | Two more line tests met a located fault |
 | [list-plans-deposes-leader](list-plans-deposes-leader.md) | Viewers that listed the plans deposed the leader |
 | [listed-segment-is-live](listed-segment-is-live.md) | An outage's row did not say that its segment may be live |
+| [live-load-behind-open-mark](live-load-behind-open-mark.md) | Admission ignored live load behind an open mark |
 | [live-part-replaces-feeder-measurement](live-part-replaces-feeder-measurement.md) | After a trip, the live part replaces the measurement of the whole feeder |
 | [load-draws](load-draws.md) | What the fuzzer's new load draws found |
 | [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment |
@@ -396,6 +397,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [oversize-write-deposes-leader](oversize-write-deposes-leader.md) | A write over its limit deposed the leader |
 | [partial-repair-closes-onto-tested-fault](partial-repair-closes-onto-tested-fault.md) | A neighbour's repair report ended a whole failed test |
 | [partial-repair-energizes-rest-of-zone](partial-repair-energizes-rest-of-zone.md) | A report for one segment energized the rest of its zone |
+| [passage-proves-upstream-switch-open](passage-proves-upstream-switch-open.md) | Fault current proved a silent switch on its supply side open |
 | [passed-line-test-proves-nothing](passed-line-test-proves-nothing.md) | K25: a segment that had passed a line test stayed a suspect |
 | [past-forecast-peak-strands-repaired-segment](past-forecast-peak-strands-repaired-segment.md) | A past forecast peak kept a repaired segment dead |
 | [pending-close-joins-two-trips](pending-close-joins-two-trips.md) | A pending close joined two trips, and cleared a shown fault |
