@@ -21,7 +21,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
 | [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks |
 | [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late behind one slow datagram (open) |
-| [audit-blames-commands-and-tags](audit-blames-commands-and-tags.md) | The audit reported four kinds of violation that were none |
+| [audit-blames-commands-and-tags](audit-blames-commands-and-tags.md) | The audit reported five kinds of violation that were none |
 | [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
 | [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
 | [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |

@@ -26,7 +26,12 @@ func (r *replay) handleClose(
 		closing := attempt{
 			index: index, target: target, isProbe: record.Probe, isReclose: isReclose(record), isRequested: isRequested,
 		}
-		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard { return r.findHazard(closing, v) })
+		r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard {
+			if record.Dead && r.losesSourceIn(v, r.model.Switches[index].Across(target)) {
+				return nil // Without the undone moves, it would have energized nothing.
+			}
+			return r.findHazard(closing, v)
+		})
 	}
 	if r.switches[index].isDeadClosed = isDeadClose; !isReclose(record) {
 		r.switches[index].isLoadExempt = isManual

@@ -47,6 +47,17 @@ func TestExpiredRequestNeverRuns(t *testing.T) {
 	})
 }
 
+func TestCloseByHandDuringADeadCloseIsExempt(t *testing.T) {
+	run := func(supplying string) story {
+		return story{script: "1 open sA1\n2 open sA2\n3 fault a3\n" + supplying + "\n20.3 close sA2 dead"}
+	}
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"in its travel", "", run("20.1 manual sA1 closed")},
+		{"reported before its start", "sA2", run("5 manual sA1 closed")},
+		{"a command in its travel", "sA2", run("20.1 close sA1")},
+	})
+}
+
 func TestSlowCloseOfAnOperatorIsNotAutomatic(t *testing.T) {
 	run := func(script string) story {
 		return story{
