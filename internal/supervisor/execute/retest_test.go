@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -153,4 +154,20 @@ func TestRetestOutlastsABriefSilenceOfItsJoint(t *testing.T) {
 	f.advanceTime(3 * settleTime)
 	f.expectDead("a1 a2")
 	expectEqual(t, "the number of opens of c-cb", f.countInterruptions("c-cb"), 1)
+}
+
+// No controller separates the branch x from a4. The order of the switches decides whether a walk reaches it last.
+func TestSearchCutsOffTheLastSuspectThatAnOperableSwitchSeparates(t *testing.T) {
+	for _, reorder := range []func(*grid.Network){
+		func(*grid.Network) {}, func(network *grid.Network) { slices.Reverse(network.Switches) },
+	} {
+		f := startFixture(t, addLateral("a4", "x"), removeController("s-x"), addLateralOfKindFuse("a3", "y"),
+			keepLineTests("ab"), reorder)
+		f.beginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ac"}})
+		f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
+		f.waitUntil(func() bool { return f.getSegment("a4").Dead })
+		f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+		f.advanceTime(3 * settleTime)
+		f.expectDead("a1 a2 a3 y")
+	}
 }

@@ -119,10 +119,24 @@ func (f *forest) listRestrictions() (r restrictions) {
 	}
 	for _, set := range f.suspectSets {
 		if f.isEnergizedAtOnce(set) {
-			r.segments = append(r.segments, slices.MaxFunc(set.segments, func(a, b grid.SegmentIndex) int { return int(f.segments.get(a).node - f.segments.get(b).node) }))
+			r.segments = append(r.segments, f.findLastSeparable(set.segments))
 		}
 	}
 	return r
+}
+
+// findLastSeparable returns the last of segments, in the order of nodes, whose entry can be opened. If there is none, it
+// returns the last of all. Leaving out any other segment would also leave out those that supply it.
+func (f *forest) findLastSeparable(segments []grid.SegmentIndex) grid.SegmentIndex {
+	separable := slices.DeleteFunc(slices.Clone(segments), func(index grid.SegmentIndex) bool {
+		return !f.canMove(f.nodes[f.segments.get(index).node].entry)
+	})
+	if len(separable) == 0 {
+		separable = segments
+	}
+	return slices.MaxFunc(separable, func(a, b grid.SegmentIndex) int {
+		return int(f.segments.get(a).node - f.segments.get(b).node)
+	})
 }
 
 func (f *forest) scaleFaultCost(cost float64) float64 {
