@@ -45,6 +45,11 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 	hasLineTest := e.Timeline.GetSwitch(sw).HasLineTest
 	for _, segment := range segments {
 		isOnPath := func(s *timeline.Switch) bool {
+			// Only its anchor supplies an ordinary lateral. FindPath misses that behind the open joints of a retest.
+			if e.Timeline.HasSwitchAbove(segment, func(above *timeline.Switch) bool { return above == s }) &&
+				s.MayBeClosed() && slices.Contains(segments, e.Timeline.Settings.Laterals.GetAnchor(segment)) {
+				return true
+			}
 			path, _ := e.Timeline.FindPath(segments, segment, grid.None)
 			return slices.Contains(path, s)
 		}

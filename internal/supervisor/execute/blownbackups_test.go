@@ -38,3 +38,11 @@ func TestReturnToNormalMovesLoadThatHasABlownFuse(t *testing.T) {
 	f.expectDead("x")
 	f.expectOffNormal("")
 }
+
+func TestRetestReachesASuspectThatHasABlownFuse(t *testing.T) {
+	f := startFixture(t, addLateralOfKindFuse("a4", "x"), keepLineTests("ab", "c-cb"))
+	f.playFault("x")
+	f.failTestThroughTie("a2", "ac")
+	f.advanceTime(3 * settleTime)
+	f.expectDead("a1 a2 x")
+}
