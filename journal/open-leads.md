@@ -8,7 +8,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
 | commit | what | seeds |
 | --- | --- | --- |
-| `65d2a9a1` | A shown fault is cleared after a tie is closed by hand. The second seed can also close onto it. | 31013337, and with `--devices dnp3` 31111457 |
+| `65d2a9a1` | A shown fault is cleared after a tie is closed by hand | 31013337 |
 | `6d6557bf` | A shown fault is cleared | 31021226, and with `--devices dnp3` 31120372 |
 | `6d6557bf` | A verdict rises with no new observation | 31021217, and with `--devices dnp3` 31120096 |
 | `ec42ee67` | A shown fault is cleared | 31031583, 31032232, 31033319, and with `--devices dnp3` 31130625, 31131115 |
@@ -36,8 +36,9 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
 
 | seed | failure | cause |
 | --- | --- | --- |
-| 37001657 at `79fc47fe`, 50001083 at `3b0b9c26`, 42000270 and 42000862 at `4c09f4e0` | A close overloads a feeder or a source. | The limit of an open mark that precedes its move, with load behind it that is dead or has no sensor. |
+| 37001657 at `79fc47fe`, 50001083 at `3b0b9c26`, 42000270, 42000862 and 43450469 at `4c09f4e0` | A close overloads a feeder or a source. | The limit of an open mark that precedes its move, with load behind it that is dead or has no sensor. |
 | 31031999 at `ec42ee67` | A line test meets a located fault. | The limit of a fuse that blows together with a trip above it. The breaker has no indicator, so one fault on the trunk beside that fuse gives the same readings. |
+| 31111457 at `65d2a9a1`, with `--devices dnp3` | A shown fault is cleared, and energized. | The fault is masked by a simultaneous temporary one beyond it, in a loop. The audit counts it as shown, since it tripped the second supply. One permanent fault at the further bus gives the same first 38 events. |
 | 31030836 at `ec42ee67` | A hold ends with no release. | An early open mark held live segments, and their voltage ended the hold. Both commits waited for a majority until after the real open, whose outage was then not restored. |
 | 31031079 at `ec42ee67` | The same | A found fault ends the hold of a second segment behind the same open fuse, as in seed 38300302 below. No close reaches it. |
 
