@@ -25,15 +25,15 @@ func TestBusyNoticesStopWhenTheirBudgetIsSpent(t *testing.T) {
 	now := time.Minute
 	measureCoveredTime := func() (covered time.Duration) {
 		watch.turnStart.Store(int64(now - slowTurnTime)) // Notices begin at twice slowTurnTime.
-		if watch.takeNotice(now + slowTurnTime/2) {
+		if watch.takeNotice(now+slowTurnTime/2, 0) {
 			t.Error("a short turn gave a notice")
 		}
-		for now += slowTurnTime; watch.takeNotice(now); now += slowTurnTime {
+		for now += slowTurnTime; watch.takeNotice(now, 0); now += slowTurnTime {
 			covered += slowTurnTime
 		}
 		return covered
 	}
-	if watch.takeNotice(now) {
+	if watch.takeNotice(now, 0) {
 		t.Error("an idle loop gave a notice")
 	}
 	for range 2 {
@@ -47,28 +47,40 @@ func TestBusyNoticesStopWhenTheirBudgetIsSpent(t *testing.T) {
 	}
 }
 
-func TestBusyNoticesCoverRepeatedTurnsOfCountedWork(t *testing.T) {
+func TestBusyNoticesCoverRepeatedTurnsOfComputation(t *testing.T) {
 	const turnTime, turnCount = 15 * slowTurnTime, 20
-	countMissedNotices := func(workPerTurn int) (missedCount int) {
+	countMissedNotices := func(cpuDivisor time.Duration) (missedCount int) {
 		var watch stallWatch
 		for turn := 1; turn <= turnCount; turn++ {
 			start := time.Duration(turn) * turnTime
 			watch.turnStart.Store(int64(start))
-			for elapsed := 2 * slowTurnTime; elapsed < turnTime; elapsed += slowTurnTime {
-				if !watch.takeNotice(start + elapsed) {
+			for now := start + 2*slowTurnTime; now < start+turnTime; now += slowTurnTime {
+				if !watch.takeNotice(now, now/cpuDivisor) {
 					missedCount++
 				}
 			}
-			watch.refundWork(turnTime, turn*workPerTurn)
 		}
 		return missedCount
 	}
-	fullWork := int(turnTime / refundPerWorkUnit)
-	if missedCount := countMissedNotices(fullWork); missedCount > 0 {
-		t.Errorf("a leader whose work explains its turns missed %d notices, expected 0", missedCount)
+	if missedCount := countMissedNotices(1); missedCount > 0 {
+		t.Errorf("a leader with a whole core missed %d notices, expected 0", missedCount)
 	}
-	if countMissedNotices(fullWork/10) == 0 {
-		t.Error("a leader that is ten times too slow for its work missed no notice")
+	if countMissedNotices(10) == 0 {
+		t.Error("a leader with a tenth of a core missed no notice")
+	}
+}
+
+func TestBusyNoticesStopInAnInfiniteLoop(t *testing.T) {
+	const start, expected = time.Minute, maxComputeTime + maxBusyTime
+	var watch stallWatch
+	watch.takeNotice(start, start)
+	watch.turnStart.Store(int64(start))
+	covered := 2 * slowTurnTime
+	for covered < time.Minute && watch.takeNotice(start+covered, start+covered) {
+		covered += slowTurnTime
+	}
+	if covered < expected || covered > expected+maxBusyTime/4 {
+		t.Errorf("notices covered %v of an infinite loop, expected about %v", covered, expected)
 	}
 }
 
@@ -88,7 +100,7 @@ func TestBusyNoticesCoverTheFirstTurnOfATermOnce(t *testing.T) {
 		watch.observeTerm(turn.wonTerm, turn.hasStarted, switchCount)
 		watch.turnStart.Store(int64(now))
 		covered := 2 * slowTurnTime
-		for watch.takeNotice(now + covered) {
+		for watch.takeNotice(now+covered, 0) {
 			covered += slowTurnTime
 		}
 		if covered < turn.expected || covered > turn.expected+maxBusyTime/4 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/util/posix"
 )
 
 const (
@@ -18,9 +19,10 @@ const (
 	// after that. So a leader that hangs is still replaced.
 	maxBusyTime       = time.Second
 	busyRefillDivisor = 10
-	// A successor would inherit the estimator's work. So a turn that ends refunds up to this
-	// much of its time for each unit of that work, about four times the usual cost.
-	refundPerWorkUnit = 40 * time.Nanosecond
+	// A successor would inherit the work of a leader that computes. So while the process has 1/minCPUDivisor of a core,
+	// the first maxComputeTime of each turn draws nothing from that budget. Longer turns would let commands expire.
+	maxComputeTime = time.Second
+	minCPUDivisor  = 4
 	// A successor would also have to begin a term. So the turn that does may take this much for each switch before it
 	// draws on the budget, about twice the longest measured.
 	termStartTimePerSwitch = 5 * time.Microsecond
@@ -33,11 +35,9 @@ type stallWatch struct {
 	turnStart atomic.Int64
 	// budgetFullAt is a token bucket, stored as the time at which it is full again.
 	budgetFullAt time.Duration
-	// refund is the busy time that takeNotice has yet to return to the bucket.
-	refund atomic.Int64
-	// estimateWork is the leader's count at the end of the last turn.
-	estimateWork int
-	nextLogAt    time.Duration
+	// cpuTime is the process's CPU time at checkedAt, the last call of takeNotice.
+	cpuTime, checkedAt time.Duration
+	nextLogAt          time.Duration
 	// termStartTime is the time that the next turn has beyond the budget. startedTerm is the last term that the leader has begun.
 	termStartTime atomic.Int64
 	startedTerm   uint64
@@ -55,21 +55,15 @@ func (w *stallWatch) observeTerm(wonTerm uint64, hasStarted bool, switchCount in
 	w.termStartTime.Store(int64(termStartTimePerSwitch) * int64(switchCount))
 }
 
-// refundWork follows a turn that took duration, after which the leader's count of the estimator's work is estimateWork.
-func (w *stallWatch) refundWork(duration time.Duration, estimateWork int) {
-	w.refund.Add(int64(min(duration, time.Duration(max(0, estimateWork-w.estimateWork))*refundPerWorkUnit)))
-	w.estimateWork = estimateWork
-}
-
-// takeNotice reports whether a busy notice is due and within the budget.
-func (w *stallWatch) takeNotice(now time.Duration) bool {
-	turnStart := time.Duration(w.turnStart.Load())
-	w.budgetFullAt = max(now, w.budgetFullAt-time.Duration(w.refund.Swap(0))*busyRefillDivisor)
-	fullAt := w.budgetFullAt + slowTurnTime*busyRefillDivisor
+// takeNotice reports whether a busy notice is due and within the budget. cpuTime is that of the process.
+func (w *stallWatch) takeNotice(now, cpuTime time.Duration) bool {
+	turnStart, isComputing := time.Duration(w.turnStart.Load()), (cpuTime-w.cpuTime)*minCPUDivisor >= now-w.checkedAt
+	w.cpuTime, w.checkedAt = cpuTime, now
+	fullAt := max(now, w.budgetFullAt) + slowTurnTime*busyRefillDivisor
 	switch {
 	case turnStart == 0 || now-turnStart < 2*slowTurnTime:
 		return false
-	case now-turnStart < time.Duration(w.termStartTime.Load()):
+	case now-turnStart < time.Duration(w.termStartTime.Load()) || isComputing && now-turnStart < maxComputeTime:
 		return true
 	case fullAt-now > maxBusyTime*busyRefillDivisor:
 		return false
@@ -90,7 +84,7 @@ func (s *Server) sendBusyNotices(ctx context.Context) {
 		if s.stalls.takeStackRequest(s.readClock()) {
 			go s.logLoopStack()
 		}
-		if !s.stalls.takeNotice(s.readClock()) {
+		if !s.stalls.takeNotice(s.readClock(), posix.ReadCPUTime()) {
 			continue
 		}
 		s.counters.Add("busy_notices_sent", 1)
@@ -106,9 +100,6 @@ func (s *Server) endTurn(flushStart time.Duration) time.Duration {
 	s.metrics.turnSeconds.Observe((now - turnStart).Seconds())
 	s.core.ObserveTurn(now - turnStart)
 	leader, wonTerm := s.core.GetActiveLeader(), uint64(0)
-	if leader != nil {
-		s.stalls.refundWork(now-turnStart, leader.GetEstimateWork())
-	}
 	if status := s.core.Status(); status.Leader == s.directory.Config.Index {
 		wonTerm = status.Term
 	}

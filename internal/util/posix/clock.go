@@ -40,3 +40,10 @@ func ConvertToClock(instant time.Time) time.Duration { return clockAtStart + ins
 func ResetTimer(timer *time.Timer, deadline time.Duration) {
 	timer.Reset(min(max(deadline, 0)-ReadClock(), time.Hour))
 }
+
+// ReadCPUTime returns the CPU time of all threads of the process, or 0 if the kernel refuses to tell.
+func ReadCPUTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // An error leaves used at 0.
+	return time.Duration(used.Nano())
+}
