@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,5 +27,27 @@ func TestBriefOutagesThatASlowRadioReportsOutOfOrderAddLittleColdLoad(t *testing
 		if factor := term.GetHeldColdFactor(f.getSegment(bus), f.getTerm().Draft.LogTime(f.now)); factor > 1.05 {
 			t.Errorf("the cold load factor of %s is %g, expected at most 1.05", bus, factor)
 		}
+	}
+}
+
+func TestUnloggedOutageOfALongFeederLeavesFewColdLoads(t *testing.T) {
+	const length = 12
+	ids := []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}
+	f := startFixture(t, func(network *grid.Network) {
+		for index, from := 1, "a4"; index <= length; index++ {
+			bus := fmt.Sprint("x", index)
+			network.Buses = append(network.Buses, grid.BusRecord{ID: bus, KW: 10})
+			network.Switches = append(network.Switches, grid.SwitchRecord{ID: "s-" + bus, From: from, To: bus})
+			from, ids = bus, append(ids, "s-"+bus)
+		}
+	})
+	restoreRadio := f.cutRadio(ids[:len(ids)-1]...)
+	f.cutRadio(ids[len(ids)-1])
+	f.moveByHand("a-cb", scenario.PositionOpen)
+	f.moveByHand("a-cb", scenario.PositionClosed)
+	restoreRadio()
+	f.advanceTime(settleTime)
+	if count := len(f.getSegment(fmt.Sprint("x", length)).ColdLoads); count == 0 || count > 4 {
+		t.Errorf("the silent segment has %d cold loads, expected 1 to 4", count)
 	}
 }

@@ -11,8 +11,42 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
-// recordColdLoads logs the cold load of each outage of segment that its switches have newly shown to have ended.
-func (o *Observer) recordColdLoads(e *estimate.Estimate, segment grid.SegmentIndex, section []grid.SegmentIndex) {
+// maxEstimatedColdLoads bounds the estimated cold loads of a segment, since each segment of its section that reports an
+// outage adds one. A further one is merged with the oldest, and no measurement then removes any.
+const maxEstimatedColdLoads = 4
+
+func countEstimated(coldLoads []*statepb.ColdLoad) (count int) {
+	for _, cold := range coldLoads {
+		if cold.Estimated {
+			count++
+		}
+	}
+	return count
+}
+
+// recordColdLoads logs the cold load of each outage that the switches of s have newly shown to have ended.
+func (o *Observer) recordColdLoads(s *sectionSupply) {
+	var factors []float64
+	for _, segment := range s.ended {
+		factors = o.recordMeasuredColdLoads(s.estimate, segment, factors)
+	}
+	if len(factors) > maxEstimatedColdLoads {
+		factors = append(factors[:maxEstimatedColdLoads-1], slices.Max(factors[maxEstimatedColdLoads-1:]))
+	}
+	// An outage that began and ended unlogged has also reached the segments whose own switches are silent.
+	for _, other := range s.segments {
+		if len(factors) > 0 && !o.Draft.IsDead(other) && !s.estimate.IsMeasuredLive(other) && !s.estimate.IsDead(other) {
+			for _, factor := range factors {
+				o.addColdLoad(other, factor, 0, true)
+			}
+		}
+	}
+}
+
+// recordMeasuredColdLoads logs those of segment. It appends to factors the ones of the outages that were never logged.
+func (o *Observer) recordMeasuredColdLoads(
+	e *estimate.Estimate, segment grid.SegmentIndex, factors []float64,
+) []float64 {
 	outages := e.ListOutages(segment, o.Draft.Segment(segment).OutageCount)
 	for _, outage := range outages {
 		if !outage.IsBounded && len(outages) == 1 && e.IsMeasuredLive(segment) {
@@ -26,21 +60,16 @@ func (o *Observer) recordColdLoads(e *estimate.Estimate, segment grid.SegmentInd
 		coldLoads := o.Draft.Segment(segment).ColdLoads
 		estimated := slices.IndexFunc(coldLoads, (*statepb.ColdLoad).GetEstimated)
 		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-			if record.OutageCount = outage.Number; estimated >= 0 {
+			if record.OutageCount = outage.Number; estimated >= 0 && countEstimated(coldLoads) < maxEstimatedColdLoads {
 				record.ColdLoads = slices.Delete(slices.Clone(coldLoads), estimated, estimated+1)
 			}
 		})
 		o.addColdLoad(segment, factor, outage.MinAge, false)
-		if estimated >= 0 && factor <= coldLoads[estimated].Factor {
-			continue
-		}
-		// An outage that began and ended unlogged has also reached the segments whose own switches are silent.
-		for _, other := range section {
-			if !o.Draft.IsDead(segment) && !o.Draft.IsDead(other) && !e.IsMeasuredLive(other) && !e.IsDead(other) {
-				o.addColdLoad(other, factor, 0, true)
-			}
+		if (estimated < 0 || factor > coldLoads[estimated].Factor) && !o.Draft.IsDead(segment) {
+			factors = append(factors, factor)
 		}
 	}
+	return factors
 }
 
 // addColdLoad logs the multiplier of a pickup that happened at least minAge ago. An estimated one is
@@ -48,11 +77,21 @@ func (o *Observer) recordColdLoads(e *estimate.Estimate, segment grid.SegmentInd
 func (o *Observer) addColdLoad(segment grid.SegmentIndex, factor float64, minAge time.Duration, isEstimated bool) {
 	logTime := o.StampLogTime()
 	added := &statepb.ColdLoad{Factor: factor, UntilMs: term.RoundUpMS(logTime + telemetry.Lengthen(max(0, o.Settings.ColdLoad.Hold-minAge)) + term.ExpiryMargin), Estimated: isEstimated}
-	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.ColdLoads = append(slices.DeleteFunc(slices.Clone(record.ColdLoads), func(cold *statepb.ColdLoad) bool {
-			return logTime >= term.FromMS(cold.UntilMs) || !isEstimated && !cold.Estimated && cold.Factor <= factor
-		}), added)
+	coldLoads := slices.DeleteFunc(slices.Clone(o.Draft.Segment(segment).ColdLoads), func(cold *statepb.ColdLoad) bool {
+		return logTime >= term.FromMS(cold.UntilMs) || !isEstimated && !cold.Estimated && cold.Factor <= factor
 	})
+	if isEstimated && countEstimated(coldLoads) >= maxEstimatedColdLoads {
+		if slices.ContainsFunc(coldLoads, func(cold *statepb.ColdLoad) bool {
+			return cold.Factor >= factor && cold.UntilMs >= added.UntilMs
+		}) {
+			return
+		}
+		index := slices.IndexFunc(coldLoads, (*statepb.ColdLoad).GetEstimated)
+		merged := coldLoads[index]
+		added.Factor, added.UntilMs = max(factor, merged.Factor), max(added.UntilMs, merged.UntilMs)
+		coldLoads = slices.Delete(coldLoads, index, index+1)
+	}
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.ColdLoads = append(coldLoads, added) })
 }
 
 // recordBatteryOutage precedes the replacement of the record of sw. Its battery may have run out in an outage of

@@ -160,9 +160,7 @@ func (o *Observer) recordSection(s *sectionSupply) {
 		o.tripFinder = s.finder
 	}
 	earlier := o.listChangingRecords(s)
-	for _, segment := range s.ended {
-		o.recordColdLoads(s.estimate, segment, s.segments)
-	}
+	o.recordColdLoads(s)
 	for index, segment := range s.stillDead {
 		if o.SetLossTime(segment, s.lossTimes[index]); slices.Contains(s.ended, segment) {
 			o.reassignIncident(s.estimate, segment)
