@@ -33,6 +33,9 @@ func (o *Observer) awaitConfirmation(segment grid.SegmentIndex) {
 	if _, isKnown := u.until[segment]; !isKnown || !u.isRechecking {
 		u.until[segment] = o.Now + recheckWindow
 	}
+	if u.isRechecking { // One recheck covers the whole section.
+		u.rechecks.Cancel(segment)
+	}
 	if o.Now < u.until[segment] {
 		u.rechecks.Schedule(segment, o.Now+recheckInterval)
 	}
