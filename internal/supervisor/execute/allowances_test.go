@@ -125,3 +125,12 @@ func TestBadAllowanceIsRefused(t *testing.T) {
 	f.sendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(math.NaN())}, "kw is NaN")
 	f.sendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(1.0), Source: "z"}, `"z"`)
 }
+
+func TestAllowanceOfASourcePlansNoOutageElsewhere(t *testing.T) {
+	f := startFixture(t, removeTies)
+	f.playFault("a2")
+	f.advanceTime(10 * time.Minute)
+	before := f.getTerm().Counters["area_decided"]
+	f.setAllowance("b", 1500)
+	expectEqual(t, "the number of decisions", f.getTerm().Counters["area_decided"]-before, 0)
+}
