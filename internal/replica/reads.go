@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,8 @@ const (
 type waitingRead struct {
 	stamp time.Duration
 	serve func(now time.Duration)
+	// isQuery marks a GetSwitchStatesRequest. It reads nothing of the leader's term, so it can be served between steps.
+	isQuery bool
 }
 
 // reads holds each read until a majority has confirmed the view after the read arrived.
@@ -39,13 +42,31 @@ type reads struct {
 	servedAt time.Duration
 	// unprovedStamp is that of the last read that got no proof.
 	unprovedStamp time.Duration
+	// roundStamp is that of the last RequestProofRound.
+	roundStamp time.Duration
 }
 
 // AwaitView has a later Flush call serve, once the view is proved as of now or
 // cannot be. In the second case, the Replica's reads refuse.
 func (r *Replica) AwaitView(now time.Duration, serve func(now time.Duration)) {
 	r.now = now
-	r.reads.waiting = append(r.reads.waiting, waitingRead{r.node.RequestProof(now), serve})
+	r.reads.waiting = append(r.reads.waiting, waitingRead{stamp: r.node.RequestProof(now), serve: serve})
+}
+
+// RequestProofRound has a leader's next FlushCommits prove the view for the queries that have reached any replica.
+// Under load, each would otherwise wait for two or three long flushes.
+func (r *Replica) RequestProofRound(now time.Duration) {
+	if r.now = now; !r.status.Leading {
+		return
+	}
+	r.requests.queued = slices.DeleteFunc(r.requests.queued, func(queued request) bool {
+		_, isQuery := queued.message.(*fenmarkv1.GetSwitchStatesRequest)
+		if isQuery {
+			r.serveRequest(queued)
+		}
+		return isQuery
+	})
+	r.reads.roundStamp = r.node.RequestProof(now)
 }
 
 // EstimateRowCount returns the cost of serving a read here. See supervisor.EstimateRowCount.
@@ -59,8 +80,28 @@ func (r *Replica) EstimateRowCount(request proto.Message) int {
 	return r.supervisor.EstimateRowCount(request)
 }
 
+func (r *Replica) getReadBudget() int {
+	return int(min(max((r.now-r.reads.servedAt)/readShareDivisor, minReadTime), maxReadTime).Microseconds())
+}
+
+// serveProvedQueries serves those of the last RequestProofRound, once their view is proved.
+func (r *Replica) serveProvedQueries() {
+	if r.reads.roundStamp == 0 || r.status.ProvedAt < r.reads.roundStamp {
+		return
+	}
+	maxCost := r.supervisor.ReadCost + r.getReadBudget()
+	r.reads.roundStamp, r.reads.waiting = 0, slices.DeleteFunc(r.reads.waiting, func(read waitingRead) bool {
+		isServed := read.isQuery && read.stamp <= r.status.ProvedAt && r.supervisor.ReadCost < maxCost
+		if isServed {
+			r.supervisor.ReadCost += shortReadCost
+			read.serve(r.now)
+		}
+		return isServed
+	})
+}
+
 func (r *Replica) serveReads() {
-	budget := int(min(max((r.now-r.reads.servedAt)/readShareDivisor, minReadTime), maxReadTime).Microseconds())
+	budget := r.getReadBudget()
 	r.reads.servedAt = r.now
 	for maxCost := r.supervisor.ReadCost + budget; r.supervisor.ReadCost < maxCost && r.now >= r.getReadDeadline(); {
 		r.supervisor.ReadCost += shortReadCost

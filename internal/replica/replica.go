@@ -183,8 +183,9 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	return r.releaseOutput(), nil
 }
 
-// FlushCommits is the part of Flush that replicates the log, and sends the commands that have committed. It makes no
-// decision, so it is brief. A commit takes two flushes after its proposal, and under load this keeps both from being long ones.
+// FlushCommits is the part of Flush that replicates the log, sends the commands that have committed, and answers the
+// queries of RequestProofRound. It makes no decision, so it is brief. A commit takes two flushes after its proposal, and
+// under load this keeps both from being long ones.
 func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
 	if err := r.flushInputs(now, 0); err != nil {
 		return nil, err
@@ -192,13 +193,15 @@ func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
 	if leader := r.GetActiveLeader(); leader != nil && !r.hasUnloggedConflict() { // Only a step logs its stop.
 		leader.SendCommitted(now)
 	}
+	r.serveProvedQueries()
 	r.gateway.collectDatagrams()
 	return r.releaseOutput(), nil
 }
 
-// IsAwaitingCommit reports that this replica leads, and has a proposal that has not committed.
+// IsAwaitingCommit reports that this replica leads, and has a proposal that has not committed or a proof round
+// that has not ended.
 func (r *Replica) IsAwaitingCommit() bool {
-	return r.status.Leading && r.status.Applied+1 < r.node.NextIndex()
+	return r.status.Leading && (r.status.Applied+1 < r.node.NextIndex() || r.status.ProvedAt < r.reads.roundStamp)
 }
 
 func (r *Replica) flushInputs(now time.Duration, maxUrgentCount int) error {

@@ -200,7 +200,11 @@ func describeManifest(manifest *cluster.Manifest, agreement cluster.Agreement) r
 }
 
 // awaitCommit replicates the leader's proposals, and sends their commands if they commit within timeout.
+// The same round trip proves the view for the queries that have arrived during the turn.
 func (s *Server) awaitCommit(timeout time.Duration) error {
+	drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
+	drainQueue(s.reads, readBatchSize, s.runTask)
+	s.core.RequestProofRound(s.readClock())
 	for expired := time.After(timeout); ; {
 		err := s.sendOutput(s.core.FlushCommits(s.beginActivity(activityFlush)))
 		if err != nil || !s.core.IsAwaitingCommit() {

@@ -1,0 +1,56 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replica"
+)
+
+// awaitCommit plays the wait that follows a long turn of the leader, which makes no step meanwhile.
+func (g *modelGroup) awaitCommit(leader int, duration time.Duration) {
+	g.replicas[leader].RequestProofRound(g.now)
+	for end := g.now + duration; g.now < end; g.now += time.Millisecond {
+		for from, r := range g.replicas {
+			var output *replica.Output
+			var err error
+			if from == leader {
+				output, err = r.FlushCommits(g.now)
+			} else {
+				output, err = r.Flush(g.now, time.UnixMilli(g.now.Milliseconds()))
+			}
+			g.check(err)
+			for _, message := range output.Messages {
+				if from != g.isolated && message.To != g.isolated {
+					g.replicas[message.To].HandlePeer(g.now, from, message.Data)
+				}
+			}
+			for _, response := range output.Responses {
+				g.responses[response.ID] = response
+			}
+		}
+	}
+}
+
+func TestQueriesAreAnsweredBetweenTheStepsOfALeaderWithAMajority(t *testing.T) {
+	for _, isIsolated := range []bool{false, true} {
+		g := startModelGroup(t, 0)
+		leader := g.findLeader()
+		if isIsolated {
+			g.isolated = leader
+		}
+		var ids []uint64
+		for _, r := range g.replicas {
+			g.lastID++
+			r.HandleRequest(g.now, g.lastID, viewer, &fenmarkv1.GetSwitchStatesRequest{})
+			ids = append(ids, g.lastID)
+		}
+		g.awaitCommit(leader, 15*time.Millisecond)
+		for index, id := range ids {
+			if isAnswered := g.responses[id].Message != nil; isAnswered == isIsolated {
+				t.Errorf("replica %d answered: %t, with the leader %d isolated: %t", index, isAnswered, leader, isIsolated)
+			}
+		}
+	}
+}
