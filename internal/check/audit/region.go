@@ -82,8 +82,10 @@ func (s *region) addGroup(start grid.SegmentIndex) {
 			s.watchers.subscribe(s.subscription, watchKey{topicSegment, int32(beyond)})
 			if s.isOperable(index) && !s.isHeld(s.switches[index].hold) {
 				g.exits = append(g.exits, exit{index: index, beyond: beyond})
-			} else if s.isFixedClosed(index) {
+			} else if s.isFixedClosed(index) && beyond == segment {
 				joining = appendUnique(joining, index)
+			} else if s.isFixedClosed(index) && s.groupOf[beyond] != g { // Otherwise beyond has listed it.
+				joining = append(joining, index)
 			}
 		}
 	}
