@@ -27,6 +27,8 @@ func (a *Advisor) findCloseObstacle(sw grid.SwitchIndex) *Reason {
 // regionBoundary is what surrounds the restorable segments that switching could join.
 type regionBoundary struct {
 	hasSupply bool
+	// hasDeadNeighbour means that the region ends at another outage, through which a supply may yet come.
+	hasDeadNeighbour bool
 	// lostSupply is Reason.LostSupply.
 	lostSupply string
 	// blockedSupplies lead to a live segment, and cannot be closed.
@@ -41,18 +43,30 @@ func (a *Advisor) explainRegion(segment grid.SegmentIndex) *Reason {
 	if reason := a.regionReasons[segment]; reason != nil {
 		return reason
 	}
-	region := a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return a.isRestorable(far) && a.findCloseObstacle(sw) == nil
-	}, segment).Segments
+	region, isWhole := a.findRegion(segment)
 	slices.Sort(region) // The answer must not depend on the segment that is asked about first.
-	reason := a.explainBoundary(a.findBoundary(region))
+	reason := a.explainBoundary(a.findBoundary(region, isWhole))
 	for _, member := range region {
 		a.regionReasons[member] = reason
 	}
 	return reason
 }
 
-func (a *Advisor) findBoundary(region []grid.SegmentIndex) (boundary regionBoundary) {
+// findRegion returns the restorable segments that switching could join to segment. Past plan.MaxJoinedSegments it
+// crosses no open switch between two incidents, as planning does, and isWhole is false.
+func (a *Advisor) findRegion(segment grid.SegmentIndex) (segments []grid.SegmentIndex, isWhole bool) {
+	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return a.isRestorable(far) && a.findCloseObstacle(sw) == nil
+	}
+	if region, isWhole := a.walker.WalkAtMost(plan.MaxJoinedSegments, isJoined, segment); isWhole {
+		return region.Segments, true
+	}
+	return a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return a.current.IsWithinOutage(sw) && isJoined(sw, far)
+	}, segment).Segments, false
+}
+
+func (a *Advisor) findBoundary(region []grid.SegmentIndex, isWhole bool) (boundary regionBoundary) {
 	for _, member := range region {
 		for _, sw := range a.model.Segments[member].Switches {
 			device := &a.model.Switches[sw]
@@ -61,6 +75,7 @@ func (a *Advisor) findBoundary(region []grid.SegmentIndex) (boundary regionBound
 				boundary.lostSupply = cmp.Or(boundary.lostSupply, obstacle.Detail)
 				boundary.rejectedTies = append(boundary.rejectedTies, device.ID+": "+obstacle.Detail)
 			case a.isRestorable(far):
+				boundary.hasDeadNeighbour = boundary.hasDeadNeighbour || !isWhole && obstacle == nil && !a.current.IsWithinOutage(sw)
 			case a.current.IsDead(far):
 				if !slices.Contains(boundary.barriers, far) {
 					boundary.barriers = append(boundary.barriers, far)
@@ -122,7 +137,10 @@ func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 	case boundary.lostSupply != "":
 		reason.Cause, reason.NextAction = CauseSourceLost, Advise("%s", sourceAdvice)
 		reason.Detail = boundary.lostSupply + ", and no other supply can reach it"
-	case len(boundary.barriers) > 0:
+		if boundary.hasDeadNeighbour {
+			reason.Detail = boundary.lostSupply + ", and its neighbours are dead too"
+		}
+	case len(boundary.barriers) > 0 && !boundary.hasDeadNeighbour:
 		var names []string
 		for _, barrier := range boundary.barriers {
 			obstacle := cmp.Or(a.findOwnObstacle(barrier), a.findJoinObstacle(barrier))

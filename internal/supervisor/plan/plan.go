@@ -37,6 +37,9 @@ type View interface {
 // DefaultWorkLimit bounds the search for one outage to a few milliseconds.
 const DefaultWorkLimit = 200_000
 
+// MaxJoinedSegments bounds the dead segments that ties join into one area, and so the time to plan or explain it.
+const MaxJoinedSegments = 512
+
 // Options controls one call of Plan.
 type Options struct {
 	// PeakScale is the forecast scale at which the normal state is evaluated.

@@ -98,14 +98,17 @@ func (s *State) putSwitch(record *statepb.Switch) { s.switches[record.Index] = *
 
 func (s *State) putSegment(record *statepb.Segment) {
 	s.countLostSources(record)
-	if s.segments[record.Index] = s.resolveOrigin(*record); record.Dead {
-		s.deadSegments[grid.SegmentIndex(record.Index)] = struct{}{}
-	} else {
-		delete(s.deadSegments, grid.SegmentIndex(record.Index))
-	}
+	s.segments[record.Index] = s.resolveOrigin(*record)
+	s.deadSegments.setMembership(grid.SegmentIndex(record.Index), record.Dead)
 }
 
 func (s *State) putFeeder(record *statepb.Feeder) {
+	if Mode(s.feeders[record.Index].Mode) > Automatic {
+		s.restrictedFeederCount--
+	}
+	if Mode(record.Mode) > Automatic {
+		s.restrictedFeederCount++
+	}
 	s.feeders[record.Index], s.maxFeederGrantVersion = *record, max(s.maxFeederGrantVersion, record.GrantVersion)
 }
 

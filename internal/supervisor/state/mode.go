@@ -22,6 +22,12 @@ const (
 // SystemMode returns the system-wide mode.
 func (s *State) SystemMode() Mode { return cmp.Or(Mode(s.policy.Mode), Automatic) }
 
+// IsAllAutomatic reports that every mode is Automatic, and that no switching order is open.
+func (s *State) IsAllAutomatic() bool {
+	return s.SystemMode() == Automatic && s.restrictedFeederCount == 0 && len(s.orders.byID) == 0 &&
+		!slices.ContainsFunc(s.policy.SubstationModes, func(mode int32) bool { return Mode(mode) > Automatic })
+}
+
 // ListFeederModes returns the system's, the substation's and the own mode of feeder, which may be grid.None. Each must allow a move.
 func (s *State) ListFeederModes(feeder grid.FeederIndex) [3]Mode {
 	modes := [3]Mode{s.SystemMode(), Automatic, Automatic}

@@ -71,7 +71,8 @@ type State struct {
 	// Indexes derived from the records above.
 	maxFeederGrantVersion uint64
 	lostSourceCount       int
-	deadSegments          map[grid.SegmentIndex]struct{}
+	restrictedFeederCount int // with an own mode other than Automatic
+	deadSegments          segmentSet
 	planBySwitch          []uint64
 	plansBySegment        map[grid.SegmentIndex][]uint64
 	testsBySegment        map[grid.SegmentIndex][]uint64
@@ -98,7 +99,7 @@ func New(model *grid.Model, now time.Duration) *State {
 		activePlans:    map[uint64]*statepb.Plan{},
 		tags:           map[uint64]*statepb.Tag{},
 		failedTests:    map[uint64]*statepb.FailedTest{},
-		deadSegments:   map[grid.SegmentIndex]struct{}{},
+		deadSegments:   newSegmentSet(len(model.Segments)),
 		planBySwitch:   make([]uint64, len(model.Switches)),
 		plansBySegment: map[grid.SegmentIndex][]uint64{},
 		testsBySegment: map[grid.SegmentIndex][]uint64{},
@@ -128,7 +129,7 @@ func (s *State) clone(tables *memory.Recycler) *State {
 	c.feeders, c.orders = slices.Clone(s.feeders), s.orders.clone()
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
-	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), memory.CloneSlice(tables, s.planBySwitch)
+	c.deadSegments, c.planBySwitch = s.deadSegments.clone(), memory.CloneSlice(tables, s.planBySwitch)
 	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
 	c.lateralIncidents = maps.Clone(s.lateralIncidents)
 	c.incidentsBySegment, c.incidentsBySwitch = maps.Clone(s.incidentsBySegment), maps.Clone(s.incidentsBySwitch)
@@ -185,7 +186,7 @@ func (s *State) IsInDoubt(sw grid.SwitchIndex) bool {
 func (s *State) MayBeClosed(sw grid.SwitchIndex) bool { return s.IsClosed(sw) || s.IsInDoubt(sw) }
 
 // IsDead reports whether segment is logged as without supply.
-func (s *State) IsDead(segment grid.SegmentIndex) bool { return s.segments[segment].Dead }
+func (s *State) IsDead(segment grid.SegmentIndex) bool { return s.deadSegments.contains(segment) }
 
 // HoldsKnownFault reports that segment is logged as holding a fault, or as lying in the zone of one.
 func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
@@ -194,10 +195,16 @@ func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
 }
 
 // DeadSegments returns the dead segments in ascending order.
-func (s *State) DeadSegments() []grid.SegmentIndex { return slices.Sorted(maps.Keys(s.deadSegments)) }
+func (s *State) DeadSegments() []grid.SegmentIndex { return s.deadSegments.listSegments() }
+
+// IsWithinOutage reports that sw, whose sides are dead, may be closed or has one incident on both.
+func (s *State) IsWithinOutage(sw grid.SwitchIndex) bool {
+	sides := s.Model.Switches[sw].Segments
+	return s.MayBeClosed(sw) || s.segments[sides[grid.From]].Incident == s.segments[sides[grid.To]].Incident
+}
 
 // CountDeadSegments returns the number of dead segments.
-func (s *State) CountDeadSegments() int { return len(s.deadSegments) }
+func (s *State) CountDeadSegments() int { return s.deadSegments.count }
 
 // IsSegmentTagged reports whether a do-not-energize or live-line tag covers segment.
 func (s *State) IsSegmentTagged(segment grid.SegmentIndex) bool {

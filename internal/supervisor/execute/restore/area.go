@@ -5,13 +5,12 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 const (
-	// maxJoinedSegments bounds the dead segments that ties join into one area, and so the time of one planning.
-	maxJoinedSegments = 512
 	// maxJointSegments bounds the area that shared plans and competition for capacity make of separate outages. In a dense
 	// blackout, each would otherwise absorb every outage that it touches. journal/runtime-overload.md has the measurements.
 	maxJointSegments = 256
@@ -39,12 +38,11 @@ func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex
 	var joined topology.Component
 	isWhole := !r.isBacklogged()
 	if isWhole {
-		joined, isWhole = r.Walker.WalkAtMost(maxJoinedSegments, isJoined, seeds...)
+		joined, isWhole = r.Walker.WalkAtMost(plan.MaxJoinedSegments, isJoined, seeds...)
 	}
 	if !isWhole {
 		joined = r.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-			near := r.Model.Switches[sw].Across(far)
-			return isJoined(sw, far) && (r.Draft.MayBeClosed(sw) || r.Draft.Segment(far).Incident == r.Draft.Segment(near).Incident)
+			return isJoined(sw, far) && r.Draft.IsWithinOutage(sw)
 		}, seeds...)
 	}
 	slices.Sort(joined.Segments)

@@ -28,9 +28,12 @@ const (
 	overloadWorkLimit = plan.DefaultWorkLimit / 8
 )
 
+// maxRanksPerRound bounds the time of rankDueAreas to a few milliseconds, if most of a utility is due at once.
+const maxRanksPerRound = 16_384
+
 // rankDueAreas moves the due areas to the backlog.
 func (r *Restorer) rankDueAreas() {
-	r.DueAreas.RunDue(r.Now, nil, func(segment grid.SegmentIndex) {
+	r.DueAreas.RunDue(r.Now, term.NewCountBudget(maxRanksPerRound), func(segment grid.SegmentIndex) {
 		rank, weight := r.Now, r.Model.Segments[segment].Weight
 		if age := r.Draft.GetOutageAge(r.Draft.Segment(segment)); age < progressTime || len(r.Draft.PlansServing(segment)) > 0 {
 			rank -= min(max(age, 0), progressTime) + progressTime

@@ -95,7 +95,7 @@ func (v *planView) bordersAdvisoryFeeder(segment grid.SegmentIndex) bool {
 
 // listSupplyModes is that of the releaser for a switch with a live side. Each path into the area begins at one.
 func (v *planView) listSupplyModes(sw grid.SwitchIndex) []state.Mode {
-	if v.IsDeadSwitch(sw) {
+	if v.IsDeadSwitch(sw) || v.Draft.IsAllAutomatic() {
 		return nil
 	}
 	return v.releaser.ListSupplyModes(sw)

@@ -24,6 +24,9 @@ const (
 	// A round starts from at most maxSeedsPerRound segments. Up to minReviewsPerRound more may be due for a review.
 	maxSeedsPerRound   = 1024
 	minReviewsPerRound = 8
+	// A round takes no further area once it has maxSegmentsPerRound. It finds them for seedsPerBatch seeds at a time.
+	maxSegmentsPerRound = 8192
+	seedsPerBatch       = 128
 	// The pause after planning an area is a few times the typical cost of doing so.
 	pausePerSegment  = 50 * time.Microsecond
 	pausePerWorkUnit = 50 * time.Nanosecond
@@ -82,13 +85,12 @@ func (r *Restorer) Step() {
 	r.pauseFailedTransfers()
 	r.workInStep = 0
 	for hasBudget := r.StartEstimateBudget(); r.workInStep < maxWorkPerStep && hasBudget() && r.getAreaDeadline() <= r.Now; {
-		r.reconcileAreas(r.collectAreas(r.takeSeeds()))
+		r.reconcileAreas(r.collectAreas())
 	}
 }
 
 // takeSeeds returns the dead segments from which the next round starts.
 func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
-	r.rankDueAreas()
 	r.backlog.RunDue(r.Now, func() bool { return len(seeds) < maxSeedsPerRound }, func(seed grid.SegmentIndex) { seeds = append(seeds, seed) })
 	if len(seeds) >= backlogSeedCount || r.Progress.InputDelay >= backlogInputDelay {
 		if !r.isBacklogged() {
@@ -103,21 +105,38 @@ func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
 	return slices.DeleteFunc(seeds, func(seed grid.SegmentIndex) bool { return !r.Draft.IsDead(seed) })
 }
 
-// collectAreas returns a round of the areas of seeds. One that overlaps an earlier one is left to the next round.
-func (r *Restorer) collectAreas(seeds []grid.SegmentIndex) *round {
-	areas := make([][]grid.SegmentIndex, len(seeds))
-	r.RunByFeeder(seeds, func(own *term.Term, index int) []grid.SegmentIndex {
-		areas[index] = r.copyWithTerm(own).findArea(seeds[index : index+1])
-		return areas[index]
-	})
-	current := r.startRound()
-	for index, area := range areas {
-		if area != nil && !r.isClaimed(seeds[index]) {
-			r.addArea(current, area)
+// collectAreas returns the next round. An area that overlaps an earlier one is left to a later round.
+func (r *Restorer) collectAreas() *round {
+	r.rankDueAreas()
+	firstRank := min(r.backlog.GetDeadline(), r.Now)
+	seeds, current := r.takeSeeds(), r.startRound()
+	var overlapping []grid.SegmentIndex
+	for batch := range slices.Chunk(seeds, seedsPerBatch) {
+		batch = slices.DeleteFunc(batch, r.isClaimed)
+		for index, area := range r.findAreas(current, batch) {
+			switch seed := batch[index]; {
+			case r.isClaimed(seed):
+			case current.isFull():
+				r.backlog.Schedule(seed, firstRank)
+			case area == nil || !r.addArea(current, area):
+				overlapping = append(overlapping, seed)
+			}
 		}
 	}
-	r.wakeArea(slices.DeleteFunc(seeds, r.isClaimed))
+	r.wakeArea(slices.DeleteFunc(overlapping, r.isClaimed))
 	return current
+}
+
+// findAreas returns the area of each of seeds, or nil if that of an earlier one covers it, or if current is full.
+func (r *Restorer) findAreas(current *round, seeds []grid.SegmentIndex) [][]grid.SegmentIndex {
+	areas := make([][]grid.SegmentIndex, len(seeds))
+	if !current.isFull() {
+		r.RunByFeeder(seeds, func(own *term.Term, index int) []grid.SegmentIndex {
+			areas[index] = r.copyWithTerm(own).findArea(seeds[index : index+1])
+			return areas[index]
+		})
+	}
+	return areas
 }
 
 // NextDeadline returns when Step is next due.

@@ -14,8 +14,11 @@ import (
 // round is a set of disjoint areas that are decided at the same time, from the same draft. No decision
 // sees what the others reserve, so one whose inputs an earlier one has changed is made again.
 type round struct {
-	areas [][]grid.SegmentIndex
+	areas        [][]grid.SegmentIndex
+	segmentCount int
 }
+
+func (r *round) isFull() bool { return r.segmentCount >= maxSegmentsPerRound }
 
 // startRound ends the claims of the last round.
 func (r *Restorer) startRound() *round {
@@ -37,7 +40,7 @@ func (r *Restorer) addArea(current *round, area []grid.SegmentIndex) bool {
 		r.MarkPlanned(segment, r.Now)
 		r.backlog.Cancel(segment)
 	}
-	current.areas = append(current.areas, area)
+	current.areas, current.segmentCount = append(current.areas, area), current.segmentCount+len(area)
 	return true
 }
 
