@@ -18,6 +18,9 @@ const (
 	regionCount = 256
 	// A leader's Flush takes no further region once it has reports other than heartbeats from maxUrgentCount controllers.
 	maxUrgentCount = 768
+	// The first report of a live feeder may have all of it logged as dead. Each segmentsPerReport of its segments then
+	// cost about as much as a report, and count as one.
+	segmentsPerReport = 5
 	// Late reports cost more than long turns, since they are repeated and polled for. So each delayPerFactor that they
 	// have waited adds maxUrgentCount again, up to maxFactor times.
 	delayPerFactor = 400 * time.Millisecond
@@ -31,12 +34,15 @@ type deferral struct {
 	regions [regionCount]struct {
 		// urgent lists the switches with an urgent report.
 		urgent []grid.SwitchIndex
+		// feeders lists the live feeders of those, and segmentCount counts their segments.
+		feeders      []grid.FeederIndex
+		segmentCount int
 		// queuedAt is the time of the first of those reports.
 		queuedAt time.Duration
 	}
-	// isUrgent marks those of all regions, and urgentCount counts them.
-	isUrgent    []bool
-	urgentCount int
+	// isUrgent marks the switches of all regions, and urgentCount counts them. segmentCount is their total too.
+	isUrgent                  []bool
+	urgentCount, segmentCount int
 	// The selection is selectedCount regions from first on, cyclically.
 	first, selectedCount int
 	// delay is for how long the oldest urgent report had waited at the last selection.
@@ -55,10 +61,18 @@ func (d *deferral) addUrgentReport(sw grid.SwitchIndex, region int, now time.Dur
 	d.urgentCount++
 }
 
+// addLiveFeeder follows addUrgentReport for a switch of a feeder that is logged as live there.
+func (d *deferral) addLiveFeeder(feeder grid.FeederIndex, segmentCount, region int) {
+	if r := &d.regions[region]; !slices.Contains(r.feeders, feeder) {
+		r.feeders, r.segmentCount = append(r.feeders, feeder), r.segmentCount+segmentCount
+		d.segmentCount += segmentCount
+	}
+}
+
 // selectRegions selects those after the last selection, until they have maxCount urgent switches.
 func (d *deferral) selectRegions(maxCount int, now time.Duration) {
 	// An answer that waits here must not count as missing, so the delay covers every region.
-	if d.delay = 0; d.isPartial() || d.urgentCount > maxCount {
+	if d.delay = 0; d.isPartial() || d.urgentCount+d.segmentCount/segmentsPerReport > maxCount {
 		for index := range d.regions {
 			if r := &d.regions[index]; len(r.urgent) > 0 {
 				d.delay = max(d.delay, now-r.queuedAt)
@@ -75,7 +89,9 @@ func (d *deferral) selectRegions(maxCount int, now time.Duration) {
 		for _, sw := range r.urgent {
 			d.isUrgent[sw] = false
 		}
-		takenCount, d.urgentCount, r.urgent = takenCount+len(r.urgent), d.urgentCount-len(r.urgent), r.urgent[:0]
+		takenCount += len(r.urgent) + r.segmentCount/segmentsPerReport
+		d.urgentCount, d.segmentCount = d.urgentCount-len(r.urgent), d.segmentCount-r.segmentCount
+		r.urgent, r.feeders, r.segmentCount = r.urgent[:0], r.feeders[:0], 0
 	}
 }
 

@@ -42,3 +42,15 @@ func TestNoReportIsDeferredWithinTheBudget(t *testing.T) {
 		t.Errorf("%d switches are deferred with the delay %v, expected none", d.urgentCount, d.delay)
 	}
 }
+
+func TestSegmentsOfLiveFeedersCountTowardTheBudget(t *testing.T) {
+	const reportsPerFeeder, maxCount = 2, 100
+	d := deferral{isUrgent: make([]bool, regionCount*reportsPerFeeder)}
+	for sw := range d.isUrgent {
+		d.addUrgentReport(grid.SwitchIndex(sw), sw/reportsPerFeeder, 0)
+		d.addLiveFeeder(grid.FeederIndex(sw/reportsPerFeeder), 8*segmentsPerReport, sw/reportsPerFeeder)
+	}
+	if d.selectRegions(maxCount, 0); d.selectedCount != maxCount/(reportsPerFeeder+8) {
+		t.Errorf("%d regions are selected, expected %d", d.selectedCount, maxCount/(reportsPerFeeder+8))
+	}
+}

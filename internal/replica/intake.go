@@ -99,6 +99,10 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 	shard.reports = append(shard.reports, queuedReport{report, sw, region, receiver, isDirectReply})
 	if !flags.IsHeartbeat() {
 		r.intake.deferral.addUrgentReport(sw, region, r.now)
+		if device := &r.Model().Switches[sw]; r.status.Leading && device.Feeder != grid.None &&
+			!r.supervisor.Committed.IsDead(device.Segments[grid.To]) {
+			r.intake.deferral.addLiveFeeder(device.Feeder, len(r.Model().Feeders[device.Feeder].Segments), region)
+		}
 	}
 	r.intake.reportCount++
 	r.inputsPending = true

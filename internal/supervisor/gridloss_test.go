@@ -14,7 +14,8 @@ import (
 func newLostGridSupervisor(tb testing.TB, feederCount int) *Supervisor {
 	s := newFleetSupervisor(tb, feederCount)
 	model := s.Committed.Model
-	entry := &statepb.Entry{Policy: &statepb.Policy{ClosingStopped: true}, LastId: uint64(len(model.Sources))}
+	policy := &statepb.Policy{ClosingStopped: true, HasRestrictions: true}
+	entry := &statepb.Entry{Policy: policy, LastId: uint64(len(model.Sources))}
 	for index, source := range model.Sources {
 		incident := uint64(index + 1)
 		entry.Segments = append(entry.Segments, &statepb.Segment{
