@@ -52,6 +52,8 @@ type Advisor struct {
 	regionReasons  map[grid.SegmentIndex]*Reason
 	closeConflicts map[grid.SourceIndex]map[grid.SwitchIndex]error
 	sourceDigests  map[grid.SourceIndex]uint64
+	// isInLargeRegion marks segments for which findRegion has found more than plan.MaxJoinedSegments.
+	isInLargeRegion map[grid.SegmentIndex]bool
 
 	displacingFeeders map[string][]grid.FeederIndex
 }
@@ -63,6 +65,7 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 		current: current, model: current.Model, walker: walker, isSilent: isSilent, faults: map[grid.SegmentIndex][]grid.SegmentIndex{},
 		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{}, regionReasons: map[grid.SegmentIndex]*Reason{},
 		closeConflicts: map[grid.SourceIndex]map[grid.SwitchIndex]error{}, sourceDigests: map[grid.SourceIndex]uint64{},
+		isInLargeRegion: map[grid.SegmentIndex]bool{},
 	}
 }
 

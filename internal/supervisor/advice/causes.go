@@ -191,7 +191,7 @@ func (a *Advisor) findJoinObstacle(segment grid.SegmentIndex) *Reason {
 		return reason
 	}
 	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return a.current.IsClosed(sw) && a.current.IsDead(far) && a.findPlanObstacle(sw, false) != nil
+		return a.current.IsClosed(sw) && a.current.IsDead(far) && !a.mayPlanOpen(sw)
 	}
 	var origins []grid.SegmentIndex
 	for _, member := range a.walker.Walk(isJoined, segment).Segments {

@@ -58,8 +58,19 @@ func (a *Advisor) findRegion(segment grid.SegmentIndex) (segments []grid.Segment
 	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return a.isRestorable(far) && a.findCloseObstacle(sw) == nil
 	}
-	if region, isWhole := a.walker.WalkAtMost(plan.MaxJoinedSegments, isJoined, segment); isWhole {
+	isWhole = !a.isInLargeRegion[segment]
+	region, isSmall := a.walker.WalkAtMost(plan.MaxJoinedSegments, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !isWhole || !isJoined(sw, far) {
+			return false
+		}
+		isWhole = !a.isInLargeRegion[far]
+		return true
+	}, segment)
+	if isWhole && isSmall {
 		return region.Segments, true
+	}
+	for _, member := range region.Segments {
+		a.isInLargeRegion[member] = true
 	}
 	return a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return a.current.IsWithinOutage(sw) && isJoined(sw, far)

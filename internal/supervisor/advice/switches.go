@@ -74,6 +74,11 @@ func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
 	return nil
 }
 
+// mayPlanOpen reports that findPlanObstacle finds none for an open. It spares the text for the two usual obstacles.
+func (a *Advisor) mayPlanOpen(sw grid.SwitchIndex) bool {
+	return a.model.Switches[sw].Remote && !a.isSilent(sw) && a.findPlanObstacle(sw, false) == nil
+}
+
 // IsOperable reports whether an automatic plan may move sw.
 func (a *Advisor) IsOperable(sw grid.SwitchIndex) bool {
 	return a.findPlanObstacle(sw, !a.current.IsClosed(sw)) == nil
