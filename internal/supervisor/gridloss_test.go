@@ -35,9 +35,15 @@ func newLostGridSupervisor(tb testing.TB, feederCount int) *Supervisor {
 }
 
 func TestStepPlansABoundedPartOfALostGrid(t *testing.T) {
+	for _, isUnproved := range []bool{false, true} {
+		s := newLostGridSupervisor(t, 500)
+		s.Lead(0, 1, isUnproved) // An unproved election puts every tie in doubt.
+		checkStepSizes(t, s)
+	}
+}
+
+func checkStepSizes(t *testing.T, s *Supervisor) {
 	const maxCountPerStep = 10_000
-	s := newLostGridSupervisor(t, 1000)
-	s.Lead(0, 1, false)
 	for now := time.Duration(0); s.Counters["area_segments_decided"] < uint64(s.Committed.CountDeadSegments()); {
 		if now += time.Millisecond; now > time.Second {
 			t.Fatalf("1,000 steps planned %d segments, expected all", s.Counters["area_segments_decided"])

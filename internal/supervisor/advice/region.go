@@ -72,9 +72,7 @@ func (a *Advisor) findRegion(segment grid.SegmentIndex) (segments []grid.Segment
 	for _, member := range region.Segments {
 		a.isInLargeRegion[member] = true
 	}
-	return a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return a.current.IsWithinOutage(sw) && isJoined(sw, far)
-	}, segment).Segments, false
+	return a.current.ListOutageSegments(a.walker, isJoined, segment), false
 }
 
 func (a *Advisor) findBoundary(region []grid.SegmentIndex, isWhole bool) (boundary regionBoundary) {
@@ -86,7 +84,10 @@ func (a *Advisor) findBoundary(region []grid.SegmentIndex, isWhole bool) (bounda
 				boundary.lostSupply = cmp.Or(boundary.lostSupply, obstacle.Detail)
 				boundary.rejectedTies = append(boundary.rejectedTies, device.ID+": "+obstacle.Detail)
 			case a.isRestorable(far):
-				boundary.hasDeadNeighbour = boundary.hasDeadNeighbour || !isWhole && obstacle == nil && !a.current.IsWithinOutage(sw)
+				if !isWhole && obstacle == nil && !boundary.hasDeadNeighbour {
+					_, isMember := slices.BinarySearch(region, far)
+					boundary.hasDeadNeighbour = !isMember
+				}
 			case a.current.IsDead(far):
 				if !slices.Contains(boundary.barriers, far) {
 					boundary.barriers = append(boundary.barriers, far)

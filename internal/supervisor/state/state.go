@@ -197,12 +197,6 @@ func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
 // DeadSegments returns the dead segments in ascending order.
 func (s *State) DeadSegments() []grid.SegmentIndex { return s.deadSegments.listSegments() }
 
-// IsWithinOutage reports that sw, whose sides are dead, may be closed or has one incident on both.
-func (s *State) IsWithinOutage(sw grid.SwitchIndex) bool {
-	sides := s.Model.Switches[sw].Segments
-	return s.MayBeClosed(sw) || s.segments[sides[grid.From]].Incident == s.segments[sides[grid.To]].Incident
-}
-
 // CountDeadSegments returns the number of dead segments.
 func (s *State) CountDeadSegments() int { return s.deadSegments.count }
 

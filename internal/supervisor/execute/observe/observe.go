@@ -125,7 +125,7 @@ func (o *Observer) Step() []Outcome {
 	o.dueSources.RunDue(o.Now, nil, o.reviewSource)
 	o.deriveSupply()
 	o.recheckUnconfirmed()
-	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
+	o.examineDueSwitches()
 	o.passages.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), o.examinePassages)
 	o.sags.RunDue(o.Now, nil, o.examineSag)
 	o.compactEvents()

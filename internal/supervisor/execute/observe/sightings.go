@@ -39,8 +39,17 @@ func (o *Observer) watchForSilentTrip(sw grid.SwitchIndex, events []switchio.Eve
 	}
 }
 
+// maxInferencesPerStep bounds the proofs of a position that a step attempts. An unproved election makes every open
+// switch due.
+const maxInferencesPerStep = 1024
+
+func (o *Observer) examineDueSwitches() {
+	mayInfer := term.NewCountBudget(maxInferencesPerStep)
+	o.inferences.RunDue(o.Now, nil, func(sw grid.SwitchIndex) { o.examineSwitch(sw, mayInfer) })
+}
+
 // examineSwitch resolves the doubt about sw if it can, and otherwise asks for what it needs.
-func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
+func (o *Observer) examineSwitch(sw grid.SwitchIndex, mayInfer func() bool) {
 	record, settledAt, isSilent := o.Draft.Switch(sw), o.GetSettledTime(sw), o.Contacts.IsSilent(sw)
 	if isSilent {
 		o.assumeFailedTest(sw)
@@ -58,6 +67,10 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
 	}
 	isUrgent := o.Now < settledAt+inferenceWindow
 	if isSilent && o.Now >= settledAt {
+		if !mayInfer() {
+			o.inferences.Schedule(sw, o.Now+time.Microsecond)
+			return
+		}
 		if inference := inferPosition(o.termView, o.NewTimeline(), sw); inference.Position != position.Unknown {
 			o.recordSighting(sw, inference)
 		} else if isUrgent {

@@ -41,9 +41,7 @@ func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex
 		joined, isWhole = r.Walker.WalkAtMost(plan.MaxJoinedSegments, isJoined, seeds...)
 	}
 	if !isWhole {
-		joined = r.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-			return isJoined(sw, far) && r.Draft.IsWithinOutage(sw)
-		}, seeds...)
+		joined.Segments = r.Draft.ListOutageSegments(r.Walker, isJoined, seeds...)
 	}
 	slices.Sort(joined.Segments)
 	return joined.Segments

@@ -182,9 +182,7 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 // explainExclusion tells a segment that is enclosed with a fault from one whose closed region awaits a report.
 func (v *planView) explainExclusion(segment grid.SegmentIndex, silent grid.SwitchIndex) (string, grid.SwitchIndex) {
 	awaited := grid.SwitchIndex(grid.None)
-	for _, member := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return v.Draft.IsDead(far) && v.IsClosed(sw)
-	}, segment).Segments {
+	for _, member := range v.Walker.Walk(v.joinsDead, segment).Segments {
 		if s := v.getSegment(member); s.holdsFault || s.verdict == estimate.InZone {
 			return plan.CauseInseparable, silent
 		}

@@ -53,7 +53,7 @@ func (v *planView) encloseSegments(seeds []grid.SegmentIndex) []grid.SegmentInde
 // findEnclosure returns the segments within the nearest operable switches around seeds, and the opens of those switches.
 func (v *planView) findEnclosure(seeds []grid.SegmentIndex) (zone []grid.SegmentIndex, opens []plan.Step) {
 	zone = v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return v.Draft.IsDead(far) && v.IsClosed(sw) && !v.CanOpen(sw)
+		return v.joinsDead(sw, far) && !v.CanOpen(sw)
 	}, seeds...).Segments
 	for _, segment := range zone {
 		for _, sw := range v.Model.Segments[segment].Switches {

@@ -126,6 +126,12 @@ func (v *planView) contains(segment grid.SegmentIndex) bool {
 	return isInArea
 }
 
+// joinsDead reports that sw counts as closed, and leads to the dead segment far. It excludes the unverified switches
+// at which state.ListOutageSegments has ended the area, since those may join the whole utility.
+func (v *planView) joinsDead(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	return v.Draft.IsDead(far) && v.IsClosed(sw) && (!v.Draft.Switch(sw).Unverified || v.Draft.IsClosed(sw) || v.contains(far))
+}
+
 // getSegment returns the view of a segment. Changes to that of one outside the area are discarded.
 func (v *planView) getSegment(segment grid.SegmentIndex) *segmentView {
 	if index, isInArea := slices.BinarySearch(v.area, segment); isInArea {
@@ -167,7 +173,7 @@ func (v *planView) excludeUnsettled() {
 		}
 	}
 	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return v.Draft.IsDead(far) && v.IsClosed(sw) && !v.getSegment(far).holdsFault
+		return v.joinsDead(sw, far) && !v.getSegment(far).holdsFault
 	}, unsettled...).Segments {
 		s := v.getSegment(segment)
 		s.awaitsEvidence, s.isExcluded = !s.isExcluded, true
