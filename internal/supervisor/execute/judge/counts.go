@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -53,11 +54,14 @@ func (x *examination) applyCounts() {
 			return // Evidence has been lost.
 		}
 	}
-	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared && !x.isRaised &&
-		slices.ContainsFunc(x.inputs, x.startsAfterOutage) {
+	restriction := x.next.Restriction
+	// A much later outage refutes no located fault. The bounds of the first loss are then wide enough to match it with
+	// another trip.
+	isRaisedLater := term.FromMS(restriction.RaisedMs-restriction.OpenedMs) > getReportHorizon(x.termView)
+	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared &&
+		(isRaisedLater || !x.isRaised && slices.ContainsFunc(x.inputs, x.startsAfterOutage)) {
 		return
 	}
-	restriction := x.next.Restriction
 	x.reason, x.awaitsStatus = result.reason, false
 	if result.verdict == cleared {
 		if x.Walker.FindSupplyPath(x.Draft.MayBeClosed, x.segment) != nil && len(x.sides) == 0 {
@@ -182,10 +186,33 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 		}
 	} else if s.getLossNumber(0) == number {
 		isSettled = !x.mayFollowSupply(s)
+	} else if x.isMisnumbered(s) {
+		number--
 	}
 	if isSettled {
 		t.Baseline = evidence.Baseline{Cabinet: t.Report.Cabinet, LossCount: number}
 	}
+}
+
+// isMisnumbered reports that the loss of s with the number of the last settled outage is a later one: it followed the
+// last proof, and the supply that ended that outage at another switch. A new cabinet takes its numbers from its
+// neighbours, whose reports may be late.
+func (x *examination) isMisnumbered(s side) bool {
+	index := s.getLossIndex(x.next.SettledOutage)
+	if index < 1 || index >= len(s.Losses) {
+		return false
+	}
+	lostAfter := x.boundChange(s.report, s.Losses[index].LostAt)
+	return lostAfter > x.ToLocalTime(max(x.next.ProvedMs, x.next.RepairedMs)) &&
+		slices.ContainsFunc(x.sides, func(other side) bool {
+			suppliedAt, next := other.SuppliedAt, other.getLossIndex(x.next.SettledOutage)+1
+			if next < 1 || next > len(other.Losses) || next == len(other.Losses) && !other.IsLive {
+				return false
+			} else if next < len(other.Losses) {
+				suppliedAt = other.Losses[next].SuppliedAt
+			}
+			return boundChangeEnd(other.report, suppliedAt) < lostAfter
+		})
 }
 
 // mayFollowSupply reports that s holds one outage, and that its cabinet may have started after a possible supply of the

@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 const (
@@ -95,12 +96,26 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 	if x.isOpen() {
 		x.applyCounts()
 	}
-	if restriction := x.next.Restriction; !x.isOpen() && restriction.Imposed == cleared {
+	if restriction := x.next.Restriction; !x.isOpen() && (restriction.Imposed == cleared || x.hasSilenceEnded()) {
 		x.next.Restriction = nil
 	} else {
 		x.watchSupply()
 	}
 	return x
+}
+
+// hasSilenceEnded reports that the imposed verdict stands only for silent controllers, and that every switch of the
+// segment has since reported, with a good indicator and from a cabinet that has sensed a loss.
+func (x *examination) hasSilenceEnded() bool {
+	restriction := x.next.Restriction
+	if !restriction.ImposedBySilence || x.keepsDoubt ||
+		len(x.sides) < len(x.Draft.Laterals.ListOuterSwitches(x.Model, x.segment)) ||
+		slices.ContainsFunc(x.sides, func(s side) bool { return len(s.Losses) < 2 || x.Draft.Switch(s.sw).IndicatorBad }) {
+		return false
+	}
+	imposedAt := x.ToLocalTime(restriction.ImposedMs) + switchio.GetGroupWindow(x.Settings.SenseTime)
+	x.awaitsStatus = slices.ContainsFunc(x.sides, func(s side) bool { return s.report.SampledAfter <= imposedAt })
+	return !x.awaitsStatus
 }
 
 // isOpen reports that the restriction has outages that no proof has settled.
@@ -156,14 +171,16 @@ func (x *examination) endOutages(provedMS uint64) {
 	restriction := x.next.Restriction
 	x.next.SettledOutage = max(x.next.SettledOutage, restriction.LastOutage)
 	x.next.ProvedMs = max(x.next.ProvedMs, provedMS)
-	x.next.Restriction = &statepb.Restriction{Imposed: restriction.Imposed, ImposedMs: restriction.ImposedMs}
+	x.next.Restriction = &statepb.Restriction{
+		Imposed: restriction.Imposed, ImposedMs: restriction.ImposedMs, ImposedBySilence: restriction.ImposedBySilence,
+	}
 }
 
 // applyProof applies a proof that the segment held no fault at a log time, or later.
 func (x *examination) applyProof(provedMS uint64) {
 	restriction := x.next.Restriction
 	if restriction.ImposedMs <= provedMS {
-		restriction.Imposed, restriction.ImposedMs = cleared, 0
+		restriction.Imposed, restriction.ImposedMs, restriction.ImposedBySilence = cleared, 0, false
 	}
 	if x.isOpen() && restriction.RaisedMs <= provedMS {
 		x.endOutages(provedMS)
@@ -219,13 +236,13 @@ func (x *examination) applySupplies() {
 // reinstateFault imposes a fault that an assumed supply has ended, if a switch of the segment was dead throughout.
 func (x *examination) reinstateFault() {
 	assumedAt, restriction := x.ToLocalTime(x.next.AssumedSupplyMs), x.next.Restriction
-	if x.next.AssumedSupplyMs > x.next.RepairedMs && restriction.Imposed < inZone &&
+	if x.next.AssumedSupplyMs > x.next.RepairedMs && (restriction.Imposed < inZone || restriction.ImposedBySilence) &&
 		slices.ContainsFunc(x.sides, func(s side) bool {
 			lostBefore := boundChangeEnd(s.report, s.Losses[len(s.Losses)-1].LostAt)
 			return !s.IsLive && s.LossCount == x.next.SettledOutage && s.report.SampledAfter > assumedAt &&
 				lostBefore < assumedAt-x.Settings.GetMaxTripTime()
 		}) {
-		restriction.Imposed, restriction.ImposedMs = inZone, x.nowMS
+		restriction.Imposed, restriction.ImposedMs, restriction.ImposedBySilence = inZone, x.nowMS, false
 	}
 }
 

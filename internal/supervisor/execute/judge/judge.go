@@ -317,7 +317,7 @@ func isSameRestriction(a, b *statepb.Restriction) bool {
 	}
 	return a.Counted == b.Counted && a.OpenedMs == b.OpenedMs && a.RaisedMs == b.RaisedMs &&
 		a.LastOutage == b.LastOutage && a.EnergizedByMs == b.EnergizedByMs && a.Imposed == b.Imposed &&
-		a.ImposedMs == b.ImposedMs && a.TestedMs == b.TestedMs && slices.Equal(a.Trippers, b.Trippers)
+		a.ImposedMs == b.ImposedMs && a.ImposedBySilence == b.ImposedBySilence && a.TestedMs == b.TestedMs && slices.Equal(a.Trippers, b.Trippers)
 }
 
 func (j *Judge) setInputs(segment grid.SegmentIndex, inputs []grid.SwitchIndex) {
@@ -341,6 +341,18 @@ func (j *Judge) setInputs(segment grid.SegmentIndex, inputs []grid.SwitchIndex) 
 // Impose gives segment at least verdict, until its repair report, its lasting supply or a passed line test.
 func (j *Judge) Impose(segment grid.SegmentIndex, verdict statepb.Restriction_Verdict) {
 	j.imposeSince(segment, verdict, term.RoundUpMS(j.StampLogTime()))
+}
+
+// ImposeUntilReported is Impose for a fault that a closed mark extends to segment. If only controllers bound it, it was
+// reached across a silent one, and so their counts end that verdict too.
+func (j *Judge) ImposeUntilReported(segment grid.SegmentIndex, verdict statepb.Restriction_Verdict) {
+	earlier := j.Draft.Segment(segment).Restriction
+	hasOtherCause := earlier.GetImposed() != cleared && !earlier.ImposedBySilence
+	if j.Impose(segment, verdict); !hasOtherCause {
+		next := j.Draft.Segment(segment).Restriction.CloneVT()
+		next.ImposedBySilence = true
+		j.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Restriction = next })
+	}
 }
 
 // MarkIndicator sets whether the indicator of sw is ignored. The mark applies to the present outages too, and neither
@@ -396,7 +408,7 @@ func (j *Judge) imposeSince(segment grid.SegmentIndex, verdict statepb.Restricti
 	if next.ImposedMs <= j.Draft.Segment(segment).RepairedMs {
 		next.Imposed = cleared
 	}
-	next.Imposed, next.ImposedMs = max(next.Imposed, verdict), max(next.ImposedMs, causeMS)
+	next.Imposed, next.ImposedMs, next.ImposedBySilence = max(next.Imposed, verdict), max(next.ImposedMs, causeMS), false
 	j.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Restriction = next })
 	j.NoteSegment(segment)
 	j.WakeSegment(segment)

@@ -170,6 +170,11 @@ func (r reader) listSides(segment grid.SegmentIndex) (sides []side) {
 // getLossNumber returns the outage number of s.Losses[index].
 func (s side) getLossNumber(index int) uint32 { return s.LossCount - uint32(len(s.Losses)-1-index) }
 
+// getLossIndex is the inverse of getLossNumber. The result may lie outside s.Losses.
+func (s side) getLossIndex(number uint32) int {
+	return len(s.Losses) - 1 - int(int32(s.LossCount-number))
+}
+
 // findLastLossBefore returns the number of the last loss that was sensed by cabinetTime.
 func (s side) findLastLossBefore(cabinetTime time.Duration) (number uint32, isFound bool) {
 	for index := len(s.Losses) - 1; index >= 0; index-- {

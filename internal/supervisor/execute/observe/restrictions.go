@@ -37,7 +37,7 @@ func (o *Observer) extendRestrictions(sw grid.SwitchIndex) {
 				e.GetLoggedVerdict(segment) < verdict &&
 				(!wasJudgedAsClosed(side) || !wasJudgedAsClosed(segment)) &&
 				e.MayShareFault(segment, side) {
-				o.Judge.Impose(segment, statepb.Restriction_Verdict(verdict))
+				o.Judge.ImposeUntilReported(segment, statepb.Restriction_Verdict(verdict))
 			}
 		}
 	}

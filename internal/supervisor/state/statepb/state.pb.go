@@ -2186,6 +2186,8 @@ type Restriction struct {
 	TestedMs uint64 `protobuf:"varint,8,opt,name=tested_ms,json=testedMs,proto3" json:"testedMs,omitempty"`
 	// Unless empty, `counted` needs one of these switches, which cannot report, to be open since a trip before raised_ms.
 	Trippers []int32 `protobuf:"varint,9,rep,packed,name=trippers,proto3" json:"trippers,omitempty"`
+	// `imposed` has no other cause than a closed mark beyond silent controllers, so it ends once they clear the segment.
+	ImposedBySilence bool `protobuf:"varint,10,opt,name=imposed_by_silence,json=imposedBySilence,proto3" json:"imposedBySilence,omitempty"`
 }
 
 func (x *Restriction) Reset() {
@@ -2255,6 +2257,13 @@ func (x *Restriction) GetTrippers() []int32 {
 		return x.Trippers
 	}
 	return nil
+}
+
+func (x *Restriction) GetImposedBySilence() bool {
+	if x != nil {
+		return x.ImposedBySilence
+	}
+	return false
 }
 
 // SourceLoss is a period in which a source supplies nothing.
@@ -4469,6 +4478,7 @@ func (m *Restriction) CloneVT() *Restriction {
 	r.Imposed = m.Imposed
 	r.ImposedMs = m.ImposedMs
 	r.TestedMs = m.TestedMs
+	r.ImposedBySilence = m.ImposedBySilence
 	r.Trippers = protobuf_go_lite.CloneSlice(m.Trippers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -6921,6 +6931,11 @@ func (m *Restriction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ImposedBySilence {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ImposedBySilence)
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Trippers) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Trippers)
 		i--
@@ -9310,6 +9325,7 @@ func (m *Restriction) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ImposedMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedMs)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Trippers)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ImposedBySilence)
 	n += len(m.unknownFields)
 	return n
 }
@@ -12766,6 +12782,16 @@ func (m *Restriction) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trippers", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImposedBySilence", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ImposedBySilence = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
