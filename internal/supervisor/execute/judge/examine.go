@@ -71,11 +71,7 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
 		awaitsStatus: j.awaitsStatus[segment], hasNewMarks: j.hasNewMarks[segment],
 	}
-	x.hasEmptyRecord = j.hasEmptyRecords[segment] &&
-		!slices.ContainsFunc(j.inputs[segment], func(sw grid.SwitchIndex) bool {
-			_, hasEvents := j.eventsAfter[sw]
-			return hasEvents
-		})
+	x.hasEmptyRecord = j.hasEmptyRecords[segment] && !j.hasAddedEvents(j.inputs[segment])
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {
 		x.energizedBy = energizedBy

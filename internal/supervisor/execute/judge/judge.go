@@ -275,7 +275,9 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 		return false
 	}
 	j.StampLogTime()
-	if counted := logged.Restriction.GetCounted(); isFinalVerdict(counted) && counted != x.next.Restriction.GetCounted() {
+	if counted := logged.Restriction.GetCounted(); isFinalVerdict(counted) &&
+		counted != x.next.Restriction.GetCounted() && logged.RepairedMs < logged.Restriction.RaisedMs &&
+		!j.hasAddedEvents(earlierInputs) {
 		j.logHeartbeats(earlierInputs)
 	}
 	j.Draft.UpdateSegment(x.segment, func(record *statepb.Segment) {
@@ -293,22 +295,30 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	return max(before.GetCounted(), before.GetImposed()) != max(after.GetCounted(), after.GetImposed())
 }
 
-// logHeartbeats logs the statuses with no event that have just arrived from switches, since a verdict rests on them.
-// It also logs the last one of a cabinet whose replacement the draft does not hold yet.
+// logHeartbeats logs the newest statuses of switches, since a verdict rests on them. That of a replaced cabinet is its
+// last.
 func (j *Judge) logHeartbeats(switches []grid.SwitchIndex) {
 	for _, sw := range switches {
 		added := timeline.Observation{CompleteUntil: getCompleteUntil(j.termView, sw)}
-		switch {
-		case added.CompleteUntil <= j.Draft.Observation(sw).CompleteUntil:
-		case !j.IsLogged(sw):
+		if added.CompleteUntil <= j.Draft.Observation(sw).CompleteUntil {
+			continue
+		}
+		if j.IsLogged(sw) {
+			added.Anchors = j.AppendStatusAnchors(nil, sw, j.Now)
+		} else {
 			loggedAt := term.FromMS(term.RoundUpMS(j.StampLogTime()))
 			added.Anchors = []timeline.Anchor{{LogTime: loggedAt, CabinetTime: added.CompleteUntil, IsArrival: true}}
-			j.Draft.PutObservation(sw, added, false)
-		case j.Links.Link(sw).ReceivedAt == j.Now:
-			added.Anchors = j.AppendStatusAnchors(nil, sw, j.Now)
-			j.Draft.PutObservation(sw, added, false)
 		}
+		j.Draft.PutObservation(sw, added, false)
 	}
+}
+
+// hasAddedEvents reports that one of switches has added an event since the last Step.
+func (j *Judge) hasAddedEvents(switches []grid.SwitchIndex) bool {
+	return slices.ContainsFunc(switches, func(sw grid.SwitchIndex) bool {
+		_, hasEvents := j.eventsAfter[sw]
+		return hasEvents
+	})
 }
 
 func isSameRestriction(a, b *statepb.Restriction) bool {
