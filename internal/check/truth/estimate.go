@@ -110,8 +110,10 @@ func (c comparison) getLoggedEvidence(sw grid.SwitchIndex) loggedEvidence {
 	return c.leader.Draft.Observation(sw)
 }
 
-// hasLoggedHeartbeat reports that present extends earlier by a status with no event, and drops nothing.
+// hasLoggedHeartbeat reports that present extends earlier by a status with no event, and drops no event. A record at
+// its limit of anchors drops as many as it gains.
 func hasLoggedHeartbeat(earlier, present loggedEvidence) bool {
 	return earlier != nil && present.CompleteUntil > earlier.CompleteUntil &&
-		len(present.Anchors) > len(earlier.Anchors) && slices.Equal(earlier.Events, present.Events)
+		len(present.Anchors) >= len(earlier.Anchors) && !slices.Equal(earlier.Anchors, present.Anchors) &&
+		slices.Equal(earlier.Events, present.Events)
 }
