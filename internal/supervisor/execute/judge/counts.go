@@ -22,6 +22,8 @@ type count struct {
 	isBesideSilence, isCutByTrip bool
 	// hasWrongFlag means that a contradiction rests on the flags of several switches at one trip.
 	hasWrongFlag bool
+	// hasSeveralEntries means that more than one terminal has flagged an entry.
+	hasSeveralEntries bool
 }
 
 // applyCounts judges the outages of the restriction, and ends them if their counts balance.
@@ -55,11 +57,7 @@ func (x *examination) applyCounts() {
 		}
 	}
 	restriction := x.next.Restriction
-	// A much later outage refutes no located fault. The bounds of the first loss are then wide enough to match it with
-	// another trip.
-	isRaisedLater := term.FromMS(restriction.RaisedMs-restriction.OpenedMs) > getReportHorizon(x.termView)
-	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared &&
-		(isRaisedLater || !x.isRaised && slices.ContainsFunc(x.inputs, x.startsAfterOutage)) {
+	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared && x.mayBalanceFalsely(result) {
 		return
 	}
 	x.reason, x.awaitsStatus = result.reason, false
@@ -100,6 +98,20 @@ func (x *examination) isInSilentZoneWithEntry() bool {
 		}
 	}
 	return (!isLocated || isExtended) && x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone
+}
+
+// mayBalanceFalsely reports that result, which clears a located fault, may lack evidence or rest on the exit of another
+// trip. The bounds of a loss have widened by the time of a much later outage. A closed mark may join two zones that
+// each had a trip of their own.
+func (x *examination) mayBalanceFalsely(result count) bool {
+	restriction := x.next.Restriction
+	isMarkedLater := func(sw grid.SwitchIndex) bool {
+		mark := x.Draft.Switch(sw).Inferred
+		return mark.GetByPerson() && mark.LogTimeMs >= restriction.OpenedMs
+	}
+	return term.FromMS(restriction.RaisedMs-restriction.OpenedMs) > getReportHorizon(x.termView) ||
+		result.hasSeveralEntries && slices.ContainsFunc(x.inputs, isMarkedLater) ||
+		!x.isRaised && slices.ContainsFunc(x.inputs, x.startsAfterOutage)
 }
 
 // keepsVerdict reports that result differs from the logged verdict only since evidence has been lost.
@@ -246,6 +258,7 @@ func (x *examination) countPassages(view zoneView) (result count) {
 func (x *examination) countSection(z *evidence.Zone, section int) count {
 	judgement := z.Assess(int(x.segment), section)
 	result := count{reason: judgement.Reason, trippers: judgement.Trippers, hasWrongFlag: judgement.HasWrongFlag}
+	result.hasSeveralEntries = countFlagged(z, true) > 1
 	if slices.Contains(result.trippers, grid.None) {
 		result.trippers = nil
 	}
@@ -369,16 +382,23 @@ func (x *examination) countPassagesSince(t *evidence.Terminal, since time.Durati
 }
 
 // hasFlag reports that a terminal of z has flagged an entry, or else a possible exit, with an unsettled loss.
-func hasFlag(z *evidence.Zone, isEntry bool) bool {
-	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+func hasFlag(z *evidence.Zone, isEntry bool) bool { return countFlagged(z, isEntry) > 0 }
+
+// countFlagged returns the number of terminals for which hasFlag holds.
+func countFlagged(z *evidence.Zone, isEntry bool) (terminalCount int) {
+	for index := range z.Terminals {
+		t := &z.Terminals[index]
 		if t.Report == nil || t.Report.Sides[t.Side].LossCount <= t.Baseline.LossCount {
-			return false
+			continue
 		}
 		entry := switchio.Reverse - switchio.Direction(t.Side)
-		return slices.ContainsFunc(getLastLoss(&t).ListRecentFlags(z.Settings), func(flag evidence.Passage) bool {
+		if slices.ContainsFunc(getLastLoss(t).ListRecentFlags(z.Settings), func(flag evidence.Passage) bool {
 			return (flag.Direction == entry) == isEntry
-		})
-	})
+		}) {
+			terminalCount++
+		}
+	}
+	return terminalCount
 }
 
 // getLastLoss returns the latest loss of t, which must have a report.
