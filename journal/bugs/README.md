@@ -417,6 +417,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
 | [reclose-from-overlooked-switch](reclose-from-overlooked-switch.md) | A switch that the leader had overlooked could still reclose |
+| [recounts-again](recounts-again.md) | More wrong estimates, each with a cause of its own |
 | [recounts](recounts.md) | Why the count rule failed four times as many seeds as the old estimator, and its pooled p99 |
 | [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
 | [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |

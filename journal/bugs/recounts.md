@@ -39,7 +39,7 @@ The most frequent cause of stranded load was a closed mark just after an electio
 
 ## Sweeps
 
-Each row is a range of new default seeds, rounded down to 500. Every wrong or unsafe seed is fixed, but for `new-cabinet-lowers-restriction`.
+Each row is a range of new default seeds, rounded down to 500. Every wrong or unsafe seed is fixed, the last one [later](recounts-again.md).
 The others are nearly all stranded load, 116 in 100,000 in the last row. Those that were traced mostly followed new cabinets, or an election that proves nothing. The last row's were not traced.
 
 | Build | First seed | Seeds | Unsafe or forbidden | Wrong estimates | Others |
