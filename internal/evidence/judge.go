@@ -229,6 +229,7 @@ func (r *reference) isCoveredBy(other history) bool {
 		// Counts are preferred, since a small error in the time bounds can change this order.
 		return r.bound.last < other.boundSupply(other.findLastingSupply()).last
 	}
-	first := other.findFirstUnsettled()
+	// A baseline can be ahead of a new cabinet's numbers, and then covers none of the losses that it has yet to report.
+	first := min(other.findFirstUnsettled(), len(other.Losses))
 	return first > 0 && index < first || r.index == 0 && index > 0 && index < len(other.Losses)
 }

@@ -101,16 +101,16 @@ func (x *examination) isInSilentZoneWithEntry() bool {
 }
 
 // mayBalanceFalsely reports that result, which clears a located fault, may lack evidence or rest on the exit of another
-// trip. The bounds of a loss have widened by the time of a much later outage. A closed mark may join two zones that
-// each had a trip of their own.
+// trip. A closed mark may join two zones that each had a trip of their own. Their entries show that, unless a much
+// later outage causes the count, when events have been dropped and the time bounds have widened.
 func (x *examination) mayBalanceFalsely(result count) bool {
 	restriction := x.next.Restriction
 	isMarkedLater := func(sw grid.SwitchIndex) bool {
 		mark := x.Draft.Switch(sw).Inferred
 		return mark.GetByPerson() && mark.LogTimeMs >= restriction.OpenedMs
 	}
-	return term.FromMS(restriction.RaisedMs-restriction.OpenedMs) > getReportHorizon(x.termView) ||
-		result.hasSeveralEntries && slices.ContainsFunc(x.inputs, isMarkedLater) ||
+	isRaisedLater := term.FromMS(restriction.RaisedMs-restriction.OpenedMs) > getReportHorizon(x.termView)
+	return (result.hasSeveralEntries || isRaisedLater) && slices.ContainsFunc(x.inputs, isMarkedLater) ||
 		!x.isRaised && slices.ContainsFunc(x.inputs, x.startsAfterOutage)
 }
 
