@@ -228,6 +228,10 @@ func (f *Finder) findSimultaneousPhase(o *outage, t timeline.Terminal) int {
 		if loss, _ := f.ReadLoss(t, phase); loss.IsFinal || loss.FarPhase != 0 {
 			continue // The switch has shown with which loss that one came.
 		}
+		// A new cabinet leaves o with no earliest time, so that any outage which has long ended would match.
+		if _, isBounded := f.BoundAge(o.moment); !isBounded && phase < f.FindLastingSupply(s) {
+			break
+		}
 		if !f.AreApart(f.dateLoss(s, phase), o.moment, 0) {
 			return phase
 		}

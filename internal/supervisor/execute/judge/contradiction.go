@@ -58,3 +58,15 @@ func isBalancedLoop(z *evidence.Zone, section int) bool {
 	}
 	return supplierCount > 1 && exitCount > 0 && exitCount == entryCount && olderEntrySurplus <= 0
 }
+
+// hasEntryInUnmarkedLoop reports that the only terminal of z with flags has flagged current in both directions. The exit
+// came through a switch that is recorded as open, and does not balance the entry.
+func hasEntryInUnmarkedLoop(z *evidence.Zone) bool {
+	if z.IsEnclosed || countFlagged(z, true) != 1 || countFlagged(z, false) != 1 {
+		return false
+	}
+	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+		own := evidence.Zone{Settings: z.Settings, Terminals: []evidence.Terminal{t}}
+		return hasFlag(&own, true) && hasFlag(&own, false)
+	})
+}

@@ -278,6 +278,9 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		!hasFlag(z, false) {
 		result.reason = evidence.EntryLeftOver
 	}
+	if result.reason == evidence.NoReason && section == 0 && hasEntryInUnmarkedLoop(z) {
+		result.reason = evidence.EntryLeftOver
+	}
 	if result.reason == evidence.EntryLeftOver && isBalancedLoop(z, section) {
 		result.reason, result.hasWrongFlag = evidence.Contradiction, true
 	}
