@@ -9,9 +9,10 @@ The guess was that a few causes would cover them. Almost every seed had its own,
 
 | Cause | Fix | Regression case |
 | --- | --- | --- |
-| A new cabinet took its numbers from a neighbour whose report was late, so its next trip had a settled number. | A loss that follows the last proof, and another switch's supply, is not settled. | `misnumbered-cabinet-clears-fault` |
+| A new cabinet took its numbers from a neighbour whose report was late, so its next trip had a settled number. | A loss that follows the last proof, and another switch's supply, is not settled. Nor is one that the cabinet has yet to report. | `misnumbered-cabinet-clears-fault` |
 | A new cabinet that started after an unseen supply had the number of the earlier outage, and cleared the unsensed segments of its zone. | It is no witness for them either. | `new-cabinet-clears-unsensed-segment` |
 | A recloser with no indicator tripped in an unmarked loop. The positions gave it no supply, so its trip counted as an exit. | A trip that leaves the far side live is an entry. | `unflagged-trip-in-unmarked-loop` |
+| In an unmarked loop, one switch flagged an entry and then an exit, and the later flag counted. | With no flag elsewhere, the entry is left over. | `exit-in-unmarked-loop-hides-entry` |
 | A closed mark joined two zones with a trip each, and the recount took one's exit for the other's. So did a later outage, once the time bounds had widened. | Neither recount clears a located fault. | `late-tie-mark-balances-two-trips`, `later-outage-clears-located-fault` |
 | A crew opened a switch in a dead time, and the reclose seemed to supply the silent segment beyond it. Its controller then reported that it was dead, and nothing withdrew the proof. | That proof is logged as an assumed supply, which such a report refutes. | `neighbour-supply-clears-cut-off-fault` |
 | The trunk's restriction covers a fuse that fails to open, but an open mark had divided them before the verdict. | The segment is unproved. | `open-mark-precedes-verdict-behind-failed-recloser` |
@@ -36,6 +37,11 @@ The guess was that a few causes would cover them. Almost every seed had its own,
 | A new term took a closed mark between two dead segments for a supply. | It applies the test that the mark did. | `resumed-mark-supplies-dead-segment` |
 | Heartbeats lowered a verdict at the end of a silence, and were not logged. | They are, with those of a replaced cabinet. | `returned-collector-lowers-restriction`, `new-cabinet-ends-silence-and-restriction` |
 
+## Others
+
+After new cabinets, an open by hand had no earliest time, and was matched with a neighbour's trip of 11 s before, so its load was backfed (`new-cabinets-match-ended-outage`).
+Such an outage now matches none that a lasting supply has ended. The first guess, that the old fault current was matched, changed nothing.
+
 `late-report-hides-grant-in-zone` is a position that the estimate excluded. Two failures were errors of the check: `grant-opens-across-unmarked-open` and `full-record-hides-logged-heartbeat`.
 
 ## Stranded load
@@ -54,5 +60,6 @@ So no one fix would halve their rate. The largest group is a deliberate refusal.
 ## What failed
 
 - **Counting no exit that came with a loss against an entry that had none.** A fuse between the two gives exactly that, and it opened a needless incident. A unit test caught it.
+- **Keeping every located fault after a much later outage.** The late report of a close by hand is such an outage too, and rightly clears the zone. The rule now needs a mark.
 - **Checking only that the far side of a trip is live in the newest report.** A later outage there cleared the fault again. The far side's history decides.
 - **Matching by time exposed an older error** in the same case: a breaker whose source was lost counted as a proved supply, which located a fault in two healthy zones.
