@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -170,4 +171,17 @@ func TestSearchCutsOffTheLastSuspectThatAnOperableSwitchSeparates(t *testing.T) 
 		f.advanceTime(3 * settleTime)
 		f.expectDead("a1 a2 a3 y")
 	}
+}
+
+// The failed shots of a-cb met the lateral x too, and the report covers only the trunk.
+func TestRetestReachesASuspectLateralThroughItsRepairedTrunk(t *testing.T) {
+	f := startFixture(t, removeTies, addLateralOfKindFuse("a2", "x"), keepLineTests("a-cb"),
+		changeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1} }))
+	removeFault := f.playFault("a2")
+	f.advanceTime(settleTime)
+	f.expectDead("a2 a3 a4 x")
+	removeFault()
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2", Finding: fenmarkv1.ReportRepairRequest_FINDING_FOUND}, "")
+	f.advanceTime(3 * settleTime)
+	f.expectDead("")
 }

@@ -180,10 +180,13 @@ func (v *planView) listSearchedSegments() (searched []grid.SegmentIndex) {
 	return searched
 }
 
-// listRetestCandidates returns the testers that supply a joint to one of suspects, in the order of
-// compareRetestCandidates.
+// listRetestCandidates returns the testers that supply a joint to one of suspects, or to a segment that no operable
+// switch separates from one that needs a line test. They are in the order of compareRetestCandidates.
 func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidates []retestCandidate) {
-	for _, target := range suspects {
+	enclosed, _ := v.findEnclosure(slices.DeleteFunc(slices.Clone(suspects), func(segment grid.SegmentIndex) bool {
+		return !v.getSegment(segment).needsLineTest || !v.CanEnergize(segment)
+	}))
+	for _, target := range slices.Concat(suspects, enclosed) {
 		for _, joint := range v.Model.Segments[target].Switches {
 			supply := v.Model.Switches[joint].Across(target)
 			if v.Draft.IsDead(supply) || !v.isJoint(joint) {
