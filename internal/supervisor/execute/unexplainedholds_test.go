@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -80,4 +81,23 @@ func TestUnmarkedOpenOnABackfeedIsAPersons(t *testing.T) {
 	f.moveByHand("a34", scenario.PositionOpen)
 	f.advanceTime(settleTime)
 	expectEqual(t, "whether a3 is held", f.getSegment("a3").Held, true)
+}
+
+// Both breakers of the source are silent, so a fault on b could explain the first sag, and an open of a12 that loss.
+func TestSagAfterARecloseExplainsAnOutageUnderASilentSource(t *testing.T) {
+	for name, test := range map[string]struct {
+		deadTimes    []float64
+		expectedDead string
+	}{"one trip": {nil, "a2 a3 a4"}, "a sequence": {[]float64{2, 2}, "a2"}} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, shareSource, removeController("a12"), changeSwitch("a-cb", func(record *grid.SwitchRecord) {
+				record.RecloseS, record.LineTest = test.deadTimes, new(false)
+			}))
+			f.cutRadio("a-cb", "b-cb")
+			f.advanceTime(settleTime)
+			f.playFault("a1")
+			f.advanceTime(2 * settleTime)
+			f.expectDead(test.expectedDead)
+		})
+	}
 }

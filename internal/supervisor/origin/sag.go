@@ -55,10 +55,21 @@ func (f *Finder) judgeSag(m *member, p *part) Origin {
 		return Person
 	case isUnrelated && evidence == currentAbsent:
 		return PossiblePerson
-	case isUnrelated || mayHaveOtherFault:
+	case isUnrelated || mayHaveOtherFault && !containsBorder(p.members, f.hasSagOnEnergizing):
 		return Unreported
 	}
 	return Trip
+}
+
+// hasSagOnEnergizing reports that a measured sag ended the supply of b within a trip time of its start, as after a
+// reclose onto a fault. A person's open would have to coincide with both that close and an unreported fault.
+func (f *Finder) hasSagOnEnergizing(b *border) bool {
+	if !b.isReported || !b.hasMeasuredSag() {
+		return false
+	}
+	start := b.FindPhaseStart(b.GetPhase(b.Index) - 1)
+	first, _, _ := b.FindRun(b.Index)
+	return start > first && b.Events[b.Index].Time-b.Events[start].Time <= f.Settings.MaxTripTime
 }
 
 // hasLossWithoutCurrent reports a reported loss of p with which no switch of chains has flagged fault current. A new
