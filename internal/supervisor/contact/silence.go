@@ -22,8 +22,6 @@ const (
 	UnreachableDelay = 2 * time.Second
 	// No link of a collector is ruled out within lossyDuration of a status that ended a long silence.
 	lossyDuration = 10 * time.Second
-	// maxUnheardDuration without a status rules out a link even on a lossy collector.
-	maxUnheardDuration = 15 * time.Second
 
 	// Heartbeats are checked every sweepInterval. A sweep starts at most maxPollsPerSweep polls,
 	// unless it would then take more than maxSweepsPerRound to poll every controller, as after a failover.
@@ -50,9 +48,7 @@ func (m *Manager) GetSilentSince(sw grid.SwitchIndex) time.Duration {
 
 // GetUnreachableTime returns the time from which the silence of a controller rules out a working link.
 func (m *Manager) GetUnreachableTime(sw grid.SwitchIndex) time.Duration {
-	c := &m.contacts[sw]
-	lossyUntil := min(m.getCollector(sw).lossyUntil, max(c.statusAt, m.since)+maxUnheardDuration)
-	return max(c.silentSince+UnreachableDelay, lossyUntil)
+	return max(m.contacts[sw].silentSince+UnreachableDelay, m.getCollector(sw).lossyUntil)
 }
 
 // observeStatusGap notes a status that ends a long silence, which shows that a link can seem unreachable and yet work.

@@ -260,7 +260,9 @@ func (r *Releaser) mayHaveUnreportedShot(sw grid.SwitchIndex) bool {
 // which is being energized, or has just been. A trip would count against both, so it waits if a brief supply already
 // counts against one of its own, or the other has only this one left. The supply of a reclose does not count.
 func (r *Releaser) awaitsSteadyFeeder(e *estimate.Estimate, supply grid.SegmentIndex, energized []grid.SegmentIndex) bool {
-	hasHadBriefSupply := slices.ContainsFunc(energized, e.HasOneSupplyLeft)
+	hasHadBriefSupply := slices.ContainsFunc(energized, func(segment grid.SegmentIndex) bool {
+		return r.Draft.Segment(segment).UntestedSupplyCount > 0 && e.HasHadBriefSupply(segment)
+	})
 	return slices.ContainsFunc(r.Walker.WalkClosed(r.Draft.MayBeClosed, supply).Segments, func(member grid.SegmentIndex) bool {
 		// The late report of a passage also counts as a change, so the records decide whether a supply is new.
 		isUnsteady := r.Now < r.Times[member].ChangedBefore+r.Settings.GetMaxTripTime() &&

@@ -104,8 +104,7 @@ func (v LoadView) WarmScale(segment grid.SegmentIndex) float64 {
 
 // LoadScale includes cold load: for a dead segment, what a close released now could cause.
 func (v LoadView) LoadScale(segment grid.SegmentIndex) float64 {
-	if v.Draft.IsDead(segment) && (v.Draft.IsBehindBlownRecloser(segment) || v.term.isCutOffByRecloser(segment) ||
-		v.Draft.Laterals.HasSwitchAbove(v.Model, segment, v.Draft.HasBlown)) {
+	if v.Draft.IsDead(segment) && (v.Draft.IsBehindBlownRecloser(segment) || v.term.isCutOffByRecloser(segment)) {
 		return 0
 	}
 	return v.WarmScale(segment) * v.GetColdFactor(segment)
