@@ -12,9 +12,13 @@ An attestation has no effect for 20 s after a closed mark, or after an election 
 **Rejected.** A dry run cannot date the request, as it does a repair report: with no leader, the dry run waits too. An age that the client sends would protect only those clients that send it.
 Blocking reclosing beyond every open mark would turn each temporary fault on the supply side into a lockout, and a commanded close could still pass the switch.
 
-**Open,** as `early-open-mark-exposes-tag`. With a live or restorable supply side and no sensed voltage beyond the mark, an early mark and a true one give the same readings.
-It was first stated as a limit. A reviewer (a model) showed that it is a trade-off: a tag could block its zone across every unattested open mark, as it does across a fuse.
-That would leave the supply side dead after every true mark, which the audit counts as stranded, and which earlier releases restored.
+**With no lost source.** That fix left `early-open-mark-exposes-tag`: with a restorable supply side and no sensed voltage beyond the mark, an early mark and a true one give the same readings.
+It was first stated as a limit. A reviewer (a model) showed that it is a trade-off between promises 1 and 6, and safety wins. A tag now blocks its zone across every unattested open mark, as it
+does across a fuse, in admission, in the blocks of reclosing and in its confirmation. That replaced the separate wait for readings, and reversed the rejection above.
+After a true mark, the supply side now stays dead under the tag until its holder attests the open. The release restored it.
+The audit was not loosened, so it counts that as stranded. The same seeds failed with and without the rule: 2 of 900 with tags, crews and manual switches, and 24 of 500 with `--ordinary --practices`.
+Two regression cases require the supply side of a tripped and marked recloser with no controller to be restored under a tag. So the mark of a candidate of a lateral incident stays trusted,
+which leaves `false-mark-of-candidate-exposes-tag`.
 
 **Tests.** `TestOpenMarkSeparatesATagFromALostSourceOnlyIfAttested`, `TestAttestationDoesNotOverrideARecentClosedMark`, and the cases `early-open-mark-confirms-tag`,
-`marked-fuse-hides-lost-source-from-tag` and `delayed-tag-overrides-closed-mark`.
+`early-open-mark-exposes-tag`, `marked-fuse-hides-lost-source-from-tag` and `delayed-tag-overrides-closed-mark`.

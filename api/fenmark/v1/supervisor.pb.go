@@ -1524,7 +1524,7 @@ type PlaceTagRequest struct {
 	Switch  string                 `protobuf:"bytes,3,opt,name=switch,proto3" json:"switch,omitempty"`
 	Kind    PlaceTagRequest_Kind   `protobuf:"varint,4,opt,name=kind,proto3,enum=fenmark.v1.PlaceTagRequest_Kind" json:"kind,omitempty"`
 	// With bus: the fuses above it that the holder attests to be visibly open. Each is recorded as open. The tag
-	// blocks its whole zone, across every other open switch of the kind fuse. Another switch with no controller is
+	// blocks its whole zone, across every other open fuse or open mark. Another switch with no controller is
 	// accepted if it is marked open in that zone. One that was marked closed in the last 20 s is ignored, with a warning.
 	OpenFuses     []string `protobuf:"bytes,30,rep,name=open_fuses,json=openFuses,proto3" json:"open_fuses,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -147,7 +147,7 @@ func AdviseResumption() *fenmarkv1.NextAction {
 // mustStayDead reports a dead segment that no automatic plan may energize.
 func (a *Advisor) mustStayDead(segment grid.SegmentIndex) bool {
 	return a.current.IsDead(segment) && (a.holdsFault(segment) || a.current.IsSegmentTagged(segment) ||
-		a.current.FindTagBehindFuse(segment) != nil || a.current.NeedsRelease(segment) || a.current.SegmentMode(segment) > state.Advisory)
+		a.current.FindZoneTag(segment) != nil || a.current.NeedsRelease(segment) || a.current.SegmentMode(segment) > state.Advisory)
 }
 
 // findOwnObstacle explains mustStayDead, or returns nil.
@@ -166,11 +166,12 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 		}
 		detail := "it carries " + kind + nameTags(tags)
 		return &Reason{Cause: CauseTagged, Detail: detail, NextAction: adviseRelease(tags[0])}
-	case a.current.FindTagBehindFuse(segment) != nil:
-		tag := a.current.FindTagBehindFuse(segment)
+	case a.current.FindZoneTag(segment) != nil:
+		tag := a.current.FindZoneTag(segment)
 		action := adviseRelease(tag)
-		action.Text += " Or have its holder replace it by one that attests the open fuse."
-		return &Reason{Cause: CauseTagged, Detail: fmt.Sprintf("do-not-energize tag %d behind a fuse blocks its zone", tag.Id), NextAction: action}
+		action.Text += " Or have its holder replace it by one that attests the open fuse or switch."
+		detail := fmt.Sprintf("do-not-energize tag %d behind a fuse or an open mark blocks its zone", tag.Id)
+		return &Reason{Cause: CauseTagged, Detail: detail, NextAction: action}
 	case record.Held:
 		detail := "it is held, since a person opened its switch or rejected its plan"
 		if a.current.MayLackEntries() {

@@ -24,7 +24,7 @@ func (a *Advisor) forbidsSupply(segment grid.SegmentIndex) bool {
 
 // forbidsManualSupply reports a segment that no crew may energize, even under a switching order.
 func (a *Advisor) forbidsManualSupply(segment grid.SegmentIndex) bool {
-	return a.holdsFault(segment) || a.current.IsSegmentTagged(segment) || a.current.FindTagBehindFuse(segment) != nil ||
+	return a.holdsFault(segment) || a.current.IsSegmentTagged(segment) || a.current.FindZoneTag(segment) != nil ||
 		a.current.NeedsRelease(segment)
 }
 

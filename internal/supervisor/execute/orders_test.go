@@ -156,7 +156,7 @@ func TestOperatorsCloseAllowsForEitherPositionOfAnOrderedSwitch(t *testing.T) {
 	f.openSwitch("a23")
 	f.moveByHand("a34", scenario.PositionOpen)
 	f.markPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
-	f.placeTag("a4")
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4", OpenFuses: []string{"a34"}})
 	id := f.openOrder("close a34")
 	f.closeSwitch("a23", "may be closed: segment a4: it carries a do-not-energize tag")
 	f.completeOrder(id, "open a34")

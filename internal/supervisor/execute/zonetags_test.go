@@ -126,3 +126,20 @@ func TestClosedMarkOfABlownFuseWarnsOfItsFaultAndItsTag(t *testing.T) {
 	request := &fenmarkv1.MarkSwitchRequest{Switch: "s-x", Mark: fenmarkv1.MarkSwitchRequest_MARK_CLOSED}
 	f.expectEffects(request, `\(true\) DANGER: .* the fault in x and tagged segment x`)
 }
+
+func TestTagBlocksItsZoneAcrossAnOpenMarkUnlessItIsAttested(t *testing.T) {
+	for _, attested := range [][]string{nil, {"a23"}} {
+		f := startFixture(t, makeManual("a23", ""))
+		removeFault := f.playFault("a3")
+		f.moveByHand("a23", scenario.PositionOpen)
+		f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		id := f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a3", OpenFuses: attested})
+		f.reportRepair("a2")
+		f.advanceTime(settleTime)
+		expectEqual(t, "whether a2 is dead", f.getSegment("a2").Dead, attested == nil)
+		removeFault()
+		f.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
+		f.advanceTime(settleTime)
+		f.checkError(f.checkLoggedLive("a2"))
+	}
+}

@@ -4,12 +4,12 @@ import { formatEnum } from "./format.js";
 
 const crewLabel = "Crew and work (required)";
 
-/** @param {string} bus @param {string[]} fuses Those that the holder can attest. @returns {Action} */
-export function buildSegmentTag(bus, fuses = []) {
+/** @param {string} bus @param {string[]} fuses Those that the holder can attest. @param {string[]} switches Likewise. @returns {Action} */
+export function buildSegmentTag(bus, fuses = [], switches = []) {
   return {
     label: "Place tag", title: `Tag ${bus}: do not energize`, method: "PlaceTag", request: { bus }, reasonLabel: crewLabel,
     consequence: "No close will energize the segment. The tag protects a crew only once it shows as confirmed, and the segment as dead.",
-    choices: fuses.map((id) => ({ label: `Fuse ${id}`, options: [
+    choices: [...fuses, ...switches].map((id) => ({ label: `${fuses.includes(id) ? "Fuse" : "Switch"} ${id}`, options: [
       { label: "not attested", request: {} },
       { label: "I attest that it is visibly open", request: { openFuses: [id] } },
     ] })),

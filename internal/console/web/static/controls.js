@@ -31,6 +31,21 @@ function listFusesAbove(id, switches) {
   return [...path].filter(({ kind }) => kind === "fuse").map(({ state }) => state.id);
 }
 
+/** Lists the manual switches that are marked open at the edge of a segment's zone. @param {string} id @param {SwitchDetail[]} switches */
+function listOpenMarks(id, switches) {
+  const manual = switches.filter(({ remote }) => !remote), zone = new Set([id]);
+  for (const segment of zone) {
+    for (const { fromSegment, toSegment, state } of manual) {
+      const sides = [fromSegment, toSegment];
+      if (state.lastKnownPosition === "POSITION_CLOSED" && sides.includes(segment)) sides.forEach((side) => zone.add(side));
+    }
+  }
+  return manual
+    .filter(({ kind, state }) => kind !== "fuse" && state.lastKnownPosition === "POSITION_OPEN")
+    .filter(({ fromSegment, toSegment }) => zone.has(fromSegment) || zone.has(toSegment))
+    .map(({ state }) => state.id);
+}
+
 /** @param {Context} context @param {SegmentDetail} segment @param {FeederDetail} feeder */
 function renderSegmentControls(context, segment, { tags, switches }) {
   const { id, dead, incident, faultSegments } = segment;
@@ -39,7 +54,7 @@ function renderSegmentControls(context, segment, { tags, switches }) {
     dead ? `${segment.unknown ? "Its voltage is unknown. It lost supply at" : "Dead since"} ${formatClock(segment.deadSinceUnixMs)}${segment.detail && `: ${segment.detail}`}.`
       : segment.supplier && `${segment.unknown ? "No controller reports its voltage. Last supplied" : "Supplied"} by ${segment.supplier}.`,
   ], [
-    buildSegmentTag(id, listFusesAbove(id, switches)), !dead && buildLiveLineTag(id),
+    buildSegmentTag(id, listFusesAbove(id, switches), listOpenMarks(id, switches)), !dead && buildLiveLineTag(id),
     dead && buildRepairReport([id], incident, false),
     faultSegments.length > 1 ? { ...buildRepairReport(faultSegments, incident, true), label: `Repair all ${faultSegments.length} and return` } : dead && buildRepairReport([id], incident, true),
     holdsFault(segment) && buildProbe(id), segment.held && buildHoldRelease(id, id),

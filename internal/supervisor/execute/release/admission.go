@@ -118,7 +118,7 @@ func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
 // The obstacles that people, and the loss of what people logged, put in the way of a close.
 var (
 	ErrTagged      = errors.New("it carries a do-not-energize tag")
-	ErrTaggedZone  = errors.New("a do-not-energize tag lies behind its fuse, which the holder has not attested as open")
+	ErrTaggedZone  = errors.New("a do-not-energize tag lies behind a fuse or an open mark that its holder has not attested")
 	ErrLiveLine    = errors.New("it carries a live-line tag, so only an operator's own close may energize it")
 	ErrUnheard     = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
 	ErrHeld        = errors.New("a person opened its switch or rejected its plan")
@@ -134,7 +134,7 @@ func (t *termView) FindObstacle(segment grid.SegmentIndex, authority Authority) 
 		return ErrTagged
 	case t.Draft.IsSegmentTagged(segment) && authority != ByOperator:
 		return ErrLiveLine
-	case t.Draft.FindTagBehindFuse(segment) != nil:
+	case t.Draft.FindZoneTag(segment) != nil:
 		return ErrTaggedZone
 	case record.Unpatrolled && authority != Probe:
 		return ErrUnpatrolled
