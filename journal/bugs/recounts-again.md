@@ -12,7 +12,7 @@ The guess was that a few causes would cover them. Almost every seed had its own,
 | A new cabinet took its numbers from a neighbour whose report was late, so its next trip had a settled number. | A loss that follows the last proof, and another switch's supply, is not settled. Nor is one that the cabinet has yet to report. | `misnumbered-cabinet-clears-fault` |
 | A new cabinet that started after an unseen supply had the number of the earlier outage, and cleared the unsensed segments of its zone. | It is no witness for them either. | `new-cabinet-clears-unsensed-segment` |
 | A recloser with no indicator tripped in an unmarked loop. The positions gave it no supply, so its trip counted as an exit. | A trip that leaves the far side live is an entry. | `unflagged-trip-in-unmarked-loop` |
-| In an unmarked loop, one switch flagged an entry and then an exit, and the later flag counted. | With no flag elsewhere, the entry is left over. With no sensing delay the case still fails: the flags then belong to an earlier trip than the loss, which came through the tie. | `exit-in-unmarked-loop-hides-entry` |
+| In an unmarked loop, one switch flagged an entry and then an exit, and the later flag counted. | With no flag elsewhere, the entry is left over, or an enclosed zone awaits its other reports. With no sensing delay the first case still fails: the flags then belong to an earlier trip than the loss, which came through the tie. | `exit-in-unmarked-loop-hides-entry`, `sole-supplier-flags-both-directions` |
 | A closed mark joined two zones with a trip each, and the recount took one's exit for the other's. So did a later outage, once the time bounds had widened. | Neither recount clears a located fault. | `late-tie-mark-balances-two-trips`, `later-outage-clears-located-fault` |
 | A crew opened a switch in a dead time, and the reclose seemed to supply the silent segment beyond it. Its controller then reported that it was dead, and nothing withdrew the proof. | That proof is logged as an assumed supply, which such a report refutes. | `neighbour-supply-clears-cut-off-fault` |
 | The trunk's restriction covers a fuse that fails to open, but an open mark had divided them before the verdict. | The segment is unproved. | `open-mark-precedes-verdict-behind-failed-recloser` |

@@ -60,9 +60,9 @@ func isBalancedLoop(z *evidence.Zone, section int) bool {
 }
 
 // hasEntryInUnmarkedLoop reports that the only terminal of z with flags has flagged current in both directions. The exit
-// came through a switch that is recorded as open, and does not balance the entry.
+// came from a second supply, and does not balance the entry.
 func hasEntryInUnmarkedLoop(z *evidence.Zone) bool {
-	if z.IsEnclosed || countFlagged(z, true) != 1 || countFlagged(z, false) != 1 {
+	if countFlagged(z, true) != 1 || countFlagged(z, false) != 1 {
 		return false
 	}
 	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {

@@ -43,16 +43,13 @@ func TestExitAtTheSameSwitchDoesNotBalanceAnEntry(t *testing.T) {
 	both := newSupplier(grid.To, 2, 1)
 	both.Report.Sides[grid.To].Losses[1].Passages[1].Direction = switchio.Reverse
 	for name, c := range map[string]struct {
-		terminals            []evidence.Terminal
-		isEnclosed, expected bool
+		terminals []evidence.Terminal
+		expected  bool
 	}{
-		"both directions":        {[]evidence.Terminal{both, newSupplier(grid.From)}, false, true},
-		"no manual switch":       {[]evidence.Terminal{both}, true, false},
-		"exit at another switch": {[]evidence.Terminal{newSupplier(grid.To, 1), newSupplier(grid.From, 1)}, false, false},
+		"both directions":        {[]evidence.Terminal{both, newSupplier(grid.From)}, true},
+		"exit at another switch": {[]evidence.Terminal{newSupplier(grid.To, 1), newSupplier(grid.From, 1)}, false},
 	} {
-		z := &evidence.Zone{
-			Settings: evidence.Settings{SenseTime: 40 * time.Millisecond}, Terminals: c.terminals, IsEnclosed: c.isEnclosed,
-		}
+		z := &evidence.Zone{Settings: evidence.Settings{SenseTime: 40 * time.Millisecond}, Terminals: c.terminals}
 		if actual := hasEntryInUnmarkedLoop(z); actual != c.expected {
 			t.Errorf("%s: hasEntryInUnmarkedLoop is %v, expected %v", name, actual, c.expected)
 		}

@@ -279,7 +279,10 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		result.reason = evidence.EntryLeftOver
 	}
 	if result.reason == evidence.NoReason && section == 0 && hasEntryInUnmarkedLoop(z) {
-		result.reason = evidence.EntryLeftOver
+		// In an enclosed zone, another controller has passed that exit.
+		if result.reason = evidence.EntryLeftOver; z.IsEnclosed {
+			result.reason = evidence.ReportMissing
+		}
 	}
 	if result.reason == evidence.EntryLeftOver && isBalancedLoop(z, section) {
 		result.reason, result.hasWrongFlag = evidence.Contradiction, true
