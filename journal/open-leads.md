@@ -8,23 +8,22 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
 | commit | what | seeds |
 | --- | --- | --- |
-| `65d2a9a1` | A shown fault is cleared after a tie is closed by hand | 31013337 |
-| `6d6557bf` | A shown fault is cleared | 31021226, and with `--devices dnp3` 31120372 |
-| `6d6557bf` | A verdict rises with no new observation | 31021217, and with `--devices dnp3` 31120096 |
-| `ec42ee67` | A shown fault is cleared | 31031583, 31032232, 31033319, and with `--devices dnp3` 31130625, 31131115 |
-| `ec42ee67` | Another wrong estimate | 31030005, 31030540, 31030632, 31030660, 31031455, 31032009, and with `--devices dnp3` 31130569, 31130846, 31130910, 31130993, 31131138 |
+| `e2f1adbd` | A shown fault is cleared: after an early open mark of its fuse, in an unmarked loop with an indicator that misses, and one not traced | 44000579, 44000755, 46000859 |
+| `e2f1adbd` | The same, behind a fuse that a crew pulled with no mark, or with latched flags beside a fuse. These are probably stated limits. | 31021226, 31032232, and with `--devices dnp3` 31120372 |
+| `e2f1adbd` | A plan moves a switch beside a switching order, after an open mark with no open | 42003262 |
+| `e2f1adbd` | The estimate excludes a true position, or a true cold load | 31031455, 44000148, and with `--devices dnp3` 31130910 |
+| `e2f1adbd` | A blown fuse is not listed | 42003454, 42003922, and with `--devices dnp3` 31130846, 31130993 |
+| `e2f1adbd` | A restriction changes with no new observation, or the hold of a lateral ends | 42002834, 42003932, 46000315, 88200234, and with `--devices dnp3` 31120096 |
 | `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
 | `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
-- At `2d39527e`, these default seeds strand load, and are not traced: 30035308, 30036427, 30037373, 30037644, 30040076, 30041407, 30041423, 30042850, 30043486, 30043732 and 30044542.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
-- Wrong estimates near `2d39527e`: default seed 92101239, which also fails at `38e36748`, and with `--ordinary --practices` 92000017, 92000079, 92000122, 92000208, 88200150 and 88200234.
-- At `ad86bd73`, a restriction rises with no new observation in the default seeds 34001030, 34002087 and 34004995.
-- At `79fc47fe`, with `--ordinary --practices`, seeds 37000557, 37000577, 37001599, 37001703 and 37001944 have wrong estimates.
-- With `--with model-edits,new-cabinets`, seed 33200275 has a wrong estimate near `975bcdf5`. So has 33000151 with `--with fuses,new-cabinets,batteries`.
+- At `e2f1adbd`, the default seeds 43003068 and 45000116 strand load, and are not traced. [Recounts again](bugs/recounts-again.md) sorts fifteen earlier ones.
+- At `ad86bd73`, default seed 34001030 raised a silent segment from unproved to in zone after a model change. It passes now, but its cause was not found, and it would not shrink.
+- With `--with fuses,new-cabinets,batteries`, the hold of a lateral ends with no release in seed 33000151, near `e2f1adbd`.
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.

@@ -57,6 +57,23 @@ Fifteen default seeds that strand load were sorted. Two had one cause, which is 
 
 So no one fix would halve their rate. The largest group is a deliberate refusal.
 
+## Sweeps
+
+Each row is a range of new seeds, rounded down to 500, on a build with the fixes until then.
+
+| Build | Draws | First seed | Seeds | Wrong estimates | Unsafe or forbidden | Others |
+| --- | --- | --- | --- | --- | --- | --- |
+| About c7b6f2b8 | default | 41000000 | 1,500 | 0 | 0 | 1 |
+| About b2a3c152 | default | 41003000 | 5,000 | 1, since fixed | 0 | 3, one since fixed |
+| About 5cd62472 | default | 41008000 | 5,000 | 0 | 0 | 0 |
+| About 2da29531 | default | 43000000 | 3,000 | 0 | 0 | 1 |
+| About e2f1adbd | default | 45000000 | 3,000 | 0 | 0 | 1 |
+| About c7b6f2b8 | `--ordinary --practices` | 42000000 | 2,000 | 2, since fixed | 6 | 82 |
+| About e2f1adbd | `--ordinary --practices` | 46000000 | 1,000 | 3 | 1 | 57 |
+
+The ordinary sweeps between those had 13 wrong estimates in about 4,000 seeds. So that rate has not measurably fallen: each new seed has a new cause.
+All but one of the 151 failed seeds of the last two rows also fail at 4c09f4e0. The unsafe ones are overloads, and one tag beside a close by hand.
+
 ## What failed
 
 - **Counting no exit that came with a loss against an entry that had none.** A fuse between the two gives exactly that, and it opened a needless incident. A unit test caught it.
