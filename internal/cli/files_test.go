@@ -44,7 +44,7 @@ func TestFileCommandsGiveExitStatusAndMessage(t *testing.T) {
 		{strings.Fields("generate storm --network o.json --kind derecho -o s.json"), 0, "64 faults"},
 		{strings.Fields("generate storm --network i.json --kind ice -o s.json"), 0, "in 72h4m"},
 		{strings.Fields("generate storm --network o.json --worst 1m -o s.json"), 2, "needs a kind"},
-		{strings.Fields("init --dir c --network o.json --gateway 127.0.0.1:1"), 2, `switch "f1-cb" (12 in all): the supervisor does not support reclose_s`},
+		{strings.Fields("init --dir c --network o.json --gateway 127.0.0.1:1"), 0, "replica"},
 		{strings.Fields("generate network --feders 4"), 2, "--feders"},
 		{strings.Fields("generate network --feeders 4 -o new/directory/n.json"), 0, "4 feeders"},
 		{[]string{"powerflow", "--network", importSample}, 2, "fenmark import"},

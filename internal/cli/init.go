@@ -10,7 +10,6 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/unsupported"
 )
 
 func init() {
@@ -35,9 +34,6 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 		return usageError("give --gateway, or --substation for every substation")
 	}
 	model, err := grid.Load(c.Network)
-	if err == nil {
-		err = unsupported.CheckNetwork(c.Network, model, nil)
-	}
 	if err != nil {
 		return err
 	}

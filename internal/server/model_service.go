@@ -16,7 +16,6 @@ import (
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/modelchange"
-	"fenmark.example/fenmark/internal/supervisor/unsupported"
 	"fenmark.example/fenmark/internal/util/input"
 )
 
@@ -78,9 +77,6 @@ func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.Change
 
 func (s modelService) prepareChange(base modelchange.Version, request *fenmarkv1.ChangeModelRequest) (*modelchange.Change, error) {
 	next, err := grid.Parse("network", request.Network)
-	if err == nil {
-		err = unsupported.CheckNetwork("network", next, base.Model)
-	}
 	if err != nil {
 		return nil, err
 	}

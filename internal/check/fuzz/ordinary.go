@@ -10,8 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
-// ordinaryFeatures are drawn only by DrawOrdinary, because most of their cases fail: the supervisor does not
-// handle the equipment in package unsupported, or lost sources. Move each to features once it does.
+// ordinaryFeatures are drawn only by DrawOrdinary, because about 4% of their cases fail, mostly by load that stays dead.
 var ordinaryFeatures = []feature{
 	{name: "fuses", probability: 0.5, changeNetwork: (*drawer).addFuses},
 	{name: "reclosing", probability: 0.6, changeNetwork: (*drawer).addReclosing},
