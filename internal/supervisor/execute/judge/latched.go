@@ -22,8 +22,8 @@ func (x *examination) hasUncountedLatch(z *evidence.Zone) bool {
 }
 
 // mayHideEntry reports that the latched flag of sw may stand for two trips: the one that cut the supply of near, and
-// one of a switch further out at the same time. The exit of the second would then seem to balance the entry of the
-// first. An adapter ends its history if a flag that was set earlier could hide a passage.
+// another at the same time. That is one of a switch further out or, in a loop, of the other supply. The exit of one
+// would then seem to balance the entry of both. An adapter ends its history if an earlier flag could hide a passage.
 func (v zoneView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool {
 	if !v.Model.Switches[sw].LatchedFlags {
 		return false
@@ -31,23 +31,43 @@ func (v zoneView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool
 	if own := v.listRecentLosses(sw, near); len(own) > 0 && !v.mayHaveFed(sw, near, own) {
 		return false
 	}
-	mayHaveTrip := false
+	if v.countPossibleTrips(sw, near, false) > 0 {
+		return true
+	}
+	far := v.Model.Switches[sw].Across(near)
+	supplies := v.Walker.WalkRadial(0, func(other grid.SwitchIndex, next grid.SegmentIndex) bool {
+		return other != sw && !v.Draft.Laterals.Contains(next) && v.wasClosed(other)
+	}, far)
+	isLoop := !v.isSource(far) && (supplies.HasLoop || len(supplies.Breakers) > 1)
+	return isLoop && v.countPossibleTrips(sw, far, true) > 1
+}
+
+// countPossibleTrips follows the fault current from start, away from sw, and counts the switches that may have tripped
+// on it. isTowardSupply means against its direction.
+func (v zoneView) countPossibleTrips(sw grid.SwitchIndex, start grid.SegmentIndex, isTowardSupply bool) int {
+	var trippers []grid.SwitchIndex
 	v.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &v.Model.Switches[other]
-		if other == sw || v.isSource(far) || v.Draft.Laterals.Contains(far) || !v.wasClosed(other) {
+		if other == sw || v.isSource(far) && !isTowardSupply || v.Draft.Laterals.Contains(far) || !v.wasClosed(other) {
 			return false
 		}
 		if !device.Remote {
-			return true
+			return !v.isSource(far)
 		}
 		v.addInput(other)
-		losses := v.listRecentLosses(other, device.Across(far))
-		isUnknown := len(losses) == 0 && v.mayLackLoss(other, device.Across(far))
-		mayHaveTrip = mayHaveTrip || device.IsProtective() && isUnknown ||
-			slices.ContainsFunc(losses, func(loss evidence.Loss) bool { return loss.HasTripped })
-		return isUnknown || v.mayHaveFed(other, far, losses)
-	}, near)
-	return mayHaveTrip
+		near, fed := device.Across(far), far
+		if isTowardSupply {
+			fed = near
+		}
+		losses := v.listRecentLosses(other, near)
+		isUnknown := len(losses) == 0 && v.mayLackLoss(other, near)
+		hasTripped := slices.ContainsFunc(losses, func(loss evidence.Loss) bool { return loss.HasTripped })
+		if (hasTripped || device.IsProtective() && isUnknown) && !slices.Contains(trippers, other) {
+			trippers = append(trippers, other)
+		}
+		return !v.isSource(far) && (isUnknown || v.mayHaveFed(other, fed, losses))
+	}, start)
+	return len(trippers)
 }
 
 // mayHaveFed reports that one of losses, which sw has reported, may have come with fault current into segment.
