@@ -18,9 +18,8 @@ const (
 	// open of 1 s, that leaves 0.5 s of the time limit for isolation.
 	leaderTimeout = 1500 * time.Millisecond
 	// A lockout can follow the loss by a whole sequence, in which the leader may fail. If the last acknowledged status
-	// is then older than maxAcknowledgedAge, the grant waits renewalTimeout for the acknowledgement of another.
+	// is then older than maxAcknowledgedAge, the grant asks for the acknowledgement of another.
 	maxAcknowledgedAge = 500 * time.Millisecond
-	renewalTimeout     = 1200 * time.Millisecond
 )
 
 // handover tracks an acknowledgement of a side's loss of voltage that has preceded the lockout.
@@ -75,10 +74,14 @@ func (c *Controller) getEarliestOpenTime(side int) time.Duration {
 	if !c.durable.grant.GetHasStartInterlock() {
 		return 0
 	}
+	openAt := c.sensor.events[c.sensor.findLoss(side)].Time - c.sensor.senseTime + leaderTimeout
 	if lockoutAt := c.isolation.sides[side].handover.lockoutAt; lockoutAt != 0 {
-		return lockoutAt + renewalTimeout
+		openAt = lockoutAt + fieldlink.StartRenewalTimeout
 	}
-	return c.sensor.events[c.sensor.findLoss(side)].Time - c.sensor.senseTime + leaderTimeout
+	if c.durable.grant.GetAwaitsSequenceEnd() {
+		return max(openAt, c.getSequenceEnd(side))
+	}
+	return openAt
 }
 
 // mayStartOpen returns the value of fieldlink.Equipment.MayStartOpen.

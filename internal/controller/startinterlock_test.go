@@ -106,3 +106,18 @@ func TestStartInterlockRefusesAnOpenAfterAnUnacknowledgedLoss(t *testing.T) {
 	f.sendCommand(command)
 	f.expectRequestCount(1)
 }
+
+func TestStartInterlockAwaitsTheEndOfTheLongestSequence(t *testing.T) {
+	const sequenceTime = 5 * time.Second
+	chain := createChain(t, 3, func(_ int, grant *fieldpb.Grant) {
+		grant.HasStartInterlock, grant.AwaitsSequenceEnd = true, true
+		grant.MaxSequenceMs = uint32(sequenceTime.Milliseconds())
+	})
+	chain[0].loseVoltage(switchio.Forward, toSide)
+	chain[0].senseOpen(switchio.CauseProtection)
+	tripFeeder(1, chain[1:]...)
+	exchangeReports(sequenceTime-100*ms, chain...)
+	chain[1].expectRequestCount(0)
+	exchangeReports(200*ms, chain...)
+	chain[1].expectRequestCount(1)
+}

@@ -10,6 +10,9 @@ import (
 // waits for its peers' evidence. After that its grant does not open it.
 const StartEvidenceTimeout = 3 * time.Second
 
+// StartRenewalTimeout is how long after a lockout such a switch waits for the answer of a leader that it has asked.
+const StartRenewalTimeout = 1200 * time.Millisecond
+
 // Equipment is the state of a switch's reclosing, battery and interlock, and its device's limitations.
 type Equipment struct {
 	// These fields are those of switchio.Reading.

@@ -100,6 +100,8 @@ type Grant struct {
 	HasStartInterlock bool `protobuf:"varint,13,opt,name=has_start_interlock,json=hasStartInterlock,proto3" json:"hasStartInterlock,omitempty"`
 	// Unless 0, how long a full battery lasts. It dates the end of a battery that the switch cannot.
 	BatteryMs uint64 `protobuf:"varint,14,opt,name=battery_ms,json=batteryMs,proto3" json:"batteryMs,omitempty"`
+	// A switch with a start interlock opens only after max_sequence_ms, even if it has learnt of a lockout.
+	AwaitsSequenceEnd bool `protobuf:"varint,15,opt,name=awaits_sequence_end,json=awaitsSequenceEnd,proto3" json:"awaitsSequenceEnd,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -178,6 +180,13 @@ func (x *Grant) GetBatteryMs() uint64 {
 	return 0
 }
 
+func (x *Grant) GetAwaitsSequenceEnd() bool {
+	if x != nil {
+		return x.AwaitsSequenceEnd
+	}
+	return false
+}
+
 // ForeignVersion is a grant version that one boot of a controller has reported, and that the leader's log never issued.
 type ForeignVersion struct {
 	unknownFields []byte
@@ -252,6 +261,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.LacksIndicator = m.LacksIndicator
 	r.HasStartInterlock = m.HasStartInterlock
 	r.BatteryMs = m.BatteryMs
+	r.AwaitsSequenceEnd = m.AwaitsSequenceEnd
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
@@ -407,6 +417,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.AwaitsSequenceEnd {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AwaitsSequenceEnd)
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.BatteryMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.BatteryMs))
@@ -571,6 +586,7 @@ func (m *Grant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.LacksIndicator)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasStartInterlock)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.BatteryMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.AwaitsSequenceEnd)
 	n += len(m.unknownFields)
 	return n
 }
@@ -852,6 +868,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsSequenceEnd", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AwaitsSequenceEnd = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -126,6 +126,9 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 		BatteryMs:         uint64(m.Model.Switches[sw].BatteryS * 1000),
 		LacksIndicator:    m.Model.Switches[sw].Indicator == grid.IndicatorNone,
 		HasStartInterlock: m.Model.Switches[sw].Interlock == grid.InterlockStart,
+		// A recloser in a loop that a person has closed is nobody's peer, so only that wait is always safe. It misses
+		// the time limit for isolation with no majority. Real devices, which all have latched flags, take the wait.
+		AwaitsSequenceEnd: m.Model.Switches[sw].LatchedFlags,
 	}
 	if higher := m.contacts[sw].higherVersion; m.hasForeignVersion(sw) {
 		grant.Replaces = &fieldpb.ForeignVersion{Version: higher.version, Boot: higher.boot}

@@ -54,7 +54,7 @@ func (r *Releaser) mayGrantOpen(e *estimate.Estimate, sw grid.SwitchIndex) bool 
 	// A controller that no detour has reached since the loss has not heard its peers either.
 	startDelay := fieldlink.StartEvidenceTimeout
 	if status.Equipment.MayStartOpen {
-		startDelay = max(startDelay, r.Contacts.Settings.MaxSequenceTime)
+		startDelay = max(startDelay, r.Contacts.Settings.MaxSequenceTime+fieldlink.StartRenewalTimeout)
 	}
 	settleDelay := r.GetSettleDelay(sw, r.boundOpenTime(sw))
 	return r.GetTimeSinceSupply(from) < telemetry.Lengthen(startDelay+settleDelay)
