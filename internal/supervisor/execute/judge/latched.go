@@ -6,14 +6,28 @@ import (
 
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
+// latchView is the view of a zone whose latest loss of voltage followed the local time lostAfter.
+type latchView struct {
+	zoneView
+	lostAfter time.Duration
+}
+
 // hasUncountedLatch reports that a latched flag of a supplier of z may stand for more entries than one.
 func (x *examination) hasUncountedLatch(z *evidence.Zone) bool {
-	view := zoneView{
-		reader: x.reader, inputs: &x.inputs, since: z.FindEarliestLoss(), until: x.Now,
-		lostBefore: x.ToLocalTime(x.next.Restriction.RaisedMs),
+	since, lostBefore := boundLosses(z)
+	view := latchView{lostAfter: state.Never, zoneView: zoneView{
+		reader: x.reader, inputs: &x.inputs, since: since, until: x.Now,
+		lostBefore: max(lostBefore, x.ToLocalTime(x.next.Restriction.RaisedMs)),
+	}}
+	for _, t := range z.Terminals {
+		if t.Report != nil && len(t.Report.Sides[t.Side].Losses) > 1 {
+			losses := t.Report.Sides[t.Side].Losses
+			view.lostAfter = max(view.lostAfter, x.boundChange(t.Report, losses[len(losses)-1].LostAt))
+		}
 	}
 	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
 		return t.SupplyUntil != evidence.Never &&
@@ -24,7 +38,7 @@ func (x *examination) hasUncountedLatch(z *evidence.Zone) bool {
 // mayHideEntry reports that the latched flag of sw may stand for two trips: the one that cut the supply of near, and
 // another at the same time. That is one of a switch further out or, in a loop, of the other supply. The exit of one
 // would then seem to balance the entry of both. An adapter ends its history if an earlier flag could hide a passage.
-func (v zoneView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool {
+func (v latchView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool {
 	if !v.Model.Switches[sw].LatchedFlags {
 		return false
 	}
@@ -44,7 +58,7 @@ func (v zoneView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool
 
 // countPossibleTrips follows the fault current from start, away from sw, and counts the switches that may have tripped
 // on it. isTowardSupply means against its direction.
-func (v zoneView) countPossibleTrips(sw grid.SwitchIndex, start grid.SegmentIndex, isTowardSupply bool) int {
+func (v latchView) countPossibleTrips(sw grid.SwitchIndex, start grid.SegmentIndex, isTowardSupply bool) int {
 	var trippers []grid.SwitchIndex
 	v.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &v.Model.Switches[other]
@@ -60,7 +74,7 @@ func (v zoneView) countPossibleTrips(sw grid.SwitchIndex, start grid.SegmentInde
 			fed = near
 		}
 		losses := v.listRecentLosses(other, near)
-		isUnknown := len(losses) == 0 && v.mayLackLoss(other, near)
+		isUnknown := v.mayLackLoss(other, near, losses)
 		hasTripped := slices.ContainsFunc(losses, func(loss evidence.Loss) bool { return loss.HasTripped })
 		if (hasTripped || device.IsProtective() && isUnknown) && !slices.Contains(trippers, other) {
 			trippers = append(trippers, other)
@@ -82,13 +96,17 @@ func (v zoneView) mayHaveFed(sw grid.SwitchIndex, segment grid.SegmentIndex, los
 }
 
 // mayLackLoss reports that the record of sw ends before the latest outage on the side of segment, or starts after it.
-func (v zoneView) mayLackLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+// losses is the result of listRecentLosses.
+func (v latchView) mayLackLoss(sw grid.SwitchIndex, segment grid.SegmentIndex, losses []evidence.Loss) bool {
 	report := v.getReport(sw)
 	if report == nil {
 		return true
 	}
-	own := &report.Sides[v.Model.Switches[sw].SideOf(segment)]
-	return own.IsLive && report.SampledAfter < v.lostBefore || v.mayFollowSince(report, own.Losses[0].LostAt)
+	if len(losses) > 0 {
+		return report.SampledAfter < v.lostBefore && boundChangeEnd(report, losses[len(losses)-1].LostAt) < v.lostAfter
+	}
+	first := report.Sides[v.Model.Switches[sw].SideOf(segment)].Losses[0]
+	return report.SampledAfter < v.lostBefore || v.mayFollowSince(report, first.LostAt)
 }
 
 func (v zoneView) mayFollowSince(report *evidence.Report, cabinetTime time.Duration) bool {
