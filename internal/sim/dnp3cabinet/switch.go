@@ -1,7 +1,6 @@
 package dnp3cabinet
 
 import (
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/adapter/pointmap"
@@ -104,17 +103,28 @@ func (s *Switch) operateControl(now time.Duration, name pointmap.ControlName) {
 		request = s.block
 		request.WritesBlock, request.RecloseBlocked = true, name == pointmap.BlockReclosing
 	case pointmap.OpenControl, pointmap.CloseControl:
-		request.Cause = switchio.CauseManual // Another master has sent it.
-		if index := slices.IndexFunc(
-			s.moves,
-			func(r switchio.Request) bool { return r.ID == s.currentID },
-		); index >= 0 {
-			request = s.moves[index]
-		}
+		request = s.takeMove(name == pointmap.CloseControl)
 		request.Close, request.AwaitSupply, request.OnlyIfDead = name == pointmap.CloseControl, false, false
 	}
 	request.Deadline = never
 	s.requests = append(s.requests, request)
+}
+
+// takeMove removes and returns the request that a control carries out. Between processes, the control can overtake the
+// reading that sets currentID.
+func (s *Switch) takeMove(isClose bool) switchio.Request {
+	index := -1
+	for candidate, move := range s.moves {
+		if move.Close == isClose && (index < 0 || s.moves[index].ID != s.currentID) {
+			index = candidate
+		}
+	}
+	if index < 0 {
+		return switchio.Request{Cause: switchio.CauseManual} // Another master has sent it.
+	}
+	request := s.moves[index]
+	s.moves = s.moves[index+1:]
+	return request
 }
 
 // TakeRequests returns the requests for the plant's switch that controls have caused since the last call.
