@@ -118,7 +118,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [audit-ordinary-equipment](audit-ordinary-equipment.md) | How the audit reads the promises on that equipment. |
 | [fuzz-ordinary-equipment](fuzz-ordinary-equipment.md) | The truth monitor, the replay and the audit for that equipment, and for orders. |
 | [start-switch-opens](start-switch-opens.md) | Why the leader opens a switch that cannot abort, and its grant is only the fallback. |
-| [sweeps-of-ordinary-equipment](sweeps-of-ordinary-equipment.md) | Failures in new seeds, and why a deployment still refuses reclosing and `start` interlocks. |
+| [sweeps-of-ordinary-equipment](sweeps-of-ordinary-equipment.md) | Failures in new seeds, and why a deployment now accepts reclosing and `start` interlocks. |
 | [review-of-ordinary-equipment](review-of-ordinary-equipment.md) | An independent review of the plant, the auditor and the changed tests. |
 | [review-of-the-checks](review-of-the-checks.md) | Which relaxed checks stand, and what became of the old estimator's tests. |
 | [review-of-the-relaxed-checks](review-of-the-relaxed-checks.md) | An independent review of wider exemptions and of the riskiest changes, with four defects. |

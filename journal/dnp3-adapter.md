@@ -77,6 +77,31 @@ Three simulated storms had 60 faults in two minutes on 100 ordinary feeders, wit
 with a p50 of 27.47 s against 27.36 s on native devices. Each of the others stranded one zone, of 292 and 2,222 kW: a fuse blew, and its breaker tripped 0.2 or 1.4 s
 later, while the flags were still set. A flag cannot show whether the second fault passed it.
 
+## Storms
+
+Each storm below has 60 faults in two minutes on 100 ordinary feeders, a tail of 90 s, and a leader kill at the peak. Four of the seeds 1 to 8 stranded load, in five places:
+
+| cause | places | fix |
+| --- | --- | --- |
+| A trip 3 or 4 s after a blown fuse ended the history of each switch that had flagged the fuse. The bound was the controller's window of 5 s, and not the time that protection takes. | 2 | `clearing_ms` in the point map. With the simulator's settings the bound is now 1 s. |
+| A trip during the close of a tie left the zone's exit as a possible supplier, with a latched flag. | 1 | The rule for latched flags uses the tie's report, as the count did. |
+| A trip 0.25 or 0.72 s after a blown fuse | 2 | None. The count can take so recent an exit for the trip's own, and a flag may have merged the entries that should balance it. |
+
+With both fixes, 6 of the new seeds 11 to 18 kept every promise. Seed 18 had a trip 0.8 s after a fuse, and seed 13 is an [open lead](open-leads.md). None broke a safety promise.
+
+Two unsafe gaps in the rule for latched flags came up in the sweeps. It ignored two trips on the supply side, in a loop (seed 31111457). It also took a record that ended dead in an earlier outage for proof that a recloser had not tripped
+(seed 41500687: 6 of 40 runs closed onto the fault, and now none).
+
+| real processes, at a load average near 100 on 32 cores | `restore_s` p50 | promises |
+| --- | --- | --- |
+| Seed 1, packed, DNP3 | 21.44 | All kept |
+| The same with native switches and `sense_ms` 40 | 21.49 | All kept |
+| The same with `sense_ms` 250, which a native switch really uses up | 21.82 | All kept |
+| 12 feeders and 8 faults, with 96 adapter processes | 17.70 | All kept |
+
+An adapter process took at most 3.5 MiB of private memory, and 0.8% of a core. In simulation, p50 over DNP3 differed from the native one with `sense_ms` 40 by -372, +147 and +31 ms (seeds 11, 12 and 14).
+Other plans change the samples by more than the adapter's delay, so those runs do not resolve 50 ms.
+
 ## Not built
 
 Line tests, and a device's fault counter, which would count what a flag merges.

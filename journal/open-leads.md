@@ -17,6 +17,8 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 | `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
 | `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
+- At `7d5d3ccf`, in seed 41400472 of `--ordinary --practices`, a crew closes a switch while the dead close of a retest travels, and that close completes onto the fault.
+- At `7d5d3ccf`, the [DNP3 storm](dnp3-adapter.md#storms) of seed 13 never plans a clear segment that has a supply at two switches.
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
@@ -37,7 +39,6 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
 | --- | --- | --- |
 | 37001657 at `79fc47fe`, 50001083 at `3b0b9c26`, 42000270, 42000862 and 43450469 at `4c09f4e0` | A close overloads a feeder or a source. | The limit of an open mark that precedes its move, with load behind it that is dead or has no sensor. |
 | 31031999 at `ec42ee67` | A line test meets a located fault. | The limit of a fuse that blows together with a trip above it. The breaker has no indicator, so one fault on the trunk beside that fuse gives the same readings. |
-| 31111457 at `65d2a9a1`, with `--devices dnp3` | A shown fault is cleared, and energized. | The fault is masked by a simultaneous temporary one beyond it, in a loop. The audit counts it as shown, since it tripped the second supply. One permanent fault at the further bus gives the same first 38 events. |
 | 31030836 at `ec42ee67` | A hold ends with no release. | An early open mark held live segments, and their voltage ended the hold. Both commits waited for a majority until after the real open, whose outage was then not restored. |
 | 31031079 at `ec42ee67` | The same | A found fault ends the hold of a second segment behind the same open fuse, as in seed 38300302 below. No close reaches it. |
 

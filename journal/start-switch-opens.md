@@ -43,7 +43,7 @@ A command whose first copy is lost can still pass, if its repeat acknowledges a 
 | The same: `isolate_located_s` p99 | 8.62 | 8.64 | 8.63 |
 | The same: avoidable customer-minutes of each run | 1.6%, 0.9% | 3.2%, 1.1% | 1.5%, 0.9% |
 | The same: moves that expired and were repeated | 3 | 0 | 34 |
-| Failed seeds of 500, `--ordinary --practices --devices dnp3`, from 41100000 | 62 | 64 | not run |
+| Failed seeds of 500, `--ordinary --practices --devices dnp3`, from 41100000 | 62 | 64 | 55, with other fixes |
 
 In one trace, the leader's opens began 0.2 s after the grants' had. The avoidable minutes vary with the order of faults and pickups, which any change of timing alters.
 The first and the last case above still leave load dead, as `K25`.
@@ -58,3 +58,7 @@ Let history A be a radial feeder that locks out on a shown fault, whose boundary
 
 The last two were first listed as limits too. The review pointed out that they need that silence: where those controllers run, a wider peer protocol could tell B from A. None is built, so they are the known issue
 `voltage-returns-during-grant-open`.
+
+A sweep then found case 2 over DNP3, with a remote tie that a crew had closed (seed 41500701, `hand-closed-loop-without-majority`). Only a wait for the longest sequence excludes every loop, and it breaks promise 6 in every
+network that recloses and has no majority. An isolation with no majority restores nobody, so switches with `latched_flags` now take that wait; every device behind an adapter has them. The unsafe runs fell from 8 of 8 to 0 of 8.
+Late isolation with no majority rose from 4 of 800 DNP3 seeds to 15 of 800 others (`adapter-isolation-awaits-sequence`). A native `start` switch, which only the simulator implements, keeps the 3 s and the hazard.
