@@ -35,6 +35,9 @@ If the tie is closed, the switch is then live too, and its controller refuses th
 The review found that a crew could still close that tie between the status and the command (19 of 20 runs). So the controller refuses an open after a loss that the leader had not logged, as it already did for a close: 0 of 20.
 A command whose first copy is lost can still pass, if its repeat acknowledges a loss that preceded its stamp.
 
+A [DNP3 storm](dnp3-adapter.md#storms) with no crew showed another gap (seed 22). A recloser completed its close after the one above it had tripped. The leader checked that the upper one had reported since the last change of the
+faulted segment, which had been dead for 6 s, and opened its `start` switch before the next shot. The check now covers each dead segment of the supply path: 19 of 24 runs were unsafe, and now none (`trip-above-closing-recloser`).
+
 ## Cost
 
 | measure | before | first version | with both review fixes |

@@ -48,14 +48,21 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	isInDeadTime := func(sw grid.SwitchIndex) bool {
 		return t.Draft.MayReclose(sw) && (!t.Contacts.IsSilent(sw) || isRecent(sw))
 	}
+	// A trip further up the path changes nothing at a segment that was already dead, and can still supply it later.
+	changedBefore := t.Times[segment].ChangedBefore
 	for _, sw := range t.ListPossibleSupplySwitches(segment) {
 		record := t.Draft.Switch(sw)
 		// Only its own report tells that a lost source has returned to a breaker.
 		mayHaveSupply := !t.IsDeadSwitch(sw) || t.Model.Switches[sw].Heads != grid.None && t.Contacts.IsSilent(sw)
 		hasUnreportedTrip := record.Closed && mayHaveSupply && !record.RecloseBlock.GetConfirmed() &&
-			(record.InSequence || t.Links.Link(sw).SampledAfter < t.Times[segment].ChangedBefore)
+			(record.InSequence || t.Links.Link(sw).SampledAfter < changedBefore)
 		if isInDeadTime(sw) || hasUnreportedTrip && t.Model.Switches[sw].HasReclosing() && isRecent(sw) {
 			return sw
+		}
+		for _, side := range t.Model.Switches[sw].Segments {
+			if t.Draft.IsDead(side) {
+				changedBefore = max(changedBefore, t.Times[side].ChangedBefore)
+			}
 		}
 	}
 	for _, member := range t.findDeadTrunk(segment) {
