@@ -88,7 +88,7 @@ Each storm below has 60 faults in two minutes on 100 ordinary feeders, a tail of
 | A trip 0.25 or 0.72 s after a blown fuse | 2 | None. The count can take so recent an exit for the trip's own, and a flag may have merged the entries that should balance it. |
 
 With both fixes, 10 of the 14 new seeds 11 to 18 and 21 to 26 kept every promise. Seeds 18 and 23 had a trip 0.8 and 0.7 s after a fuse, and seed 13 is an [open lead](open-leads.md).
-Seed 22 broke promise 1, by an [open of a `start` switch](start-switch-opens.md) that is now fixed.
+Seed 22 broke promise 1, by an [open of a `start` switch](start-switch-opens.md) that is now fixed. It then kept every promise too.
 
 Two unsafe gaps in the rule for latched flags came up in the sweeps. It ignored two trips on the supply side, in a loop (seed 31111457). It also took a record that ended dead in an earlier outage for proof that a recloser had not tripped
 (seed 41500687: 6 of 40 runs closed onto the fault, and now none).

@@ -18,14 +18,17 @@ Each sweep drew new seeds with `fuzz --ordinary --practices`. Most failures are 
 | about `7d5d3ccf` | native | 41400000 | 90 of 2,200 | 1 dead close that a crew's close overtook |
 | about `7d5d3ccf` | DNP3 | 41500000 | 84 of 800 | 1 tag after an early open mark, 1 open by a grant in a loop, 1 close after a latched flag, 1 open that a source's return overtook |
 | with the fixes of that loop and that flag | DNP3 | 41600000 | 91 of 800 | none |
+| with the fix of `trip-above-closing-recloser` | native, `--with reclosing,start-interlocks` | 41800000 | 35 of 700 | none |
+| the same | DNP3, `--with reclosing` | 41900000 | 44 of 300 | 1 reclose onto a live-line tag, 1 s after a crew had closed a tie (41900207) |
 
 The share of failed seeds did not fall. Several fixes leave load dead that was restored unsafely before.
 
 ## A deployment accepts `reclose_s` and `start`
 
 It refused them while the sweeps had unsafe moves that were particular to them, which were [opens of a `start` switch](start-switch-opens.md). The condition was 3,000 new seeds with none.
-The last native and the last DNP3 sweep meet it. The sweeps before those show what that equipment can still do, at about one seed in 2,000:
+The sweeps from 41400000 and 41600000 meet it. The others show what that equipment can still do, at about one seed in 2,000:
 
-- A reclose can reach a tag that relied on an early open mark.
+- A reclose can reach a live-line tag before its block, just after a close by hand. That is a stated limit.
+- A reclose could reach a tag that relied on an early open mark, which has since been fixed.
 - A reclose can overload its own feeder by cold load, with a `ramp_s` of 2 s. No command contributes.
 - A source can return during an open, which is a stated limit.
