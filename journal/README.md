@@ -108,6 +108,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [baseline](baseline.md) | The commits that later speed is compared with, and their figures. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
+| [last-check](last-check.md) | The promises checked on an ordinary fleet of real processes, and the earlier releases' data. |
 | [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |
 | [operator-advice](operator-advice.md) | One source for causes, counts and next actions, and how a sent write is cancelled. |
 | [undecidable](undecidable.md) | Another history as the only excuse for a dead segment, and what stays a violation. |
