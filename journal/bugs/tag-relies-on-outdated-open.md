@@ -22,3 +22,6 @@ which leaves `false-mark-of-candidate-exposes-tag`.
 
 **Tests.** `TestOpenMarkSeparatesATagFromALostSourceOnlyIfAttested`, `TestAttestationDoesNotOverrideARecentClosedMark`, and the cases `early-open-mark-confirms-tag`,
 `early-open-mark-exposes-tag`, `marked-fuse-hides-lost-source-from-tag` and `delayed-tag-overrides-closed-mark`.
+
+**In a loop of open marks,** the search for a tag first stopped at each segment that it had visited, so a path through an attested open hid one through an unattested mark.
+Each tag with an attestation now has its own search (`TestAttestedOpenHidesNoOtherPathToATag`).

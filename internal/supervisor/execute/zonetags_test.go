@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -141,5 +142,23 @@ func TestTagBlocksItsZoneAcrossAnOpenMarkUnlessItIsAttested(t *testing.T) {
 		f.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
 		f.advanceTime(settleTime)
 		f.checkError(f.checkLoggedLive("a2"))
+	}
+}
+
+// The manual switches s-x and s-y, and the tie xy, form a loop at a4.
+func TestAttestedOpenHidesNoOtherPathToATag(t *testing.T) {
+	for _, attested := range [][]string{{"s-x"}, {"s-y"}, {"s-x", "s-y"}} {
+		f := startFixture(t, addLateral("a4", "x"), addLateral("a4", "y"), removeController("s-x"),
+			removeController("s-y"), func(network *grid.Network) {
+				network.Switches = append(network.Switches,
+					grid.SwitchRecord{ID: "xy", From: "x", To: "y", NormallyOpen: true, Remote: new(false)})
+			})
+		f.openSwitch("a34")
+		f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.markPosition("xy", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+		f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "x", OpenFuses: attested})
+		isBlocked := f.getTerm().Draft.FindZoneTag(f.model.GetSegmentOfBus("a4")) != nil
+		expectEqual(t, fmt.Sprint("whether a4 is blocked with ", attested), isBlocked, len(attested) == 1)
 	}
 }

@@ -36,32 +36,37 @@ func (s *State) FindZoneTag(segment grid.SegmentIndex) *statepb.Tag {
 	if len(s.segmentTags) == 0 {
 		return nil
 	}
+	// Open marks can form a loop, so an attested open on one path to a tag says nothing about the others.
+	return s.searchZoneTags(segment, nil, func(tag *statepb.Tag) bool {
+		return len(tag.OpenFuses) == 0 ||
+			s.searchZoneTags(segment, tag, func(other *statepb.Tag) bool { return other == tag }) != nil
+	})
+}
+
+// searchZoneTags returns the first tag that isMatch selects beyond the fuses and open marks of segment, or nil.
+// It crosses no open that attesting, which may be nil, has attested.
+func (s *State) searchZoneTags(
+	segment grid.SegmentIndex, attesting *statepb.Tag, isMatch func(*statepb.Tag) bool,
+) *statepb.Tag {
 	visited := []grid.SegmentIndex{segment}
-	var searchBeyond func(near grid.SegmentIndex, crossed []grid.SwitchIndex) *statepb.Tag
-	searchBeyond = func(near grid.SegmentIndex, crossed []grid.SwitchIndex) *statepb.Tag {
+	for next := 0; next < len(visited); next++ {
+		near := visited[next]
 		for _, sw := range s.Model.Segments[near].Switches {
-			device, fuses := &s.Model.Switches[sw], slices.Clip(crossed)
+			device := &s.Model.Switches[sw]
 			feedsFuse := device.Kind == grid.Fuse && device.Segments[grid.From] == near
+			isCrossed := (near != segment || feedsFuse) && !device.Remote && s.IsClosed(sw)
 			if s.isOpenByMark(sw) {
-				fuses = append(fuses, sw)
-			} else if near == segment && !feedsFuse || device.Remote || !s.IsClosed(sw) {
-				continue
+				isCrossed = attesting == nil || !s.isAttested(attesting, sw)
 			}
 			far := device.Across(near)
-			if slices.Contains(visited, far) {
+			if !isCrossed || slices.Contains(visited, far) {
 				continue
 			}
 			visited = append(visited, far)
-			for _, tag := range s.segmentTags[far] {
-				if !slices.ContainsFunc(fuses, func(fuse grid.SwitchIndex) bool { return s.isAttested(tag, fuse) }) {
-					return tag
-				}
-			}
-			if tag := searchBeyond(far, fuses); tag != nil {
-				return tag
+			if index := slices.IndexFunc(s.segmentTags[far], isMatch); index >= 0 {
+				return s.segmentTags[far][index]
 			}
 		}
-		return nil
 	}
-	return searchBeyond(segment, nil)
+	return nil
 }
