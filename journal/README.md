@@ -106,6 +106,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [simulation-speed](simulation-speed.md) | Huge pages and prefetching, and what gained nothing. |
 | [hurricane](hurricane.md) | What kept the storms from finishing, and what they leave dead, by cause. |
 | [baseline](baseline.md) | The commits that later speed is compared with, and their figures. |
+| [release-figures](release-figures.md) | The last comparisons with earlier commits, and the figures that the manual no longer has. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
 | [last-check](last-check.md) | The promises checked on an ordinary fleet of real processes, and the earlier releases' data. |

@@ -58,7 +58,8 @@ Three real replicas were upgraded in turn to a build with the next format number
 
 ## Storms with a lost site
 
-[The manual](../docs/sites.md#measurements) has the figures. Nothing needed a change.
+[The manual](../docs/performance.md#the-loss-of-a-site) has the figures of real processes on an idle machine. Nothing needed a change.
+Twelve simulated storms from seed 77100 had a p99 of 2.37 s with one site, 2.56 s with the site killed, and 2.49 s with it cut off.
 Two real runs of each workload, on a machine with a load average above 100, are too few for a pooled p99. They gave 2.30 and 2.52 s with one site, 1.98 and 2.17 s with the site killed,
 and 2.40 and 5.71 s with it cut off. That last run was slow before the cut too, with a median of 1.3 s.
 
