@@ -29,8 +29,10 @@ type Switch struct {
 	// moves holds the controller's latest moves, and currentID names the one that the adapter has taken.
 	moves     []switchio.Request
 	currentID uint64
-	block     switchio.Request
-	requests  []switchio.Request
+	// lastMove is the request of the latest control.
+	lastMove switchio.Request
+	block    switchio.Request
+	requests []switchio.Request
 }
 
 // NewSwitch returns the outstation of a switch. It needs a reading of the plant before its first poll.
@@ -119,12 +121,13 @@ func (s *Switch) takeMove(isClose bool) switchio.Request {
 			index = candidate
 		}
 	}
-	if index < 0 {
+	switch {
+	case index >= 0:
+		s.lastMove, s.moves = s.moves[index], s.moves[index+1:]
+	case s.lastMove.ID == 0 || s.lastMove.ID != s.currentID:
 		return switchio.Request{Cause: switchio.CauseManual} // Another master has sent it.
 	}
-	request := s.moves[index]
-	s.moves = s.moves[index+1:]
-	return request
+	return s.lastMove // A repeated control keeps its epoch, so that the audit finds it.
 }
 
 // TakeRequests returns the requests for the plant's switch that controls have caused since the last call.

@@ -18,3 +18,14 @@ func TestControlThatOvertakesItsReadingHasItsOwnEpoch(t *testing.T) {
 		t.Errorf("the requests are %+v, expected the epochs 10 and 20", requests)
 	}
 }
+
+func TestRepeatedControlIsNoMoveByHand(t *testing.T) {
+	s := &Switch{}
+	s.ObserveRequest(switchio.Request{ID: 1, Epoch: 10, Close: true, Cause: switchio.CauseCommand})
+	s.ObserveReading(&switchio.Reading{RequestID: 1})
+	s.operateControl(0, pointmap.CloseControl)
+	s.operateControl(0, pointmap.CloseControl)
+	if requests := s.TakeRequests(); requests[1] != requests[0] {
+		t.Errorf("the requests are %+v, expected the same twice", requests)
+	}
+}
