@@ -123,6 +123,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [sweeps-of-ordinary-equipment](sweeps-of-ordinary-equipment.md) | Failures in new seeds, and why a deployment now accepts reclosing and `start` interlocks. |
 | [review-of-ordinary-equipment](review-of-ordinary-equipment.md) | An independent review of the plant, the auditor and the changed tests. |
 | [review-of-the-checks](review-of-the-checks.md) | Which relaxed checks stand, and what became of the old estimator's tests. |
+| [review-of-the-last-changes](review-of-the-last-changes.md) | An independent review with doctored traces and shifted regression cases, and of the claims that a failure is unavoidable. |
 | [review-of-the-relaxed-checks](review-of-the-relaxed-checks.md) | An independent review of wider exemptions and of the riskiest changes, with four defects. |
 | [review-of-protocols](review-of-protocols.md) | An independent review of diverged logs, dead closes and the adapter. |
 
