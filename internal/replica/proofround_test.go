@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica"
 )
 
@@ -52,5 +53,21 @@ func TestQueriesAreAnsweredBetweenTheStepsOfALeaderWithAMajority(t *testing.T) {
 				t.Errorf("replica %d answered: %t, with the leader %d isolated: %t", index, isAnswered, leader, isIsolated)
 			}
 		}
+	}
+}
+
+// A new leader may have queued the statuses of a whole utility, and only a Flush bounds how many it takes.
+func TestLeaderTakesNoReportBetweenItsSteps(t *testing.T) {
+	g := startModelGroup(t, 0)
+	leader := g.findLeader()
+	countTaken := func() uint64 { return g.replicas[leader].Counters()["datagram_invalid_status"] }
+	var batch fieldlink.ReportBatch
+	batch.AddReport(fieldlink.BatchedReport{Payload: []byte{0xff}})
+	g.replicas[leader].HandleReports(g.now, batch)
+	if g.awaitCommit(leader, 5*time.Millisecond); countTaken() != 0 {
+		t.Errorf("FlushCommits took %d reports, expected 0", countTaken())
+	}
+	if g.advanceTime(time.Millisecond); countTaken() != 1 {
+		t.Errorf("Flush took %d reports, expected 1", countTaken())
 	}
 }

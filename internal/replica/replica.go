@@ -209,7 +209,7 @@ func (r *Replica) flushInputs(now time.Duration, maxUrgentCount int) error {
 	if r.supervisor.Leader == nil {
 		maxUrgentCount = math.MaxInt
 	}
-	if maxUrgentCount > 0 || !r.intake.deferral.isPartial() {
+	if maxUrgentCount > 0 {
 		r.takeReports(maxUrgentCount)
 	}
 	r.discardMisdatedState()
