@@ -19,9 +19,12 @@ import (
 const (
 	// segmentsPerTask is how many segments repay the waking of a worker.
 	segmentsPerTask = 16
-	// maxTimersPerStep bounds the examinations that no report has caused.
-	maxTimersPerStep = 128
-	// A verdict that awaits reports is examined again after 1/recheckAgeDivisor of its age, up to maxRecheckDelay.
+	// maxTimersPerStep bounds the examinations that no report has caused. Each decision of a turn may make a Step, so
+	// maxTimersPerRefill bounds them between two calls of RefillTimers.
+	maxTimersPerStep   = 128
+	maxTimersPerRefill = 4 * maxTimersPerStep
+	// A verdict that awaits reports is examined again after 1/recheckAgeDivisor of its age, up to maxRecheckDelay,
+	// and the time for which reports wait in the leader's own queues.
 	recheckAgeDivisor = 8
 	maxRecheckDelay   = 2 * time.Second
 	// A pending segment with more than maxPromptInputCount inputs waits for delayPerInput for each.
@@ -35,6 +38,9 @@ type Judge struct {
 	// due lists the segments for the next Step, and timers holds those for a later one.
 	due    []grid.SegmentIndex
 	timers term.Timers[grid.SegmentIndex]
+	// timerCount counts the timers that have fired since RefillTimers.
+	timerCount int
+
 	doubts map[grid.SegmentIndex]doubt
 	// energizedBy holds, by segment, a local time after the start of the latest supply that its own switches may not
 	// have reported.
@@ -197,9 +203,16 @@ func (j *Judge) NextDeadline() time.Duration {
 	return j.timers.GetDeadline()
 }
 
+// RefillTimers lets the following Steps examine maxTimersPerRefill more segments whose timers are due.
+func (j *Judge) RefillTimers() { j.timerCount = 0 }
+
 // Step logs the restrictions and the proofs that are due, and returns the segments whose verdict has changed.
 func (j *Judge) Step() (changed []grid.SegmentIndex) {
-	j.timers.RunDue(j.Now, term.NewCountBudget(maxTimersPerStep), j.NoteSegment)
+	hasBudget := term.NewCountBudget(min(maxTimersPerStep, maxTimersPerRefill-j.timerCount))
+	j.timers.RunDue(j.Now, hasBudget, func(segment grid.SegmentIndex) {
+		j.timerCount++
+		j.NoteSegment(segment)
+	})
 	if len(j.eventsAfter) > 0 {
 		defer func() { j.eventsAfter = map[grid.SwitchIndex]time.Duration{} }()
 	}
@@ -260,7 +273,7 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	if j.timers.Cancel(x.segment); x.recheckAt != term.NoDeadline {
 		if len(x.awaited) > 0 {
 			age := j.Now - j.ToLocalTime(x.next.Restriction.RaisedMs)
-			x.recheckAt = max(x.recheckAt, j.Now+min(age/recheckAgeDivisor, maxRecheckDelay))
+			x.recheckAt = max(x.recheckAt, j.Now+min(age/recheckAgeDivisor, maxRecheckDelay)+j.Progress.InputDelay)
 		}
 		j.timers.Schedule(x.segment, x.recheckAt)
 	}

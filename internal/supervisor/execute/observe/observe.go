@@ -119,6 +119,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 
 // Step derives the consequences of the records so far, and returns the commands that have ended.
 func (o *Observer) Step() []Outcome {
+	o.Judge.RefillTimers()
 	o.logClockSteps()
 	o.examineInherited(inheritedCountPerStep, o.RecordStatus)
 	o.revokeLostTests()
