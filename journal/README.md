@@ -104,7 +104,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [auditor](auditor.md) | Computing blocked time without the planner, and the auditor's own errors. |
 | [randomized-simulation](randomized-simulation.md) | What the fuzzer draws, and what counts as caught. |
 | [simulation-speed](simulation-speed.md) | Huge pages and prefetching, and what gained nothing. |
-| [hurricane](hurricane.md) | What kept the storms from finishing, and what they leave dead, by cause. |
+| [hurricane](hurricane.md) | What kept the storms from finishing, what they leave dead by cause, and each target beside its floor. |
 | [baseline](baseline.md) | The commits that later speed is compared with, and their figures. |
 | [release-figures](release-figures.md) | The last comparisons with earlier commits, and the figures that the manual no longer has. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |

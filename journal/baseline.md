@@ -27,7 +27,7 @@ No row is a valid speed result, since each misses promise 6. A segment that is n
   Time this commit again before a comparison on real processes. Virtual time does not depend on the load.
 - `611f79e5` has a search that can hang the leader after an election that proves nothing, which `11c4b0ce` bounds. No finished run met it.
 
-**`ice-days` has not finished at full size.** One run reached 30 of its 72 hours in 22 minutes, with no violation of safety. [hurricane.md](hurricane.md#ice-days) has a shorter form of it.
+**`ice-days` did not finish at full size.** One run reached 30 of its 72 hours in 22 minutes, with no violation of safety. [hurricane.md](hurricane.md#ice-days) has a shorter form of it.
 
 ## The second baseline
 

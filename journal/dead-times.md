@@ -99,4 +99,4 @@ for a while, which leaves the whole sequence in their time, and 10% were never r
 **The violations of promise 6 that were traced, and remain, are mostly behind a backup whose recloser is silent.** A close with no line test could connect a hidden fault, and three recloses would make four energizations.
 Promise 1 forbids that, but the auditor derives no such history, so it counts the load as stranded. The final runs' violations were not traced one by one.
 
-The levers for batteries and for blown fuses were not built. The avoidable minutes are within their target without them.
+The levers for batteries and for blown fuses [were measured later](hurricane.md#each-design-by-itself).

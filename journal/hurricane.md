@@ -47,7 +47,7 @@ The crews visited only the places of real faults. A compressed storm on 12 feede
 A blanket patrol of every zone would have ended those too, and proved nothing about the product. Instead the crews do what the list of outages says, every half hour in the last ten hours.
 That is how the two bugs of failed tests were found: no list named them.
 
-The full three days did not finish. With most feeders damaged, one virtual hour costs about 90 s of CPU, which projects to 45 minutes or more for a run. Half of that is planning. The retries of stuck
+At first the full three days did not finish ([they now do](#three-days-of-ice)). With most feeders damaged, one virtual hour costs about 90 s of CPU, which projects to 45 minutes or more for a run. Half of that is planning. The retries of stuck
 switches, each with a plan and often two blocks of reclosing, are the likely cause. So an outage that waits still costs CPU, and that is the next thing to remove.
 
 With `--duration 4h`, at `90792478`, seeds 88001 to 88006 each ended with every switch normal, no restriction and no violation of safety. That form has the same 50 feeders and faults, but is too short to empty most batteries.
@@ -82,3 +82,68 @@ Avoidable minutes were sorted by the cause that the leader states at the end, wh
 
 One `hurricane`, before the fixes for failed tests, had 46% unproved, and 9% behind a recloser that could not be blocked. Much of the unproved load is undecidable, so promise 1 keeps it out.
 A part is not: `late-sequence-leaves-zone-unproved` is a healthy zone that stays unproved after its radio returns. [dead-times.md](dead-times.md) has the later fixes.
+
+## The causes in full-size storms
+
+Four storms of each kind ran on 200 feeders at `806c5750`, from seed 431001. The leader's stated cause of each dead segment was sampled every 100 s. Each incident that broke promise 6 was then
+traced, where possible by replaying only its feeders' events with the debug log.
+
+| cause | incidents | segments | outcome |
+| --- | --- | --- | --- |
+| The backup's nearest recloser is silent, so it cannot be blocked | 5 | 41 | Stays: see below |
+| An outage was taken for a person's | 4 | 36 | [Fixed](bugs/storm-outages-held-as-a-persons.md) |
+| Suspects of a failed test got no retest, or the search ended early | 5 | 39 | [Fixed](bugs/laterals-stop-retests.md) in the two that were replayed. One had had two interruptions, which is the limit, and two were not traced. |
+| A source was lost again in the middle of a return to normal | 1 | 8 | Stays. They waited 38 s, against 30. |
+| Not reproduced | 1 | 1 | |
+
+The undecidable load was 90% of the stranded load in `hurricane`, and 99% in `derecho`. All of it lay behind a failed line test.
+
+**The silent recloser stays.** A close with no line test onto a hidden fault, and three recloses, make four energizations. The tie could open in the last dead time, but a lost command would then break promise 1.
+Only a tie whose controller counts the shots and opens by itself could close here. That is a new kind of grant, and was not built. The recloser is out of reach, since a narrowband substation has no peer links.
+
+### Before and after
+
+These are 12 other seeds, from 434001 on 50 feeders, and for `grid-loss` from 435001 on 100. "Before" is `879d6049`, and "after" has the changes up to `42582887`, with all others between the two.
+The fix for a silent substation was written after two of these hurricanes had shown it again.
+
+| workload | | p50 | violations of promise 6 | runs with any | stranded kW that is not undecidable | avoidable |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hurricane` | before | 27.7 | 31 | 5 | 205 | 1.55% |
+| | after | 27.0 | 9 | 2 | 57 | 1.46% |
+| `derecho` | before | 27.8 | 15 | 2 | 0 | 1.58% |
+| | after | 27.2 | 4 | 1 | 0 | 1.53% |
+| `grid-loss` | before | 8.4 | 10 | 1 | 201 | 0.70% |
+| | after | 8.3 | 0 | 0 | 0 | 0.67% |
+
+Three incidents remain. One has a silent recloser. In hurricane 434005, the count for `f36-b25` stays at `report_missing` although both narrowband controllers have reported. `f33-b27` of hurricane 434009 was not traced.
+
+### Each design by itself
+
+The first two rows are `derecho --feeders 40`, seeds 432001 to 432012. The others are `derecho --feeders 50`, seeds 434001 to 434008. A gain in seconds is the mean over the samples that both runs restored within 100 s.
+`d60aa014` has the three that lost.
+
+| design | gain | kept |
+| --- | --- | --- |
+| An untested close waits for a steady feeder only after a brief supply by command, and not after recloses | 0.54 s, and p50 from 22.4 to 21.7. Faults energized: 3.5 a run, against 3.4. | Yes |
+| Pickups in a dead time beyond doubtful zones | 0.04 s: 12 of 3,576 samples gained over 2 s, and none lost | Yes |
+| It waits only before a segment's last supply | 0.01 s more | No |
+| A link is ruled out after 15 s even on a lossy collector | -0.06 s, which is noise | No |
+| The load behind a fuse that is known to have blown counts as zero | 0.15% of the customer-minutes | No: a crew replaces a fuse with no admission |
+
+Three more were bounded, by auditing the same traces again with one rule changed. The rise of the avoidable minutes bounds what a design could gain.
+
+| design | bound |
+| --- | --- |
+| Knowing *every* blown fuse | 1.8 and 3.1% of the customer-minutes in two hurricanes, 3.2 and 3.6% in two derechos, and 0.9% in one ice storm. Each segment is searched alone, so the same capacity counts many times. The reports single out few fuses, hence the 0.15% above. |
+| Moving a switch before its battery is empty | With no battery ever empty, 430 of one ice storm's 27 million minutes. No battery empties in the other storms. |
+| A line test of a silent zone after a repair report | Nothing: only `ice-days` has repairs, and no half-hourly list of two such runs had the cause `fault_zone`. |
+
+The first guess was that silent radios set the tail, as on the reference utility. Here they act through the recloser that cannot be blocked, which none of the three levers touches.
+
+## Three days of ice
+
+A full run now takes 17 to 23 minutes of one core, since [waiting outages](idle-outages.md) no longer cost CPU. Its profile is flat. Every run ended with each switch normal and no restriction.
+
+**Memory is bounded, and does not return to its start.** In seed 430001 the leader's snapshot grew from 28 kB to 1,922 kB. Of that, 1,696 kB are the last 5,568 plans and 3,986 receipts, which are kept on purpose, up to 10,000 each.
+The rest is one record for each segment and switch that had an outage. In seed 430002, the three replicas' live heap was 9 MB at the start, 70 MB at 36 h, 34 MB at 48 h and 47 MB at the end.
+No run has reached the limit on plans.

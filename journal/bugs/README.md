@@ -278,6 +278,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [later-trip-explains-crew-outage](later-trip-explains-crew-outage.md) | After new cabinets, a later trip explained a crew's outage |
 | [later-trip-hides-open-by-hand](later-trip-hides-open-by-hand.md) | A later trip hid a crew's open |
 | [lateral-incidents-missed-or-kept](lateral-incidents-missed-or-kept.md) | Lateral incidents that were missed, split or kept |
+| [laterals-stop-retests](laterals-stop-retests.md) | Laterals and manual switches stopped the search for a fault |
 | [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
 | [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
 | [leads-on-keys-and-shutdown](leads-on-keys-and-shutdown.md) | Four leads on keys and shutdown were real |
@@ -545,6 +546,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
 | [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended |
+| [storm-outages-held-as-a-persons](storm-outages-held-as-a-persons.md) | A storm's outages were held as a person's |
 | [stuck-joint-never-retested](stuck-joint-never-retested.md) | A tie that had once been stuck was never used for a retest |
 | [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
 | [stuck-opens-cancel-proposal](stuck-opens-cancel-proposal.md) | Retries of two stuck opens cancelled an advisory proposal |
