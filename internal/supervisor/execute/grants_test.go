@@ -7,78 +7,76 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
-	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-func (f *fixture) getStatus() *fenmarkv1.GetStatusResponse {
-	f.lastID++
-	id := f.lastID
-	f.replica.HandleRequest(f.now, id, administrator, &fenmarkv1.GetStatusRequest{})
-	f.waitUntil(func() bool { return f.response.ID == id })
-	return f.response.Message.(*fenmarkv1.GetStatusResponse)
+func getStatus(f *leadertest.Fixture) *fenmarkv1.GetStatusResponse {
+	f.LastID++
+	id := f.LastID
+	f.Replica.HandleRequest(f.Now, id, leadertest.Administrator, &fenmarkv1.GetStatusRequest{})
+	f.WaitUntil(func() bool { return f.Response.ID == id })
+	return f.Response.Message.(*fenmarkv1.GetStatusResponse)
 }
 
 // expectLocalIsolation requires a ready status, and that both controllers around a2 open under their grants for a fault there.
-func (f *fixture) expectLocalIsolation() {
-	f.t.Helper()
-	expectEqual(f.t, "ready", f.getStatus().Ready, true)
-	f.playFault("a2")
-	expectEqual(f.t, "the number of opens under a grant", f.countRecords(isGrantOpen), 2)
+func expectLocalIsolation(f *leadertest.Fixture) {
+	f.T.Helper()
+	leadertest.ExpectEqual(f.T, "ready", getStatus(f).Ready, true)
+	f.PlayFault("a2")
+	leadertest.ExpectEqual(f.T, "the number of opens under a grant", f.CountRecords(leadertest.IsGrantOpen), 2)
 }
 
-func isGrantOpen(record trace.Record) bool { return record.Cause == trace.CauseGrant }
-
 func TestGrantReplacesInhibitOfEarlierCluster(t *testing.T) {
-	f := startFixture(t)
-	for sw := range grid.SwitchIndex(len(f.model.Switches)) {
-		f.plant.Request(f.now, sw, switchio.Request{WritesInhibit: true, InhibitVersion: 1 << 40})
-		f.runTick()
-		f.startController(sw)
+	f := leadertest.StartFixture(t)
+	for sw := range grid.SwitchIndex(len(f.Model.Switches)) {
+		f.Plant.Request(f.Now, sw, switchio.Request{WritesInhibit: true, InhibitVersion: 1 << 40})
+		f.RunTick()
+		f.StartController(sw)
 	}
-	f.advanceTime(2 * settleTime)
-	f.expectLocalIsolation()
+	f.AdvanceTime(2 * leadertest.SettleTime)
+	expectLocalIsolation(f)
 }
 
 func TestGrantsLeaveAtCommit(t *testing.T) {
 	for _, feeder := range []string{"", "a"} {
 		for _, bus := range []string{"a2", "a3"} {
-			f := startFixture(t)
-			f.sendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED, Feeder: feeder}, "")
-			f.advanceTime(300 * time.Millisecond) // A tenth of a heartbeat period.
-			f.playFault(bus)
-			expectEqual(t, "the number of opens under a grant", f.countRecords(isGrantOpen), 0)
+			f := leadertest.StartFixture(t)
+			f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED, Feeder: feeder}, "")
+			f.AdvanceTime(300 * time.Millisecond) // A tenth of a heartbeat period.
+			f.PlayFault(bus)
+			leadertest.ExpectEqual(t, "the number of opens under a grant", f.CountRecords(leadertest.IsGrantOpen), 0)
 		}
 	}
 }
 
 func TestSilentControllerIsNotGranted(t *testing.T) {
-	f := startFixture(t)
-	restoreRadio := f.cutRadio("a23")
-	f.advanceTime(2 * settleTime)
-	status := f.getStatus()
-	expectEqual(t, "ready", status.Ready, false)
-	expectEqual(t, "controllers_granted", status.ControllersGranted, status.ControllerCount-1)
+	f := leadertest.StartFixture(t)
+	restoreRadio := f.CutRadio("a23")
+	f.AdvanceTime(2 * leadertest.SettleTime)
+	status := getStatus(f)
+	leadertest.ExpectEqual(t, "ready", status.Ready, false)
+	leadertest.ExpectEqual(t, "controllers_granted", status.ControllersGranted, status.ControllerCount-1)
 	restoreRadio()
-	f.advanceTime(settleTime)
-	f.expectLocalIsolation()
+	f.AdvanceTime(leadertest.SettleTime)
+	expectLocalIsolation(f)
 }
 
 // The downlink of an idle controller is already several heartbeats old when its silence begins.
 func TestBriefSilenceOfASlowLinkKeepsTheClusterReady(t *testing.T) {
 	for _, delay := range []time.Duration{0, 5 * time.Second, 10 * time.Second} {
-		f := startFixture(t)
-		f.beginEvent(scenario.Event{
-			Type: scenario.RadioDelay, Substation: f.model.Substations[0].ID, Direction: scenario.DirectionBoth, DelayS: 0.5,
+		f := leadertest.StartFixture(t)
+		f.BeginEvent(scenario.Event{
+			Type: scenario.RadioDelay, Substation: f.Model.Substations[0].ID, Direction: scenario.DirectionBoth, DelayS: 0.5,
 		})
-		f.advanceTime(time.Minute + delay)
-		f.cutRadio("a23")
-		f.advanceTime(25 * time.Second)
-		expectEqual(t, "ready after a silence of 25 s", f.getStatus().Ready, true)
-		f.advanceTime(10 * time.Second)
-		expectEqual(t, "ready after a silence of 35 s", f.getStatus().Ready, false)
+		f.AdvanceTime(time.Minute + delay)
+		f.CutRadio("a23")
+		f.AdvanceTime(25 * time.Second)
+		leadertest.ExpectEqual(t, "ready after a silence of 25 s", getStatus(f).Ready, true)
+		f.AdvanceTime(10 * time.Second)
+		leadertest.ExpectEqual(t, "ready after a silence of 35 s", getStatus(f).Ready, false)
 	}
 }
 
@@ -97,16 +95,16 @@ func TestControllersIsolateAZoneWithFusesAndManualSwitches(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := startAfterCrewSteps(t, c.switches+" | true | "+c.steps+", wait - 15s")
-			p.playFault(c.faultBus)
+			p := leadertest.StartAfterCrewSteps(t, c.switches+" | true | "+c.steps+", wait - 15s")
+			p.PlayFault(c.faultBus)
 			var opened []string
-			for _, record := range p.records {
-				if isGrantOpen(record) {
+			for _, record := range p.Records {
+				if leadertest.IsGrantOpen(record) {
 					opened = append(opened, record.Switch)
 				}
 			}
 			slices.Sort(opened)
-			expectEqual(t, "the switches that opened under a grant", strings.Join(opened, " "), c.expected)
+			leadertest.ExpectEqual(t, "the switches that opened under a grant", strings.Join(opened, " "), c.expected)
 		})
 	}
 }

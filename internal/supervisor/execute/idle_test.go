@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
@@ -12,40 +13,40 @@ func TestWaitingOutageCostsNoWorkAndNoEntries(t *testing.T) {
 	removeTies := func(network *grid.Network) { network.Switches = network.Switches[:len(network.Switches)-2] }
 	for name, test := range map[string]struct {
 		changes []func(*grid.Network)
-		play    func(*fixture)
+		play    func(*leadertest.Fixture)
 	}{
-		"load behind a fault": {nil, func(f *fixture) { f.playFault("a2") }},
-		"silent switches": {nil, func(f *fixture) {
-			f.cutRadio("a23", "a34")
-			f.playFault("a2")
+		"load behind a fault": {nil, func(f *leadertest.Fixture) { f.PlayFault("a2") }},
+		"silent switches": {nil, func(f *leadertest.Fixture) {
+			f.CutRadio("a23", "a34")
+			f.PlayFault("a2")
 		}},
-		"silent switches with a derived supply": {nil, func(f *fixture) {
-			f.cutRadio("a34")
-			f.openSwitch("a23")
-			f.advanceTime(settleTime)
-			f.closeAndSettle("a23", "")
+		"silent switches with a derived supply": {nil, func(f *leadertest.Fixture) {
+			f.CutRadio("a34")
+			f.OpenSwitch("a23")
+			f.AdvanceTime(leadertest.SettleTime)
+			f.CloseAndSettle("a23", "")
 		}},
 		"failed shots": {
-			[]func(*grid.Network){addReclosing("a-cb")}, func(f *fixture) { f.playFault("a1") },
+			[]func(*grid.Network){leadertest.AddReclosing("a-cb")}, func(f *leadertest.Fixture) { f.PlayFault("a1") },
 		},
-		"an unanswered open": {nil, func(f *fixture) {
-			f.beginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: []string{"a23"}, Direction: "up"})
-			f.playFault("a2")
+		"an unanswered open": {nil, func(f *leadertest.Fixture) {
+			f.BeginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: []string{"a23"}, Direction: "up"})
+			f.PlayFault("a2")
 		}},
-		"a lost source": {nil, func(f *fixture) {
-			f.beginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+		"a lost source": {nil, func(f *leadertest.Fixture) {
+			f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, append(test.changes, removeTies)...)
+			f := leadertest.StartFixture(t, append(test.changes, removeTies)...)
 			test.play(f)
-			f.advanceTime(30 * time.Minute)
-			work, version := f.getTerm().GetEstimateWork(), f.getTerm().Draft.Version
-			f.advanceTime(10 * time.Minute)
-			expectEqual(t, "the work in 10 minutes", f.getTerm().GetEstimateWork()-work, 0)
+			f.AdvanceTime(30 * time.Minute)
+			work, version := f.GetTerm().GetEstimateWork(), f.GetTerm().Draft.Version
+			f.AdvanceTime(10 * time.Minute)
+			leadertest.ExpectEqual(t, "the work in 10 minutes", f.GetTerm().GetEstimateWork()-work, 0)
 			// The leader logs its clock every 5 s, with or without an outage.
-			if entryCount := f.getTerm().Draft.Version - version; entryCount > 120 {
+			if entryCount := f.GetTerm().Draft.Version - version; entryCount > 120 {
 				t.Errorf("%d entries were logged in 10 minutes, expected at most the 120 for the clock", entryCount)
 			}
 		})

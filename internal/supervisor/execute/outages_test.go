@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/runfile/scenario"
@@ -12,7 +13,7 @@ import (
 
 func TestListOutagesSpreadsItsSearchesOverFlushes(t *testing.T) {
 	const feederCount = 20
-	f := startFixture(t, func(network *grid.Network) {
+	f := leadertest.StartFixture(t, func(network *grid.Network) {
 		for index := range feederCount {
 			name := fmt.Sprint("radial", index, "-")
 			network.Sources = append(network.Sources, grid.SourceRecord{ID: name, Bus: name + "0", KV: 12.47})
@@ -23,22 +24,22 @@ func TestListOutagesSpreadsItsSearchesOverFlushes(t *testing.T) {
 		}
 	})
 	for index := range feederCount {
-		f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: fmt.Sprint("radial", index, "-1")})
+		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: fmt.Sprint("radial", index, "-1")})
 	}
-	f.advanceTime(settleTime)
-	f.lastID++
-	f.replica.HandleRequest(f.now, f.lastID, replica.Caller{Role: fenmarkv1.Role_ROLE_VIEWER}, &fenmarkv1.ListOutagesRequest{})
+	f.AdvanceTime(leadertest.SettleTime)
+	f.LastID++
+	f.Replica.HandleRequest(f.Now, f.LastID, replica.Caller{Role: fenmarkv1.Role_ROLE_VIEWER}, &fenmarkv1.ListOutagesRequest{})
 	flushCount := -1
-	f.waitUntil(func() bool {
+	f.WaitUntil(func() bool {
 		flushCount++
-		return f.response.ID == f.lastID
+		return f.Response.ID == f.LastID
 	})
 	if flushCount < feederCount/4 {
 		t.Errorf("%d dead areas were explained in %d flushes, expected at most 4 in each", feederCount, flushCount)
 	}
 	causeCounts := map[string]int{}
-	for _, segment := range f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments {
+	for _, segment := range f.Response.Message.(*fenmarkv1.ListOutagesResponse).Segments {
 		causeCounts[segment.Cause]++
 	}
-	expectEqual(t, "the causes", fmt.Sprint(causeCounts), "map[faulted:20 no_path:20]")
+	leadertest.ExpectEqual(t, "the causes", fmt.Sprint(causeCounts), "map[faulted:20 no_path:20]")
 }

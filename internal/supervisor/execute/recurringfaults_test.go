@@ -6,19 +6,20 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/generate"
 )
 
 // runLateTurn lets the replica's inputs queue for delay, and returns the estimator's work in the turn that takes them.
-func (f *fixture) runLateTurn(delay time.Duration) (work int) {
-	f.isReplicaBusy = true
-	f.advanceTime(delay)
-	f.isReplicaBusy = false
-	earlierWork := f.getTerm().GetEstimateWork()
-	f.runTick()
-	return f.getTerm().GetEstimateWork() - earlierWork
+func runLateTurn(f *leadertest.Fixture, delay time.Duration) (work int) {
+	f.IsReplicaBusy = true
+	f.AdvanceTime(delay)
+	f.IsReplicaBusy = false
+	earlierWork := f.GetTerm().GetEstimateWork()
+	f.RunTick()
+	return f.GetTerm().GetEstimateWork() - earlierWork
 }
 
 // Each feeder has a fault and a repair in every cycle. The quiet turns that follow compact what is left.
@@ -32,24 +33,24 @@ func TestRecurringFaultsBoundTheWorkOfATurn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f, random, maxWork := startFixture(t, func(network *grid.Network) { *network = *generated }), rand.New(rand.NewPCG(1, 1)), 0
+	f, random, maxWork := leadertest.StartFixture(t, func(network *grid.Network) { *network = *generated }), rand.New(rand.NewPCG(1, 1)), 0
 	runTurns := func(count int) {
 		for range count {
-			maxWork = max(maxWork, f.runLateTurn(turnInterval))
+			maxWork = max(maxWork, runLateTurn(f, turnInterval))
 		}
 	}
 	for range cycleCount {
 		var buses []string
 		var removals []func()
-		for _, feeder := range f.model.Feeders {
-			bus := f.model.SegmentID(feeder.Segments[random.IntN(len(feeder.Segments))])
-			buses, removals = append(buses, bus), append(removals, f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: bus}))
+		for _, feeder := range f.Model.Feeders {
+			bus := f.Model.SegmentID(feeder.Segments[random.IntN(len(feeder.Segments))])
+			buses, removals = append(buses, bus), append(removals, f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: bus}))
 		}
 		runTurns(3)
 		for index, removeFault := range removals {
 			removeFault()
-			f.lastID++
-			f.replica.HandleRequest(f.now, f.lastID, administrator, &fenmarkv1.ReportRepairRequest{Bus: buses[index], ReturnToNormal: true})
+			f.LastID++
+			f.Replica.HandleRequest(f.Now, f.LastID, leadertest.Administrator, &fenmarkv1.ReportRepairRequest{Bus: buses[index], ReturnToNormal: true})
 		}
 		runTurns(3)
 	}
@@ -57,5 +58,5 @@ func TestRecurringFaultsBoundTheWorkOfATurn(t *testing.T) {
 	if maxWork == 0 || maxWork > workLimit {
 		t.Errorf("a turn did %d units of the estimator's work, expected 1 to %d", maxWork, workLimit)
 	}
-	f.expectDead("")
+	f.ExpectDead("")
 }

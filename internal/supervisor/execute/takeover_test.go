@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
@@ -21,245 +20,160 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/supervisor"
-	"fenmark.example/fenmark/internal/supervisor/execute"
-	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 var splitSeedCount = flag.Int("split-seeds", 60, "number of seeds of the test with two clusters")
 
-// splitField runs the cluster from before a takeover beside the fixture's, on a radio with no delay.
-type splitField struct {
-	*fixture
-	earlier *replica.Replica
-	fence   execute.Fence
-	// The earlier cluster reaches the controllers of earlierIDs, and the fixture's reaches all but those of hiddenIDs.
-	earlierIDs, hiddenIDs []string
-}
-
 // takeOver starts a new cluster from the present state. Only the earlier one reaches the controllers of ids.
-func takeOver(f *fixture, ids ...string) *splitField { return takeOverFrom(f, f.takeBackup(), ids...) }
-
-// takeOverFrom is takeOver with a survivor whose log ends with backup.
-func takeOverFrom(f *fixture, backup replication.Snapshot, ids ...string) *splitField {
-	return splitCluster(f, backup, false, ids...)
-}
-
-// splitCluster is takeOverFrom or, with isRestore, the same with a new cluster that is restored from backup.
-func splitCluster(f *fixture, backup replication.Snapshot, isRestore bool, ids ...string) *splitField {
-	s := &splitField{fixture: f, earlier: f.replica, earlierIDs: ids, hiddenIDs: ids}
-	now := time.Unix(1.8e9, 0)
-	var err error
-	backup.Data, err = supervisor.PrepareRestore(backup.Data, 0, now)
-	f.checkError(err)
-	backup.Data, err = supervisor.PrepareFencing(backup.Data, f.model, supervisor.TakeoverStopReason)
-	f.checkError(err)
-	kept := backup
-	backup = replication.AdvanceSnapshot(backup, now)
-	f.store, f.divertDatagram = memstore.New(), s.routeDatagram
-	if f.resumedSkips = replication.ExtendSkips(nil, kept, backup); isRestore {
-		f.checkError(replication.InitializeFromSnapshot(f.store, 1, kept, now))
-	} else {
-		f.checkError(replication.ResumeFromSnapshot(f.store, 1, backup, f.resumedSkips))
-	}
-	f.keys = &fieldlink.Keyring{Secrets: f.keys.Secrets, AddressSalts: []fieldlink.AddressSalt{{FirstAddress: 1000}}}
-	s.fence = execute.Fence{Term: backup.Term, Index: backup.Index}
-	s.restartNewCluster()
-	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
-	return s
-}
-
-func (s *splitField) restartNewCluster() {
-	s.restartReplica()
-	s.replica.SetManifest(replica.InstalledManifest{Fence: s.fence})
-	s.runBothClusters(15 * time.Second)
-}
-
-func (s *splitField) isListed(ids []string, address fieldlink.Address) bool {
-	return !address.IsReplica() && slices.Contains(ids, s.model.Switches[address.Index()].ID)
-}
-
-// routeDatagram also drops the detours to and from a hidden controller.
-func (s *splitField) routeDatagram(datagram fieldlink.Datagram) (isTaken bool) {
-	from, _, _ := fieldlink.ParseHeader(datagram.Data)
-	if datagram.To.IsReplica() && s.isListed(s.earlierIDs, from) {
-		s.earlier.HandleDatagram(s.now, datagram.Data)
-	}
-	return s.isListed(s.hiddenIDs, from) || s.isListed(s.hiddenIDs, datagram.To)
-}
-
-func (s *splitField) runBothClusters(duration time.Duration) {
-	for end := s.now + duration; s.now < end; {
-		s.runTick()
-		output, err := s.earlier.Flush(s.now, time.UnixMilli(s.now.Milliseconds()))
-		s.checkError(err)
-		for _, datagram := range output.Datagrams {
-			if s.isListed(s.earlierIDs, datagram.To) {
-				s.cabinets[datagram.To.Index()].HandleDatagram(s.now, datagram.Data)
-			}
-		}
-	}
-}
-
-func (s *splitField) sendToEarlierCluster(request proto.Message) {
-	s.lastID++
-	s.earlier.HandleRequest(s.now, s.lastID, administrator, request)
-	s.runBothClusters(settleTime)
-}
-
-func (s *splitField) listUnfenced() (ids []string) {
-	for sw, device := range s.model.Switches {
-		if state.IsUnfenced(s.getTerm().Committed.Switch(grid.SwitchIndex(sw))) {
-			ids = append(ids, device.ID)
-		}
-	}
-	return ids
+func takeOver(f *leadertest.Fixture, ids ...string) *leadertest.SplitField {
+	return leadertest.TakeOverFrom(f, f.TakeBackup(), ids...)
 }
 
 // strandLoad leaves a2 to a4 dead beside the tie ac, which only the earlier cluster reaches.
-func strandLoad(t *testing.T) *splitField {
-	s := takeOver(startFixture(t), "ac")
-	s.playFault("a1")
-	s.runBothClusters(time.Minute)
-	s.expectDead("a1 a2 a3 a4")
-	expectEqual(t, "the number of moves of ab", s.countMovesOf("ab"), 0)
+func strandLoad(t *testing.T) *leadertest.SplitField {
+	s := takeOver(leadertest.StartFixture(t), "ac")
+	s.PlayFault("a1")
+	s.RunBothClusters(time.Minute)
+	s.ExpectDead("a1 a2 a3 a4")
+	leadertest.ExpectEqual(t, "the number of moves of ab", s.CountMovesOf("ab"), 0)
 	return s
 }
 
 func TestTakeoverRestoresLoadOnceEveryControllerIsFenced(t *testing.T) {
-	s := takeOver(startFixture(t))
-	expectEqual(t, "the number of unfenced switches", len(s.listUnfenced()), 0)
-	s.playFault("a1")
-	s.expectDead("a1")
+	s := takeOver(leadertest.StartFixture(t))
+	leadertest.ExpectEqual(t, "the number of unfenced switches", len(s.ListUnfenced()), 0)
+	s.PlayFault("a1")
+	s.ExpectDead("a1")
 }
 
 // The survivor's log may end with a command that never committed, and the takeover may end within its lifetime.
 func TestTakeoverCancelsTheCommandsInItsLog(t *testing.T) {
-	f := startFixture(t)
-	f.divertDatagram = func(datagram fieldlink.Datagram) bool {
+	f := leadertest.StartFixture(t)
+	f.DivertDatagram = func(datagram fieldlink.Datagram) bool {
 		return fieldlink.PeekPriority(datagram.Data) == fieldlink.PriorityUrgent && !datagram.To.IsReplica() &&
-			f.getSwitch("a-cb").Pending.GetClose()
+			f.GetSwitch("a-cb").Pending.GetClose()
 	}
-	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
-	f.waitUntil(func() bool { return f.getSwitch("a-cb").Pending.GetClose() })
-	f.advanceTime(20 * time.Millisecond)
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+	f.WaitUntil(func() bool { return f.GetSwitch("a-cb").Pending.GetClose() })
+	f.AdvanceTime(20 * time.Millisecond)
 	s := takeOver(f)
-	s.runBothClusters(settleTime)
-	expectEqual(t, "the number of moves by the earlier cluster's commands", f.countRecords(func(r trace.Record) bool {
-		return r.Switch == "a-cb" && r.Cause == trace.CauseCommand && r.Epoch < s.fence.Index
+	s.RunBothClusters(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the number of moves by the earlier cluster's commands", f.CountRecords(func(r trace.Record) bool {
+		return r.Switch == "a-cb" && r.Cause == trace.CauseCommand && r.Epoch < s.Fence.Index
 	}), 0)
-	s.expectDead("a4")
+	s.ExpectDead("a4")
 }
 
 func TestTakeoverBlocksReclosingOnlyBehindATieThatStaysUnverified(t *testing.T) {
 	for hiddenTie, expected := range map[string]string{"": "a-cb", "ac": "a-cb c-cb"} {
-		f := startFixture(t, addReclosing("a-cb", "b-cb", "c-cb"))
-		f.placeConfirmedTag(buildLiveLineTag("a2"))
-		takeOver(f, hiddenTie).runBothClusters(settleTime)
-		f.expectBlocked(expected)
-		expectEqual(t, "the number of changes of a block", f.countRecords(func(r trace.Record) bool {
+		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
+		f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a2"))
+		takeOver(f, hiddenTie).RunBothClusters(leadertest.SettleTime)
+		f.ExpectBlocked(expected)
+		leadertest.ExpectEqual(t, "the number of changes of a block", f.CountRecords(func(r trace.Record) bool {
 			return r.Type == trace.TypeRecloseBlock
 		}), len(strings.Fields(expected)))
 	}
 }
 
 func TestEarlierClusterCommandsOnlyAnUnfencedSwitchUntilItHearsAFencedOne(t *testing.T) {
-	s := takeOver(startFixture(t), "c-cb", "b-cb")
-	s.sendToEarlierCluster(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN})
-	expectEqual(t, "the number of moves of c-cb", s.countMovesOf("c-cb"), 1)
-	s.earlierIDs = []string{"c-cb", "b-cb", "a12"}
-	s.runBothClusters(5 * time.Second)
-	s.sendToEarlierCluster(&fenmarkv1.OperateSwitchRequest{Switch: "b-cb", Position: fenmarkv1.Position_POSITION_OPEN})
-	expectEqual(t, "the number of moves of b-cb", s.countMovesOf("b-cb"), 0)
-	expectEqual(t, "the earlier cluster's leadership", s.earlier.Status().Leading, false)
+	s := takeOver(leadertest.StartFixture(t), "c-cb", "b-cb")
+	s.SendToEarlierCluster(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN})
+	leadertest.ExpectEqual(t, "the number of moves of c-cb", s.CountMovesOf("c-cb"), 1)
+	s.EarlierIDs = []string{"c-cb", "b-cb", "a12"}
+	s.RunBothClusters(5 * time.Second)
+	s.SendToEarlierCluster(&fenmarkv1.OperateSwitchRequest{Switch: "b-cb", Position: fenmarkv1.Position_POSITION_OPEN})
+	leadertest.ExpectEqual(t, "the number of moves of b-cb", s.CountMovesOf("b-cb"), 0)
+	leadertest.ExpectEqual(t, "the earlier cluster's leadership", s.Earlier.Status().Leading, false)
 }
 
 func TestUnfencedTieBlocksClosesAndTagsUntilItIsFenced(t *testing.T) {
 	s := strandLoad(t)
-	s.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a4"}, "")
-	id := s.response.Message.(*fenmarkv1.WriteResponse).Id
-	s.restartNewCluster()
-	expectEqual(t, "the confirmation beside an unfenced tie", s.getTerm().Committed.Tag(id).Confirmed, false)
-	s.hiddenIDs = nil
-	s.runBothClusters(settleTime)
-	expectEqual(t, "the confirmation beside a fenced tie", s.getTerm().Committed.Tag(id).Confirmed, true)
-	s.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
-	s.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "") // The tie has shown later entries of the earlier cluster.
-	s.runBothClusters(settleTime)
-	s.expectDead("a1")
+	s.SendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a4"}, "")
+	id := s.Response.Message.(*fenmarkv1.WriteResponse).Id
+	s.RestartNewCluster()
+	leadertest.ExpectEqual(t, "the confirmation beside an unfenced tie", s.GetTerm().Committed.Tag(id).Confirmed, false)
+	s.HiddenIDs = nil
+	s.RunBothClusters(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the confirmation beside a fenced tie", s.GetTerm().Committed.Tag(id).Confirmed, true)
+	s.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
+	s.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "") // The tie has shown later entries of the earlier cluster.
+	s.RunBothClusters(leadertest.SettleTime)
+	s.ExpectDead("a1")
 }
 
 // The tag follows the takeover, and the operator's resume.
 func TestTagThatTheEarlierClusterConfirmsStopsClosingOnceItsControllerIsHeard(t *testing.T) {
 	s := strandLoad(t)
-	s.sendToEarlierCluster(&fenmarkv1.PlaceTagRequest{Switch: "ac"})
-	s.earlierIDs, s.hiddenIDs = nil, nil
-	s.runBothClusters(time.Minute)
-	expectEqual(t, "the number of unfenced switches", len(s.listUnfenced()), 0)
-	expectEqual(t, "the stop of closing", s.getTerm().Committed.Policy().ClosingStopped, true)
-	s.expectDead("a1 a2 a3 a4")
-	s.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
-	s.runBothClusters(time.Minute)
-	s.expectDead("a1")
+	s.SendToEarlierCluster(&fenmarkv1.PlaceTagRequest{Switch: "ac"})
+	s.EarlierIDs, s.HiddenIDs = nil, nil
+	s.RunBothClusters(time.Minute)
+	leadertest.ExpectEqual(t, "the number of unfenced switches", len(s.ListUnfenced()), 0)
+	leadertest.ExpectEqual(t, "the stop of closing", s.GetTerm().Committed.Policy().ClosingStopped, true)
+	s.ExpectDead("a1 a2 a3 a4")
+	s.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+	s.RunBothClusters(time.Minute)
+	s.ExpectDead("a1")
 }
 
 func TestTagThatTheClusterFromBeforeARestoreConfirmsStopsClosing(t *testing.T) {
-	f := startFixture(t)
-	s := splitCluster(f, f.takeBackup(), true, "ac")
-	s.playFault("a1")
-	s.sendToEarlierCluster(&fenmarkv1.PlaceTagRequest{Switch: "ac"})
-	expectEqual(t, "the stop of closing before ac is heard", s.getTerm().Committed.Policy().ClosingStopped, false)
-	s.earlierIDs, s.hiddenIDs = nil, nil
-	s.runBothClusters(time.Minute)
-	expectEqual(t, "the stop of closing", s.getTerm().Committed.Policy().ClosingStopped, true)
-	s.expectDead("a1 a2 a3 a4")
+	f := leadertest.StartFixture(t)
+	s := leadertest.SplitCluster(f, f.TakeBackup(), true, "ac")
+	s.PlayFault("a1")
+	s.SendToEarlierCluster(&fenmarkv1.PlaceTagRequest{Switch: "ac"})
+	leadertest.ExpectEqual(t, "the stop of closing before ac is heard", s.GetTerm().Committed.Policy().ClosingStopped, false)
+	s.EarlierIDs, s.HiddenIDs = nil, nil
+	s.RunBothClusters(time.Minute)
+	leadertest.ExpectEqual(t, "the stop of closing", s.GetTerm().Committed.Policy().ClosingStopped, true)
+	s.ExpectDead("a1 a2 a3 a4")
 }
 
 func TestResumeAtTheStartOfARestoredClusterCoversTheFirstReports(t *testing.T) {
-	f := startFixture(t)
-	backup, restoredAt := f.takeBackup(), time.Unix(1.8e9, 0)
-	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
-	f.advanceTime(settleTime)
+	f := leadertest.StartFixture(t)
+	backup, restoredAt := f.TakeBackup(), time.Unix(1.8e9, 0)
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.AdvanceTime(leadertest.SettleTime)
 	var err error
 	backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.Index, restoredAt)
-	f.checkError(err)
-	f.store = memstore.New()
-	f.resumedSkips = replication.ExtendSkips(nil, backup, replication.AdvanceSnapshot(backup, restoredAt))
-	f.checkError(replication.InitializeFromSnapshot(f.store, 1, backup, restoredAt))
-	f.divertDatagram = func(fieldlink.Datagram) bool { return true }
-	f.restartReplica()
-	f.waitUntil(func() bool { return f.replica.GetActiveLeader() != nil })
-	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
-	expectEqual(t, "the number of losses before any report", len(f.getTerm().Committed.Policy().LostPositions), 0)
-	f.divertDatagram = nil
-	f.advanceTime(time.Minute)
-	expectEqual(t, "the number of losses", len(f.getTerm().Committed.Policy().LostPositions), 1)
-	expectEqual(t, "the stop of closing", f.getTerm().Committed.Policy().ClosingStopped, false)
+	f.CheckError(err)
+	f.Store = memstore.New()
+	f.ResumedSkips = replication.ExtendSkips(nil, backup, replication.AdvanceSnapshot(backup, restoredAt))
+	f.CheckError(replication.InitializeFromSnapshot(f.Store, 1, backup, restoredAt))
+	f.DivertDatagram = func(fieldlink.Datagram) bool { return true }
+	f.RestartReplica()
+	f.WaitUntil(func() bool { return f.Replica.GetActiveLeader() != nil })
+	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+	leadertest.ExpectEqual(t, "the number of losses before any report", len(f.GetTerm().Committed.Policy().LostPositions), 0)
+	f.DivertDatagram = nil
+	f.AdvanceTime(time.Minute)
+	leadertest.ExpectEqual(t, "the number of losses", len(f.GetTerm().Committed.Policy().LostPositions), 1)
+	leadertest.ExpectEqual(t, "the stop of closing", f.GetTerm().Committed.Policy().ClosingStopped, false)
 }
 
 func TestFinishedTakeoverEndsTheDoubtAboutASilentTie(t *testing.T) {
 	s := strandLoad(t)
-	s.fence.IsEarlierClusterStopped = true
-	s.replica.SetManifest(replica.InstalledManifest{Fence: s.fence})
-	s.advanceTime(2 * time.Second)
-	expectEqual(t, "the number of moves of ab within a command's lifetime", s.countMovesOf("ab"), 0)
-	s.advanceTime(settleTime)
-	s.expectDead("a1")
+	s.Fence.IsEarlierClusterStopped = true
+	s.Replica.SetManifest(replica.InstalledManifest{Fence: s.Fence})
+	s.AdvanceTime(2 * time.Second)
+	leadertest.ExpectEqual(t, "the number of moves of ab within a command's lifetime", s.CountMovesOf("ab"), 0)
+	s.AdvanceTime(leadertest.SettleTime)
+	s.ExpectDead("a1")
 }
 
 func TestUnfencedBreakerBlocksATagOnItsLiveFeeder(t *testing.T) {
-	s := takeOver(startFixture(t), "a-cb")
-	s.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a3"}, "")
-	id := s.response.Message.(*fenmarkv1.WriteResponse).Id
-	s.runBothClusters(settleTime)
-	expectEqual(t, "the confirmation", s.getTerm().Committed.Tag(id).Confirmed, false)
+	s := takeOver(leadertest.StartFixture(t), "a-cb")
+	s.SendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a3"}, "")
+	id := s.Response.Message.(*fenmarkv1.WriteResponse).Id
+	s.RunBothClusters(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the confirmation", s.GetTerm().Committed.Tag(id).Confirmed, false)
 }
 
 func TestControllerThatLosesItsDiskIsUnfencedAgain(t *testing.T) {
-	s := takeOver(startFixture(t))
-	s.divertDatagram = func(datagram fieldlink.Datagram) bool { return !datagram.To.IsReplica() }
-	s.startController(s.model.SwitchByID["ac"])
-	s.advanceTime(5 * time.Second)
-	expectEqual(t, "the list of unfenced switches is ac", slices.Equal(s.listUnfenced(), []string{"ac"}), true)
+	s := takeOver(leadertest.StartFixture(t))
+	s.DivertDatagram = func(datagram fieldlink.Datagram) bool { return !datagram.To.IsReplica() }
+	s.StartController(s.Model.SwitchByID["ac"])
+	s.AdvanceTime(5 * time.Second)
+	leadertest.ExpectEqual(t, "the list of unfenced switches is ac", slices.Equal(s.ListUnfenced(), []string{"ac"}), true)
 }
 
 // Each controller reaches only one of the clusters, and both restore what they can.
@@ -271,7 +185,7 @@ func TestTwoClustersWithSplitFieldsCloseOntoNoFaultAndKeepTheRatings(t *testing.
 		if err != nil {
 			t.Fatal(err)
 		}
-		f, random := startFixture(
+		f, random := leadertest.StartFixture(
 			t,
 			func(network *grid.Network) { *network = *generated },
 		), rand.New(
@@ -279,28 +193,28 @@ func TestTwoClustersWithSplitFieldsCloseOntoNoFaultAndKeepTheRatings(t *testing.
 		)
 		var ids []string
 		earlierFeeders := random.Uint64()
-		for _, device := range f.model.Switches {
+		for _, device := range f.Model.Switches {
 			if isEarlier := earlierFeeders>>device.Feeder&1 != 0; isEarlier != (random.IntN(20) == 0) {
 				ids = append(ids, device.ID)
 			}
 		}
 		s := takeOver(f, ids...)
 		for range 4 {
-			feeder := f.model.Feeders[random.IntN(len(f.model.Feeders))].ID
-			f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: feeder + "-b1"})
-			s.runBothClusters(time.Duration(random.IntN(8000)) * time.Millisecond)
+			feeder := f.Model.Feeders[random.IntN(len(f.Model.Feeders))].ID
+			f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: feeder + "-b1"})
+			s.RunBothClusters(time.Duration(random.IntN(8000)) * time.Millisecond)
 		}
-		s.runBothClusters(settleTime)
+		s.RunBothClusters(leadertest.SettleTime)
 		played := scenario.Default()
-		played.DurationS = f.now.Seconds()
-		records := append(f.records, trace.Record{T: f.now, Type: trace.TypeEnd})
-		for _, violation := range audit.Check(f.model, played, records).Violations {
+		played.DurationS = f.Now.Seconds()
+		records := append(f.Records, trace.Record{T: f.Now, Type: trace.TypeEnd})
+		for _, violation := range audit.Check(f.Model, played, records).Violations {
 			if violation.Promise <= 3 { // The others are about one cluster's times and answers.
 				t.Errorf("seed %d: %v", seed, violation)
 			}
 		}
-		for _, record := range f.records {
-			if record.Position == "closed" && record.Epoch > s.fence.Index {
+		for _, record := range f.Records {
+			if record.Position == "closed" && record.Epoch > s.Fence.Index {
 				laterCloseCount++
 			} else if record.Position == "closed" {
 				earlierCloseCount++

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -12,11 +13,11 @@ import (
 )
 
 // upgradeFromFormat restores the present state as that log format held it, changed by edit, and replaces every cabinet.
-func (f *fixture) upgradeFromFormat(format uint32, edit func(*statepb.Segment)) {
-	f.t.Helper()
-	backup := f.takeBackup()
+func upgradeFromFormat(f *leadertest.Fixture, format uint32, edit func(*statepb.Segment)) {
+	f.T.Helper()
+	backup := f.TakeBackup()
 	snapshot, err := state.Decode(backup.Data)
-	f.checkError(err)
+	f.CheckError(err)
 	snapshot.Format = format
 	for _, record := range snapshot.Segments {
 		record.Finding, record.Origin, record.HeldMs = nil, statepb.Origin_ORIGIN_UNSPECIFIED, 0
@@ -31,58 +32,58 @@ func (f *fixture) upgradeFromFormat(format uint32, edit func(*statepb.Segment)) 
 		}
 	}
 	backup.Data, err = snapshot.MarshalVT()
-	f.checkError(err)
-	for _, device := range f.model.Switches {
-		f.replaceCabinets(device.ID)
+	f.CheckError(err)
+	for _, device := range f.Model.Switches {
+		f.ReplaceCabinets(device.ID)
 	}
-	f.restoreBackup(backup)
+	f.RestoreBackup(backup)
 }
 
 func TestUpgradeHoldsNothingBehindAnOpenThatFollowedTheTrip(t *testing.T) {
 	for _, format := range []uint32{1, 2} {
 		for _, id := range []string{"a12", "a34"} {
 			t.Run(fmt.Sprint("format ", format, ", ", id), func(t *testing.T) {
-				f := startFixture(t, removeTieAC, removeController("ab"))
-				f.sendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED}, "")
-				f.advanceTime(settleTime)
-				f.playFault("a2")
-				f.openSwitch(id)
-				f.advanceTime(settleTime)
-				f.expectHeld("")
-				restoreRadio := f.cutRadio(id) // Its first report follows those of its neighbours.
-				f.upgradeFromFormat(format, func(*statepb.Segment) {})
+				f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.RemoveController("ab"))
+				f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED}, "")
+				f.AdvanceTime(leadertest.SettleTime)
+				f.PlayFault("a2")
+				f.OpenSwitch(id)
+				f.AdvanceTime(leadertest.SettleTime)
+				f.ExpectHeld("")
+				restoreRadio := f.CutRadio(id) // Its first report follows those of its neighbours.
+				upgradeFromFormat(f, format, func(*statepb.Segment) {})
 				restoreRadio()
-				f.advanceTime(settleTime)
-				f.expectHeld("")
+				f.AdvanceTime(leadertest.SettleTime)
+				f.ExpectHeld("")
 			})
 		}
 	}
 }
 
 func TestSectionalizingOpenOfFormat1LocatesNoFault(t *testing.T) {
-	f := startFixture(t)
-	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
-	f.playFault("a2")()
-	events := f.listEvents("a23")
-	expectEqual(t, "the cause of the open of a23", events[len(events)-1].Cause, switchio.CauseGrant)
+	f := leadertest.StartFixture(t)
+	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
+	f.PlayFault("a2")()
+	events := f.ListEvents("a23")
+	leadertest.ExpectEqual(t, "the cause of the open of a23", events[len(events)-1].Cause, switchio.CauseGrant)
 	// With no logged fault, the opens stand for those under a sectionalizing grant.
-	f.upgradeFromFormat(1, func(record *statepb.Segment) { record.Condition = statepb.Condition_CONDITION_NONE })
+	upgradeFromFormat(f, 1, func(record *statepb.Segment) { record.Condition = statepb.Condition_CONDITION_NONE })
 	for _, bus := range []string{"a1", "a2", "a3"} {
-		expectEqual(t, "the verdict of "+bus, f.getVerdict(bus), estimate.Unproved)
+		leadertest.ExpectEqual(t, "the verdict of "+bus, f.GetVerdict(bus), estimate.Unproved)
 	}
 }
 
 func TestEarlierForecastWithOnlyFutureStepsKeepsTheConfiguredScale(t *testing.T) {
-	f := startFixture(t)
-	f.getTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) {
+	f := leadertest.StartFixture(t)
+	f.GetTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.Forecast = []*statepb.ForecastStep{{FromMs: 3_600_000, Scale: 0.5}}
 	})
-	f.advanceTime(settleTime)
-	f.upgradeFromFormat(2, func(*statepb.Segment) {})
-	f.sendWrite(&fenmarkv1.GetSettingsRequest{}, "")
-	settings := f.response.Message.(*fenmarkv1.GetSettingsResponse)
-	expectEqual(t, "the scale in force", f.getTerm().GetScaleInForce(f.now), 1)
-	expectEqual(t, "peak_scale", settings.PeakScale, 1)
-	expectEqual(t, "the number of steps", len(settings.Forecast), 2)
-	expectEqual(t, "the first step", [2]float64{settings.Forecast[0].AtS, settings.Forecast[0].Scale}, [2]float64{0, 1})
+	f.AdvanceTime(leadertest.SettleTime)
+	upgradeFromFormat(f, 2, func(*statepb.Segment) {})
+	f.SendWrite(&fenmarkv1.GetSettingsRequest{}, "")
+	settings := f.Response.Message.(*fenmarkv1.GetSettingsResponse)
+	leadertest.ExpectEqual(t, "the scale in force", f.GetTerm().GetScaleInForce(f.Now), 1)
+	leadertest.ExpectEqual(t, "peak_scale", settings.PeakScale, 1)
+	leadertest.ExpectEqual(t, "the number of steps", len(settings.Forecast), 2)
+	leadertest.ExpectEqual(t, "the first step", [2]float64{settings.Forecast[0].AtS, settings.Forecast[0].Scale}, [2]float64{0, 1})
 }

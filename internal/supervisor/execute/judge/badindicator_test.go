@@ -1,0 +1,34 @@
+package judge_test
+
+import (
+	"testing"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// startBadIndicatorFixture has no line tests, and a lateral x of a1 whose indicator misses and is marked bad.
+func startBadIndicatorFixture(t *testing.T) *leadertest.Fixture {
+	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.RemoveLineTests)
+	f.BeginEvent(scenario.Event{Type: scenario.IndicatorFail, Switches: []string{"s-x"}, Mode: scenario.ModeMiss})
+	f.SendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "s-x", Mark: fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	return f
+}
+
+func TestLateralWithBadIndicatorIsRestoredIfCurrentLeftItsZone(t *testing.T) {
+	f := startBadIndicatorFixture(t)
+	f.PlayFault("a2")
+	f.ExpectDead("a2")
+	f.ExpectTripsAndFailedTests(1, 0)
+}
+
+func TestLateralWithBadIndicatorStaysDeadIfCurrentEndedInItsZone(t *testing.T) {
+	f := startBadIndicatorFixture(t)
+	f.PlayFault("x")
+	f.ReportRepair("a1")
+	f.AdvanceTime(leadertest.CompactionTime)
+	f.ExpectDead("x")
+	f.ExpectTripsAndFailedTests(1, 0)
+}

@@ -1,0 +1,60 @@
+package judge_test
+
+import (
+	"errors"
+	"testing"
+
+	"fenmark.example/fenmark/internal/check/leadertest"
+)
+
+// playEarlyMarkCase plays text, which must leave a2 dead and a2-a3 marked closed but open. The crew then
+// closes a2-a3, and finalSteps let automation supply a2. It returns an unsafe command that follows, or nil.
+func playEarlyMarkCase(t *testing.T, text string, finalSteps ...string) error {
+	c := leadertest.ParseCrewCase(text)
+	p := startMarkPlayer(t, c)
+	for _, step := range c.Steps {
+		if err := p.playMarkStep(step); err != nil {
+			p.LogProgress("not checked: %v", err) // TestEarlyClosedMarkKeepsAPossibleTrip checks the list of outages.
+		}
+	}
+	p.MoveInPlant(p.Model.SwitchByID["a2-a3"], true)
+	for _, step := range append(finalSteps, "wait - 60s") {
+		p.Violation = nil
+		if err := p.PlaySteps(step); errors.Is(err, leadertest.ErrUnsafeCommand) {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestEarlyFuseMarkAllowsNoUntestedClose(t *testing.T) {
+	const prefix = "a1-a2:remote a2-a3:fuse a3-a4:manual a2-a5:fuse a2-b1:tie | false | fault a4, premark a2-a3, wait - 120s, "
+	for _, outage := range []string{"open a1-a2", "restart -, open a1-a2", "fault a2"} {
+		t.Run(outage, func(t *testing.T) {
+			t.Parallel()
+			if err := playEarlyMarkCase(t, prefix+outage+", wait - 60s", "repair a2", "repair a5", "release a2"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestRepairReportRestoresAnInspectedLateral(t *testing.T) {
+	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a2-a4:fuse | false | fault a3, open a2-a3")
+	p.SendWrite(leadertest.NewClosedMark("a2-a4"), "")
+	p.CheckError(p.PlaySteps("wait - 120s", "open a1-a2", "repair a4", "release a2", "wait - 60s"))
+	p.ExpectOutages("a3:faulted")
+}
+
+func TestEarlyClosedMarkKeepsAnUnprovedVerdict(t *testing.T) {
+	for _, history := range []string{"wait - 1s", "open a1-a2, wait - 15s, release a2, wait - 120s"} {
+		t.Run(history, func(t *testing.T) {
+			t.Parallel()
+			text := "a1-a2:remote a2-a3:manual a3-b1:tie | false | " + history +
+				", silence a3-b1, open a2-a3, close a3-b1, fault a3, premark a2-a3, wait - 120s, move a3-b1, mark -, open a1-a2, wait - 60s"
+			if err := playEarlyMarkCase(t, text, "repair b1", "release a2", "release a3"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -1,0 +1,98 @@
+package observe_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+func resumeClosing(f *leadertest.Fixture) {
+	f.T.Helper()
+	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+	f.AdvanceTime(time.Minute)
+}
+
+func TestLostOpenHoldsItsSwitchAndSegmentsUntilARelease(t *testing.T) {
+	for name, loseEntries := range map[string]func(*leadertest.Fixture, replication.Snapshot){
+		"restore":  (*leadertest.Fixture).RestoreBackup,
+		"takeover": func(f *leadertest.Fixture, backup replication.Snapshot) { leadertest.TakeOverFrom(f, backup) },
+		"silent switch": func(f *leadertest.Fixture, backup replication.Snapshot) {
+			restoreRadio := f.CutRadio("a23")
+			f.RestoreBackup(backup)
+			resumeClosing(f)
+			restoreRadio()
+			f.AdvanceTime(leadertest.SettleTime)
+		},
+		"new cabinet": func(f *leadertest.Fixture, backup replication.Snapshot) {
+			f.ReplaceCabinets("a23")
+			f.RestoreBackup(backup)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := leadertest.StartFixture(t)
+			backup := f.TakeBackup()
+			f.OpenSwitch("a23")
+			f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a3"})
+			loseEntries(f, backup)
+			resumeClosing(f)
+			expectNoClose(f)
+			f.ExpectHeld("a3 a4")
+			leadertest.ExpectEqual(t, "the hold of a23", f.GetSwitch("a23").Held, true)
+			f.ReleaseHold("a3")
+			if !f.GetSwitch("a34").Closed { // It isolated a3 while a23 was silent, so a4 has its own hold.
+				f.ReleaseHold("a4")
+			}
+			f.ExpectDead("")
+		})
+	}
+}
+
+func TestLostOpenOfADeadSwitchHoldsThatSwitch(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.OpenSwitch("a12")
+	backup := f.TakeBackup()
+	f.OpenSwitch("a34")
+	f.RestoreBackup(backup)
+	resumeClosing(f)
+	leadertest.ExpectEqual(t, "the hold of a34", f.GetSwitch("a34").Held, true)
+	f.ReleaseHold("a2")
+	f.ExpectDead("a4")
+	leadertest.ExpectEqual(t, "the number of moves of a34", f.CountMovesOf("a34"), 1)
+}
+
+// In advisory mode no grant isolates, so a plan commands both opens once the mode is automatic.
+func TestLostIsolatingOpensHoldNoSegment(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	backup := f.TakeBackup()
+	f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_ADVISORY}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.PlayFault("a2")
+	f.SendWrite(
+		&fenmarkv1.SetClosingStoppedRequest{Stopped: true, Options: &fenmarkv1.WriteOptions{Reason: "test"}},
+		"",
+	)
+	f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	isCommanded := func(record trace.Record) bool { return record.Cause == trace.CauseCommand }
+	leadertest.ExpectEqual(t, "the number of commanded moves", f.CountRecords(isCommanded), 2)
+	f.RestoreBackup(backup)
+	resumeClosing(f)
+	f.ExpectHeld("")
+	f.ExpectDead("a2")
+}
+
+func TestLoggedOpenAfterARestoreHoldsNothing(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.RestoreBackup(f.TakeBackup())
+	f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_ADVISORY}, "")
+	resumeClosing(f)
+	f.PlayFault("a2")
+	f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("a2")
+	leadertest.ExpectEqual(t, "the hold of a12 or a23", f.GetSwitch("a12").Held || f.GetSwitch("a23").Held, false)
+}

@@ -1,0 +1,137 @@
+package restore_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+func setAllowance(f *leadertest.Fixture, source string, kw float64) {
+	f.T.Helper()
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{Source: source, Kw: &kw}, "")
+	f.AdvanceTime(pickupTime)
+}
+
+// cycleSources takes the sources with ids until their breakers are open. They return with closing stopped.
+func cycleSources(f *leadertest.Fixture, ids ...string) {
+	f.SetClosingStopped(true)
+	var returns []func()
+	for _, id := range ids {
+		returns = append(returns, loseSource(f, id))
+	}
+	f.AdvanceTime(pickupTime)
+	for _, returnSource := range returns {
+		returnSource()
+	}
+	f.AdvanceTime(time.Second)
+}
+
+func TestSourceAllowanceStagesAReturn(t *testing.T) {
+	f := leadertest.StartFixture(t, removeTies)
+	setAllowance(f, "a", 2100)
+	cycleSources(f, "a")
+	f.SetClosingStopped(false)
+	f.AdvanceTime(pickupTime)
+	f.ExpectOutages("a3:allowance a4:allowance")
+	f.ExpectMatch(f.GetNextAction("a3").Text, "fenmark allowance")
+	f.CloseSwitch("a23", "above its allowance of 2100 kW")
+	setAllowance(f, "a", 3100)
+	f.ExpectDead("a4")
+	f.ExpectEffects(&fenmarkv1.SetAllowanceRequest{Source: "a", Clear: true}, `clears .* \(true\) Dead segments`)
+	f.AdvanceTime(pickupTime)
+	f.ExpectDead("")
+}
+
+func TestPickupDividesItsLoadBetweenTheAllowancesOfItsBackups(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	setAllowance(f, "b", 1500)
+	setAllowance(f, "c", 3500)
+	loseSource(f, "a")
+	f.AdvanceTime(pickupTime)
+	f.ExpectOffNormal("a-cb a23 ac")
+}
+
+func TestUtilityAllowanceGoesToTheHighestPriority(t *testing.T) {
+	for _, urgent := range []string{"a", "b", "c"} {
+		f := leadertest.StartFixture(t, removeTies, changeBus(urgent+"1", func(bus *grid.BusRecord) { bus.Priority = new(5.0) }))
+		cycleSources(f, "a", "b", "c")
+		setAllowance(f, "", 1500)
+		f.SetClosingStopped(false)
+		f.AdvanceTime(pickupTime)
+		leadertest.ExpectEqual(t, "the number of dead segments", f.GetTerm().Draft.CountDeadSegments(), 5)
+		leadertest.ExpectEqual(t, "whether "+urgent+"1 is dead", f.GetSegment(urgent+"1").Dead, false)
+		setAllowance(f, "", 4500)
+		leadertest.ExpectEqual(t, "the number of dead segments", f.GetTerm().Draft.CountDeadSegments(), 2)
+		leadertest.ExpectEqual(t, "the number of refused closes", f.GetTerm().Counters["close_blocked"], 0)
+	}
+}
+
+func TestOperatorsClosesOfOneEntryShareTheUtilityAllowance(t *testing.T) {
+	f := leadertest.StartFixture(t, removeTies)
+	cycleSources(f, "b", "c")
+	setAllowance(f, "", 5500)
+	f.CloseSwitch("b-cb", "")
+	f.CloseSwitch("c-cb", "the utility would supply")
+}
+
+func TestAllowanceBelowTheLoadShedsNothing(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.ExpectEffects(&fenmarkv1.SetAllowanceRequest{Kw: new(5000.0)}, `above 5000 kW .* \(true\) More than that`)
+	f.AdvanceTime(pickupTime)
+	f.ExpectOffNormal("")
+}
+
+func TestAllowanceAndLossOutlastARestartAndAModelChange(t *testing.T) {
+	f := leadertest.StartFixture(t, removeTies)
+	setAllowance(f, "a", 2100)
+	returnSource := loseSource(f, "a")
+	f.AdvanceTime(pickupTime)
+	f.RestartReplica()
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ApplyModelEdit(func(network *grid.Network) {
+		network.Sources[0], network.Sources[2] = network.Sources[2], network.Sources[0]
+	})
+	draft := f.GetTerm().Draft
+	leadertest.ExpectEqual(t, "whether a is lost", draft.IsSourceLost(draft.Model.SourceByID["a"]), true)
+	f.ExpectMatch(f.RequestModelEdit(func(network *grid.Network) {
+		for index := range network.Sources {
+			network.Sources[index].ID += "-renamed"
+		}
+	}), "clear the allowance first")
+	returnSource()
+	f.AdvanceTime(pickupTime)
+	leadertest.ExpectEqual(t, "the number of dead segments", f.GetTerm().Draft.CountDeadSegments(), 2)
+}
+
+func TestAllowanceOutlastsARestoreOfABackup(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	setAllowance(f, "b", 2100)
+	f.RestoreBackup(f.TakeBackup())
+	f.AdvanceTime(leadertest.SettleTime)
+	f.SendWrite(&fenmarkv1.GetSettingsRequest{}, "")
+	allowance := f.Response.Message.(*fenmarkv1.GetSettingsResponse).Allowances[0]
+	leadertest.ExpectEqual(t, "the source", allowance.Source, "b")
+	leadertest.ExpectEqual(t, "the load", allowance.Kw, 2100)
+}
+
+func TestBadAllowanceIsRefused(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{}, "exactly one of kw and clear")
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(1.0), Clear: true}, "exactly one of kw and clear")
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(-1.0)}, "kw is -1")
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(math.NaN())}, "kw is NaN")
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(1.0), Source: "z"}, `"z"`)
+}
+
+func TestAllowanceOfASourcePlansNoOutageElsewhere(t *testing.T) {
+	f := leadertest.StartFixture(t, removeTies)
+	f.PlayFault("a2")
+	f.AdvanceTime(10 * time.Minute)
+	before := f.GetTerm().Counters["area_decided"]
+	setAllowance(f, "b", 1500)
+	leadertest.ExpectEqual(t, "the number of decisions", f.GetTerm().Counters["area_decided"]-before, 0)
+}
