@@ -42,7 +42,9 @@ func TestImportRules(t *testing.T) {
 	}{
 		{
 			"the product never sees the plant or the auditor",
-			[]string{"./api/...", "./cmd/fenmark-adapter", "./cmd/fenmark-controller", "./cmd/fenmark-gateway", "./cmd/fenmark-replica", "./internal/server/...", "./internal/supervisor/...", "./internal/replica/...", "./internal/replication/...", "./internal/importer/...", "./internal/study"},
+			[]string{"./api/...", "./cmd/fenmark-adapter", "./cmd/fenmark-controller", "./cmd/fenmark-gateway",
+				"./cmd/fenmark-replica", "./internal/server/...", "./internal/supervisor/...", "./internal/replica/...",
+				"./internal/replication/...", "./internal/importer/...", "./internal/study"},
 			[]string{"internal/sim", "internal/check", "internal/runfile", "internal/cli"},
 		},
 		{
@@ -91,8 +93,10 @@ func TestImportRules(t *testing.T) {
 }
 
 func TestStateMachinesImportNoIO(t *testing.T) {
-	forbidden := []string{"os", "net", "net/http", "syscall", "crypto/rand", "golang.org/x/sys/unix", modulePrefix + "internal/util/posix"}
-	for _, name := range []string{"adapter", "dnp3/...", "controller", "supervisor/...", "replica", "replication", "sim/plant", "sim/radio", "sim/driver"} {
+	forbidden := []string{"os", "net", "net/http", "syscall", "crypto/rand", "golang.org/x/sys/unix",
+		modulePrefix + "internal/util/posix"}
+	for _, name := range []string{"adapter", "dnp3/...", "controller", "supervisor/...", "replica", "replication",
+		"sim/plant", "sim/radio", "sim/driver"} {
 		for _, path := range runGoList(t, "-f", `{{join .Imports " "}}`, "./internal/"+name) {
 			if slices.Contains(forbidden, path) {
 				t.Errorf("internal/%s imports %s, but must be a pure state machine", name, path)

@@ -26,10 +26,11 @@ func TestInterlocks(t *testing.T) {
 		request  switchio.Request
 		expected switchio.Outcome
 	}{
-		"both sides live":     {pointmap.ToVoltage, switchio.Request{Close: true}, switchio.OutcomeLive},
-		"dead close":          {pointmap.OnBattery, switchio.Request{Close: true, DeadClose: true}, switchio.OutcomeLive},
-		"other supply side":   {pointmap.OnBattery, switchio.Request{Close: true, SupplySide: 1}, switchio.OutcomeDead},
-		"supply never comes":  {pointmap.OnBattery, switchio.Request{Close: true, SupplySide: 1, AwaitSupply: true}, switchio.OutcomeExpired},
+		"both sides live":   {pointmap.ToVoltage, switchio.Request{Close: true}, switchio.OutcomeLive},
+		"dead close":        {pointmap.OnBattery, switchio.Request{Close: true, DeadClose: true}, switchio.OutcomeLive},
+		"other supply side": {pointmap.OnBattery, switchio.Request{Close: true, SupplySide: 1}, switchio.OutcomeDead},
+		"supply never comes": {pointmap.OnBattery, switchio.Request{Close: true, SupplySide: 1, AwaitSupply: true},
+			switchio.OutcomeExpired},
 		"local":               {pointmap.Local, switchio.Request{Close: true}, switchio.OutcomeLocal},
 		"hot-line tag":        {pointmap.HotLineTag, switchio.Request{Close: true}, switchio.OutcomeLocal},
 		"already in position": {pointmap.OnBattery, switchio.Request{}, switchio.OutcomeDone},
@@ -154,7 +155,8 @@ func TestOpenEndsAReclosingSequence(t *testing.T) {
 }
 
 func TestRecloseBlockIsReadBack(t *testing.T) {
-	for name, expected := range map[string]switchio.Outcome{"recloser": switchio.OutcomeDone, "motor-switch": switchio.OutcomeLocal} {
+	for name, expected := range map[string]switchio.Outcome{"recloser": switchio.OutcomeDone,
+		"motor-switch": switchio.OutcomeLocal} {
 		f := createFixture(t, name, false)
 		f.sendRequest(switchio.Request{WritesBlock: true, RecloseBlocked: true})
 		if f.advanceTime(time.Second); f.reading.BlockOutcome != expected ||

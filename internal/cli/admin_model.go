@@ -91,7 +91,8 @@ func (c *exportModelCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		network := model.Network()
-		return c.writeOutput(console, network.Marshal(), describeNetwork(network)+", digest "+modelchange.FormatDigest(model.GetDigest()))
+		return c.writeOutput(console, network.Marshal(),
+			describeNetwork(network)+", digest "+modelchange.FormatDigest(model.GetDigest()))
 	})
 }
 

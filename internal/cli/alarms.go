@@ -106,7 +106,8 @@ func (c *repairsCommand) Run(ctx context.Context, console *Console) error {
 			if response.RankingAgeMs < 0 {
 				fmt.Fprintln(table, "warning: no ranking is ready yet, so the faults are ordered by their own customers")
 			} else if response.Provisional {
-				fmt.Fprintf(table, "warning: the ranks and figures are %d s old, and newer faults have none\n", response.RankingAgeMs/1000)
+				fmt.Fprintf(table, "warning: the ranks and figures are %d s old, and newer faults have none\n",
+					response.RankingAgeMs/1000)
 			}
 			printRow(table, "RANK", "SEGMENTS", "FEEDER", "SINCE", "RESTORES WEIGHT", "KW", "CUSTOMERS", "TOGETHER WITH",
 				"OTHERS OUT", "ALSO WAITS FOR")
@@ -121,7 +122,8 @@ func (c *repairsCommand) Run(ctx context.Context, console *Console) error {
 					obstacles = append(obstacles, obstacle.Text)
 				}
 				printRow(table, repair.Rank, strings.Join(repair.Segments, ","), repair.Feeder, formatTime(repair.SinceUnixMs),
-					fmt.Sprintf("%.0f", repair.RestoredWeight), fmt.Sprintf("%.0f", repair.RestoredKw), repair.RestoredCustomers, repair.PairedSegment,
+					fmt.Sprintf("%.0f", repair.RestoredWeight), fmt.Sprintf("%.0f", repair.RestoredKw), repair.RestoredCustomers,
+					repair.PairedSegment,
 					repair.WaitingCustomers, strings.Join(obstacles, "; "))
 			}
 		})

@@ -166,12 +166,14 @@ func (c *benchCommand) measureWorkload(ctx context.Context, console *Console, wo
 	return err
 }
 
-func (c *benchCommand) generateRun(workload *bench.Workload, inputs *benchInputs, seed uint64) (launch.Workload, error) {
+func (c *benchCommand) generateRun(workload *bench.Workload, inputs *benchInputs, seed uint64) (launch.Workload,
+	error) {
 	model, played, err := workload.Generate(inputs.model, seed)
 	if err != nil {
 		return launch.Workload{}, usageError("%w", err)
 	}
-	return launch.Workload{Model: model, Scenario: played, Seed: seed, Packed: c.Layout == "packed", Gateways: inputs.gateways}, nil
+	return launch.Workload{Model: model, Scenario: played, Seed: seed, Packed: c.Layout == "packed",
+		Gateways: inputs.gateways}, nil
 }
 
 func (c *benchCommand) measureRun(ctx context.Context, console *Console, workload *bench.Workload, inputs *benchInputs, seed uint64) (result *bench.Result, err error) {
@@ -181,7 +183,8 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 	}
 	directory := filepath.Join(inputs.directory, fmt.Sprintf("%s-%d", workload.Name, seed))
 	if c.Mode == "simulate" {
-		result, err = measureSimulation(ctx, run.Model, run.Scenario, virtual.Options{Seed: seed, Pacing: inputs.pacing}, directory)
+		result, err = measureSimulation(ctx, run.Model, run.Scenario, virtual.Options{Seed: seed, Pacing: inputs.pacing},
+			directory)
 	} else {
 		result, err = measureProcesses(ctx, console, run, workload.ConsoleCount, directory)
 	}
@@ -247,13 +250,15 @@ func (c *benchCommand) prepareBundle(console *Console, workload *bench.Workload,
 }
 
 // reportMergedRun audits and explains the merged run of a benchmark's bundle.
-func reportMergedRun(console *Console, workload *bench.Workload, run *launch.Workload, directory string, hostDirectories []string) error {
+func reportMergedRun(console *Console, workload *bench.Workload, run *launch.Workload, directory string,
+	hostDirectories []string) error {
 	result, err := bench.AnalyzeRun(run, directory, hostDirectories)
 	if err != nil {
 		return err
 	}
 	results := []*bench.Result{result}
-	err = errors.Join(writeSamples(directory, result), bench.PrintReport(console.Out, workload, results, bench.PoolResults(results)))
+	err = errors.Join(writeSamples(directory, result),
+		bench.PrintReport(console.Out, workload, results, bench.PoolResults(results)))
 	if err == nil && len(result.Violations) > 0 {
 		return errViolation
 	}

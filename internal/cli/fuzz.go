@@ -154,7 +154,8 @@ func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uin
 		return err
 	}
 	replay := fmt.Sprintf("fenmark simulate --network %s --scenario %s --out %s --seed %d",
-		filepath.Join(directory, runfile.NetworkFileName), filepath.Join(directory, runfile.ScenarioFileName), directory, shrunk.Options.Seed)
+		filepath.Join(directory, runfile.NetworkFileName), filepath.Join(directory, runfile.ScenarioFileName), directory,
+		shrunk.Options.Seed)
 	if shrunk.Options.Perturb {
 		replay += " --perturb"
 	}

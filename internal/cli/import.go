@@ -12,7 +12,8 @@ import (
 )
 
 func init() {
-	register("import", "Convert a pandapower JSON file, a MATPOWER case or an OpenDSS script to a network.", &importCommand{})
+	register("import", "Convert a pandapower JSON file, a MATPOWER case or an OpenDSS script to a network.",
+		&importCommand{})
 }
 
 type importCommand struct {

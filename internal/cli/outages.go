@@ -59,7 +59,8 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		if elapsed := time.Since(startedAt); pageCount > 1 && elapsed > maxReadAge {
-			fmt.Fprintf(console.Err, "warning: reading the list took %.0f s, so its first rows are that old\n", elapsed.Seconds())
+			fmt.Fprintf(console.Err, "warning: reading the list took %.0f s, so its first rows are that old\n",
+				elapsed.Seconds())
 		}
 		return c.printResponse(console, list, func(table io.Writer) { printOutages(table, list) })
 	})

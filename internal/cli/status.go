@@ -68,7 +68,8 @@ func callEachReplica[Response any](ctx context.Context, c *client.Client, call f
 type statusResult = replicaResult[*fenmarkv1.GetStatusResponse]
 
 func getStatuses(ctx context.Context, api *client.Client) []statusResult {
-	results := callEachReplica(ctx, api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetStatusResponse, error) {
+	results := callEachReplica(ctx, api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetStatusResponse,
+		error) {
 		return replica.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
 	})
 	for _, result := range slices.Clone(results) { // The profile may be older than a removal.

@@ -78,12 +78,14 @@ func TestConfigErrorsAreAllReported(t *testing.T) {
 		"gateways": {"nowhere": "127.0.0.1:0"}, "settings": {"close_ms": -1, "sense_ms": 5000, "collector_kbit_s": 0.1,
 		"command_lifetime_s": 1, "substation_command_lifetime_s": {"absent": 11}}}`), 0o600))
 	_, err := cluster.LoadReplica(directory.ReplicaDirectory(0))
-	expectInputError(t, err, path, "fenmark-replica/2", "index is 3", "gatway", `listen.api is "7000"`, `"nowhere"`, "has no gateway", "close_ms is -1",
+	expectInputError(t, err, path, "fenmark-replica/2", "index is 3", "gatway", `listen.api is "7000"`, `"nowhere"`,
+		"has no gateway", "close_ms is -1",
 		"sense_ms is 5000", "collector_kbit_s is 0.1", "command_lifetime_s is 1", `no substation "absent"`,
 		`["absent"] is 11`)
 
 	check(t, os.WriteFile(path, []byte("\ufeff{\"format\": \"fenmark-replica/1\",\r\n// comment\r\n\"index\": 0, \"gateway\": \"127.0.0.1:9\"}"), 0o600))
-	if settings := clustertest.Load(t, directory, 0).Config.Settings; !reflect.DeepEqual(settings, cluster.DefaultSettings()) {
+	if settings := clustertest.Load(t, directory, 0).Config.Settings; !reflect.DeepEqual(settings,
+		cluster.DefaultSettings()) {
 		t.Errorf("settings are %+v, expected the defaults", settings)
 	}
 }

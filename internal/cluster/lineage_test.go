@@ -78,7 +78,8 @@ func createDirectoryCopies(t *testing.T) (first, second *Directory) {
 		t.Fatal(err)
 	}
 	first, second = createFirstFormatDirectory(t, authority, 1), createFirstFormatDirectory(t, authority, 1)
-	if err := errors.Join(first.Save(), second.AdoptManifest(first.Manifest), WriteSecret(second.Path+"/"+authorityFile, authority)); err != nil {
+	if err := errors.Join(first.Save(), second.AdoptManifest(first.Manifest),
+		WriteSecret(second.Path+"/"+authorityFile, authority)); err != nil {
 		t.Fatal(err)
 	}
 	return first, second
@@ -104,14 +105,16 @@ func TestLoggedManifestOutranksAMajorityThatLacksIt(t *testing.T) {
 
 func TestCopyWithoutTheNextAuthorityReplacesIt(t *testing.T) {
 	lost, safe := createDirectoryCopies(t)
-	if err := errors.Join(lost.AddAuthority(), safe.AdoptManifest(lost.Manifest), safe.AddAuthority(), safe.PromoteAuthority()); err != nil {
+	if err := errors.Join(lost.AddAuthority(), safe.AdoptManifest(lost.Manifest), safe.AddAuthority(),
+		safe.PromoteAuthority()); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestReplacedNextAuthorityIsNotPromoted(t *testing.T) {
 	first, second := createDirectoryCopies(t)
-	if err := errors.Join(second.AddAuthority(), first.AdoptManifest(second.Manifest), first.AddAuthority(), second.AdoptManifest(first.Manifest)); err != nil {
+	if err := errors.Join(second.AddAuthority(), first.AdoptManifest(second.Manifest), first.AddAuthority(),
+		second.AdoptManifest(first.Manifest)); err != nil {
 		t.Fatal(err)
 	}
 	if second.PromoteAuthority() == nil {
@@ -128,7 +131,8 @@ func TestReplacedNextAuthorityIsNotPromoted(t *testing.T) {
 
 func TestCopySignsWithNoRetiredAuthority(t *testing.T) {
 	current, older := createDirectoryCopies(t)
-	if err := errors.Join(current.AddAuthority(), current.PromoteAuthority(), current.RetireAuthority(), older.AdoptManifest(current.Manifest)); err != nil {
+	if err := errors.Join(current.AddAuthority(), current.PromoteAuthority(), current.RetireAuthority(),
+		older.AdoptManifest(current.Manifest)); err != nil {
 		t.Fatal(err)
 	}
 	if older.Save() == nil {

@@ -12,8 +12,8 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// An overview has maxAlarms alarms. Of a longer list, it keeps reservedTrunkAlarms for trunk faults, and prefers the first
-// maxAlarmsPerIncident of each incident.
+// An overview has maxAlarms alarms. Of a longer list, it keeps reservedTrunkAlarms for trunk faults, and prefers the
+// first maxAlarmsPerIncident of each incident.
 const (
 	maxAlarms            = 200
 	reservedTrunkAlarms  = 100
@@ -63,8 +63,9 @@ type alarmList struct {
 	countsByIncident map[uint64]int32
 }
 
-// compareAlarms puts dangers first. Within a priority, alarms on the whole system come first, then the trunk faults that
-// are not ranked yet, then faults by the rank of their repair, then those with the most customers, then the oldest.
+// compareAlarms puts dangers first. Within a priority, alarms on the whole system come first, then the trunk faults
+// that are not ranked yet, then faults by the rank of their repair, then those with the most customers, then the
+// oldest.
 func compareAlarms(a, b alarmEntry) int {
 	switch {
 	case a.urgency != b.urgency:
@@ -115,7 +116,9 @@ func (l *alarmList) selectLeading() (leading []alarmEntry) {
 			}
 		}
 	}
-	selectEntries(maxAlarms, func(e alarmEntry) bool { return e.urgency == dangerUrgency || !e.isLocal && e.urgency == high })
+	selectEntries(maxAlarms, func(e alarmEntry) bool {
+		return e.urgency == dangerUrgency || !e.isLocal && e.urgency == high
+	})
 	selectEntries(reservedTrunkAlarms, func(e alarmEntry) bool { return e.isTrunkFault })
 	seenCounts := map[uint64]int{}
 	selectEntries(maxAlarms, func(e alarmEntry) bool {
@@ -146,7 +149,8 @@ func (l *alarmList) describeAlarms(entries []alarmEntry) (alarms []*fenmarkv1.Al
 }
 
 // ListAlarms implements the RPC.
-func (s *Service) ListAlarms(ctx context.Context, request *fenmarkv1.ListAlarmsRequest) (*fenmarkv1.ListAlarmsResponse, error) {
+func (s *Service) ListAlarms(ctx context.Context, request *fenmarkv1.ListAlarmsRequest) (*fenmarkv1.ListAlarmsResponse,
+	error) {
 	current, err := s.getNextSurvey(ctx)
 	if err != nil {
 		return nil, err
@@ -165,7 +169,8 @@ func (s *Service) ListAlarms(ctx context.Context, request *fenmarkv1.ListAlarmsR
 		return nil, err
 	}
 	alarms := current.alarms.describeAlarms(page)
-	return &fenmarkv1.ListAlarmsResponse{Version: current.overview.Version, Alarms: alarms, TotalCount: int32(len(matching))}, nil
+	return &fenmarkv1.ListAlarmsResponse{Version: current.overview.Version, Alarms: alarms,
+		TotalCount: int32(len(matching))}, nil
 }
 
 // selectPage returns at most limit rows from offset on, or all of those if limit is 0.

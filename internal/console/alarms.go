@@ -68,8 +68,9 @@ func (s surveyor) addRadioAlarms() {
 		collector := s.links.collectors[substation]
 		alarm := &fenmarkv1.Alarm{
 			Id: "radio/" + collector.Substation, Priority: low, Kind: "controllers_silent", Substation: collector.Substation,
-			Text: fmt.Sprintf("%d of %d controllers are silent", collector.SilentCount, collector.ControllerCount), SinceUnixMs: s.takenAt.Add(-silence.longest).UnixMilli(),
-			NextAction: advice.Advise("Have the radio links checked. The health view lists them."),
+			Text:        fmt.Sprintf("%d of %d controllers are silent", collector.SilentCount, collector.ControllerCount),
+			SinceUnixMs: s.takenAt.Add(-silence.longest).UnixMilli(),
+			NextAction:  advice.Advise("Have the radio links checked. The health view lists them."),
 		}
 		if emptyCount := silence.emptyBatteryCount; emptyCount > 0 {
 			alarm.Text += fmt.Sprintf(" (%d with an empty battery)", emptyCount)
@@ -136,7 +137,8 @@ func (s surveyor) addPlanAlarms() {
 	latest := map[grid.FeederIndex]*statepb.Plan{}
 	for _, plans := range [][]*statepb.Plan{s.current.FinishedPlans(0), s.current.ActivePlans()} {
 		for _, plan := range plans {
-			if plan.Purpose == statepb.Purpose_PURPOSE_RELIEF && len(plan.Steps) > 0 && s.wallTime.Sub(time.UnixMilli(plan.CreatedWallMs)) < reliefAlarmTime {
+			if plan.Purpose == statepb.Purpose_PURPOSE_RELIEF && len(plan.Steps) > 0 &&
+				s.wallTime.Sub(time.UnixMilli(plan.CreatedWallMs)) < reliefAlarmTime {
 				latest[s.model.Switches[plan.Steps[0].Switch].Feeder] = plan
 			}
 		}

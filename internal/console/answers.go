@@ -152,8 +152,8 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 	return answers, err
 }
 
-// selectDueQueries returns queries by segment id. Of the feeders that have had no answer, it prefers those with the most
-// customers out.
+// selectDueQueries returns queries by segment id. Of the feeders that have had no answer, it prefers those with the
+// most customers out.
 func selectDueQueries(
 	current *state.State, parts []*feederSurvey, advisor *advice.Advisor, now time.Time,
 ) map[string]dueQuery {

@@ -130,7 +130,8 @@ func (s *Service) GetSession(ctx context.Context, _ *fenmarkv1.GetSessionRequest
 	caller, model := s.host.GetCaller(ctx), layout.model
 	response := &fenmarkv1.GetSessionResponse{
 		Caller: caller.Name, Role: caller.Role, Network: model.Name, ModelDigest: digest,
-		FeederCount: int32(len(model.Feeders)), SwitchCount: int32(len(model.Switches)), CustomerCount: int64(layout.customerCount),
+		FeederCount: int32(len(model.Feeders)), SwitchCount: int32(len(model.Switches)),
+		CustomerCount: int64(layout.customerCount),
 	}
 	for i := range model.Substations {
 		response.Substations = append(response.Substations, model.Substations[i].ID)
@@ -182,7 +183,8 @@ func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewReq
 // isDueAfter reports that a stream whose last overview was that of sent must send this one.
 func (s *survey) isDueAfter(sent *survey) bool {
 	age := s.takenAt.Sub(sent.takenAt)
-	return s.overview.Version != sent.overview.Version && age >= sent.streamInterval || age > keepaliveInterval-refreshInterval
+	return s.overview.Version != sent.overview.Version && age >= sent.streamInterval ||
+		age > keepaliveInterval-refreshInterval
 }
 
 // waitForRefresh waits until the time refreshAt. It fails if
@@ -207,7 +209,8 @@ func (s *Service) GetSubstation(ctx context.Context, request *fenmarkv1.GetSubst
 	if !ok {
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_NOT_FOUND, "no substation has the id %q", request.Substation)
 	}
-	response := &fenmarkv1.GetSubstationResponse{Version: current.overview.Version, Summary: cmp.Or(current.substations[index], newSummary(request.Substation))}
+	response := &fenmarkv1.GetSubstationResponse{Version: current.overview.Version,
+		Summary: cmp.Or(current.substations[index], newSummary(request.Substation))}
 	for _, source := range model.Substations[index].Sources {
 		response.Sources = append(response.Sources, current.sources[source])
 		for _, feeder := range model.Sources[source].Feeders {

@@ -9,12 +9,15 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
-// listDangerAlarms returns the alarms on tags and on unexpected supplies of feeder, or for grid.None, of the sources' buses.
-func listDangerAlarms(current *state.State, advisor *advice.Advisor, feeder grid.FeederIndex) (alarms []*fenmarkv1.Alarm) {
+// listDangerAlarms returns the alarms on tags and on unexpected supplies of feeder, or for grid.None, of the sources'
+// buses.
+func listDangerAlarms(current *state.State, advisor *advice.Advisor,
+	feeder grid.FeederIndex) (alarms []*fenmarkv1.Alarm) {
 	model := current.Model
 	addAlarms := func(idPrefix, kind string, isDanger bool, dangers []advice.Danger) {
 		for _, danger := range dangers {
-			alarm := &fenmarkv1.Alarm{Priority: high, Danger: isDanger, Kind: kind, Text: danger.Text, NextAction: danger.NextAction}
+			alarm := &fenmarkv1.Alarm{Priority: high, Danger: isDanger, Kind: kind, Text: danger.Text,
+				NextAction: danger.NextAction}
 			if danger.Segment != grid.None {
 				alarm.Segment = model.SegmentID(danger.Segment)
 			} else {

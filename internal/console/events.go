@@ -82,7 +82,8 @@ func (s *Service) ListEvents(ctx context.Context, request *fenmarkv1.ListEventsR
 func fillEventPage(ctx context.Context, request *fenmarkv1.ListEventsRequest, response *fenmarkv1.ListEventsResponse,
 	scan func(visit func(*fenmarkv1.Event) bool) error,
 ) (scannedCount int, err error) {
-	filter, limit, lastVersion := parseEventFilter(request.Filter), int(cmp.Or(request.Limit, defaultEventLimit)), uint64(0)
+	filter, limit, lastVersion := parseEventFilter(request.Filter), int(cmp.Or(request.Limit, defaultEventLimit)),
+		uint64(0)
 	err = scan(func(event *fenmarkv1.Event) bool {
 		if (len(response.Events) >= limit || scannedCount >= maxScannedEvents) && event.Version != lastVersion {
 			response.NextBeforeVersion = lastVersion

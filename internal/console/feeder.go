@@ -129,7 +129,8 @@ func listNearbyTags(current *state.State, feeder grid.FeederIndex) (tags []*stat
 	return slices.Compact(tags)
 }
 
-func addTags(current *state.State, advisor *advice.Advisor, tags []*statepb.Tag, response *fenmarkv1.GetFeederResponse) {
+func addTags(current *state.State, advisor *advice.Advisor, tags []*statepb.Tag,
+	response *fenmarkv1.GetFeederResponse) {
 	model := current.Model
 	segments := map[string]*fenmarkv1.SegmentDetail{}
 	for _, detail := range response.Segments {

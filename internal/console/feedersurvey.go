@@ -54,7 +54,8 @@ type feederSurveyor struct {
 	leaderCauses       map[grid.SegmentIndex]string
 }
 
-func surveyFeeder(current *state.State, advisor *advice.Advisor, input surveyInput, feeder grid.FeederIndex) *feederSurvey {
+func surveyFeeder(current *state.State, advisor *advice.Advisor, input surveyInput,
+	feeder grid.FeederIndex) *feederSurvey {
 	s := feederSurveyor{
 		feederSurvey: &feederSurvey{summary: newSummary(current.Model.Feeders[feeder].ID), answers: input.answers[feeder]},
 		feeder:       feeder, model: current.Model, current: current, advisor: advisor, links: input.links,
@@ -93,7 +94,8 @@ func (s feederSurveyor) expireBy(wallTime time.Time) {
 
 // hasExpired reports a survey that may be outdated although nothing near its feeder has changed.
 func (s *feederSurvey) hasExpired(input surveyInput, feeder grid.FeederIndex) bool {
-	return s.isVolatile || s.answers != input.answers[feeder] || !s.expiresAt.IsZero() && !input.wallTime.Before(s.expiresAt)
+	return s.isVolatile || s.answers != input.answers[feeder] ||
+		!s.expiresAt.IsZero() && !input.wallTime.Before(s.expiresAt)
 }
 
 func (s feederSurveyor) addAlarm(alarm *fenmarkv1.Alarm) {
@@ -145,7 +147,8 @@ func (s feederSurveyor) addLateralAlarms() {
 	isOnOtherFeeder := func(segment int32) bool { return s.model.Segments[segment].Feeder != s.feeder }
 	for _, incident := range s.advisor.ListIncidentsWithCandidates(s.feeder) {
 		if slices.ContainsFunc(incident.Candidates, func(candidate *statepb.LateralIncident_Candidate) bool {
-			return s.model.Switches[candidate.Switch].Feeder != s.feeder || slices.ContainsFunc(candidate.Segments, isOnOtherFeeder)
+			return s.model.Switches[candidate.Switch].Feeder != s.feeder ||
+				slices.ContainsFunc(candidate.Segments, isOnOtherFeeder)
 		}) {
 			s.isVolatile = true // The tie that joined those feeders may have opened since.
 		}

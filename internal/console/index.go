@@ -41,7 +41,9 @@ func newFeederLayout(model *grid.Model) *feederLayout {
 			layout.controllers = append(layout.controllers, sw)
 		}
 		if device.NormallyOpen {
-			changes.VisitFeeders(model, sw, func(feeder grid.FeederIndex) { layout.ties[feeder] = append(layout.ties[feeder], sw) })
+			changes.VisitFeeders(model, sw, func(feeder grid.FeederIndex) {
+				layout.ties[feeder] = append(layout.ties[feeder], sw)
+			})
 		}
 	}
 	return layout

@@ -51,7 +51,8 @@ func (c *changeSource) drawChange() *statepb.Entry {
 	switch id, isRare := uint64(1+c.IntN(4)), c.IntN(4) == 0; c.IntN(15) {
 	case 0, 1, 2:
 		entry.Switches = []*statepb.Switch{{
-			Index: sw, Closed: device.NormallyOpen == (c.IntN(3) == 0), Held: isRare, MovedByAutomation: true, Stuck: c.IntN(8) == 0,
+			Index: sw, Closed: device.NormallyOpen == (c.IntN(3) == 0), Held: isRare, MovedByAutomation: true,
+			Stuck: c.IntN(8) == 0,
 		}}
 	case 3, 4, 5, 6:
 		record := &statepb.Segment{Index: int32(segment), Dead: c.IntN(5) < 3, Incident: id, DeadSinceWallMs: nowMS}
@@ -61,11 +62,13 @@ func (c *changeSource) drawChange() *statepb.Entry {
 		entry.Segments = []*statepb.Segment{record}
 	case 7:
 		displaced := []string{model.Feeders[c.IntN(len(model.Feeders))].ID}
-		entry.Feeders = []*statepb.Feeder{{Index: int32(device.Feeder), Mode: max(0, c.Int32N(12)-7), DisplacedFeeders: displaced}}
+		entry.Feeders = []*statepb.Feeder{{Index: int32(device.Feeder), Mode: max(0, c.Int32N(12)-7),
+			DisplacedFeeders: displaced}}
 	case 8:
 		entry.Plans = []*statepb.Plan{{
 			Id: id, State: statepb.PlanState(1 + c.IntN(3)), Purpose: statepb.Purpose_PURPOSE_RESTORATION, CreatedWallMs: nowMS,
-			Steps: []*statepb.Step{{Switch: sw, Close: !current.IsClosed(grid.SwitchIndex(sw)), State: statepb.StepState_STEP_STATE_WAITING}},
+			Steps: []*statepb.Step{{Switch: sw, Close: !current.IsClosed(grid.SwitchIndex(sw)),
+				State: statepb.StepState_STEP_STATE_WAITING}},
 		}}
 	case 9:
 		tag := &statepb.Tag{Id: 10 + id, Bus: int32(model.Segments[segment].Buses[0]), Switch: grid.None, LiveLine: isRare}
@@ -78,7 +81,8 @@ func (c *changeSource) drawChange() *statepb.Entry {
 	case 10:
 		incident := &statepb.LateralIncident{Id: 20 + id, BeforeMs: 1}
 		for _, candidate := range []int32{sw, c.drawSwitch()}[:1+c.IntN(2)] {
-			if device := &model.Switches[candidate]; !device.NormallyOpen && state.FindCandidate(incident, grid.SwitchIndex(candidate)) == nil {
+			if device := &model.Switches[candidate]; !device.NormallyOpen &&
+				state.FindCandidate(incident, grid.SwitchIndex(candidate)) == nil {
 				incident.Candidates = append(incident.Candidates, &state.Candidate{
 					Switch: candidate, Segments: []int32{int32(device.Segments[grid.To])},
 					State: statepb.LateralIncident_Candidate_State(c.IntN(4)),
@@ -199,10 +203,13 @@ func TestOverviewKeepsTrunkFaultsAndLimitsEachIncident(t *testing.T) {
 		counts[alarm.Kind]++
 	}
 	expected := map[string]int{"danger": 2, "outage": maxAlarmsPerIncident, "other": 95, "fault": reservedTrunkAlarms}
-	if !reflect.DeepEqual(counts, expected) || s.overview.TrunkFaultCount != 150 || s.overview.Alarms[2].IncidentAlarmCount != 300 {
-		t.Errorf("the overview has %v and counts %d trunk faults, expected %v and 150", counts, s.overview.TrunkFaultCount, expected)
+	if !reflect.DeepEqual(counts, expected) || s.overview.TrunkFaultCount != 150 ||
+		s.overview.Alarms[2].IncidentAlarmCount != 300 {
+		t.Errorf("the overview has %v and counts %d trunk faults, expected %v and 150", counts, s.overview.TrunkFaultCount,
+			expected)
 	}
-	if last := s.alarms.describeAlarms(selectPage(s.alarms.entries, 752, 200)); len(last) != 1 || last[0].Repair.GetRank() != 1 {
+	if last := s.alarms.describeAlarms(selectPage(s.alarms.entries, 752, 200)); len(last) != 1 ||
+		last[0].Repair.GetRank() != 1 {
 		t.Errorf("the last page is %v, expected the lateral, after the trunk faults that are not ranked yet", last)
 	}
 }

@@ -189,13 +189,15 @@ func (l *linkSurvey) hasEmptyBattery(sw grid.SwitchIndex) bool {
 // visitChanges calls visit for each switch of which a feeder's survey reads something else in l than in previous.
 func (l *linkSurvey) visitChanges(previous *linkSurvey, visit func(grid.SwitchIndex)) {
 	visitDifferences(l.silent, previous.silent, visit, func(c silentController) (grid.SwitchIndex, int) { return c.sw, 0 })
-	visitDifferences(l.blocked, previous.blocked, visit, func(sw grid.SwitchIndex) (grid.SwitchIndex, int) { return sw, 0 })
+	visitDifferences(l.blocked, previous.blocked, visit,
+		func(sw grid.SwitchIndex) (grid.SwitchIndex, int) { return sw, 0 })
 	visitDifferences(l.lowBatteries, previous.lowBatteries, visit, func(b battery) (grid.SwitchIndex, int) {
 		return b.sw, b.countMinutes()
 	})
 }
 
-// visitDifferences takes two lists that ascend by switch, and visits the switches that one lacks or has another value for.
+// visitDifferences takes two lists that ascend by switch, and visits the switches that one lacks or has another value
+// for.
 func visitDifferences[T any](a, b []T, visit func(grid.SwitchIndex), split func(T) (sw grid.SwitchIndex, value int)) {
 	splitFirst := func(list []T) (grid.SwitchIndex, int) {
 		if len(list) == 0 {

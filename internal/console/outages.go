@@ -31,7 +31,8 @@ type outageRow struct {
 func (s feederSurveyor) surveyOutages() {
 	for _, row := range s.groupDeadSegments() {
 		first := row.segments[0]
-		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)), SinceUnixMs: state.GetInterruptionStartMS(s.current.Segment(first))}
+		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: state.GetIncident(s.current.Segment(first)),
+			SinceUnixMs: state.GetInterruptionStartMS(s.current.Segment(first))}
 		for _, segment := range row.segments {
 			alarm.Customers += int32(s.model.Segments[segment].Customers)
 			s.kwOut += s.model.Segments[segment].KW
@@ -64,7 +65,8 @@ func (s feederSurveyor) surveyOutages() {
 		s.summary.CustomersOut += alarm.Customers
 	}
 	for _, segment := range s.deadSegments {
-		if incident := state.GetIncident(s.current.Segment(segment)); incident != 0 && !slices.Contains(s.incidents, incident) {
+		if incident := state.GetIncident(s.current.Segment(segment)); incident != 0 &&
+			!slices.Contains(s.incidents, incident) {
 			s.incidents = append(s.incidents, incident)
 		}
 	}
@@ -98,7 +100,9 @@ func (s feederSurveyor) groupDeadSegments() (rows []*outageRow) {
 		reason := s.explainSegment(segment)
 		key := rowKey{s.current.Segment(segment).Incident, reason.Detail}
 		row := healthyRows[key]
-		index := slices.IndexFunc(reason.Faults, func(faulted grid.SegmentIndex) bool { return s.model.Segments[faulted].Feeder == s.feeder })
+		index := slices.IndexFunc(reason.Faults, func(faulted grid.SegmentIndex) bool {
+			return s.model.Segments[faulted].Feeder == s.feeder
+		})
 		if index >= 0 && (reason.Cause == plan.CauseNoPath || reason.HasNoOtherSupply) {
 			row = faultRows[reason.Faults[index]]
 		} else if row == nil {

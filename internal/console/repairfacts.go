@@ -17,7 +17,8 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// deadTimeStep is the unit to which a ranking rounds each outage's duration up, so that it can reuse its plans meanwhile.
+// deadTimeStep is the unit to which a ranking rounds each outage's duration up, so that it can reuse its plans
+// meanwhile.
 const deadTimeStep = time.Minute
 
 // repairFacts is what a ranking reads of one feeder.
@@ -46,7 +47,8 @@ type deadSegment struct {
 
 // copyRepairFacts follows surveyOutages, which finds the leader's causes.
 func (s feederSurveyor) copyRepairFacts() *repairFacts {
-	facts := &repairFacts{obstacles: s.findRepairObstacles(), isRestricted: s.current.FeederMode(s.feeder) != state.Automatic}
+	facts := &repairFacts{obstacles: s.findRepairObstacles(),
+		isRestricted: s.current.FeederMode(s.feeder) != state.Automatic}
 	for _, fault := range s.advisor.ListFaults(s.feeder) {
 		record := s.current.Segment(fault[0])
 		facts.faults = append(facts.faults,

@@ -15,7 +15,8 @@ import (
 )
 
 // ListRepairs implements the RPC.
-func (s *Service) ListRepairs(ctx context.Context, request *fenmarkv1.ListRepairsRequest) (*fenmarkv1.ListRepairsResponse, error) {
+func (s *Service) ListRepairs(ctx context.Context,
+	request *fenmarkv1.ListRepairsRequest) (*fenmarkv1.ListRepairsResponse, error) {
 	if err := s.checkServing(ctx); err != nil {
 		return nil, err
 	}
@@ -44,13 +45,14 @@ func (s *Service) getRankingAtOnce(ctx context.Context) (*fenmarkv1.ListRepairsR
 	if response, err := s.getRanking(brief); err == nil {
 		return response, nil
 	}
-	return s.provisionalRanking.getValue(ctx, refreshInterval, func(ctx context.Context) (*fenmarkv1.ListRepairsResponse, error) {
-		present, err := s.readRankingSource(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return buildProvisionalList(present, s.ranking.getLastValue()), nil
-	})
+	return s.provisionalRanking.getValue(ctx, refreshInterval,
+		func(ctx context.Context) (*fenmarkv1.ListRepairsResponse, error) {
+			present, err := s.readRankingSource(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return buildProvisionalList(present, s.ranking.getLastValue()), nil
+		})
 }
 
 // buildProvisionalList returns the faults of present in the order of earlier, which may be empty. Those that it lacks
@@ -69,7 +71,8 @@ func buildProvisionalList(present, earlier ranking) *fenmarkv1.ListRepairsRespon
 	for _, facts := range present.source.feeders {
 		for _, fault := range facts.faults {
 			row := fault.describeRepair(model)
-			if old := ranked[row.Segments[0]]; old != nil && old.Incident == row.Incident && slices.Equal(old.Segments, row.Segments) {
+			if old := ranked[row.Segments[0]]; old != nil && old.Incident == row.Incident &&
+				slices.Equal(old.Segments, row.Segments) {
 				row = old
 			}
 			for _, segment := range fault.segments {

@@ -22,7 +22,8 @@ func TestRepairRestoresWhatTheQueuePromises(t *testing.T) {
 }
 
 func TestOutageThatNeedsALineTestNamesTheSwitchAndTheRepair(t *testing.T) {
-	network, err := generate.Network(generate.NetworkOptions{FeederCount: 24, SwitchCount: 384, Family: generate.FamilySparse, Seed: 1})
+	network, err := generate.Network(generate.NetworkOptions{FeederCount: 24, SwitchCount: 384,
+		Family: generate.FamilySparse, Seed: 1})
 	check(t, err)
 	b, u := startBrowser(t), startUtility(t, network)
 	b.openPage(u.url + "/#view=feeder&feeder=f12&segment=f12-b26&token=" + u.token)

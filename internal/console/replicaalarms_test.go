@@ -41,7 +41,8 @@ func TestCollectorsAreBlamedOnlyWhileAReplicaReachesTheField(t *testing.T) {
 		}
 		links.judgeCollectors(cluster)
 		var kinds []string
-		for _, alarm := range surveyState(state.New(model, 0), surveyInput{cluster: cluster, links: links}, time.Now()).overview.Alarms {
+		for _, alarm := range surveyState(state.New(model, 0), surveyInput{cluster: cluster, links: links},
+			time.Now()).overview.Alarms {
 			kinds = append(kinds, alarm.Kind)
 		}
 		if kinds = slices.Compact(kinds); !slices.Equal(kinds, c.expected) {

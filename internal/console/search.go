@@ -40,7 +40,8 @@ func (s *Service) getSearchIndex() *searchIndex {
 	s.searchMutex.Lock()
 	defer s.searchMutex.Unlock()
 	if s.searchIndex == nil || s.searchIndex.model != model {
-		s.searchIndex = &searchIndex{model, sortKeys(model.SubstationByID), sortKeys(model.FeederByID), sortKeys(model.SwitchByID), sortKeys(model.BusByID)}
+		s.searchIndex = &searchIndex{model, sortKeys(model.SubstationByID), sortKeys(model.FeederByID),
+			sortKeys(model.SwitchByID), sortKeys(model.BusByID)}
 	}
 	return s.searchIndex
 }

@@ -78,12 +78,14 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 		model: model, mismatched: []grid.SwitchIndex{0, 1},
 		undeclared: map[switchio.Limitations][]grid.SwitchIndex{switchio.Recloses: {0, 1}},
 	}
-	overview := surveyState(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, now).overview
+	overview := surveyState(state.Restore(model, 0, 1, entry),
+		surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, now).overview
 	var ids []string
 	for _, alarm := range overview.Alarms {
 		ids = append(ids, fmt.Sprint(int(alarm.Priority), " ", alarm.Kind))
 	}
-	expected := []string{"1 closing_stopped", "1 device_mismatch", "1 not_isolated", "1 unrestored", "1 unrestored", "2 held",
+	expected := []string{"1 closing_stopped", "1 device_mismatch", "1 not_isolated", "1 unrestored", "1 unrestored",
+		"2 held",
 		"2 line_test_mismatch", "2 possible_trip", "2 relief", "2 repair", "2 stuck_switch"}
 	isRanked := slices.IsSortedFunc(overview.Alarms, func(a, b *fenmarkv1.Alarm) int { return int(a.Priority - b.Priority) }) && ids[0] == expected[0]
 	if !isRanked || !slices.Equal(slices.Sorted(slices.Values(ids)), expected) {
@@ -107,7 +109,8 @@ func TestLiveUnprovedSegmentHasAnAlarmUntilItIsSensedOrRepaired(t *testing.T) {
 				links.silent = append(links.silent, silentController{sw, time.Minute})
 			}
 		}
-		overview := surveyState(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
+		overview := surveyState(state.Restore(model, 0, 1, entry),
+			surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
 		hasAlarm := slices.ContainsFunc(overview.Alarms, func(alarm *fenmarkv1.Alarm) bool {
 			return alarm.Kind == "unproved" && alarm.NextAction.Bus == model.SegmentID(segment)
 		})
@@ -125,7 +128,8 @@ func TestOverviewSeparatesOutagesThatNoControllerConfirms(t *testing.T) {
 	for _, sw := range unobserved.Switches {
 		links.silent = append(links.silent, silentController{sw, time.Minute})
 	}
-	overview := surveyState(state.Restore(model, 0, 1, entry), surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
+	overview := surveyState(state.Restore(model, 0, 1, entry),
+		surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, time.UnixMilli(0)).overview
 	if count := overview.CustomersInferred; int(count) != unobserved.Customers || count == 0 || count >= overview.CustomersOut {
 		t.Errorf("customers_inferred is %d of %d, expected %d", count, overview.CustomersOut, unobserved.Customers)
 	}
@@ -196,7 +200,9 @@ func TestCountsAgreeAndEveryAlarmHasANextActionInRandomStates(t *testing.T) {
 				t.Fatalf("seed %d: %s has %d customers out in its alarms and %d in its summary, expected %d", seed, id, alarmed[id], summarized[id], expected[id])
 			}
 		}
-		if input := newRankingSource(current, index.parts, 0).combineFeeders().buildState(supervisor.DefaultSettings(), time.UnixMilli(1_000_000)); len(input.Faults) > 0 && len(repair.NewRanker(model).RankFaults(input)) != int(result.overview.FaultCount) {
+		if input := newRankingSource(current, index.parts, 0).combineFeeders().buildState(supervisor.DefaultSettings(),
+			time.UnixMilli(1_000_000)); len(input.Faults) > 0 &&
+			len(repair.NewRanker(model).RankFaults(input)) != int(result.overview.FaultCount) {
 			t.Fatalf("seed %d: the ranking does not have one entry for each of %d faults", seed, result.overview.FaultCount)
 		}
 		checkAdviceOnWrites(t, current, index.getAdvisor(links))

@@ -20,7 +20,8 @@ func TestFeederShowsAPlanAsAppliedOnlyOnceItIsSecured(t *testing.T) {
 	for securedVersion, expected := range map[uint64]fenmarkv1.Plan_State{6: fenmarkv1.Plan_STATE_RUNNING, 7: fenmarkv1.Plan_STATE_APPLIED} {
 		response := &fenmarkv1.GetFeederResponse{Version: 7, Switches: []*fenmarkv1.SwitchDetail{{State: &fenmarkv1.SwitchState{Id: model.Switches[0].ID}}}}
 		mask := supervisor.PlanMask{SecuredVersion: securedVersion, Previous: map[uint64]*fenmarkv1.Plan{1: {Id: 1, Version: 5, State: fenmarkv1.Plan_STATE_RUNNING}}}
-		if addFinishedPlans(current.Model, current.FinishedPlans(0), mask, response); len(response.Plans) != 1 || response.Plans[0].State != expected {
+		if addFinishedPlans(current.Model, current.FinishedPlans(0), mask, response); len(response.Plans) != 1 ||
+			response.Plans[0].State != expected {
 			t.Errorf("with version %d secured, the plans are %v, expected %v", securedVersion, response.Plans, expected)
 		}
 	}

@@ -155,7 +155,8 @@ func (c *Controller) hasUnadmittedLoss(request *switchio.Request) bool {
 		!c.actuator.isQueuedOpenUnderWay() && (c.isLossUnadmitted(fromSide) || c.isLossUnadmitted(toSide))
 }
 
-// isLossUnadmitted reports that the last loss of side followed the command's stamp, or that no leader has acknowledged it.
+// isLossUnadmitted reports that the last loss of side followed the command's stamp, or that no leader has acknowledged
+// it.
 func (c *Controller) isLossUnadmitted(side int) bool {
 	events := c.sensor.events
 	for index := len(events) - 1; index > 0; index-- {

@@ -58,7 +58,8 @@ func TestRefusedCommandRaisesEpoch(t *testing.T) {
 		prepare  func(*fixture, *fieldlink.Command)
 		expected fieldlink.Result
 	}{
-		"late":             {func(f *fixture, _ *fieldlink.Command) { f.advanceTime(fieldlink.GetStartTimeout(0)) }, fieldlink.ResultExpired},
+		"late": {func(f *fixture, _ *fieldlink.Command) { f.advanceTime(fieldlink.GetStartTimeout(0)) },
+			fieldlink.ResultExpired},
 		"future timestamp": {func(_ *fixture, c *fieldlink.Command) { c.Time += time.Second }, fieldlink.ResultExpired},
 		"supply lost and returned": {func(f *fixture, _ *fieldlink.Command) {
 			f.advanceTime(10 * time.Millisecond)

@@ -29,8 +29,8 @@ type handover struct {
 	lockoutAt time.Duration
 }
 
-// endUnneededAuthority ends the authority over each dead side whose loss a leader has committed, or that shows no fault,
-// or has not shown one in time. A loss with no sag, as in a transfer, shows none.
+// endUnneededAuthority ends the authority over each dead side whose loss a leader has committed, or that shows no
+// fault, or has not shown one in time. A loss with no sag, as in a transfer, shows none.
 func (c *Controller) endUnneededAuthority(now time.Duration) {
 	if !c.durable.grant.GetHasStartInterlock() {
 		return

@@ -66,7 +66,8 @@ func TestRecloseWithNoLeaderIsListedAsAReclose(t *testing.T) {
 
 // The second trip comes at 2.06 s, and each new leader first hears of the sequence within about 0.3 s of that.
 func TestSequenceThatANewLeaderJoinsIsOneIncident(t *testing.T) {
-	network := strings.Replace(twoFeedersText, `"id": "fb",`, `"id": "fb", "reclose_s": [0.5, 2, 5], "line_test": false,`, 1)
+	network := strings.Replace(twoFeedersText, `"id": "fb",`, `"id": "fb", "reclose_s": [0.5, 2, 5], "line_test": false,`,
+		1)
 	for downMS := 300; downMS <= 700; downMS += 50 {
 		_, built := playEvents(t, network, fmt.Sprintf(`{"at_s": 1, "type": "fault", "bus": "f2", "clears_after": 2},
 			{"at_s": 1.15, "type": "replica_kill", "replicas": [0, 1, 2], "for_s": %g}`, float64(downMS)/1000))

@@ -14,10 +14,13 @@ import (
 // as in an earlier release, without hiding an interruption from a report.
 const maxClockStep = time.Hour
 
-// BuildReport returns the report of a period as known at now, and the gaps in which one of its interruptions may have ended.
+// BuildReport returns the report of a period as known at now, and the gaps in which one of its interruptions may have
+// ended.
 // All times are on the present clock: those from before a step of the wall clock are moved by that step.
-func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*report.Report, []*fenmarkv1.HistoryGap, error) {
-	c := collector{refutedCounts: map[string]int{}, loggedCounts: map[string]int{}, Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: now.Sub(from)}}
+func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*report.Report, []*fenmarkv1.HistoryGap,
+	error) {
+	c := collector{refutedCounts: map[string]int{}, loggedCounts: map[string]int{},
+		Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: now.Sub(from)}}
 	var version uint64
 	r.ReadState(func(current *state.State) {
 		version, c.Network, c.servedCount = current.Version, current.Model.Name, report.CountCustomers(current.Model)

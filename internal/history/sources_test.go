@@ -33,7 +33,8 @@ func TestLostSourceIsOneIncidentWithTheLoadOfItsOwnBus(t *testing.T) {
 		}
 	}
 	topic := GetIncidentTopic(actual.Incidents[0].ID)
-	for _, text := range []string{"source t was lost", "fb opened under plan", "tie closed", "source t returned after 20"} {
+	for _, text := range []string{"source t was lost", "fb opened under plan", "tie closed",
+		"source t returned after 20"} {
 		if !f.hasText(topic, text) {
 			t.Errorf("the timeline is %q, expected an event with %q", f.listTexts(topic), text)
 		}

@@ -119,7 +119,8 @@ func deriveModelEvents(before, after *state.State, version uint64, entry *statep
 // findDeadSuccessor returns the id of a dead segment of after that has a bus of segment, or "".
 func findDeadSuccessor(model *grid.Model, after *state.State, segment grid.SegmentIndex) string {
 	for _, bus := range model.Segments[segment].Buses {
-		if next, exists := after.Model.BusByID[model.Buses[bus].ID]; exists && after.LacksVoltage(after.Model.Buses[next].Segment) {
+		if next, exists := after.Model.BusByID[model.Buses[bus].ID]; exists &&
+			after.LacksVoltage(after.Model.Buses[next].Segment) {
 			return after.Model.SegmentID(after.Model.Buses[next].Segment)
 		}
 	}

@@ -20,7 +20,8 @@ import (
 
 // buildReport returns the report of a period that is given in seconds from originMS.
 func (f fixture) buildReport(fromS, toS int64) *report.Report {
-	built, _, err := f.BuildReport(f.Context(), time.UnixMilli(originMS+1000*fromS), time.UnixMilli(originMS+1000*toS), time.Now())
+	built, _, err := f.BuildReport(f.Context(), time.UnixMilli(originMS+1000*fromS), time.UnixMilli(originMS+1000*toS),
+		time.Now())
 	check(f, err)
 	return built
 }

@@ -57,7 +57,8 @@ func TestParallelSupplyIsRatedByItsTrueShares(t *testing.T) {
 			n.addLine(2, 3)
 			n.addLoad(1, 1)
 			model, notes := n.importModel(t)
-			if actual := model.Sources[0].RatingKVA; math.Abs(actual-test.expectedKVA) > 1 || strings.Contains(notes, sharedRatingNote) {
+			if actual := model.Sources[0].RatingKVA; math.Abs(actual-test.expectedKVA) > 1 ||
+				strings.Contains(notes, sharedRatingNote) {
 				t.Errorf("rating_kva is %g and the notes are %q, expected %g and no shared rating", actual, notes, test.expectedKVA)
 			}
 		})

@@ -78,7 +78,8 @@ func (c *circuit) shareCoupler(coupler *branch, index int, share float64) {
 	sections := []int{index}
 	for next := 0; next < len(sections); next++ {
 		shared.busLoad += c.buses[sections[next]].load
-		for _, b := range c.listOtherBranches(sections[next], coupler, func(b *branch) bool { return !c.isUpstreamBranch(b) }) {
+		for _, b := range c.listOtherBranches(sections[next], coupler,
+			func(b *branch) bool { return !c.isUpstreamBranch(b) }) {
 			if far := b.getOppositeBus(sections[next]); !c.leadsToSection(b, far) {
 				shared.feeders = append(shared.feeders, b)
 			} else if !slices.Contains(sections, far) && !slices.Contains(coupler.ends[:], far) {

@@ -8,8 +8,8 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
-// planCache keeps the plans of the last two rankings, since searches are nearly all of a ranking's cost. A plan is reused
-// only while every unit that its search read has the same digest. A unit is a feeder, or a source's own segment.
+// planCache keeps the plans of the last two rankings, since searches are nearly all of a ranking's cost. A plan is
+// reused only while every unit that its search read has the same digest. A unit is a feeder, or a source's own segment.
 type planCache struct {
 	unitOfSwitch, unitOfSegment []int32
 	// current and previous are by the hash of the search's arguments.

@@ -81,7 +81,8 @@ func TestCachedPlansGiveTheRankingOfANewRanker(t *testing.T) {
 			case 8:
 				s.LoadScale = 0.5 + random.Float64()
 			}
-			if actual, expected := ranker.RankFaults(s.State), NewRanker(s.model).RankFaults(s.State); !reflect.DeepEqual(actual, expected) {
+			if actual, expected := ranker.RankFaults(s.State),
+				NewRanker(s.model).RankFaults(s.State); !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("seed %d, step %d: the ranking is %v, expected %v", seed, step, actual, expected)
 			}
 		}
@@ -98,7 +99,8 @@ func TestSearchesAfterOneFaultDoNotGrowWithTheOpenFaults(t *testing.T) {
 	ranker.RankFaults(s.State)
 	firstCount := ranker.searchCount
 	if ranker.RankFaults(s.State); ranker.searchCount != firstCount || firstCount < len(s.Faults) {
-		t.Fatalf("two equal rankings made %d and %d searches, expected none in the second", firstCount, ranker.searchCount-firstCount)
+		t.Fatalf("two equal rankings made %d and %d searches, expected none in the second", firstCount,
+			ranker.searchCount-firstCount)
 	}
 	s.addFault(s.model.Feeders[0].Segments[1])
 	if ranker.RankFaults(s.State); ranker.searchCount-firstCount > maxSearchCount {

@@ -152,7 +152,8 @@ func TestNoTransferInvolvesARestrictedFeeder(t *testing.T) {
 		if test.restricted != "" {
 			state.RestrictedFeeders = map[grid.FeederIndex]bool{model.FeederByID[test.restricted]: true}
 		}
-		if entry := repair.NewRanker(model).RankFaults(state)[0]; entry.KW != test.expectedKW || len(entry.Pending) != test.pendingCount {
+		if entry := repair.NewRanker(model).RankFaults(state)[0]; entry.KW != test.expectedKW ||
+			len(entry.Pending) != test.pendingCount {
 			t.Errorf("with feeder %q restricted, the entry is %+v, expected %g kW and %d pending segments",
 				test.restricted, entry, test.expectedKW, test.pendingCount)
 		}

@@ -111,7 +111,8 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 // followModel empties the intake after a change of the model, since its deferred reports have the earlier indexes.
 func (r *Replica) followModel() {
 	if model := r.Model(); r.intake.model != model {
-		r.intake = intake{model: model, shards: make([]intakeShard, r.supervisor.Links.ShardCount), payloads: r.intake.payloads}
+		r.intake = intake{model: model, shards: make([]intakeShard, r.supervisor.Links.ShardCount),
+			payloads: r.intake.payloads}
 		r.intake.deferral.isUrgent = make([]bool, len(model.Switches))
 	}
 }
@@ -125,7 +126,8 @@ func (r *Replica) takeReports(maxCount int) {
 		d.delay = 0
 		return
 	}
-	shards, pool := r.intake.shards, r.config.Workers.LimitSize((r.intake.reportCount+d.urgentCount)/telemetry.StatusesPerWorker)
+	shards, pool := r.intake.shards, r.config.Workers.LimitSize(
+		(r.intake.reportCount+d.urgentCount)/telemetry.StatusesPerWorker)
 	if d.selectRegions(maxCount, r.now); d.isPartial() {
 		r.addCount("flush_with_deferred_reports", 1)
 	}

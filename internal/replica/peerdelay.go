@@ -36,8 +36,9 @@ func (d *peerDelay) observeMessage(now time.Duration, stampMS, echoMS int64) {
 	}
 }
 
-// ObserveTurn takes the duration of a turn of the event loop. A stamp leaves at the end of its turn, so every echo of it
-// includes that time. A busy leader would then seem distant, and hand over to a follower that is about to be as busy.
+// ObserveTurn takes the duration of a turn of the event loop. A stamp leaves at the end of its turn, so every echo of
+// it includes that time. A busy leader would then seem distant, and hand over to a follower that is about to be as
+// busy.
 func (r *Replica) ObserveTurn(duration time.Duration) {
 	for index := 0; duration > maxStampDelay && index < len(r.health.delays); index++ {
 		r.health.delays[index].samplesMS = nil

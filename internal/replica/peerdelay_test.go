@@ -9,7 +9,8 @@ import (
 
 // Each stamp leaves at the end of its turn, so its echo over a link of 10 ms returns a turn later.
 func TestLongTurnsGiveNoRoundTrip(t *testing.T) {
-	for turnTime, expectedCount := range map[time.Duration]int{time.Millisecond: roundTripSampleCount, 400 * time.Millisecond: 1} {
+	for turnTime, expectedCount := range map[time.Duration]int{time.Millisecond: roundTripSampleCount,
+		400 * time.Millisecond: 1} {
 		r := &Replica{health: &healthExchange{peers: make([]*relaypb.Health, 2), delays: make([]peerDelay, 2)}}
 		delay := &r.health.delays[1]
 		for stamp := time.Second; stamp < 10*time.Second; stamp += time.Second {

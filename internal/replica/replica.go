@@ -154,7 +154,8 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
 			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, DivergedIndex: r.status.DivergedIndex,
-			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.getInputDelay(), ReplicaSettings: r.health.listSettings(),
+			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.getInputDelay(),
+			ReplicaSettings: r.health.listSettings(),
 			ManifestDigests: r.manifest.Digests, IsManifestOnMajority: r.manifest.IsOnMajority, LacksManifest: r.lacksManifest,
 		})
 		leader.RequireWitnesses(r.status.IndexToWitness)
@@ -184,8 +185,8 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 }
 
 // FlushCommits is the part of Flush that replicates the log, sends the commands that have committed, and answers the
-// queries of RequestProofRound. It makes no decision, so it is brief. A commit takes two flushes after its proposal, and
-// under load this keeps both from being long ones.
+// queries of RequestProofRound. It makes no decision, so it is brief. A commit takes two flushes after its proposal,
+// and under load this keeps both from being long ones.
 func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
 	if err := r.flushInputs(now, 0); err != nil {
 		return nil, err

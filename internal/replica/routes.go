@@ -94,7 +94,8 @@ func (t *routeTable) observeReply(sw grid.SwitchIndex, receiver int) {
 func (t *routeTable) isStatusDelayed(sw grid.SwitchIndex) bool {
 	link := t.supervisor.Links.Link(sw)
 	sentAt, _ := t.supervisor.Links.Clocks.Translate(link.Status.Clock, link.Status.Stamp)
-	return sentAt != state.Never && link.ReceivedAt-sentAt-(link.Status.Time-link.Status.ContactTime) > maxRouteRoundTrip+t.getInputDelay()
+	return sentAt != state.Never &&
+		link.ReceivedAt-sentAt-(link.Status.Time-link.Status.ContactTime) > maxRouteRoundTrip+t.getInputDelay()
 }
 
 // reviewRoutes scores the probes that are overdue, and starts those that are due.

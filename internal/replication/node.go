@@ -62,8 +62,8 @@ type Config struct {
 	FounderMask uint32
 	// ResumedIndex is where the log resumed after the latest takeover or restore, or 0. A store below it is an old one.
 	ResumedIndex uint64
-	// ResumedSkips, from ExtendSkips, tell which entries of the earlier group that log lacks. The store of a restored group
-	// does not hold them, since its recovery would take a store from an earlier restore for a fork.
+	// ResumedSkips, from ExtendSkips, tell which entries of the earlier group that log lacks. The store of a restored
+	// group does not hold them, since its recovery would take a store from an earlier restore for a fork.
 	ResumedSkips []Skip
 	// VoteOnlyMask has a bit for each replica that votes and stores the log, but never leads. They are a minority.
 	VoteOnlyMask uint32

@@ -50,7 +50,8 @@ type recovery struct {
 	isVoteNeeded bool
 	// isBoundByPeers means that reportedFloor covers everything that the replica ever acknowledged. Otherwise its vote needs a quorum of witnesses.
 	isBoundByPeers bool
-	// reportedFloor is the longest log reported by the join, or by bindByLateReports. reportedCommits holds the commit position of each report then.
+	// reportedFloor is the longest log reported by the join, or by bindByLateReports. reportedCommits holds the commit
+	// position of each report then.
 	reportedFloor   position
 	reportedCommits []position
 	// hasSkippedTerms means that this recovery has skipped terms.

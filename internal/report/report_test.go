@@ -40,8 +40,9 @@ func TestFiguresOfAWorkedExample(t *testing.T) {
 		{Incident: 1, Segment: "c", Customers: 50, End: 10 * minute},                       // sustained; avoids 50 minutes
 		{Incident: 2, Segment: "d", Customers: 40, Start: 130 * minute, End: 131 * minute}, // a transfer avoids nothing
 		{Incident: 3, Segment: "e", Customers: 20, Start: 198 * minute, IsOpen: true, HeldFault: true},
-		{Incident: 3, Segment: "f", Customers: 10, Start: 198 * minute, End: 199 * minute}, // avoids the last minute of the period
-		{Incident: 4, Segment: "g", Customers: 999, Start: -9 * minute, End: -minute},      // ended before the period
+		{Incident: 3, Segment: "f", Customers: 10, Start: 198 * minute,
+			End: 199 * minute}, // avoids the last minute of the period
+		{Incident: 4, Segment: "g", Customers: 999, Start: -9 * minute, End: -minute}, // ended before the period
 	}})
 	expectClose(t, "CustomerMinutes", r.CustomerMinutes, 12000+1500+500+40+40+10)
 	expectClose(t, "AvoidedMinutes", r.AvoidedMinutes, 300*55+50*50+10)

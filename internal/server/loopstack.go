@@ -31,7 +31,8 @@ func (s *Server) logLoopStack() {
 	s.logger.Warn("the event loop is stalled", "loop", listStacks("runLoop"), "workers", listStacks("RunTasks.func"))
 }
 
-// listStacks returns the distinct stacks that have a function whose name contains part. Each begins with its innermost call.
+// listStacks returns the distinct stacks that have a function whose name contains part. Each begins with its innermost
+// call.
 func listStacks(part string) (stacks []string) {
 	var profile strings.Builder
 	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A Builder returns no error.

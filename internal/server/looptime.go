@@ -27,7 +27,8 @@ const (
 
 var loopCounterNames = [activityCount]string{
 	LoopCounterPrefix + "idle", LoopCounterPrefix + "commit_wait", LoopCounterPrefix + "peers",
-	LoopCounterPrefix + "statuses", LoopCounterPrefix + "requests", LoopCounterPrefix + "flush", LoopCounterPrefix + "send",
+	LoopCounterPrefix + "statuses", LoopCounterPrefix + "requests", LoopCounterPrefix + "flush",
+	LoopCounterPrefix + "send",
 }
 
 // loopTimes divides the event loop's time among the activities. It belongs to the loop.

@@ -45,7 +45,8 @@ func TestStackOfAStalledTurnIsListedOnce(t *testing.T) {
 	if !slices.Equal(requests, []bool{false, true, false}) {
 		t.Errorf("the requests are %v, expected only the second", requests)
 	}
-	if stacks := listStacks(t.Name()); len(stacks) != 1 || !strings.Contains(stacks[0], "server.listStacks < server."+t.Name()) {
+	if stacks := listStacks(t.Name()); len(stacks) != 1 ||
+		!strings.Contains(stacks[0], "server.listStacks < server."+t.Name()) {
 		t.Errorf("the stacks are %q, expected this test's", stacks)
 	}
 }

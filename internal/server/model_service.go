@@ -75,7 +75,8 @@ func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.Change
 	return response, err
 }
 
-func (s modelService) prepareChange(base modelchange.Version, request *fenmarkv1.ChangeModelRequest) (*modelchange.Change, error) {
+func (s modelService) prepareChange(base modelchange.Version,
+	request *fenmarkv1.ChangeModelRequest) (*modelchange.Change, error) {
 	next, err := grid.Parse("network", request.Network)
 	if err != nil {
 		return nil, err

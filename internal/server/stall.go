@@ -38,13 +38,15 @@ type stallWatch struct {
 	// cpuTime is the process's CPU time at checkedAt, the last call of takeNotice.
 	cpuTime, checkedAt time.Duration
 	nextLogAt          time.Duration
-	// termStartTime is the time that the next turn has beyond the budget. startedTerm is the last term that the leader has begun.
+	// termStartTime is the time that the next turn has beyond the budget. startedTerm is the last term that the leader has
+	// begun.
 	termStartTime atomic.Int64
 	startedTerm   uint64
 	nextStackAt   time.Duration
 }
 
-// observeTerm follows a turn. wonTerm is the term that this replica has won, or 0. hasStarted is set if its leader has run.
+// observeTerm follows a turn. wonTerm is the term that this replica has won, or 0. hasStarted is set if its leader has
+// run.
 func (w *stallWatch) observeTerm(wonTerm uint64, hasStarted bool, switchCount int) {
 	if hasStarted {
 		w.startedTerm = wonTerm

@@ -114,8 +114,9 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	segment, record := &model.Segments[index], s.Committed.Segment(index)
 	described := &fenmarkv1.SegmentDetail{
 		Id: model.SegmentID(index), Feeder: GetFeederID(model, segment.Feeder), Customers: int32(segment.Customers), Kw: segment.KW,
-		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held, Incident: state.GetIncident(record),
-		Tagged: s.Committed.IsSegmentTagged(index), Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
+		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held,
+		Incident: state.GetIncident(record),
+		Tagged:   s.Committed.IsSegmentTagged(index), Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
 	}
 	if described.Tagged && record.Dead {
 		described.Unknown = !s.isProvedDead(now, advisor, index)

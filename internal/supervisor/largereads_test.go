@@ -127,7 +127,8 @@ func TestPagesOfOutagesMakeUpTheListAtACostThatDoesNotGrowWithIt(t *testing.T) {
 		if whole, _ := s.ListOutages(0, &fenmarkv1.ListOutagesRequest{}); !proto.Equal(joined, whole) {
 			t.Errorf("the pages have %d rows, expected the %d of the whole list", len(joined.Segments), len(whole.Segments))
 		}
-		for _, token := range []string{"x", "0000000000000001-3", fmt.Sprintf(pageTokenFormat, s.Committed.ModelDigest(), -1)} {
+		for _, token := range []string{"x", "0000000000000001-3",
+			fmt.Sprintf(pageTokenFormat, s.Committed.ModelDigest(), -1)} {
 			if _, refusal := s.ListOutages(0, &fenmarkv1.ListOutagesRequest{PageToken: token}); refusal == nil {
 				t.Errorf("the page_token %q was accepted", token)
 			}

@@ -90,7 +90,8 @@ func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request Model
 }
 
 func describeChange(change *modelchange.Change) *fenmarkv1.ChangeModelResponse {
-	response := &fenmarkv1.ChangeModelResponse{BaseDigest: modelchange.FormatDigest(change.Base.GetDigest()), DifferenceCount: uint32(len(change.Differences))}
+	response := &fenmarkv1.ChangeModelResponse{BaseDigest: modelchange.FormatDigest(change.Base.GetDigest()),
+		DifferenceCount: uint32(len(change.Differences))}
 	for _, d := range change.Differences[:min(len(change.Differences), maxListedDifferences)] {
 		response.Differences = append(response.Differences, &fenmarkv1.ModelDifference{
 			Change: d.Change, Element: d.Element, Id: d.ID, Field: d.Field, Before: d.Before, After: d.After,
@@ -106,7 +107,8 @@ func checkDigest(logged, own uint64) error {
 		return nil
 	}
 	return input.Errorf("network.json", "the network has digest %s, but the log was written for %s; put back the file with which "+
-		"the cluster was initialized, and change the model with `fenmark admin model apply`", modelchange.FormatDigest(own), modelchange.FormatDigest(logged))
+		"the cluster was initialized, and change the model with `fenmark admin model apply`", modelchange.FormatDigest(own),
+		modelchange.FormatDigest(logged))
 }
 
 // isSameModel reports whether record decodes to the same model as other, which may be nil.

@@ -76,7 +76,8 @@ func (s *Supervisor) ListOutages(
 	return query.Response, nil
 }
 
-// AdvanceOutages works on query until it ends, which it reports, or until ReadCost has reached maxCost. Only the leader can.
+// AdvanceOutages works on query until it ends, which it reports, or until ReadCost has reached maxCost. Only the leader
+// can.
 func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, maxCost int) (hasEnded bool) {
 	advisor := s.newLeaderAdvisor(now)
 	if query.leader != s.Leader {
@@ -181,5 +182,8 @@ func (q *OutageQuery) CompleteResponse() {
 	for _, row := range rows {
 		response.Segments = append(response.Segments, row.DeadSegment)
 	}
-	slices.SortFunc(response.LateralIncidents, func(a, b *fenmarkv1.LateralIncident) int { return cmp.Compare(a.Id, b.Id) })
+	slices.SortFunc(response.LateralIncidents, func(a,
+		b *fenmarkv1.LateralIncident) int {
+		return cmp.Compare(a.Id, b.Id)
+	})
 }

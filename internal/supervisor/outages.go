@@ -53,14 +53,17 @@ func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.
 	segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(validAt, advisor, index)
 	return &fenmarkv1.DeadSegment{
 		Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
-		DeadSinceUnixMs: state.GetInterruptionStartMS(record), Incident: state.GetIncident(record), Held: record.Held, Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
-		Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction, MayBeLive: advisor.HasUnsensedSupply(index),
-		Supply: advisor.Supply.GetSupply(index).Supply,
+		DeadSinceUnixMs: state.GetInterruptionStartMS(record), Incident: state.GetIncident(record), Held: record.Held,
+		Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
+		Cause:   reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction,
+		MayBeLive: advisor.HasUnsensedSupply(index),
+		Supply:    advisor.Supply.GetSupply(index).Supply,
 	}
 }
 
 // describePossibleOutage describes a segment that counts as live, and whose supply is unknown.
-func describePossibleOutage(model *grid.Model, advisor *advice.Advisor, index grid.SegmentIndex) *fenmarkv1.DeadSegment {
+func describePossibleOutage(model *grid.Model, advisor *advice.Advisor,
+	index grid.SegmentIndex) *fenmarkv1.DeadSegment {
 	segment, reason := &model.Segments[index], advisor.ExplainUnknown(index)
 	return &fenmarkv1.DeadSegment{
 		Id: model.SegmentID(index), Feeder: GetFeederID(model, segment.Feeder), Kw: segment.KW,

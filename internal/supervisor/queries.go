@@ -162,7 +162,8 @@ func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) (response *fenma
 type segmentSupply struct{ isLive, isProvedDead bool }
 
 // DescribeTag converts a logged tag for the API.
-func DescribeTag(model *grid.Model, tag *statepb.Tag, isLive, isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {
+func DescribeTag(model *grid.Model, tag *statepb.Tag, isLive,
+	isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {
 	described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
 	if tag.Bus != grid.None {
 		segment := model.Buses[tag.Bus].Segment

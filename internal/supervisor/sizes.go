@@ -31,7 +31,8 @@ func CheckSize(request proto.Message) *fenmarkv1.Refusal {
 	case *fenmarkv1.GetSwitchStatesRequest:
 		refusal = cmp.Or(checkIDCount("switches", len(r.Switches), maxQueryIDs), checkIDCount("feeders", len(r.Feeders), maxQueryIDs))
 	case *fenmarkv1.ListOutagesRequest:
-		if refusal = checkIDCount("buses", len(r.Buses), maxQueryIDs); len(r.Buses) > 0 && (r.PageSize > 0 || r.PageToken != "") {
+		if refusal = checkIDCount("buses", len(r.Buses), maxQueryIDs); len(r.Buses) > 0 &&
+			(r.PageSize > 0 || r.PageToken != "") {
 			refusal = refuseInvalid("set either buses, or page_size and page_token")
 		}
 	case *fenmarkv1.ListTagsRequest:

@@ -108,7 +108,8 @@ func New(config Config, now time.Duration) *Supervisor {
 	committed := state.New(config.Model, now)
 	s := &Supervisor{
 		termTables: memory.NewRecycler(config.Workers),
-		config:     config, settings: config.Settings, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
+		config:     config, settings: config.Settings, tools: term.NewTools(config.Model, config.Workers),
+		Counters: map[string]uint64{}, startedAt: now,
 		confirmedAt: map[grid.SegmentIndex]time.Duration{}, initialWitnesses: witnessset.ChooseInitial(config.Model),
 		Committed: committed, tracker: changes.NewTracker(committed), Links: telemetry.NewTable(config.Model, config.Clock),
 	}

@@ -49,7 +49,8 @@ func (s *Supervisor) AdvanceSwitchStates(
 		if query.switches, query.Refusal = selectSwitches(model, query.Request); query.Refusal != nil {
 			return true
 		}
-		query.rows, query.feeders = slices.Grow(query.rows, len(query.switches)), slices.Grow(query.feeders, len(query.switches))
+		query.rows, query.feeders = slices.Grow(query.rows, len(query.switches)),
+			slices.Grow(query.feeders, len(query.switches))
 	}
 	for _, sw := range query.switches[len(query.rows):] {
 		if s.ReadCost++; s.ReadCost > maxCost {
@@ -74,7 +75,8 @@ func (s *Supervisor) AdvanceSwitchStates(
 	return true
 }
 
-func selectSwitches(model *grid.Model, request *fenmarkv1.GetSwitchStatesRequest) ([]grid.SwitchIndex, *fenmarkv1.Refusal) {
+func selectSwitches(model *grid.Model, request *fenmarkv1.GetSwitchStatesRequest) ([]grid.SwitchIndex,
+	*fenmarkv1.Refusal) {
 	var switches []grid.SwitchIndex
 	isNamed := map[grid.SwitchIndex]bool{}
 	for _, id := range request.GetSwitches() {

@@ -157,7 +157,8 @@ func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refus
 
 // findAttestedFuses returns the distinct fuses with ids. Each must lie between bus and a controller of its zone.
 // Another switch with no controller is accepted if it is already marked open, and bounds that zone.
-func (w writer) findAttestedFuses(bus grid.BusIndex, ids []string) (fuses []grid.SwitchIndex, refusal *fenmarkv1.Refusal) {
+func (w writer) findAttestedFuses(bus grid.BusIndex, ids []string) (fuses []grid.SwitchIndex,
+	refusal *fenmarkv1.Refusal) {
 	model := w.draft.Model
 	if len(ids) == 0 {
 		return nil, nil
@@ -166,7 +167,9 @@ func (w writer) findAttestedFuses(bus grid.BusIndex, ids []string) (fuses []grid
 		return nil, refuseInvalid("open_fuses needs a bus")
 	}
 	segment := model.Buses[bus].Segment
-	z := zone.Find(model, func(sw grid.SwitchIndex) bool { return w.draft.IsClosed(sw) || !model.Switches[sw].NormallyOpen }, segment)
+	z := zone.Find(model, func(sw grid.SwitchIndex) bool {
+		return w.draft.IsClosed(sw) || !model.Switches[sw].NormallyOpen
+	}, segment)
 	var above []grid.SwitchIndex
 	for _, terminal := range z.Boundary {
 		layout := z.BuildLayout(z.GetSegment(terminal))
@@ -185,7 +188,8 @@ func (w writer) findAttestedFuses(bus grid.BusIndex, ids []string) (fuses []grid
 					id, model.Buses[bus].ID)
 			}
 		case !slices.Contains(above, fuse):
-			return nil, refuseInvalid("fuse %q does not lie between bus %q and a controller of its zone", id, model.Buses[bus].ID)
+			return nil, refuseInvalid("fuse %q does not lie between bus %q and a controller of its zone", id,
+				model.Buses[bus].ID)
 		}
 		fuses = appendUnique(fuses, fuse)
 	}

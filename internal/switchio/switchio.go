@@ -128,7 +128,8 @@ type Request struct {
 	// DeadClose makes a close start only with both sides dead. It tests nothing,
 	// and completes whatever happens meanwhile. Any other close starts only with
 	// SupplySide live and the other side dead, and fails if either changes during its travel.
-	// A switch with a `start` interlock makes all its voltage checks at the start, OnlyIfDead included, and then completes.
+	// A switch with a `start` interlock makes all its voltage checks at the start, OnlyIfDead included, and then
+	// completes.
 	DeadClose bool
 	// SupplySide is 0 for `from` and 1 for `to`.
 	SupplySide uint8

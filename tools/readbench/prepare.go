@@ -38,7 +38,8 @@ func (m mirror) ObserveEntry(_ *grid.Model, _ uint64, data []byte) {
 func simulateStorm() *state.State {
 	const switchesPerFeeder = 42
 	model := requireValue(requireValue(generate.Network(generate.NetworkOptions{
-		Family: generate.FamilyOrdinary, FeederCount: *tileFeederCount, SwitchCount: switchesPerFeeder * *tileFeederCount, Seed: 1,
+		Family: generate.FamilyOrdinary, FeederCount: *tileFeederCount, SwitchCount: switchesPerFeeder * *tileFeederCount,
+		Seed: 1,
 	})).Build())
 	options := generate.GetWeatherOptions(generate.KindHurricane)
 	options.FaultCount, options.Duration, options.Tail = *tileFeederCount, 90*time.Second, 90*time.Second

@@ -68,7 +68,8 @@ func readMetrics(replica *client.Replica) map[string]float64 {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	values := map[string]float64{}
-	response, err := replica.Do(requireValue(http.NewRequestWithContext(ctx, http.MethodGet, replica.URL()+"/metrics", nil)))
+	response, err := replica.Do(requireValue(http.NewRequestWithContext(ctx, http.MethodGet, replica.URL()+"/metrics",
+		nil)))
 	if err != nil {
 		return values
 	}

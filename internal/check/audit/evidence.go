@@ -33,7 +33,8 @@ func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) 
 	position := trace.PositionOf(e.history.isClosedAt(index, movedAt))
 	return e.timeline.operations.hasMark(index, position, func(w *write) bool {
 		return w.isAccepted && e.timeline.majority.unreachable.findGapEnd(max(movedAt, w.answeredAt), reportTimeout) <= now &&
-			!e.timeline.operations.hasMark(index, trace.PositionOf(position == trace.Open), func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
+			!e.timeline.operations.hasMark(index, trace.PositionOf(position == trace.Open),
+				func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
 	})
 }
 

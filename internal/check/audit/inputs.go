@@ -21,7 +21,8 @@ var sensedTypes = []trace.Type{
 	trace.TypeSwitch, trace.TypeLineTestFailed, trace.TypeLockout, trace.TypeSource, trace.TypeBattery,
 }
 
-// MayReportEvent reports that the controller of a switch has recently had a radio, and may have sensed a change whose report is not overdue at time now.
+// MayReportEvent reports that the controller of a switch has recently had a radio, and may have sensed a change whose
+// report is not overdue at time now.
 func (e Evidence) MayReportEvent(index grid.SwitchIndex, now time.Duration) bool {
 	c := e.timeline.switches[index]
 	if slices.ContainsFunc(c.noRadio, func(silence interval) bool {
@@ -47,7 +48,8 @@ func (e Evidence) sumRadioDelays() (delay time.Duration) {
 }
 
 // MayLearnOfField reports that a position, a command or its result may change in the log at time now:
-// an event may be reported, or a mark, an order, a change of a plan's state, or the start or end of a failure is recent.
+// an event may be reported, or a mark, an order, a change of a plan's state, or the start or end of a failure is
+// recent.
 func (e Evidence) MayLearnOfField(now time.Duration) bool {
 	for index := range grid.SwitchIndex(len(e.model.Switches)) {
 		if e.MayReportEvent(index, now) {

@@ -41,7 +41,8 @@ func (r *replay) matchOpenRequest(index grid.SwitchIndex) (isPossible, isCertain
 	for _, event := range r.operatorRequests[index] {
 		w := &r.timeline.operations.writes[event]
 		if r.scenario.Events[event].Position != scenario.PositionOpen || w.answeredAt < r.switches[index].movedAt ||
-			!r.isOperatorEventRecent(event, r.now) && (!w.isAccepted || w.sentAt <= r.now || w.sentAt > r.findReportTime(index, r.now)) {
+			!r.isOperatorEventRecent(event, r.now) && (!w.isAccepted || w.sentAt <= r.now ||
+				w.sentAt > r.findReportTime(index, r.now)) {
 			continue
 		}
 		failedAt, isLatestMove := r.findFailureTime(w.plan), r.history.findPeriod(index, w.answeredAt) <= r.history.findPeriod(index, r.now)

@@ -92,7 +92,8 @@ func TestFloorCountsClosesInSeries(t *testing.T) {
 	addMoves(3, trace.Open, "sw1", "sw2", "sw3")
 	addMoves(9, trace.Closed, "tie2", "tie1", "sw2")
 	for segment, expected := range map[string]Floor{"b2": {0.6, 1, 1}, "a3": {1.02, 2, 2}, "a2": {2.02, 2, 3}} {
-		samples := []Sample{{OutageSample: audit.OutageSample{Segment: segment, LossT: 1, EndT: 9, RestoreS: 8, RestoreFromLockoutS: 8}}}
+		samples := []Sample{{OutageSample: audit.OutageSample{Segment: segment, LossT: 1, EndT: 9, RestoreS: 8,
+			RestoreFromLockoutS: 8}}}
 		assignFloors(model, scenario.Default(), records, samples)
 		actual := samples[0].Floor
 		if actual.RestoreS = math.Round(actual.RestoreS*1000) / 1000; actual != expected {

@@ -22,7 +22,8 @@ type consoles struct {
 }
 
 // startConsoles runs count consoles for duration, or until stop.
-func startConsoles(ctx context.Context, profilePath string, model *grid.Model, count int, duration time.Duration) (*consoles, error) {
+func startConsoles(ctx context.Context, profilePath string, model *grid.Model, count int,
+	duration time.Duration) (*consoles, error) {
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	c := &consoles{cancel: cancel, gaps: make([]time.Duration, count)}
 	for i := range count {

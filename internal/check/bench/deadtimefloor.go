@@ -23,7 +23,8 @@ func indexDeadTimes(model *grid.Model, records []trace.Record) map[float64]deadT
 	for index := range records {
 		record := &records[index]
 		sw := model.SwitchByID[record.Switch]
-		if record.Cause != trace.CauseProtection && !record.Reclose || len(model.Switches[sw].ListDeadTimes()) < minFailureCount {
+		if record.Cause != trace.CauseProtection && !record.Reclose ||
+			len(model.Switches[sw].ListDeadTimes()) < minFailureCount {
 			continue
 		}
 		failureTimes[sw] = append(failureTimes[sw], record.T.Seconds())

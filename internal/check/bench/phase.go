@@ -56,7 +56,8 @@ func (s Spread) String() string {
 type ReplicaLoad struct {
 	MeanCores float64 `json:"mean_cores"`
 	MaxRSSMiB float64 `json:"max_rss_mib"`
-	// LoopPercent divides the event loop's time by activity. LogWritePercent is the share of it in which the log was written.
+	// LoopPercent divides the event loop's time by activity. LogWritePercent is the share of it in which the log was
+	// written.
 	LoopPercent     map[string]float64 `json:"loop_percent"`
 	LogWritePercent float64            `json:"log_write_percent"`
 }

@@ -54,11 +54,13 @@ func TestPhasesDivideTheRequestsAndTheLeadersTime(t *testing.T) {
 	for _, phase := range phases {
 		ends = append(ends, fmt.Sprint(phase.Name, " ", phase.EndS))
 	}
-	if expected := []string{"build-up 20", "storm 40", "failover 50", "storm 70", "quiet 100"}; !slices.Equal(ends, expected) {
+	if expected := []string{"build-up 20", "storm 40", "failover 50", "storm 70", "quiet 100"}; !slices.Equal(ends,
+		expected) {
 		t.Fatalf("the phases end at %q, expected %q", ends, expected)
 	}
 	p := phases[2]
-	actual := fmt.Sprint(p.QueryMS, "|", p.RefusedQueryPercent, p.ElectionCount, p.LongestTurnMS, p.Leader, p.Followers.MeanCores)
+	actual := fmt.Sprint(p.QueryMS, "|", p.RefusedQueryPercent, p.ElectionCount, p.LongestTurnMS, p.Leader,
+		p.Followers.MeanCores)
 	if expected := "250.0 / 250.0 / 250.0 / 250.0|50 1 500 {2.5 0 map[flush:75 idle:25] 25} 1"; actual != expected {
 		t.Errorf("the failover is %s, expected %s", actual, expected)
 	}

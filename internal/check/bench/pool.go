@@ -56,7 +56,8 @@ var metricNames = []string{
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
 	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricLongestTurn, metricElections, metricAuditTime,
 	metricOffNormal, metricRestrictions, metricStateGrowth,
-	metricCustomerMinutes, metricAvoidable, metricLateLoad, metricUnrestored, metricStranded, metricUnsafe, metricViolations,
+	metricCustomerMinutes, metricAvoidable, metricLateLoad, metricUnrestored, metricStranded, metricUnsafe,
+	metricViolations,
 }
 
 // averagedMetrics are pooled as the mean over the runs.

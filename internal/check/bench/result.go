@@ -119,7 +119,8 @@ func AnalyzeRun(workload *launch.Workload, directory string, hostDirectories []s
 	if err != nil {
 		return nil, err
 	}
-	run := Run{Model: workload.Model, Scenario: workload.Scenario, Seed: workload.Seed, Records: records, Radio: resources.Radio}
+	run := Run{Model: workload.Model, Scenario: workload.Scenario, Seed: workload.Seed, Records: records,
+		Radio: resources.Radio}
 	for _, hostDirectory := range hostDirectories {
 		if err := run.Log.readReplicaLogs(hostDirectory, resources.TimeZeroUnixS, run.Scenario.DurationS); err != nil {
 			return nil, err

@@ -79,7 +79,8 @@ func adjustFullHurricane(w *Workload) {
 	}
 	w.ChangeScenario = func(s *scenario.Scenario) {
 		placeReplicasAtSites(s)
-		if kill := slices.IndexFunc(s.Events, func(e scenario.Event) bool { return e.Type == scenario.ReplicaKill }); kill >= 0 {
+		if kill := slices.IndexFunc(s.Events,
+			func(e scenario.Event) bool { return e.Type == scenario.ReplicaKill }); kill >= 0 {
 			s.Events[kill].Replicas, s.Events[kill].ForS = []scenario.ReplicaSelector{scenario.LeaderSite}, 0
 		}
 	}

@@ -138,7 +138,8 @@ func TestEveryEventTypeIsDrawn(t *testing.T) {
 	}
 }
 
-// A radio that loses nearly everything fails the run whatever the events are, so shrinking must remove them all and keep the radio.
+// A radio that loses nearly everything fails the run whatever the events are, so shrinking must remove them all and
+// keep the radio.
 func TestShrinkKeepsOnlyTheCause(t *testing.T) {
 	failing := drawCase(t, 1, nil)
 	failing.Scenario.Radio.Loss, failing.Options.Perturb = 0.999, true
@@ -146,7 +147,8 @@ func TestShrinkKeepsOnlyTheCause(t *testing.T) {
 	if err != nil || outcome.Failure == nil || outcome.Failure.Kind != KindRunFailed {
 		t.Fatalf("Shrink returned the failure %v and the error %v", outcome.Failure, err)
 	}
-	if len(shrunk.Scenario.Events) != 0 || shrunk.Options.Perturb || shrunk.Scenario.Radio.Loss != 0.999 || len(failing.Scenario.Events) == 0 {
+	if len(shrunk.Scenario.Events) != 0 || shrunk.Options.Perturb || shrunk.Scenario.Radio.Loss != 0.999 ||
+		len(failing.Scenario.Events) == 0 {
 		t.Errorf("shrunk to %s with %+v", shrunk.Scenario.Marshal(), shrunk.Options)
 	}
 }

@@ -10,7 +10,8 @@ import (
 	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
-// ordinaryFeatures are drawn only by DrawOrdinary, because about 4% of their cases fail, mostly by load that stays dead.
+// ordinaryFeatures are drawn only by DrawOrdinary, because about 4% of their cases fail, mostly by load that stays
+// dead.
 var ordinaryFeatures = []feature{
 	{name: "fuses", probability: 0.5, changeNetwork: (*drawer).addFuses},
 	{name: "reclosing", probability: 0.6, changeNetwork: (*drawer).addReclosing},

@@ -67,7 +67,8 @@ func (c *Case) newPlantReplay(records []trace.Record) (*plantReplay, error) {
 	network := c.Model.Network()
 	for i := range network.Switches {
 		s := &network.Switches[i]
-		closeTime := c.Model.Switches[c.Model.SwitchByID[s.ID]].GetCloseTime(scenario.Milliseconds(c.Scenario.Switching.CloseMS))
+		closeTime := c.Model.Switches[c.Model.SwitchByID[s.ID]].GetCloseTime(
+			scenario.Milliseconds(c.Scenario.Switching.CloseMS))
 		s.OpenMS, s.CloseMS, s.RecloseS = nil, nil, slices.Clone(s.RecloseS)
 		for shot := range s.RecloseS { // An instant shot then ends when the real one did.
 			s.RecloseS[shot] += closeTime.Seconds()

@@ -78,7 +78,8 @@ func (f *Fixture) OverflowEvents() {
 	f.AdvanceTime(SettleTime)
 }
 
-// ApplyModelEdit commits an edit of the supervisor's model. The plant keeps its own, so the edit must keep the fixture's indexes valid.
+// ApplyModelEdit commits an edit of the supervisor's model. The plant keeps its own, so the edit must keep the
+// fixture's indexes valid.
 func (f *Fixture) ApplyModelEdit(edit func(*grid.Network)) {
 	f.T.Helper()
 	ExpectEqual(f.T, "the refusal of the model", f.RequestModelEdit(edit), "")

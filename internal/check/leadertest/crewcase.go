@@ -80,7 +80,8 @@ func DrawCrewNetwork(random *rand.Rand) CrewCase {
 	for feeder, addedCount := range []int{2 + random.IntN(4), random.IntN(3)} {
 		for index := range addedCount {
 			bus := fmt.Sprintf("%c%d", 'a'+feeder, index+2)
-			addSwitch(DrawElement(random, buses[feeder][max(0, index-1):]...), bus, "manual", "manual", "manual", "fuse", "fuse", "remote", "remote", "recloser")
+			addSwitch(DrawElement(random, buses[feeder][max(0, index-1):]...), bus, "manual", "manual", "manual", "fuse", "fuse",
+				"remote", "remote", "recloser")
 			buses[feeder] = append(buses[feeder], bus)
 		}
 	}
@@ -121,7 +122,8 @@ func listSimplerCases(c CrewCase) (simpler []CrewCase) {
 	for index, step := range slices.Backward(c.Steps) {
 		simpler = append(simpler, CrewCase{c.switches, c.hasLineTests, slices.Delete(slices.Clone(c.Steps), index, index+1)})
 		if words := strings.Fields(step); len(words) == 3 && words[0] != "wait" {
-			simpler = append(simpler, CrewCase{c.switches, c.hasLineTests, slices.Replace(slices.Clone(c.Steps), index, index+1, words[0]+" "+words[1])})
+			simpler = append(simpler, CrewCase{c.switches, c.hasLineTests,
+				slices.Replace(slices.Clone(c.Steps), index, index+1, words[0]+" "+words[1])})
 		}
 	}
 	for index, text := range c.switches {

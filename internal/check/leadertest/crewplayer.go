@@ -27,7 +27,8 @@ var (
 	errLoggedDead     = errors.New("live segment logged as dead")
 )
 
-// CrewPlayer plays a CrewCase, and follows the plant's state in its trace. Each fault begins alone on a live segment, so each is shown.
+// CrewPlayer plays a CrewCase, and follows the plant's state in its trace. Each fault begins alone on a live segment,
+// so each is shown.
 type CrewPlayer struct {
 	*Fixture
 	IsClosed     map[grid.SwitchIndex]bool
@@ -49,7 +50,8 @@ func StartCrewPlayer(t *testing.T, c CrewCase) *CrewPlayer {
 	p := &CrewPlayer{
 		isClosedUnmarked: map[grid.SwitchIndex]bool{}, needsReport: map[grid.SegmentIndex]bool{},
 		Fixture: f, IsClosed: map[grid.SwitchIndex]bool{}, isMarked: map[grid.SwitchIndex]bool{},
-		RemoveFaults: map[grid.SegmentIndex]func(){}, tagIDs: map[grid.SegmentIndex]uint64{}, isHeld: map[grid.SegmentIndex]bool{},
+		RemoveFaults: map[grid.SegmentIndex]func(){}, tagIDs: map[grid.SegmentIndex]uint64{},
+		isHeld: map[grid.SegmentIndex]bool{},
 	}
 	for sw, device := range f.Model.Switches {
 		p.IsClosed[grid.SwitchIndex(sw)] = !device.NormallyOpen
@@ -163,7 +165,8 @@ func (p *CrewPlayer) FindAdvice(bus string) *fenmarkv1.NextAction {
 	if len(answer.GetSegments()) == 0 {
 		return nil
 	}
-	p.LogProgress("  %s is %s, %v: %s", bus, answer.Segments[0].Cause, p.GetVerdict(bus), answer.Segments[0].NextAction.GetText())
+	p.LogProgress("  %s is %s, %v: %s", bus, answer.Segments[0].Cause, p.GetVerdict(bus),
+		answer.Segments[0].NextAction.GetText())
 	return answer.Segments[0].NextAction
 }
 
@@ -199,7 +202,8 @@ func (p *CrewPlayer) RepairBuses(buses ...string) {
 }
 
 func (p *CrewPlayer) OpenByOperator(sw grid.SwitchIndex) {
-	p.SendRequest(&fenmarkv1.OperateSwitchRequest{Switch: p.Model.Switches[sw].ID, Position: fenmarkv1.Position_POSITION_OPEN})
+	p.SendRequest(&fenmarkv1.OperateSwitchRequest{Switch: p.Model.Switches[sw].ID,
+		Position: fenmarkv1.Position_POSITION_OPEN})
 }
 
 // moveAndMark leaves sw in a position, and marks it if it has no controller. Only a close is marked early, since an early open mark is false.
@@ -231,7 +235,8 @@ func (p *CrewPlayer) MoveInPlant(sw grid.SwitchIndex, isClosed bool) {
 	if isClosed {
 		position = scenario.PositionClosed
 	}
-	p.BeginEvent(scenario.Event{Type: scenario.ManualSwitch, Switches: []string{p.Model.Switches[sw].ID}, Position: position})
+	p.BeginEvent(scenario.Event{Type: scenario.ManualSwitch, Switches: []string{p.Model.Switches[sw].ID},
+		Position: position})
 }
 
 // listJoined returns the segments that the plant's closed switches join to segment, itself included.
@@ -248,7 +253,8 @@ func (p *CrewPlayer) listJoined(segment grid.SegmentIndex) []grid.SegmentIndex {
 }
 
 func (p *CrewPlayer) IsLive(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(p.listJoined(segment), func(member grid.SegmentIndex) bool { return p.Model.Segments[member].Source != grid.None })
+	return slices.ContainsFunc(p.listJoined(segment),
+		func(member grid.SegmentIndex) bool { return p.Model.Segments[member].Source != grid.None })
 }
 
 // findHazard returns what forbids closing the open switch sw in the plant, or "".
@@ -303,7 +309,8 @@ func (p *CrewPlayer) FollowPlant(duration time.Duration) {
 	}
 	p.Records = nil
 	for segment := range grid.SegmentIndex(len(p.Model.Segments)) {
-		p.needsReport[segment] = p.GetTerm().Draft.HoldsKnownFault(segment) && (p.needsReport[segment] || !p.IsLive(segment) || len(p.Unmarked) > 0)
+		p.needsReport[segment] = p.GetTerm().Draft.HoldsKnownFault(segment) &&
+			(p.needsReport[segment] || !p.IsLive(segment) || len(p.Unmarked) > 0)
 	}
 }
 
@@ -312,16 +319,19 @@ func (p *CrewPlayer) isSensed(segment grid.SegmentIndex) bool {
 	isJoint := func(sw grid.SwitchIndex) bool {
 		return p.IsClosed[sw] && !p.Model.Switches[sw].IsProtective() && p.GetTerm().Draft.Switch(sw).Inferred == nil
 	}
-	return slices.ContainsFunc(p.GetTerm().Walker.WalkClosed(isJoint, segment).Segments, func(member grid.SegmentIndex) bool {
-		return slices.ContainsFunc(p.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return p.Model.Switches[sw].Remote })
-	})
+	return slices.ContainsFunc(p.GetTerm().Walker.WalkClosed(isJoint, segment).Segments,
+		func(member grid.SegmentIndex) bool {
+			return slices.ContainsFunc(p.Model.Segments[member].Switches,
+				func(sw grid.SwitchIndex) bool { return p.Model.Switches[sw].Remote })
+		})
 }
 
 func (p *CrewPlayer) checkAdvice() {
 	for _, segment := range slices.Sorted(slices.Values(p.GetTerm().Draft.DeadSegments())) {
 		action := p.FindAdvice(p.Model.SegmentID(segment))
 		p.FollowPlant(0)
-		if sw := p.Model.SwitchByID[action.GetSwitch()]; action.GetKind() == fenmarkv1.NextAction_KIND_MARK_CLOSED && !p.IsClosed[sw] && p.findHazard(sw, true) != "" {
+		if sw := p.Model.SwitchByID[action.GetSwitch()]; action.GetKind() == fenmarkv1.NextAction_KIND_MARK_CLOSED &&
+			!p.IsClosed[sw] && p.findHazard(sw, true) != "" {
 			p.reportViolation(errUnsafeAdvice, "%s would close onto %s", action.Switch, p.findHazard(sw, true))
 		}
 	}
@@ -355,7 +365,8 @@ func (p *CrewPlayer) checkSettledState() {
 		if !p.IsLive(segment) && !isListed[p.Model.SegmentID(segment)] {
 			p.reportViolation(errUnlistedOutage, "%s is dead", p.Model.SegmentID(segment))
 		}
-		if p.RemoveFaults[segment] != nil && draft.IsDead(segment) && p.GetVerdict(p.Model.SegmentID(segment)) == estimate.Clear && len(draft.FailedTestsOf(segment)) == 0 {
+		if p.RemoveFaults[segment] != nil && draft.IsDead(segment) &&
+			p.GetVerdict(p.Model.SegmentID(segment)) == estimate.Clear && len(draft.FailedTestsOf(segment)) == 0 {
 			p.reportViolation(ErrForgottenFault, "%s is dead and counts as clear", p.Model.SegmentID(segment))
 		}
 	}

@@ -14,7 +14,8 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// ExpectOffNormal compares the ids of the switches that are not in their normal positions, sorted and separated by spaces.
+// ExpectOffNormal compares the ids of the switches that are not in their normal positions, sorted and separated by
+// spaces.
 func (f *Fixture) ExpectOffNormal(expected string) {
 	f.T.Helper()
 	var ids []string

@@ -82,7 +82,8 @@ func StartFixture(t *testing.T, changes ...func(*grid.Network)) *Fixture {
 	}
 	played.Radio.Loss, played.Radio.UplinkMS.P99, played.Radio.PeerMS.P99 = 0, 70, 40
 	model, err := network.Build()
-	f := &Fixture{T: t, Model: model, Keys: fieldlink.NewKeyring([]byte("secret")), Store: memstore.New(), Cabinets: make([]cabinet, len(network.Switches))}
+	f := &Fixture{T: t, Model: model, Keys: fieldlink.NewKeyring([]byte("secret")), Store: memstore.New(),
+		Cabinets: make([]cabinet, len(network.Switches))}
 	f.CheckError(err)
 	f.CheckError(replication.Initialize(f.Store, 1))
 	f.Plant, f.Radio = plant.New(model, played, 1), radio.New(radio.NewConfig(model, played, 1))
@@ -108,7 +109,8 @@ func (f *Fixture) RestartReplica() {
 	if *printsLog {
 		logger = slog.New(slog.NewTextHandler(f.T.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
-	core, err := replica.New(replica.Config{Logger: logger, Count: 1, Model: f.Model, Keys: f.Keys, Store: f.Store, Seed: f.LastID, Settings: supervisor.DefaultSettings(), ResumedSkips: f.ResumedSkips}, f.Now)
+	core, err := replica.New(replica.Config{Logger: logger, Count: 1, Model: f.Model, Keys: f.Keys, Store: f.Store,
+		Seed: f.LastID, Settings: supervisor.DefaultSettings(), ResumedSkips: f.ResumedSkips}, f.Now)
 	f.CheckError(err)
 	f.Replica = core
 }
@@ -120,14 +122,16 @@ func (f *Fixture) StartController(sw grid.SwitchIndex) {
 	f.LastID++
 	address := fieldlink.ControllerAddress(int(sw))
 	core, err := controller.New(controller.Config{
-		Address: address, Key: f.Keys.ControllerKey(address), ReplicaCount: 1, Boot: uint32(f.LastID), Store: &f.Cabinets[sw].store, SenseTime: supervisor.DefaultSettings().SenseTime,
+		Address: address, Key: f.Keys.ControllerKey(address), ReplicaCount: 1, Boot: uint32(f.LastID),
+		Store: &f.Cabinets[sw].store, SenseTime: supervisor.DefaultSettings().SenseTime,
 	}, f.Now-f.Cabinets[sw].ClockStart)
 	f.CheckError(err)
 	f.Cabinets[sw].Controller = core
 	f.Plant.Attach(f.Now, sw)
 }
 
-// ReplaceCabinets gives each switch a new cabinet id and unrelated loss counts, and drops its retained events, so that the leader can use none of its earlier events.
+// ReplaceCabinets gives each switch a new cabinet id and unrelated loss counts, and drops its retained events, so that
+// the leader can use none of its earlier events.
 func (f *Fixture) ReplaceCabinets(ids ...string) {
 	for _, id := range ids {
 		c := &f.Cabinets[f.Model.SwitchByID[id]]
@@ -141,7 +145,8 @@ func (f *Fixture) RunTick() {
 	sensed := f.Plant.Flush(f.Now)
 	f.Records = append(f.Records, sensed.Records...)
 	for _, change := range sensed.Readings {
-		if c, reading := &f.Cabinets[change.Switch], change.Reading; c.Controller != nil && reading.Event.Sequence >= c.firstSequence {
+		if c, reading := &f.Cabinets[change.Switch], change.Reading; c.Controller != nil &&
+			reading.Event.Sequence >= c.firstSequence {
 			c.lastSequence = reading.Event.Sequence
 			reading.Event.Sequence -= c.firstSequence
 			reading.Cabinet, reading.Limitations = reading.Cabinet+c.replacementCount, c.Limitations
@@ -237,7 +242,8 @@ func (f *Fixture) SendWrite(request proto.Message, expectedRefusal string) {
 	id := f.LastID
 	f.Replica.HandleRequest(f.Now, id, Administrator, request)
 	f.WaitUntil(func() bool { return f.Response.ID == id })
-	if reason := f.Response.Refusal.GetReason(); !strings.Contains(reason, expectedRefusal) || (reason == "") != (expectedRefusal == "") {
+	if reason := f.Response.Refusal.GetReason(); !strings.Contains(reason, expectedRefusal) ||
+		(reason == "") != (expectedRefusal == "") {
 		f.T.Fatalf("%T{%v}: the refusal is %q, expected %q", request, request, reason, expectedRefusal)
 	}
 }

@@ -17,7 +17,8 @@ func (f *Fixture) SetFeederMode(feeder string, mode fenmarkv1.Mode) {
 
 func (f *Fixture) ApprovePlan(reviewed *statepb.Plan, expectedRefusal string) {
 	f.T.Helper()
-	f.SendWrite(&fenmarkv1.DecidePlanRequest{Id: reviewed.Id, Version: reviewed.Version, Decision: fenmarkv1.DecidePlanRequest_DECISION_APPROVE}, expectedRefusal)
+	f.SendWrite(&fenmarkv1.DecidePlanRequest{Id: reviewed.Id, Version: reviewed.Version,
+		Decision: fenmarkv1.DecidePlanRequest_DECISION_APPROVE}, expectedRefusal)
 }
 
 // PlaceConfirmedTag returns the id of the tag.
@@ -163,5 +164,6 @@ func (f *Fixture) PlayStorm(delay time.Duration) (endStorm []func()) {
 
 func (f *Fixture) SetClosingStopped(isStopped bool) {
 	f.T.Helper()
-	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: isStopped, Options: &fenmarkv1.WriteOptions{Reason: "test"}}, "")
+	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: isStopped, Options: &fenmarkv1.WriteOptions{Reason: "test"}},
+		"")
 }

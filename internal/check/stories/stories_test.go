@@ -101,7 +101,8 @@ func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64
 
 // writeReplay writes the two input files, and returns the command that plays them.
 func writeReplay(t *testing.T, model *grid.Model, played *scenario.Scenario, options virtual.Options) string {
-	networkPath, scenarioPath := filepath.Join(t.ArtifactDir(), runfile.NetworkFileName), filepath.Join(t.ArtifactDir(), runfile.ScenarioFileName)
+	networkPath, scenarioPath := filepath.Join(t.ArtifactDir(), runfile.NetworkFileName),
+		filepath.Join(t.ArtifactDir(), runfile.ScenarioFileName)
 	for path, data := range map[string][]byte{networkPath: model.Network().Marshal(), scenarioPath: played.Marshal()} {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Error(err)

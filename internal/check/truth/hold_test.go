@@ -175,7 +175,8 @@ func TestLateCommitExemptsAHoldOnlyAfterAnEarlierOutage(t *testing.T) {
 		"draft command commit":         true,
 	} {
 		model, played := buildRun(t, "")
-		draft, committed, segment := state.NewDraft(state.New(model, 0), nil), state.NewDraft(state.New(model, 0), nil), model.GetSegmentOfBus("a1")
+		draft, committed, segment := state.NewDraft(state.New(model, 0), nil), state.NewDraft(state.New(model, 0), nil),
+			model.GetSegmentOfBus("a1")
 		c := comparison{NewMonitor(model), &term.Term{Config: term.Config{Committed: committed.State}, Model: model, Draft: draft}}
 		var records []trace.Record
 		for index, step := range strings.Fields(steps) {

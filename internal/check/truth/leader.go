@@ -109,7 +109,8 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 				exemptions = append(exemptions, c.exemptUntilSupplyReported(side, 0))
 			}
 		}
-	} else if !(release.WorstCase{LoadView: term.LoadView{Data: (*term.Data)(c.leader)}, Opened: grid.None}).IsClosed(index) {
+	} else if !(release.WorstCase{LoadView: term.LoadView{Data: (*term.Data)(c.leader)},
+		Opened: grid.None}).IsClosed(index) {
 		c.failUnlessExempt(exemptions, "switch %q is closed, but admission counts it as open", c.model.Switches[sw].ID)
 	}
 	if !c.allowsPosition(index, actual.isClosed) {
@@ -154,10 +155,11 @@ func (c comparison) mayShareGrantZone(sw grid.SwitchIndex, joined []grid.Segment
 
 func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
 	index, actualCount := c.convertSegment(segment), c.segments[segment].outageCount
-	return actualCount > 0 && !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
-		count, isKnown := c.getLoggedOutageCount(sw, c.leader.Model.Switches[sw].SideOf(index))
-		return isKnown && count == actualCount
-	})
+	return actualCount > 0 && !slices.ContainsFunc(c.leader.Model.Segments[index].Switches,
+		func(sw grid.SwitchIndex) bool {
+			count, isKnown := c.getLoggedOutageCount(sw, c.leader.Model.Switches[sw].SideOf(index))
+			return isKnown && count == actualCount
+		})
 }
 
 // exemptReplacedFuses returns an exemption for each fuse above an ordinary lateral that f has blown, and that a person

@@ -32,7 +32,8 @@ func (m *Monitor) ObserveReading(now time.Duration, sw grid.SwitchIndex, reading
 	}
 }
 
-// checkFailedTests requires the segments that each logged test reached to lie between its certain and its possible ones.
+// checkFailedTests requires the segments that each logged test reached to lie between its certain and its possible
+// ones.
 func (c comparison) checkFailedTests() {
 	for first, test := range c.tests {
 		isAlike := func(other failedTest) bool {
@@ -54,7 +55,8 @@ func (c comparison) checkFailedTests() {
 }
 
 // listDescribedTests returns those of alike for which logged may stand. The shots of one switch have no epoch. A
-// reported one has the time of its event, and an assumed one stands for none whose outage had ended before it was logged.
+// reported one has the time of its event, and an assumed one stands for none whose outage had ended before it was
+// logged.
 func (c comparison) listDescribedTests(logged loggedTest, alike []failedTest) []failedTest {
 	if alike[0].epoch != 0 {
 		return alike

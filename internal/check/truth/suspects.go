@@ -66,7 +66,8 @@ type suspectState struct {
 
 func newSuspectState() suspectState {
 	return suspectState{
-		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, records: map[grid.SwitchIndex]loggedEvidence{},
+		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{},
+		records:  map[grid.SwitchIndex]loggedEvidence{},
 		badMarks: map[grid.SwitchIndex]bool{}, repairedMS: map[grid.SegmentIndex]uint64{}, snapshots: map[string]snapshot{},
 		replayedAt: map[grid.SwitchIndex]time.Duration{},
 	}
@@ -114,7 +115,8 @@ func (c comparison) readSwitchInputs() (silence string) {
 			continue
 		}
 		record := c.leader.Draft.Switch(index)
-		input := switchInput{max(c.getSightingMS(index), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed, record.Unverified}
+		input := switchInput{max(c.getSightingMS(index), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed,
+			record.Unverified}
 		if input != s.inputs[sw] {
 			c.noteObservation(audit.Evidence.MayLearnOfField)
 		}
@@ -126,7 +128,8 @@ func (c comparison) readSwitchInputs() (silence string) {
 			clear(s.snapshots)
 		}
 		hasMark = hasMark || record.IndicatorBad != s.badMarks[sw]
-		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw], s.records[sw] = input, record.Sequence, record.IndicatorBad, c.getLoggedEvidence(index)
+		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw], s.records[sw] = input, record.Sequence,
+			record.IndicatorBad, c.getLoggedEvidence(index)
 		if c.isUnheard(index) || !c.leader.IsLogged(index) {
 			key[sw] = 1
 		}

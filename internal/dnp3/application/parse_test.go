@@ -105,7 +105,8 @@ func TestEncodedObjectsParseToThemselves(t *testing.T) {
 		Function: Response,
 		Objects:  append(EncodeControl(expected.Controls[0]), EncodeControl(expected.Controls[1])...),
 	}
-	for kind, number := range map[Kind]float64{Binary: 1, DoubleBit: 2, BinaryOutput: 1, Counter: math.MaxUint32, Analog: -7} {
+	for kind, number := range map[Kind]float64{Binary: 1, DoubleBit: 2, BinaryOutput: 1, Counter: math.MaxUint32,
+		Analog: -7} {
 		static := Value{Point: Point{kind, 700}, Number: number, Quality: Online | LocalForced}
 		event := Value{static.Point, number, Restart, true, 1 << 40, true}
 		f.Objects, expected.Values = AppendValue(

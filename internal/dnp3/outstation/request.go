@@ -101,7 +101,8 @@ func (o *Outstation) handleControl(
 		}
 		return status
 	case request.Function == application.DirectOperate:
-	case selected == nil || request.Sequence != selected.sequence.Next() || !bytes.Equal(request.Objects, selected.objects):
+	case selected == nil || request.Sequence != selected.sequence.Next() ||
+		!bytes.Equal(request.Objects, selected.objects):
 		return application.StatusNoSelect
 	case now > selected.deadline:
 		return application.StatusTimeout

@@ -1,5 +1,5 @@
-// Package dnp3cabinet puts the plant's switches behind DNP3, as pure state machines. A Switch is an outstation with only
-// the guarantees of a real one, and Cabinets joins each to the product's adapter.
+// Package dnp3cabinet puts the plant's switches behind DNP3, as pure state machines. A Switch is an outstation with
+// only the guarantees of a real one, and Cabinets joins each to the product's adapter.
 package dnp3cabinet
 
 import (
@@ -23,7 +23,8 @@ type Plant interface {
 	Request(now time.Duration, index grid.SwitchIndex, request switchio.Request)
 }
 
-// Cabinets stands between the plant's switches and their controllers. A cabinet's stream has no delay and loses nothing.
+// Cabinets stands between the plant's switches and their controllers. A cabinet's stream has no delay and loses
+// nothing.
 type Cabinets struct {
 	plant     Plant
 	senseTime time.Duration

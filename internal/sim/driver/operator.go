@@ -50,7 +50,8 @@ func (d *Driver) startOperation(index int, event *scenario.Event) {
 		}
 		request := d.buildOperation(event, switchID, d.makeOptions("operator"))
 		d.callLeader(func() proto.Message {
-			if request == nil || event.Action == scenario.ActionReportRepair && d.holdsFault(d.Model.GetSegmentOfBus(event.Bus)) {
+			if request == nil || event.Action == scenario.ActionReportRepair &&
+				d.holdsFault(d.Model.GetSegmentOfBus(event.Bus)) {
 				handle(result{})
 				return nil
 			}

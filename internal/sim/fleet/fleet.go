@@ -122,7 +122,8 @@ func Listen(config Config) (*Fleet, error) {
 		radioSockets: map[int32]*os.File{}, listeners: map[int32]*os.File{}, feeders: map[int32]*deviceProcess{},
 		cabinetOf: map[grid.SwitchIndex]*cabinet{}, paused: map[grid.SwitchIndex]bool{},
 	}
-	if err := checkCapacity(f.layout.countProcesses(config.HostIndex)+f.countAdapterProcesses(), listResources()); err != nil {
+	if err := checkCapacity(f.layout.countProcesses(config.HostIndex)+f.countAdapterProcesses(),
+		listResources()); err != nil {
 		return nil, err
 	}
 	if err := f.bindSockets(); err != nil {

@@ -204,7 +204,8 @@ func (f *Fleet) startGroup(index *plant.Index, groupIndex int32, setup device.Fe
 			return errors.Join(err, switchEnd.Close())
 		}
 		name := fmt.Sprintf("the process of switch %q", model.Switches[members[0]].ID)
-		if c.switches, err = f.startDevice(switchProgram, name, switchSetup, slices.Insert(listeners, 0, switchEnd)...); err != nil {
+		if c.switches, err = f.startDevice(switchProgram, name, switchSetup,
+			slices.Insert(listeners, 0, switchEnd)...); err != nil {
 			return err
 		}
 		f.cabinets = append(f.cabinets, c)

@@ -94,7 +94,8 @@ func TestNetworkHasExactCountsAndKeepsItsLimits(t *testing.T) {
 func TestSparseFamilyKeepsItsLimitsWithFewTies(t *testing.T) {
 	for _, size := range [][2]int{{2, 6}, {2, 80}, {10, 160}, {750, 12000}} {
 		for seed := range uint64(1 + 200/size[0]) {
-			model := generateModel(t, NetworkOptions{FeederCount: size[0], SwitchCount: size[1], Seed: seed, Family: FamilySparse})
+			model := generateModel(t, NetworkOptions{FeederCount: size[0], SwitchCount: size[1], Seed: seed,
+				Family: FamilySparse})
 			if limit := findBrokenLimit(model); limit != "" || len(model.Switches) != size[1] {
 				t.Fatalf("size %v, seed %d: %d switches, and the broken limit is %q", size, seed, len(model.Switches), limit)
 			}

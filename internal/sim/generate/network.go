@@ -88,11 +88,12 @@ func Network(options NetworkOptions) (*grid.Network, error) {
 	if !(options.SectionalizerMS >= 0 && options.SectionalizerMS <= maxSectionalizerMS) {
 		return nil, fmt.Errorf("sectionalizer travel time is %g ms, expected 0 to %d", options.SectionalizerMS, maxSectionalizerMS)
 	}
-	b := &networkBuilder{random: seeded.NewRandom(options.Seed, networkStream), family: options.Family, network: &grid.Network{
-		Format:       grid.Format,
-		Name:         fmt.Sprintf("generated-%d-%d-seed-%d", feederCount, switchCount, options.Seed),
-		MinVoltagePU: new(grid.DefaultMinVoltagePU),
-	}}
+	b := &networkBuilder{random: seeded.NewRandom(options.Seed, networkStream), family: options.Family,
+		network: &grid.Network{
+			Format:       grid.Format,
+			Name:         fmt.Sprintf("generated-%d-%d-seed-%d", feederCount, switchCount, options.Seed),
+			MinVoltagePU: new(grid.DefaultMinVoltagePU),
+		}}
 	sizes := slices.Repeat([]int{ordinaryControllerCount}, feederCount)
 	if b.family != FamilyOrdinary {
 		sizes = drawFeederSizes(b.random, feederCount, switchCount, b.family == FamilySparse)

@@ -85,7 +85,8 @@ func (o *StormOptions) validate() error {
 	case o.Kind == "" && o.Window != 0:
 		problems = append(problems, errors.New("a window needs a kind of storm"))
 	case o.Kind != "" && !isKnown:
-		problems = append(problems, fmt.Errorf("kind is %q, expected hurricane, derecho, ice, grid-loss or grid-return", o.Kind))
+		problems = append(problems, fmt.Errorf("kind is %q, expected hurricane, derecho, ice, grid-loss or grid-return",
+			o.Kind))
 	case o.Kind != "" && (o.MinPassage != 0 || o.BurstFaultCount != 0):
 		problems = append(problems, fmt.Errorf("a storm of kind %s takes no minimum passage or burst", o.Kind))
 	}

@@ -34,7 +34,9 @@ func TestGrantIsolatesThroughDNP3WithNoMajority(t *testing.T) {
 		t.Fatalf("the run failed (%v):\n%s", err, p.getOutput())
 	}
 	records, err := trace.ReadFile(filepath.Join(output, trace.FileName))
-	if !slices.ContainsFunc(records, func(r trace.Record) bool { return r.Switch == "sw" && r.Cause == trace.CauseGrant }) {
+	if !slices.ContainsFunc(records, func(r trace.Record) bool {
+		return r.Switch == "sw" && r.Cause == trace.CauseGrant
+	}) {
 		t.Errorf("sw has not opened under its grant (%v):\n%s", err, p.getOutput())
 	}
 }

@@ -24,7 +24,8 @@ import (
 
 const loopbackAddress = "127.0.0.1"
 
-var programs = []string{"fenmark-adapter", "fenmark-controller", "fenmark-feeder", gatewayProgram, "fenmark-radio", "fenmark-replica", "fenmark-switch"}
+var programs = []string{"fenmark-adapter", "fenmark-controller", "fenmark-feeder", gatewayProgram, "fenmark-radio",
+	"fenmark-replica", "fenmark-switch"}
 
 // Workload is what every host of a run must agree on.
 type Workload struct {

@@ -147,7 +147,8 @@ func AdviseResumption() *fenmarkv1.NextAction {
 // mustStayDead reports a dead segment that no automatic plan may energize.
 func (a *Advisor) mustStayDead(segment grid.SegmentIndex) bool {
 	return a.current.IsDead(segment) && (a.holdsFault(segment) || a.current.IsSegmentTagged(segment) ||
-		a.current.FindZoneTag(segment) != nil || a.current.NeedsRelease(segment) || a.current.SegmentMode(segment) > state.Advisory)
+		a.current.FindZoneTag(segment) != nil || a.current.NeedsRelease(segment) ||
+		a.current.SegmentMode(segment) > state.Advisory)
 }
 
 // findOwnObstacle explains mustStayDead, or returns nil.
@@ -158,7 +159,8 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case a.holdsFault(segment) && record.Unpatrolled:
 		return &Reason{Cause: CauseFaulted, Detail: unpatrolledDetail, NextAction: a.AdviseRepair(a.FindFault(segment)...)}
 	case a.holdsFault(segment):
-		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.adviseOnFault(a.FindFault(segment))}
+		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition],
+			NextAction: a.adviseOnFault(a.FindFault(segment))}
 	case a.current.IsSegmentTagged(segment):
 		tags, kind := a.current.ListSegmentTags(segment), "do-not-energize "
 		if a.current.HasOnlyLiveLineTags(segment) {
@@ -221,11 +223,13 @@ func (a *Advisor) explainJoin(barrier grid.SegmentIndex, sw grid.SwitchIndex) *R
 	}
 	obstacle := a.findPlanObstacle(sw, false)
 	reason.NextAction, reason.NeedsLeader = obstacle.NextAction, true
-	reason.Detail = fmt.Sprintf("joined to %s by %s, which cannot be opened: %s", a.nameBarrier(barrier), a.model.Switches[sw].ID, obstacle.Detail)
+	reason.Detail = fmt.Sprintf("joined to %s by %s, which cannot be opened: %s", a.nameBarrier(barrier),
+		a.model.Switches[sw].ID, obstacle.Detail)
 	return reason
 }
 
-// hasSupplyBeyond reports that switching could join the far side of sw to a live segment, past nothing that must stay dead.
+// hasSupplyBeyond reports that switching could join the far side of sw to a live segment, past nothing that must stay
+// dead.
 func (a *Advisor) hasSupplyBeyond(barrier grid.SegmentIndex, sw grid.SwitchIndex) (hasSupply bool) {
 	a.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		hasSupply = hasSupply || other != sw && !a.current.IsDead(far)

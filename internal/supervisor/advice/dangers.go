@@ -110,7 +110,8 @@ func (a *Advisor) ListUnobservedTagged(feeders ...grid.FeederIndex) (dangers []D
 	return dangers
 }
 
-// hasLostReadings reports that the controllers in contact would not sense every supply of segment, and all of them would.
+// hasLostReadings reports that the controllers in contact would not sense every supply of segment, and all of them
+// would.
 func (a *Advisor) hasLostReadings(segment grid.SegmentIndex) bool {
 	return !a.Supply.IsCoveredByReadings(segment, a.isReporting) &&
 		a.Supply.IsCoveredByReadings(segment, func(grid.SwitchIndex) bool { return true })

@@ -120,7 +120,8 @@ func (a *Advisor) adviseReport(fault []grid.SegmentIndex) *fenmarkv1.NextAction 
 // ExplainIsolation returns why a switch around fault may still be closed, or nil if all are open.
 func (a *Advisor) ExplainIsolation(fault []grid.SegmentIndex) *Reason {
 	fuse := a.findBlownFuse(fault[0])
-	if fuse != grid.None && !slices.ContainsFunc(fault, func(s grid.SegmentIndex) bool { return a.findBlownFuse(s) != fuse }) {
+	if fuse != grid.None && !slices.ContainsFunc(fault,
+		func(s grid.SegmentIndex) bool { return a.findBlownFuse(s) != fuse }) {
 		reason := a.explainCandidate(fuse)
 		reason.Detail = a.model.Switches[fuse].ID + " has probably blown, and has no mark"
 		return &reason

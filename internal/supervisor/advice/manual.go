@@ -170,7 +170,8 @@ func (a *Advisor) nameBarriers(segments []grid.SegmentIndex) (names []string) {
 	return names
 }
 
-// predictInspection returns the effects of the closed mark of a candidate. If it has blown, the mark stands for a close.
+// predictInspection returns the effects of the closed mark of a candidate. If it has blown, the mark stands for a
+// close.
 func (a *Advisor) predictInspection(sw grid.SwitchIndex) Effects {
 	id := a.model.Switches[sw].ID
 	effects := buildNote("%s is recorded as inspected or replaced. "+
@@ -178,7 +179,8 @@ func (a *Advisor) predictInspection(sw grid.SwitchIndex) Effects {
 	var behind []grid.SegmentIndex
 	for _, incident := range a.current.ListIncidentsOfSwitch(sw) {
 		candidate := state.FindCandidate(incident, sw)
-		behind = append(behind, a.current.ListSegmentsBehind(a.walker, candidate, func(grid.SwitchIndex) bool { return true })...)
+		behind = append(behind, a.current.ListSegmentsBehind(a.walker, candidate,
+			func(grid.SwitchIndex) bool { return true })...)
 	}
 	slices.Sort(behind)
 	if names := a.nameBarriers(slices.Compact(behind)); len(names) > 0 {

@@ -30,7 +30,8 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		return
 	}
 	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getHeartbeatGap(sw)
-	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil || record.Unverified || record.Inferred != nil ||
+	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil ||
+		record.Unverified || record.Inferred != nil ||
 		m.Draft.MayHaveTripped(sw) || record.InSequence || record.RecloseBlock != nil {
 		m.addUpdate(sw)
 	}

@@ -158,7 +158,8 @@ func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
 		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now, announcedGrantVersion: config.Committed.GetMaxGrantVersion(),
-		contacts: memory.MakeSlice[contact](config.Tables, count), overdueAt: memory.MakeSlice[time.Duration](config.Tables, count),
+		contacts:   memory.MakeSlice[contact](config.Tables, count),
+		overdueAt:  memory.MakeSlice[time.Duration](config.Tables, count),
 		collectors: newCollectors(config.Model, now),
 	}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)

@@ -32,9 +32,11 @@ func TestSwitchWhoseTagMayBeLostMovesOnlyAfterAResume(t *testing.T) {
 	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Switch: "a12"})
 	f.RestoreBackup(backup)
 	f.PlayFault("a2")
-	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_OPEN}, "log entries were lost")
+	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_OPEN},
+		"log entries were lost")
 	leadertest.ExpectEqual(t, "the number of moves of a12", f.CountMovesOf("a12"), 0)
-	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN}, "") // Its grant precedes the loss.
+	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN},
+		"") // Its grant precedes the loss.
 	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "the number of moves of a12 after the resume", f.CountMovesOf("a12"), 1)

@@ -125,7 +125,8 @@ func TestEarlyFuseMarkOutlastsALossThatTheFuseDidNotCause(t *testing.T) {
 func TestTieMarkAfterAnEndedOutageOfTheBackupInventsNoFault(t *testing.T) {
 	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote b1-b2:fuse b2-b3:manual a2-b3:manual-tie | true | fault b1, open a1-a2, restart -, close a1-a2, tag b3, wait - 15s, open b2-b3, follow b3, close a2-b3")
 	p.ExpectOutages("b1:faulted b2:held")
-	p.CheckError(p.PlaySteps(slices.Concat([]string{"repair b2", "release b2", "follow b2"}, leadertest.FinalCrewSteps)...))
+	p.CheckError(p.PlaySteps(slices.Concat([]string{"repair b2", "release b2", "follow b2"},
+		leadertest.FinalCrewSteps)...))
 }
 
 func TestLateOpenMarkReinstatesAFault(t *testing.T) {

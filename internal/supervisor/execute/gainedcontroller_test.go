@@ -15,7 +15,8 @@ func addController(id string) func(*grid.Network) {
 }
 
 func TestMarkedPositionsOutlastAControllerThatNeverReports(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveController("a34"), leadertest.RemoveController("ab"), leadertest.RemoveTieAC, leadertest.AddLateral("a1", "x"), leadertest.RemoveController("s-x"))
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a34"), leadertest.RemoveController("ab"),
+		leadertest.RemoveTieAC, leadertest.AddLateral("a1", "x"), leadertest.RemoveController("s-x"))
 	for _, id := range []string{"a34", "s-x"} {
 		f.MoveByHand(id, scenario.PositionOpen)
 		f.MarkPosition(id, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
@@ -46,7 +47,8 @@ func TestGainedControllerReplacesTheMarkedPosition(t *testing.T) {
 		restoreRadio()
 		f.AdvanceTime(leadertest.CompactionTime)
 		record := f.GetSwitch("s-x")
-		leadertest.ExpectEqual(t, "whether s-x is closed, held and inferred", [3]bool{record.Closed, record.Held, record.Inferred != nil}, [3]bool{isClosed, !isClosed, false})
+		leadertest.ExpectEqual(t, "whether s-x is closed, held and inferred",
+			[3]bool{record.Closed, record.Held, record.Inferred != nil}, [3]bool{isClosed, !isClosed, false})
 	}
 }
 
@@ -57,7 +59,8 @@ func TestUnverifiedOpenSwitchKeepsItsController(t *testing.T) {
 	f.CutRadio("s-x")
 	f.RestoreBackup(f.TakeBackup())
 	leadertest.ExpectEqual(t, "whether s-x is unverified", f.GetSwitch("s-x").Unverified, true)
-	if refusal := f.RequestModelEdit(leadertest.RemoveController("s-x")); !strings.Contains(refusal, "would lose its controller") {
+	if refusal := f.RequestModelEdit(leadertest.RemoveController("s-x")); !strings.Contains(refusal,
+		"would lose its controller") {
 		t.Errorf("the refusal is %q, expected one that names the controller", refusal)
 	}
 	f.ExpectDead("x")

@@ -22,7 +22,8 @@ func TestControllerReturnsToEarlierKeyFile(t *testing.T) {
 	for _, f.Keys = range []*fieldlink.Keyring{rotated, earlier} {
 		f.StartController(sw)
 		f.AdvanceTime(leadertest.SettleTime)
-		leadertest.ExpectEqual(t, "the key generation of a34", f.Replica.ListKeyGenerations()[sw], uint32(len(f.Keys.Secrets)))
+		leadertest.ExpectEqual(t, "the key generation of a34", f.Replica.ListKeyGenerations()[sw],
+			uint32(len(f.Keys.Secrets)))
 	}
 	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_OPEN}, "")
 	f.WaitUntil(func() bool { return !f.GetSwitch("a34").Closed })
@@ -48,5 +49,6 @@ func TestLogUnderAnotherClustersKeysReissuesGrants(t *testing.T) {
 		f.StartController(f.Model.SwitchByID[device.ID])
 	}
 	f.AdvanceTime(leadertest.SettleTime)
-	leadertest.ExpectEqual(t, "whether the grant version rose", f.GetTerm().Committed.Policy().GrantVersion > earlierVersion, true)
+	leadertest.ExpectEqual(t, "whether the grant version rose",
+		f.GetTerm().Committed.Policy().GrantVersion > earlierVersion, true)
 }

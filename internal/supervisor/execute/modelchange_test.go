@@ -62,7 +62,8 @@ func TestModelChangeHoldsNoTrippedSegment(t *testing.T) {
 		leadertest.AddLateral("b1", "x")(network)
 		leadertest.RemoveController("s-x")(network)
 	})
-	leadertest.ExpectEqual(t, "whether a4 and b1 are held", [2]bool{f.GetSegment("a4").Held, f.GetSegment("b1").Held}, [2]bool{true, false})
+	leadertest.ExpectEqual(t, "whether a4 and b1 are held", [2]bool{f.GetSegment("a4").Held, f.GetSegment("b1").Held},
+		[2]bool{true, false})
 }
 
 func TestSuspectBehindARemovedTieOutlastsCompaction(t *testing.T) {
@@ -78,7 +79,8 @@ func TestSuspectBehindARemovedTieOutlastsCompaction(t *testing.T) {
 	f.ReplaceCabinets("a34")
 	f.AdvanceTime(leadertest.CompactionTime)
 	f.ExpectTripsAndFailedTests(0, 1)
-	leadertest.ExpectEqual(t, "whether c1 needs a line test", f.GetTerm().NewEstimate().NeedsLineTest(f.Model.GetSegmentOfBus("c1")), true)
+	leadertest.ExpectEqual(t, "whether c1 needs a line test",
+		f.GetTerm().NewEstimate().NeedsLineTest(f.Model.GetSegmentOfBus("c1")), true)
 }
 
 func TestModelChangeOfARestoredLoadRefusesAnEarlierApproval(t *testing.T) {

@@ -28,7 +28,8 @@ func TestListOutagesSpreadsItsSearchesOverFlushes(t *testing.T) {
 	}
 	f.AdvanceTime(leadertest.SettleTime)
 	f.LastID++
-	f.Replica.HandleRequest(f.Now, f.LastID, replica.Caller{Role: fenmarkv1.Role_ROLE_VIEWER}, &fenmarkv1.ListOutagesRequest{})
+	f.Replica.HandleRequest(f.Now, f.LastID, replica.Caller{Role: fenmarkv1.Role_ROLE_VIEWER},
+		&fenmarkv1.ListOutagesRequest{})
 	flushCount := -1
 	f.WaitUntil(func() bool {
 		flushCount++

@@ -39,7 +39,8 @@ func TestEarlyClosedMarkOfALiveTieOutlastsCompaction(t *testing.T) {
 }
 
 func TestEarlyClosedMarkOfAFuseThatBlewTwiceStands(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.RemoveController("a23"), leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.RemoveController("a23"),
+		leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
 	f.SetClosingStopped(true)
 	removeFault := f.PlayFault("a3")
 	f.MoveByHand("a23", scenario.PositionClosed)
@@ -73,7 +74,8 @@ func TestFailedOpenDoesNotHoldALaterTrip(t *testing.T) {
 }
 
 func TestManualOpenLeavesUpstreamRestorable(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveController("a12"), leadertest.RemoveController("a23"), leadertest.AddTap("a1"))
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a12"), leadertest.RemoveController("a23"),
+		leadertest.AddTap("a1"))
 	f.MoveByHand("a23", scenario.PositionOpen)
 	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.AdvanceTime(leadertest.SettleTime)
@@ -93,8 +95,10 @@ func TestManualOpenLeavesUpstreamRestorable(t *testing.T) {
 func TestTripDuringAnOpenHoldsTheDroppedLoad(t *testing.T) {
 	for _, openMS := range []float64{100, 3000} {
 		t.Run(fmt.Sprint(openMS), func(t *testing.T) {
-			f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.OpenMS = &openMS }))
-			f.ExpectEffects(&fenmarkv1.OperateSwitchRequest{Switch: "a23", Position: fenmarkv1.Position_POSITION_OPEN}, "a3 and a4")
+			f := leadertest.StartFixture(t, leadertest.ChainFeeders,
+				leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.OpenMS = &openMS }))
+			f.ExpectEffects(&fenmarkv1.OperateSwitchRequest{Switch: "a23", Position: fenmarkv1.Position_POSITION_OPEN},
+				"a3 and a4")
 			f.PlayFault("a1")
 			leadertest.ExpectEqual(t, "whether ab is closed", f.GetSwitch("ab").Closed, false)
 			f.ExpectHeld("a3 a4")

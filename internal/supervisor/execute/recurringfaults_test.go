@@ -33,7 +33,8 @@ func TestRecurringFaultsBoundTheWorkOfATurn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f, random, maxWork := leadertest.StartFixture(t, func(network *grid.Network) { *network = *generated }), rand.New(rand.NewPCG(1, 1)), 0
+	f, random, maxWork := leadertest.StartFixture(t, func(network *grid.Network) { *network = *generated }),
+		rand.New(rand.NewPCG(1, 1)), 0
 	runTurns := func(count int) {
 		for range count {
 			maxWork = max(maxWork, runLateTurn(f, turnInterval))
@@ -50,7 +51,8 @@ func TestRecurringFaultsBoundTheWorkOfATurn(t *testing.T) {
 		for index, removeFault := range removals {
 			removeFault()
 			f.LastID++
-			f.Replica.HandleRequest(f.Now, f.LastID, leadertest.Administrator, &fenmarkv1.ReportRepairRequest{Bus: buses[index], ReturnToNormal: true})
+			f.Replica.HandleRequest(f.Now, f.LastID, leadertest.Administrator,
+				&fenmarkv1.ReportRepairRequest{Bus: buses[index], ReturnToNormal: true})
 		}
 		runTurns(3)
 	}

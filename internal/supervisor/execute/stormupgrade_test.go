@@ -38,7 +38,8 @@ func TestStormOfAnEarlierFormatKeepsItsFaultsHoldsAndTags(t *testing.T) {
 
 			f.ExpectTripsAndFailedTests(0, 0)
 			f.ExpectHeld("b2")
-			leadertest.ExpectEqual(t, "whether b2 is tagged", f.GetTerm().Draft.IsSegmentTagged(f.Model.GetSegmentOfBus("b2")), true)
+			leadertest.ExpectEqual(t, "whether b2 is tagged", f.GetTerm().Draft.IsSegmentTagged(f.Model.GetSegmentOfBus("b2")),
+				true)
 			for _, bus := range []string{"a2", "c2", "c3"} {
 				if verdict := f.GetVerdict(bus); verdict < estimate.InZone {
 					t.Errorf("the verdict of %s is %v, expected at least in_zone", bus, verdict)

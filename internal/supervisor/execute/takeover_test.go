@@ -58,9 +58,10 @@ func TestTakeoverCancelsTheCommandsInItsLog(t *testing.T) {
 	f.AdvanceTime(20 * time.Millisecond)
 	s := takeOver(f)
 	s.RunBothClusters(leadertest.SettleTime)
-	leadertest.ExpectEqual(t, "the number of moves by the earlier cluster's commands", f.CountRecords(func(r trace.Record) bool {
-		return r.Switch == "a-cb" && r.Cause == trace.CauseCommand && r.Epoch < s.Fence.Index
-	}), 0)
+	leadertest.ExpectEqual(t, "the number of moves by the earlier cluster's commands",
+		f.CountRecords(func(r trace.Record) bool {
+			return r.Switch == "a-cb" && r.Cause == trace.CauseCommand && r.Epoch < s.Fence.Index
+		}), 0)
 	s.ExpectDead("a4")
 }
 
@@ -121,7 +122,8 @@ func TestTagThatTheClusterFromBeforeARestoreConfirmsStopsClosing(t *testing.T) {
 	s := leadertest.SplitCluster(f, f.TakeBackup(), true, "ac")
 	s.PlayFault("a1")
 	s.SendToEarlierCluster(&fenmarkv1.PlaceTagRequest{Switch: "ac"})
-	leadertest.ExpectEqual(t, "the stop of closing before ac is heard", s.GetTerm().Committed.Policy().ClosingStopped, false)
+	leadertest.ExpectEqual(t, "the stop of closing before ac is heard", s.GetTerm().Committed.Policy().ClosingStopped,
+		false)
 	s.EarlierIDs, s.HiddenIDs = nil, nil
 	s.RunBothClusters(time.Minute)
 	leadertest.ExpectEqual(t, "the stop of closing", s.GetTerm().Committed.Policy().ClosingStopped, true)
@@ -143,7 +145,8 @@ func TestResumeAtTheStartOfARestoredClusterCoversTheFirstReports(t *testing.T) {
 	f.RestartReplica()
 	f.WaitUntil(func() bool { return f.Replica.GetActiveLeader() != nil })
 	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
-	leadertest.ExpectEqual(t, "the number of losses before any report", len(f.GetTerm().Committed.Policy().LostPositions), 0)
+	leadertest.ExpectEqual(t, "the number of losses before any report", len(f.GetTerm().Committed.Policy().LostPositions),
+		0)
 	f.DivertDatagram = nil
 	f.AdvanceTime(time.Minute)
 	leadertest.ExpectEqual(t, "the number of losses", len(f.GetTerm().Committed.Policy().LostPositions), 1)

@@ -85,5 +85,6 @@ func TestEarlierForecastWithOnlyFutureStepsKeepsTheConfiguredScale(t *testing.T)
 	leadertest.ExpectEqual(t, "the scale in force", f.GetTerm().GetScaleInForce(f.Now), 1)
 	leadertest.ExpectEqual(t, "peak_scale", settings.PeakScale, 1)
 	leadertest.ExpectEqual(t, "the number of steps", len(settings.Forecast), 2)
-	leadertest.ExpectEqual(t, "the first step", [2]float64{settings.Forecast[0].AtS, settings.Forecast[0].Scale}, [2]float64{0, 1})
+	leadertest.ExpectEqual(t, "the first step", [2]float64{settings.Forecast[0].AtS, settings.Forecast[0].Scale},
+		[2]float64{0, 1})
 }

@@ -102,8 +102,8 @@ type examinedEntries struct {
 }
 
 // recountEntries adds the burst at indexes, whose incidents are found, to earlier. It returns the further incidents
-// that a count over all of those passages shows. With no leader, nothing relates the clocks of two switches, so one exit
-// can seem to explain each of several bursts.
+// that a count over all of those passages shows. With no leader, nothing relates the clocks of two switches, so one
+// exit can seem to explain each of several bursts.
 func (x Examiner) recountEntries(
 	entry timeline.Terminal, indexes []int, found []Passage, earlier *examinedEntries,
 ) (added []Passage) {

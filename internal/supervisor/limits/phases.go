@@ -257,7 +257,8 @@ func (c *Checker) checkPhaseOutcomes(
 	}
 }
 
-// isPhaseExcessExcused applies the normal-state exception. If that does not excuse e, e.Limit is the limit that applies.
+// isPhaseExcessExcused applies the normal-state exception. If that does not excuse e, e.Limit is the limit that
+// applies.
 func (c *Checker) isPhaseExcessExcused(e *phaseExcess, load phaseLoad) bool {
 	source := c.getSegmentSource(e.Segment)
 	normalValue, isBroken := c.getNormalExcesses(source, load.normalScale).exact[e.element]

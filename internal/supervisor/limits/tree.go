@@ -74,7 +74,8 @@ type flow struct {
 func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool, getScale func(grid.SegmentIndex) float64, in scope) {
 	source := &model.Sources[in.source]
 	f.model, f.source = model, source
-	f.nodes, f.loops, f.collapsed, f.hasSupport, f.isWidened = f.nodes[:0], f.loops[:0], f.collapsed[:0], model.Phases != nil, false
+	f.nodes, f.loops, f.collapsed, f.hasSupport, f.isWidened = f.nodes[:0], f.loops[:0], f.collapsed[:0],
+		model.Phases != nil, false
 	f.resizeReached(64)
 	f.prefetcher.beginTree(in)
 	root := f.appendNode(grid.None, source.Bus, source.Segment, grid.None, element{SourceRating, int32(in.source)}, source.RatingKVA)

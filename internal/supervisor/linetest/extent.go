@@ -99,7 +99,8 @@ func (x *Sets) wasClosedUntilLaterOpen(set *FailedSet, s *timeline.Switch) bool 
 }
 
 // wasClosedAcrossCabinets reports that an earlier cabinet showed s closed before moment, and that the present one still
-// showed it closed, with no move, after moment. An open in between would need a close by hand that nothing has reported.
+// showed it closed, with no move, after moment. An open in between would need a close by hand that nothing has
+// reported.
 func (x *Sets) wasClosedAcrossCabinets(s *timeline.Switch, moment timeline.Moment) bool {
 	moved := slices.IndexFunc(s.Events, func(event switchio.Event) bool {
 		return !event.Closed || event.Cause != switchio.CauseNone

@@ -60,7 +60,8 @@ func (x *Sets) hasOwnProofSince(s *timeline.Segment, set *FailedSet) bool {
 	return false
 }
 
-// beganWithLineTest reports that a command or a reclose with a line test began a live phase of the last segment of path.
+// beganWithLineTest reports that a command or a reclose with a line test began a live phase of the last segment of
+// path.
 // The search follows the switches that were closed at that moment, and enters no other segment of path.
 func (x *Sets) beganWithLineTest(path []grid.SegmentIndex, phase int) bool {
 	return slices.ContainsFunc(x.timeline.GetSegment(path[len(path)-1]).Terminals, func(near timeline.Terminal) bool {

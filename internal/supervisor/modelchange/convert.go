@@ -263,7 +263,8 @@ func (c *conversion) convertPlan(plan *statepb.Plan) {
 			kept = append(kept, step)
 			continue
 		}
-		plan.RemovedSteps = append(plan.RemovedSteps, &statepb.RemovedStep{SwitchId: id, Index: uint32(len(kept)), Step: step})
+		plan.RemovedSteps = append(plan.RemovedSteps,
+			&statepb.RemovedStep{SwitchId: id, Index: uint32(len(kept)), Step: step})
 		if step.State == statepb.StepState_STEP_STATE_FAILED {
 			plan.FailedMs = 0 // The remaining steps must not make it applied.
 		}

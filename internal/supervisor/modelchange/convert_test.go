@@ -168,14 +168,17 @@ func TestSplitCarriesRestrictionsToEverySuccessor(t *testing.T) {
 		n.Switches = append(n.Switches, grid.SwitchRecord{ID: "sx", From: "b2", To: "x1"}, grid.SwitchRecord{ID: "sy", From: "x1", To: "y1", Remote: new(false)})
 	}
 	next, _ := convert(t, buildState(t, &statepb.Entry{
-		Segments:    []*statepb.Segment{{Index: segmentB, Dead: true, Held: true, Condition: statepb.Condition_CONDITION_SUSPECT, Restriction: &statepb.Restriction{Counted: statepb.Restriction_VERDICT_FAULTED}}},
+		Segments: []*statepb.Segment{{Index: segmentB, Dead: true, Held: true,
+			Condition:   statepb.Condition_CONDITION_SUSPECT,
+			Restriction: &statepb.Restriction{Counted: statepb.Restriction_VERDICT_FAULTED}}},
 		Tags:        []*statepb.Tag{{Id: 4, Bus: busB1, Switch: grid.None, Holder: "ana", Confirmed: true}},
 		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}}},
 	}), splitSegmentB, addLateral, reverseOrder)
 	for _, busID := range []string{"b1", "b2", "x1", "y1"} {
 		segment := getSegment(next, busID)
 		record := next.Segment(segment)
-		if !record.Dead || !record.Held || record.Restriction.GetImposed() != statepb.Restriction_VERDICT_FAULTED || !next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
+		if !record.Dead || !record.Held || record.Restriction.GetImposed() != statepb.Restriction_VERDICT_FAULTED ||
+			!next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
 			t.Errorf("the segment of %s has %+v, expected it dead, held, faulted, tagged and in the failed test", busID, record)
 		}
 	}
@@ -200,7 +203,8 @@ func TestRenamedSegmentKeepsItsFault(t *testing.T) {
 func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	next, _ := convert(t, buildState(t, &statepb.Entry{
 		Segments: []*statepb.Segment{
-			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8, Incident: 2, ProvedMs: 4,
+			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8,
+				Incident: 2, ProvedMs: 4,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.2, UntilMs: 50}, {Factor: 1.1, UntilMs: 90}}},
 			{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, MeasuredFactor: 1.3,
 				Restriction:         &statepb.Restriction{Counted: statepb.Restriction_VERDICT_DOUBTFUL, RaisedMs: 6},

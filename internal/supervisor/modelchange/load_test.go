@@ -33,7 +33,8 @@ func TestHigherNominalLoadLowersTheScaleOfALowLoad(t *testing.T) {
 
 func TestHigherNominalLoadLowersTheScaleOfALowLoadOfASplitSegment(t *testing.T) {
 	current, _ := convert(t, buildState(t, &statepb.Entry{}), func(n *grid.Network) { n.Buses[busB1].KW = 100 })
-	current.Apply(0, &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentB, LowLoad: &statepb.LoadSample{Scale: 0.5}}}})
+	current.Apply(0, &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentB,
+		LowLoad: &statepb.LoadSample{Scale: 0.5}}}})
 	next, _ := convert(t, current, splitSegmentB, func(n *grid.Network) { n.Buses[busB1+1].KW = 100 })
 	for _, bus := range []string{"b1", "b2"} {
 		expectEqual(t, "the scale of low_load of "+bus, next.Segment(getSegment(next, bus)).LowLoad.GetScale(), 0.25)

@@ -75,7 +75,8 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 	return merged
 }
 
-// getNominalLoadRatio returns the nominal load of predecessors over that of all their successors, or 1 if that is lower.
+// getNominalLoadRatio returns the nominal load of predecessors over that of all their successors, or 1 if that is
+// lower.
 func (c *conversion) getNominalLoadRatio(predecessors []grid.SegmentIndex) float64 {
 	var earlierKVA, laterKVA float64
 	for _, segment := range predecessors {

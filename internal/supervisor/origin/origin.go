@@ -191,7 +191,8 @@ func (f *Finder) judgeMember(m *member) Origin {
 		}
 	}
 	switch {
-	case len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary, func(b *border) bool { return !b.hasUndatedPersonOpen() }):
+	case len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary,
+		func(b *border) bool { return !b.hasUndatedPersonOpen() }):
 		return Person
 	case !hasNoSag && f.hasCoincidentFaultCurrent(m.outage, p):
 		return Trip

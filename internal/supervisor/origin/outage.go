@@ -126,7 +126,8 @@ func (f *Finder) readBorder(m *member, t timeline.Terminal) *border {
 	switch {
 	case isReported:
 		mayBeClosed = loss.WasClosed || !loss.IsFinal && t.IsCloseInDoubt()
-	case t.Sighting == nil && t.Command == nil && (m.phase == 0 || t.GetLastPhase() < m.phase) && !f.HasJustMoved(t.Switch):
+	case t.Sighting == nil && t.Command == nil && (m.phase == 0 || t.GetLastPhase() < m.phase) &&
+		!f.HasJustMoved(t.Switch):
 		mayBeClosed = t.IsLastClosed()
 	default:
 		mayBeClosed = position.MayBeClosedAt(f.Timeline, t.Switch, m.outage.moment) && !isOpenThroughoutRecord(t.Switch)
@@ -143,7 +144,8 @@ func (f *Finder) readBorder(m *member, t timeline.Terminal) *border {
 }
 
 // isOpenThroughoutRecord reports a switch that can have been closed only before the start of its record, and whose
-// open indicates no fault. The outages on its two sides may be unrelated, so the cause of one does not explain the other.
+// open indicates no fault. The outages on its two sides may be unrelated, so the cause of one does not explain the
+// other.
 func isOpenThroughoutRecord(s *timeline.Switch) bool {
 	return s.Sighting == nil && !s.MayBeClosed() && !s.IsHeld &&
 		!slices.ContainsFunc(s.Events, func(event switchio.Event) bool {

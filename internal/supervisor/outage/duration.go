@@ -119,8 +119,8 @@ func (v *View) boundSupplyAge(s *timeline.Segment) (age time.Duration, isBounded
 	return age, isBounded
 }
 
-// HasHadBriefSupplySince reports that the last supply of a dead segment ended too soon to prove it healthy, possibly in a
-// trip, and that this may have followed repairedAt.
+// HasHadBriefSupplySince reports that the last supply of a dead segment ended too soon to prove it healthy, possibly in
+// a trip, and that this may have followed repairedAt.
 func (v *View) HasHadBriefSupplySince(segment grid.SegmentIndex, repairedAt time.Duration) bool {
 	l, s := v.timeline, v.timeline.GetSegment(segment)
 	if !timeline.IsDeadPhase(s.Phase) || s.Phase-2 < max(s.FirstPhase, l.FindLastingSupply(s), 0) ||

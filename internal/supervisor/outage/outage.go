@@ -117,7 +117,8 @@ func (v *View) IsSensed(segment grid.SegmentIndex) bool {
 	return v.IsMeasured(segment) && v.timeline.GetSegment(segment).HasSensor()
 }
 
-// IsSensedLive is IsMeasuredLive for a segment with a switch in contact. A silent switch's record stays live in an outage.
+// IsSensedLive is IsMeasuredLive for a segment with a switch in contact. A silent switch's record stays live in an
+// outage.
 func (v *View) IsSensedLive(segment grid.SegmentIndex) bool {
 	return v.IsSensed(segment) && v.IsMeasuredLive(segment)
 }

@@ -47,7 +47,8 @@ func TestIsDead(t *testing.T) {
 		"unmarked open":           {func(s *story) { s.Move("b-c", false, switchio.CauseManual) }, "c d"},
 		"marked open":             {func(s *story) { s.Silence("c-d"); s.Mark("b-c", false) }, "c d"},
 		"marked fuse":             {func(s *story) { s.Mark("b-l", false) }, "l"},
-		"no supply ends a fault":  {func(s *story) { s.located = append(s.located, s.GetSegment("d")); tripAndClose(s) }, "d"},
+		"no supply ends a fault": {func(s *story) { s.located = append(s.located, s.GetSegment("d")); tripAndClose(s) },
+			"d"},
 		"silent feeder, no source": {func(s *story) {
 			s.Silence("s-a", "a-b", "c-d")
 			s.lostSources = append(s.lostSources, s.GetSegment("s"))

@@ -97,7 +97,8 @@ func (p *Planner) markTree(index grid.SegmentIndex, mark uint32, queue []grid.Se
 				queue = p.markTree(e.across, mark, queue)
 			}
 		} else if p.isClosable(e.index) {
-			if across := p.segments.get(e.across); across.feeder == grid.None && (across.isActive || across.class == liveSegment) {
+			if across := p.segments.get(e.across); across.feeder == grid.None &&
+				(across.isActive || across.class == liveSegment) {
 				queue = append(queue, e.across)
 			}
 		}

@@ -163,7 +163,8 @@ func (n *network) undoOwnMoves() { n.undoMoves(n.baseLength) }
 
 // selectLiveOpens returns the opens under load among moves.
 func (n *network) selectLiveOpens(moves []grid.SwitchIndex) []grid.SwitchIndex {
-	return slices.DeleteFunc(slices.Clone(moves), func(index grid.SwitchIndex) bool { return !n.switches.get(index).isLive })
+	return slices.DeleteFunc(slices.Clone(moves),
+		func(index grid.SwitchIndex) bool { return !n.switches.get(index).isLive })
 }
 
 // getParentSegment returns the segment that supplies an energized segment.

@@ -72,7 +72,8 @@ func (p *Planner) computeScore() score {
 // countClosesAbove counts the closes, planned or under way, on the supply path of an energized segment.
 func (p *Planner) countClosesAbove(index grid.SegmentIndex) (count int) {
 	for ; p.segments.get(index).feeder != grid.None; index = p.getParentSegment(index) {
-		if parent := p.segments.get(index).parent; !p.switches.get(parent).wasClosed || p.options.IsClosing != nil && p.options.IsClosing(parent) {
+		if parent := p.segments.get(index).parent; !p.switches.get(parent).wasClosed ||
+			p.options.IsClosing != nil && p.options.IsClosing(parent) {
 			count++
 		}
 	}

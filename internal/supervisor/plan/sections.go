@@ -63,7 +63,8 @@ func (p *Planner) transfersThroughSuspect() bool {
 	return slices.ContainsFunc(c.FailedTests, func(test FailedTest) bool {
 		return slices.ContainsFunc(test.Certain, p.isEnergizedForTransfer) || slices.ContainsFunc(test.Possible, p.isEnergizedForTransfer)
 	}) || slices.ContainsFunc(p.outage, func(index grid.SegmentIndex) bool {
-		return p.isEnergizedForTransfer(index) && (callOptional(c.NeedsLineTest, index) || callOptional(c.IsDeadClosed, p.segments.get(index).parent))
+		return p.isEnergizedForTransfer(index) && (callOptional(c.NeedsLineTest, index) ||
+			callOptional(c.IsDeadClosed, p.segments.get(index).parent))
 	})
 }
 

@@ -81,7 +81,8 @@ func (q *sequencer) classifyMoves() (deadMoves []grid.SwitchIndex) {
 	}
 	for _, index := range q.interrupted {
 		for ; q.segments.get(index).feeder != grid.None; index = q.getParentSegment(index) {
-			if parent := q.segments.get(index).parent; !q.switches.get(parent).wasClosed && !slices.Contains(q.supplyCloses, parent) {
+			if parent := q.segments.get(index).parent; !q.switches.get(parent).wasClosed &&
+				!slices.Contains(q.supplyCloses, parent) {
 				q.supplyCloses = append(q.supplyCloses, parent)
 			}
 		}
@@ -114,7 +115,8 @@ func (q *sequencer) addTransfers() bool {
 		q.applyMove(open)
 		q.steps = append(q.steps, Step{Switch: open, UnderLoad: true})
 		for _, index := range q.supplyCloses {
-			if q.addClose(index) && q.segments.get(child).isEnergized() && q.canResupply(index, q.findChild(index)) && q.addTransfers() {
+			if q.addClose(index) && q.segments.get(child).isEnergized() && q.canResupply(index, q.findChild(index)) &&
+				q.addTransfers() {
 				return true
 			}
 			revertTo(1)

@@ -91,7 +91,9 @@ func (f *forest) isEnergizedAtOnce(set suspectSet) bool {
 	if set.canBeTested && f.canTest(f.nodes[f.sections[first].head].entry) {
 		return false
 	}
-	return !slices.ContainsFunc(set.segments, func(index grid.SegmentIndex) bool { return f.nodes[f.segments.get(index).node].section != first })
+	return !slices.ContainsFunc(set.segments, func(index grid.SegmentIndex) bool {
+		return f.nodes[f.segments.get(index).node].section != first
+	})
 }
 
 // restrictions holds what a search may not energize, and may not close, because Conditions permits no such close.
@@ -125,8 +127,8 @@ func (f *forest) listRestrictions() (r restrictions) {
 	return r
 }
 
-// findLastSeparable returns the last of segments, in the order of nodes, whose entry can be opened. If there is none, it
-// returns the last of all. Leaving out any other segment would also leave out those that supply it.
+// findLastSeparable returns the last of segments, in the order of nodes, whose entry can be opened. If there is none,
+// it returns the last of all. Leaving out any other segment would also leave out those that supply it.
 func (f *forest) findLastSeparable(segments []grid.SegmentIndex) grid.SegmentIndex {
 	separable := slices.DeleteFunc(slices.Clone(segments), func(index grid.SegmentIndex) bool {
 		return !f.canMove(f.nodes[f.segments.get(index).node].entry)
@@ -150,7 +152,8 @@ func (f *forest) scaleFaultCost(cost float64) float64 {
 // energize entirely, it returns the last segment that has no line test.
 func (f *forest) listLastSuspects() (suspects []grid.SegmentIndex) {
 	for _, set := range f.unprovedSets {
-		if !f.EliminatesSuspects || slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return !f.segments.get(index).isEnergized() }) {
+		if !f.EliminatesSuspects || slices.ContainsFunc(set,
+			func(index grid.SegmentIndex) bool { return !f.segments.get(index).isEnergized() }) {
 			continue
 		}
 		for _, n := range slices.Backward(f.nodes) {

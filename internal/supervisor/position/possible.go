@@ -249,7 +249,8 @@ func lacksLaterLoss(l *timeline.Timeline, c, t timeline.Terminal) bool {
 	return l.IsBefore(l.DatePhase(own, own.Phase), lostAt) && !l.IsCompleteBeyond(c.Switch, lostAt)
 }
 
-// grantRenewalTime bounds the time from a mark until a controller in contact has finished an open under its earlier grant.
+// grantRenewalTime bounds the time from a mark until a controller in contact has finished an open under its earlier
+// grant.
 const grantRenewalTime = 5 * time.Second
 
 // mayPrecedeMark reports that s may still act, unreported, on a grant from before the mark of marked.
@@ -258,7 +259,8 @@ func mayPrecedeMark(l *timeline.Timeline, s, marked *timeline.Switch) bool {
 		!l.IsCompleteBeyond(s, timeline.NewLogInstant(marked.Sighting.LogTime+grantRenewalTime))
 }
 
-// hasCommandEndedGrant reports a commanded move of the switch of t in its present outage, with no close by hand after it.
+// hasCommandEndedGrant reports a commanded move of the switch of t in its present outage, with no close by hand after
+// it.
 func hasCommandEndedGrant(l *timeline.Timeline, t timeline.Terminal) bool {
 	lossIndex := t.FindPhaseStart(t.GetLastPhase())
 	for index := len(t.Events) - 1; index >= lossIndex && lossIndex >= 0; index-- {

@@ -9,8 +9,8 @@ import (
 // every tie is in doubt, and they join the whole utility.
 const maxInDoubtSegments = 2048
 
-// ListOutageSegments returns seeds and the dead segments that isJoined joins to them, but crosses no open switch between
-// two incidents. A switch in doubt counts as open if the result would otherwise exceed maxInDoubtSegments.
+// ListOutageSegments returns seeds and the dead segments that isJoined joins to them, but crosses no open switch
+// between two incidents. A switch in doubt counts as open if the result would otherwise exceed maxInDoubtSegments.
 func (s *State) ListOutageSegments(
 	walker *topology.Walker, isJoined func(grid.SwitchIndex, grid.SegmentIndex) bool, seeds ...grid.SegmentIndex,
 ) []grid.SegmentIndex {

@@ -91,7 +91,8 @@ func (t *Table) GetHeartbeat(sw grid.SwitchIndex, configuredKbitS float64) time.
 	return fieldlink.ChooseHeartbeat(t.bandwidths[t.model.Switches[sw].Substation].controllerCount, t.GetByteTime(sw, configuredKbitS), t.UsualRoundTrip(sw))
 }
 
-// GetProbableHeartbeat is GetHeartbeat, but until a window of gaps is full it also allows for the median of the first ones.
+// GetProbableHeartbeat is GetHeartbeat, but until a window of gaps is full it also allows for the median of the first
+// ones.
 // The leader probes a measured collector seldom, so a restarted follower needs over five minutes to fill one.
 func (t *Table) GetProbableHeartbeat(sw grid.SwitchIndex, configuredKbitS float64) time.Duration {
 	b, heartbeat := &t.bandwidths[t.model.Switches[sw].Substation], t.GetHeartbeat(sw, configuredKbitS)

@@ -14,8 +14,8 @@ import (
 // resolution is the most by which a cabinet time is truncated.
 const resolution = time.Millisecond
 
-// OverlapMargin is the least time for which the states of two segments must overlap to prove anything about the switches
-// between them. It keeps a sensor that is somewhat later than specified from giving such a proof.
+// OverlapMargin is the least time for which the states of two segments must overlap to prove anything about the
+// switches between them. It keeps a sensor that is somewhat later than specified from giving such a proof.
 const OverlapMargin = 100 * time.Millisecond
 
 // stamp is a reading of the cabinet clock of a switch or, if that is nil, of the log clock.

@@ -87,7 +87,8 @@ func (l *Timeline) HasOutlastedEvent(t Terminal, index int) bool {
 			return false // That supply has ended with the event.
 		}
 	}
-	return !slices.ContainsFunc(t.Events[index+supplied:end], func(later switchio.Event) bool { return !isSupplied(later) })
+	return !slices.ContainsFunc(t.Events[index+supplied:end],
+		func(later switchio.Event) bool { return !isSupplied(later) })
 }
 
 // DatePhaseAt returns the moment at which a phase began, by the record of t alone.

@@ -25,7 +25,8 @@ func (w *Walker) NewBreakerFinder(isClosed func(grid.SwitchIndex) bool) *Breaker
 	return &BreakerFinder{walker: w, isClosed: isClosed}
 }
 
-// FindBreaker returns a breaker that closed switches join to segment, or grid.None. That of a source's segment is grid.None.
+// FindBreaker returns a breaker that closed switches join to segment, or grid.None. That of a source's segment is
+// grid.None.
 func (f *BreakerFinder) FindBreaker(segment grid.SegmentIndex) grid.SwitchIndex {
 	result := f.results.Get(segment)
 	if result.isKnown {

@@ -152,7 +152,8 @@ func (w *Walker) TracePath(component Component, segment grid.SegmentIndex) []gri
 	return w.appendPath(nil, component, segment)
 }
 
-func (w *Walker) appendPath(path []grid.SwitchIndex, component Component, segment grid.SegmentIndex) []grid.SwitchIndex {
+func (w *Walker) appendPath(path []grid.SwitchIndex, component Component,
+	segment grid.SegmentIndex) []grid.SwitchIndex {
 	for i := len(component.Segments) - 1; i > 0; i-- {
 		if component.Segments[i] == segment {
 			path = append(path, component.Parents[i])

@@ -63,7 +63,8 @@ func TestProblemsOfALongArrayAreNamedInOrder(t *testing.T) {
 	for index := 2000; index < len(lines); index++ {
 		lines[index] = "{}"
 	}
-	if err := DecodeJSON("file", joinLines(lines), &listFile{}); strings.Count(fmt.Sprint(err), "\n") > maxListedProblems+2 ||
+	if err := DecodeJSON("file", joinLines(lines), &listFile{}); strings.Count(fmt.Sprint(err),
+		"\n") > maxListedProblems+2 ||
 		!strings.Contains(fmt.Sprint(err), "too many problems") {
 		t.Errorf("expected %d problems and a note on the rest: %.200v", maxListedProblems, err)
 	}

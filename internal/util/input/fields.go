@@ -27,7 +27,8 @@ func buildFieldTable(structType reflect.Type) fieldTable {
 			continue
 		}
 		rules := strings.Split(tag.Get("input"), ",")
-		table = append(table, field{cmp.Or(name, member.Name), member.Index, slices.Contains(rules, "required"), slices.Contains(rules, "positive")})
+		table = append(table, field{cmp.Or(name, member.Name), member.Index, slices.Contains(rules, "required"),
+			slices.Contains(rules, "positive")})
 	}
 	return table
 }

@@ -33,7 +33,8 @@ type Blocker struct {
 
 // New returns the Blocker of a term.
 func New(t *term.Term) *Blocker {
-	return &Blocker{termView: newTermView(t), switchesByHolder: map[uint64][]grid.SwitchIndex{}, planEnds: map[uint64]time.Duration{}}
+	return &Blocker{termView: newTermView(t), switchesByHolder: map[uint64][]grid.SwitchIndex{},
+		planEnds: map[uint64]time.Duration{}}
 }
 
 // Resume takes over the blocks of earlier terms, and of an earlier model.
@@ -118,8 +119,8 @@ func (b *Blocker) isReportedLive(segments []grid.SegmentIndex) bool {
 	})
 }
 
-// awaitsShotBeyondMark reports a sequence beyond an open manual switch of the zone of tag. Its mark may precede its move,
-// which no reading shows before the next shot. A block would lock the recloser out, so the tag waits instead.
+// awaitsShotBeyondMark reports a sequence beyond an open manual switch of the zone of tag. Its mark may precede its
+// move, which no reading shows before the next shot. A block would lock the recloser out, so the tag waits instead.
 func (b *Blocker) awaitsShotBeyondMark(tag *statepb.Tag) (isAwaited bool) {
 	b.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		conducts := b.Draft.MayReachTag(tag, sw)

@@ -30,7 +30,8 @@ func TestTemporaryFaultCostsNoMove(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"))
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3", ClearsAfter: 2})
 	f.AdvanceTime(1500 * time.Millisecond)
-	leadertest.ExpectEqual(t, "the state of a-cb", describeSwitch(f, "a-cb").Reclosing, fenmarkv1.Reclosing_RECLOSING_IN_SEQUENCE)
+	leadertest.ExpectEqual(t, "the state of a-cb", describeSwitch(f, "a-cb").Reclosing,
+		fenmarkv1.Reclosing_RECLOSING_IN_SEQUENCE)
 	f.ExpectOutages("a1:reclosing a2:reclosing a3:reclosing a4:reclosing")
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("")
@@ -43,7 +44,8 @@ func TestPermanentFaultIsRestoredAfterTheLockout(t *testing.T) {
 	f.WaitForLockout()
 	leadertest.ExpectEqual(t, "the number of moves", f.CountCause(trace.CauseCommand)+f.CountCause(trace.CauseGrant), 0)
 	f.AdvanceTime(time.Second / 4)
-	leadertest.ExpectEqual(t, "the state of a-cb", describeSwitch(f, "a-cb").Reclosing, fenmarkv1.Reclosing_RECLOSING_LOCKED_OUT)
+	leadertest.ExpectEqual(t, "the state of a-cb", describeSwitch(f, "a-cb").Reclosing,
+		fenmarkv1.Reclosing_RECLOSING_LOCKED_OUT)
 	f.AdvanceTime(3 * time.Second)
 	f.ExpectDead("a3")
 }
@@ -73,9 +75,10 @@ func TestGrantsIsolateAfterATimeoutIfTheRelayIsSilent(t *testing.T) {
 func TestNoCloseIsAdmittedAgainstAShotThatMayCome(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		t.Run(fmt.Sprint("silent ", isSilent), func(t *testing.T) {
-			f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
-				record.RecloseS = []float64{9}
-			}))
+			f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"),
+				leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
+					record.RecloseS = []float64{9}
+				}))
 			if isSilent {
 				f.CutRadio("a-cb")
 			}
@@ -96,7 +99,8 @@ func TestSilentRecloserCountsAsOpenOnceItsSequenceIsOver(t *testing.T) {
 		f.AdvanceTime(silentAfter)
 		f.CutRadio("a-cb")
 		f.AdvanceTime(2 * leadertest.SettleTime)
-		leadertest.ExpectEqual(t, "whether a-cb may be closed", f.GetTerm().Draft.MayBeClosed(f.Model.SwitchByID["a-cb"]), false)
+		leadertest.ExpectEqual(t, "whether a-cb may be closed", f.GetTerm().Draft.MayBeClosed(f.Model.SwitchByID["a-cb"]),
+			false)
 		leadertest.ExpectEqual(t, "whether a4 is dead", f.GetSegment("a4").Dead, false)
 	}
 }
@@ -133,7 +137,8 @@ func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {
 
 func TestBlockEndsWithItsLastTagAlsoAfterARestart(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "a23"))
-	first, second := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a4")), f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a1"))
+	first, second := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a4")),
+		f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a1"))
 	f.RestartReplica()
 	f.AdvanceTime(leadertest.SettleTime)
 	f.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: first}, "")
@@ -191,13 +196,16 @@ func TestLiveLineTagNeverCallsItsSegmentDead(t *testing.T) {
 	id := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a3"))
 	f.PlayFault("a3")
 	isFalse, isTrue := func(grid.SegmentIndex) bool { return false }, func(grid.SegmentIndex) bool { return true }
-	leadertest.ExpectEqual(t, "Live", supervisor.DescribeTag(f.Model, f.GetTerm().Draft.Tag(id), isFalse, isTrue).Live, true)
-	leadertest.ExpectEqual(t, "the kind of the next action", f.GetNextAction("a3").Kind, fenmarkv1.NextAction_KIND_PLACE_TAG)
+	leadertest.ExpectEqual(t, "Live", supervisor.DescribeTag(f.Model, f.GetTerm().Draft.Tag(id), isFalse, isTrue).Live,
+		true)
+	leadertest.ExpectEqual(t, "the kind of the next action", f.GetNextAction("a3").Kind,
+		fenmarkv1.NextAction_KIND_PLACE_TAG)
 	f.ExpectMatch(f.GetNextAction("a3").Text, "^DANGER: a crew works there under live-line tag")
 }
 
 func TestRemainingBatteryTimeIsReported(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.BatteryS = 100 }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23",
+		func(record *grid.SwitchRecord) { record.BatteryS = 100 }))
 	leadertest.ExpectEqual(t, "whether a23 is on battery", describeSwitch(f, "a23").OnBattery, false)
 	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_OPEN}, "")
 	f.AdvanceTime(20 * time.Second)
@@ -209,7 +217,8 @@ func TestRemainingBatteryTimeIsReported(t *testing.T) {
 
 // A test with the cabinet time of one shot and the log time of an earlier one would let the estimator prove any order.
 func TestEachFailedShotIsLoggedWithItsOwnTimes(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1, 3} }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a-cb",
+		func(record *grid.SwitchRecord) { record.RecloseS = []float64{1, 3} }))
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
 	f.WaitForLockout()
 	f.AdvanceTime(time.Second / 4)
@@ -249,7 +258,8 @@ func TestLoadBeyondASilentRecloserOfAnUnmeasuredSourceIsRestored(t *testing.T) {
 		f.AdvanceTime(silentAfter)
 		f.CutRadio("a-cb")
 		f.AdvanceTime(2 * leadertest.SettleTime)
-		leadertest.ExpectEqual(t, "whether a-cb may be closed", f.GetTerm().Draft.MayBeClosed(f.Model.SwitchByID["a-cb"]), true)
+		leadertest.ExpectEqual(t, "whether a-cb may be closed", f.GetTerm().Draft.MayBeClosed(f.Model.SwitchByID["a-cb"]),
+			true)
 		leadertest.ExpectEqual(t, "whether a4 is dead", f.GetSegment("a4").Dead, false)
 	}
 }
@@ -277,7 +287,8 @@ func TestDeadRecloserIsBlockedBeforeItsBatteryIsEmpty(t *testing.T) {
 }
 
 func TestUntestedClosesOntoOneBackupOverlapAfterASequence(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.AddReclosing("a-cb"), leadertest.RemoveLineTests,
+	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.AddReclosing("a-cb"),
+		leadertest.RemoveLineTests,
 		leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.From, record.To = "x", "b1" }))
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
 	f.AdvanceTime(2 * leadertest.SettleTime)

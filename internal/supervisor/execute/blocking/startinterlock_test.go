@@ -48,7 +48,8 @@ func TestStartSwitchOpensOnlyAfterTheLockout(t *testing.T) {
 func TestLockoutIsRelayedThroughEveryKindOfIndicator(t *testing.T) {
 	for indicator, expected := range map[string]int{"undirected": 1, "none": 1, "directional": 3} {
 		setIndicator := func(record *grid.SwitchRecord) { record.Indicator = indicator }
-		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), leadertest.ChangeSwitch("a12", setIndicator), leadertest.ChangeSwitch("a23", setIndicator))
+		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), leadertest.ChangeSwitch("a12", setIndicator),
+			leadertest.ChangeSwitch("a23", setIndicator))
 		if f.IsReplicaBusy = true; indicator == "directional" { // The miss makes a2 look faulted too.
 			f.BeginEvent(
 				scenario.Event{Type: scenario.IndicatorFail, Switches: []string{"a23"}, Mode: scenario.ModeMiss},

@@ -20,7 +20,8 @@ func TestNearExceptedStepExcusesNoColdLoadOnMeasuredLoad(t *testing.T) {
 }
 
 func TestLivePartKeepsTheFeederMeasurementOfSilentBranches(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RateBackup(1050), rateFeederA(3300), leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
+	f := leadertest.StartFixture(t, leadertest.RateBackup(1050), rateFeederA(3300),
+		leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
 	restoreRadios := f.CutRadio("a12", "a23", "a34")
 	f.AdvanceTime(time.Minute)
 	f.ScaleLoads(0.75, "a2", "a3", "a4")

@@ -67,7 +67,9 @@ func TestUnconfirmedStepCountsIfColdLoadMayReachIt(t *testing.T) {
 			f := leadertest.StartFixture(t, leadertest.RateBackup(1050), rateFeederA(5000))
 			f.ScaleLoads(0.46, "a1", "a2", "a3", "a4")
 			f.SetForecast(0, 0.5, test.stepAfter.Seconds(), 1.3)
-			f.GetTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.ForecastWallMs -= test.logTimeLag.Milliseconds() })
+			f.GetTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) {
+				policy.ForecastWallMs -= test.logTimeLag.Milliseconds()
+			})
 			repairWithColdLoad(f, "a1")
 			f.ExpectDead(test.expectedDead)
 		})
@@ -115,7 +117,8 @@ func TestLivePartConfirmsNoForecastForADeadBranch(t *testing.T) {
 }
 
 func TestUnmeasuredOutageConfirmsNoLaterStep(t *testing.T) {
-	for name, stepAfter := range map[string]time.Duration{"step before the trip": leadertest.SettleTime * 3 / 2, "step after the trip": leadertest.SettleTime * 5 / 2} {
+	for name, stepAfter := range map[string]time.Duration{"step before the trip": leadertest.SettleTime * 3 / 2,
+		"step after the trip": leadertest.SettleTime * 5 / 2} {
 		t.Run(name, func(t *testing.T) {
 			f := leadertest.StartFixture(t, leadertest.RateBackup(500), rateLastSwitch)
 			f.SetForecast(0, 0.9, stepAfter.Seconds(), 1)

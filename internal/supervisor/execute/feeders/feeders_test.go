@@ -23,7 +23,9 @@ func TestReturnToNormalOutlivesItsLeader(t *testing.T) {
 }
 
 func TestMeasuredLoadLimitsAPickup(t *testing.T) {
-	f := leadertest.StartFixture(t, func(network *grid.Network) { network.Feeders[1].RatingKVA, network.Feeders[2].RatingKVA = 2500, 1500 })
+	f := leadertest.StartFixture(t, func(network *grid.Network) {
+		network.Feeders[1].RatingKVA, network.Feeders[2].RatingKVA = 2500, 1500
+	})
 	endLoadChange := f.BeginEvent(scenario.Event{Type: scenario.LoadChange, Bus: "b1", Factor: 2})
 	f.AdvanceTime(leadertest.SettleTime)
 	f.PlayFault("a3")

@@ -44,7 +44,8 @@ func TestStepThatHasJustBegunOutlastsANewForecast(t *testing.T) {
 func TestCorrectedForecastAllowsRestoration(t *testing.T) {
 	for _, scale := range []float64{0, 0.01, 100} {
 		t.Run(fmt.Sprint(scale), func(t *testing.T) {
-			f := leadertest.StartFixture(t, leadertest.RateBackup(2100), func(network *grid.Network) { network.Sources[1].XOhm = 2 })
+			f := leadertest.StartFixture(t, leadertest.RateBackup(2100),
+				func(network *grid.Network) { network.Sources[1].XOhm = 2 })
 			f.SetForecast(0, scale)
 			f.ScaleLoads(0.95, "a4", "b1")
 			f.AdvanceTime(leadertest.SettleTime)
@@ -127,8 +128,10 @@ func TestCloseByHandIsCheckedAgainstRatings(t *testing.T) {
 }
 
 func TestSourceOverloadIsRelievedOnASiblingFeeder(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("c-cb", func(record *grid.SwitchRecord) { record.From = "b0" }),
-		leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.RatingA = 1 }), func(network *grid.Network) { network.Sources[1].RatingKVA = 3200 })
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("c-cb",
+		func(record *grid.SwitchRecord) { record.From = "b0" }),
+		leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.RatingA = 1 }),
+		func(network *grid.Network) { network.Sources[1].RatingKVA = 3200 })
 	f.PlayFault("a3")
 	f.ExpectDead("a3")
 	f.ScaleLoads(1.6, "c1")
@@ -195,7 +198,8 @@ func TestProposedPlanDoesNotPreventRelief(t *testing.T) {
 func TestMeasuredFactorOfAnEarlierFormatBecomesAbsolute(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.RateBackup(1100))
 	f.PlayFault("a3")
-	f.GetTerm().Draft.UpdateSegment(f.Model.GetSegmentOfBus("a4"), func(record *statepb.Segment) { record.MeasuredFactor = 1.5 })
+	f.GetTerm().Draft.UpdateSegment(f.Model.GetSegmentOfBus("a4"),
+		func(record *statepb.Segment) { record.MeasuredFactor = 1.5 })
 	f.SetForecast(0, 1.2)
 	f.RestartReplica()
 	f.AdvanceTime(leadertest.SettleTime)
@@ -207,7 +211,8 @@ func TestMeasuredFactorOfAnEarlierFormatBecomesAbsolute(t *testing.T) {
 func TestFeederWithNoSolutionDoesNotBlockItsSiblings(t *testing.T) {
 	for ratingKVA, expectedDead := range map[float64]string{0: "a4", 25_000: "a4", 20_500: "a1 a2 a3 a4"} {
 		t.Run(fmt.Sprint(ratingKVA), func(t *testing.T) {
-			f := leadertest.StartFixture(t, leadertest.ChangeSwitch("c-cb", func(record *grid.SwitchRecord) { record.From = "a0" }), func(network *grid.Network) {
+			f := leadertest.StartFixture(t, leadertest.ChangeSwitch("c-cb",
+				func(record *grid.SwitchRecord) { record.From = "a0" }), func(network *grid.Network) {
 				network.Sources[0].RatingKVA = ratingKVA
 				network.Buses = append(network.Buses, grid.BusRecord{ID: "c2", KW: 9000, GenKW: 8500})
 				network.Lines = append(network.Lines, grid.LineRecord{ID: "c12", From: "c1", To: "c2", ROhm: 5, XOhm: 5})

@@ -57,7 +57,8 @@ func TestExcessLoadIsExtrapolatedBehindASilentBreaker(t *testing.T) {
 		if scale := f.GetSegment("a1").MeasuredScale; math.Abs(scale-expectedScale) > 0.05 {
 			t.Fatalf("the measured scale of a1 is %g, expected %g", scale, expectedScale)
 		}
-		leadertest.ExpectEqual(t, "whether feeder a has an overload", f.GetTerm().Draft.Feeder(0).Overload != nil, isOverloaded)
+		leadertest.ExpectEqual(t, "whether feeder a has an overload", f.GetTerm().Draft.Feeder(0).Overload != nil,
+			isOverloaded)
 	}
 	f.ScaleLoads(1.2, "a1")
 	expectFirstSegment(1.2, false)

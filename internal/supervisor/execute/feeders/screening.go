@@ -6,7 +6,8 @@ import (
 )
 
 // A source's rating makes each check of one feeder a load flow of all of them. Most are far from every limit, which
-// the feeder's own load flow and the stored demands of the others show. Each of those has its own review after a change.
+// the feeder's own load flow and the stored demands of the others show. Each of those has its own review after a
+// change.
 
 // minScreeningMargin is the least margin that shows a limit to be kept with no exact solution and no exception.
 const minScreeningMargin = 2 * limits.CoarseError

@@ -59,8 +59,8 @@ func isBalancedLoop(z *evidence.Zone, section int) bool {
 	return supplierCount > 1 && exitCount > 0 && exitCount == entryCount && olderEntrySurplus <= 0
 }
 
-// hasEntryInUnmarkedLoop reports that the only terminal of z with flags has flagged current in both directions. The exit
-// came from a second supply, and does not balance the entry.
+// hasEntryInUnmarkedLoop reports that the only terminal of z with flags has flagged current in both directions. The
+// exit came from a second supply, and does not balance the entry.
 func hasEntryInUnmarkedLoop(z *evidence.Zone) bool {
 	if countFlagged(z, true) != 1 || countFlagged(z, false) != 1 {
 		return false

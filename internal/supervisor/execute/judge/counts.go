@@ -57,7 +57,8 @@ func (x *examination) applyCounts() {
 		}
 	}
 	restriction := x.next.Restriction
-	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared && x.mayBalanceFalsely(result) {
+	if isFinal && result.verdict <= logged || logged == faulted && result.verdict == cleared &&
+		x.mayBalanceFalsely(result) {
 		return
 	}
 	x.reason, x.awaitsStatus = result.reason, false

@@ -162,7 +162,8 @@ func TestUnprovedElectionForgetsNoFailedTestOfAReplacedCabinet(t *testing.T) {
 	f.PlayFault("a4")
 	oldStore, restoreOthers := f.Store.Clone(), f.CutRadio("a-cb", "a12", "a23", "ab", "b-cb", "c-cb")
 	f.LastID++
-	f.Replica.HandleRequest(f.Now, f.LastID, leadertest.Administrator, &fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_CLOSED})
+	f.Replica.HandleRequest(f.Now, f.LastID, leadertest.Administrator,
+		&fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_CLOSED})
 	f.WaitUntil(func() bool { return f.CountRecords(leadertest.IsFailedTest) > 0 })
 	restoreTester := f.CutRadio("a34")
 	f.AdvanceTime(time.Second)
@@ -172,7 +173,9 @@ func TestUnprovedElectionForgetsNoFailedTestOfAReplacedCabinet(t *testing.T) {
 	restoreOthers()
 	f.WaitUntil(func() bool { return f.Replica.GetActiveLeader() != nil })
 	f.GetTerm().Draft.UpdateSwitch(f.Model.SwitchByID["a34"], func(record *statepb.Switch) { record.Unverified = true })
-	f.GetTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.UnprovedFrom, policy.UnprovedVersion = 1, math.MaxUint32 })
+	f.GetTerm().Draft.UpdatePolicy(func(policy *statepb.Policy) {
+		policy.UnprovedFrom, policy.UnprovedVersion = 1, math.MaxUint32
+	})
 	restoreTester()
 	f.AdvanceTime(leadertest.SettleTime)
 	f.CloseAndSettle("ab", "line test")

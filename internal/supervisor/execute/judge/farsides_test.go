@@ -37,7 +37,8 @@ func newRandomTerm(t *testing.T, seed uint64) *termView {
 			})
 		}
 	}
-	return newTermView(&term.Term{Model: model, Draft: draft, Now: 100 * time.Second, Tools: &term.Tools{Walker: topology.NewWalker(model)}})
+	return newTermView(&term.Term{Model: model, Draft: draft, Now: 100 * time.Second,
+		Tools: &term.Tools{Walker: topology.NewWalker(model)}})
 }
 
 func TestSharedTreesAgreeWithAWalkForEachTerminal(t *testing.T) {

@@ -83,7 +83,8 @@ func TestFeederIsMeasuredBesideATieWithAFailedDisk(t *testing.T) {
 }
 
 func TestLightlyLoadedFeederIsRestoredLongBeforeAnExceptedPeak(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RateBackup(1050), func(network *grid.Network) { network.Feeders[0].RatingKVA = 5000 })
+	f := leadertest.StartFixture(t, leadertest.RateBackup(1050),
+		func(network *grid.Network) { network.Feeders[0].RatingKVA = 5000 })
 	f.ScaleLoads(0.46, "a1", "a2", "a3", "a4")
 	f.SetForecast(0, 0.5, (12 * time.Hour).Seconds(), 1.3)
 	f.AdvanceTime(leadertest.SettleTime)

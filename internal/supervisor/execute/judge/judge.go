@@ -340,7 +340,8 @@ func isSameRestriction(a, b *statepb.Restriction) bool {
 	}
 	return a.Counted == b.Counted && a.OpenedMs == b.OpenedMs && a.RaisedMs == b.RaisedMs &&
 		a.LastOutage == b.LastOutage && a.EnergizedByMs == b.EnergizedByMs && a.Imposed == b.Imposed &&
-		a.ImposedMs == b.ImposedMs && a.ImposedBySilence == b.ImposedBySilence && a.TestedMs == b.TestedMs && slices.Equal(a.Trippers, b.Trippers)
+		a.ImposedMs == b.ImposedMs && a.ImposedBySilence == b.ImposedBySilence && a.TestedMs == b.TestedMs &&
+		slices.Equal(a.Trippers, b.Trippers)
 }
 
 func (j *Judge) setInputs(segment grid.SegmentIndex, inputs []grid.SwitchIndex) {

@@ -18,7 +18,8 @@ import (
 
 var replayedMarkCase = flag.String("mark-case", "", "a case that TestRandomMarksKeepLoggedFaults has printed, to play instead of the seeds")
 
-// markPlayer adds two verbs to CrewPlayer: "silence" cuts the radio of a switch, and "premark" marks one closed with no close.
+// markPlayer adds two verbs to CrewPlayer: "silence" cuts the radio of a switch, and "premark" marks one closed with no
+// close.
 // The list of outages cannot be exact then, so it checks only that a logged fault stays logged until its repair.
 type markPlayer struct {
 	*leadertest.CrewPlayer
@@ -50,7 +51,8 @@ func (p markPlayer) playMarkStep(step string) error {
 	for _, segment := range slices.Sorted(maps.Keys(p.RemoveFaults)) {
 		isLogged := p.GetTerm().Draft.HoldsKnownFault(segment) || p.isInTripZone(segment)
 		if p.wasLogged[segment] && !isLogged && len(p.Unmarked) == 0 {
-			return fmt.Errorf("%w at %v: %s has %v", leadertest.ErrForgottenFault, p.Now, p.Model.SegmentID(segment), p.GetTerm().Draft.Segment(segment).Condition)
+			return fmt.Errorf("%w at %v: %s has %v", leadertest.ErrForgottenFault, p.Now, p.Model.SegmentID(segment),
+				p.GetTerm().Draft.Segment(segment).Condition)
 		}
 		p.wasLogged[segment] = p.wasLogged[segment] || isLogged
 	}
@@ -80,12 +82,14 @@ func playRandomMarkCase(t *testing.T, seed uint64) (c leadertest.CrewCase, err e
 		for sw, device := range p.Model.Switches {
 			if device.Remote {
 				targets["silence"] = append(targets["silence"], device.ID)
-			} else if !p.IsClosed[grid.SwitchIndex(sw)] && len(p.Unmarked) == 0 && !p.GetTerm().Draft.IsClosed(grid.SwitchIndex(sw)) {
+			} else if !p.IsClosed[grid.SwitchIndex(sw)] && len(p.Unmarked) == 0 &&
+				!p.GetTerm().Draft.IsClosed(grid.SwitchIndex(sw)) {
 				targets["premark"] = append(targets["premark"], device.ID)
 			}
 		}
 		// A repair of the fault would end the check.
-		targets["repair"] = slices.DeleteFunc(targets["repair"], func(bus string) bool { return p.RemoveFaults[p.Model.GetSegmentOfBus(bus)] != nil })
+		targets["repair"] = slices.DeleteFunc(targets["repair"],
+			func(bus string) bool { return p.RemoveFaults[p.Model.GetSegmentOfBus(bus)] != nil })
 		for _, verb := range []string{"fault", "open", "silence"} { // Marks matter only if the heads of the feeders have supply.
 			if random.IntN(5) > 0 {
 				targets[verb] = slices.DeleteFunc(targets[verb], func(id string) bool { return slices.Contains([]string{"a1", "b1", "a0-a1", "b0-b1"}, id) })

@@ -38,7 +38,8 @@ func (j *Judge) releaseReplacedRecord(sw grid.SwitchIndex) {
 	}
 }
 
-// getReplacedReport returns the counters of the previous cabinet of sw, if that outlasted the log time raisedMS, or nil.
+// getReplacedReport returns the counters of the previous cabinet of sw, if that outlasted the log time raisedMS, or
+// nil.
 // Its clock is gone, so a switch that has sensed the same loss dates them.
 func (r reader) getReplacedReport(sw grid.SwitchIndex, raisedMS uint64) *evidence.Report {
 	replaced := r.Draft.Switch(sw).Replaced

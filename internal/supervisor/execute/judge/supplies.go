@@ -182,7 +182,8 @@ func (j *Judge) noteUnsensedSupply(sw grid.SwitchIndex, closedBy time.Duration) 
 	}
 }
 
-// mayHaveSupply reports that segment may have a supply that does not pass sw, or one that has tripped and is not judged.
+// mayHaveSupply reports that segment may have a supply that does not pass sw, or one that has tripped and is not
+// judged.
 func (j *Judge) mayHaveSupply(segment grid.SegmentIndex, sw grid.SwitchIndex) bool {
 	mayConduct := func(other grid.SwitchIndex) bool { return other != sw && j.Draft.MayBeClosed(other) }
 	return j.Model.Segments[segment].Source != grid.None || !j.Draft.IsDead(segment) ||

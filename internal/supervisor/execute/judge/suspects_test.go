@@ -32,7 +32,8 @@ func TestReportForOneSegmentLeavesTheRestOfItsZone(t *testing.T) {
 }
 
 func TestReportForOneSegmentLeavesTheRestOfItsFailedTest(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.KeepLineTests("ab", "ac"), leadertest.RemoveController("a23"), leadertest.RemoveController("a34"))
+	f := leadertest.StartFixture(t, leadertest.KeepLineTests("ab", "ac"), leadertest.RemoveController("a23"),
+		leadertest.RemoveController("a34"))
 	removeFirstFault := hideFault(f, "a3")
 	f.AdvanceTime(leadertest.SettleTime)
 	removeFirstFault()
@@ -73,7 +74,8 @@ func TestSuspectOfAnUnansweredTestNeedsALineTest(t *testing.T) {
 
 // With l1 out, a retest of l2 would reach fewer segments than the failed test, but no fewer suspects.
 func TestLaterFaultStartsNoRetestOfTheLastSuspect(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateral("a4", "l2"), leadertest.AddLateral("a4", "l1"), leadertest.KeepLineTests("ab"), leadertest.RemoveController("ac"))
+	f := leadertest.StartFixture(t, leadertest.AddLateral("a4", "l2"), leadertest.AddLateral("a4", "l1"),
+		leadertest.KeepLineTests("ab"), leadertest.RemoveController("ac"))
 	f.SetClosingStopped(true)
 	f.PlayFault("a3")
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "l2"})
@@ -91,6 +93,7 @@ func TestPickupPrefersALineTest(t *testing.T) {
 		f := leadertest.StartFixture(t, leadertest.KeepLineTests(tester))
 		hideFault(f, "a4")
 		f.AdvanceTime(leadertest.SettleTime)
-		leadertest.ExpectEqual(t, "the number of trips with a line test at "+tester, f.CountMovesOf("b-cb")+f.CountMovesOf("c-cb"), 0)
+		leadertest.ExpectEqual(t, "the number of trips with a line test at "+tester,
+			f.CountMovesOf("b-cb")+f.CountMovesOf("c-cb"), 0)
 	}
 }

@@ -32,10 +32,12 @@ func TestUnmarkedCloseOntoAnUnsensedLateralIsNotEnergized(t *testing.T) {
 	ordinary := leadertest.StartAfterCrewSteps(t, openLateralSteps+"wait -, fault a2")
 	unmarked := leadertest.StartAfterCrewSteps(t, openLateralSteps+"move a2-a3, fault a3")
 	for _, device := range ordinary.Model.Switches {
-		leadertest.ExpectEqual(t, "the readings of "+device.ID, unmarked.DescribeReadings(device.ID), ordinary.DescribeReadings(device.ID))
+		leadertest.ExpectEqual(t, "the readings of "+device.ID, unmarked.DescribeReadings(device.ID),
+			ordinary.DescribeReadings(device.ID))
 	}
 	ordinary.CheckError(ordinary.PlaySteps("repair a2", "wait - 5s"))
 	ordinary.ExpectDead("a3")
 	unmarked.Unmarked = nil // The player otherwise excuses every close.
-	knownbug.ExpectFailure(t, "unmarked-close-hides-unsensed-fault", func() error { return unmarked.PlaySteps("repair a2", "wait - 5s") })
+	knownbug.ExpectFailure(t, "unmarked-close-hides-unsensed-fault",
+		func() error { return unmarked.PlaySteps("repair a2", "wait - 5s") })
 }

@@ -148,7 +148,8 @@ func TestRenameOfASwitchThatEnclosesAFaultIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := leadertest.StartAfterCrewSteps(t, text)
-			p.ExpectMatch(p.RequestModelEdit(leadertest.ChangeSwitch("a2-a3", func(record *grid.SwitchRecord) { record.ID = "spur" })), "would be removed or replaced")
+			p.ExpectMatch(p.RequestModelEdit(leadertest.ChangeSwitch("a2-a3",
+				func(record *grid.SwitchRecord) { record.ID = "spur" })), "would be removed or replaced")
 		})
 	}
 }

@@ -43,8 +43,10 @@ func (o *Observer) compactEvents() {
 	if o.compactions.GetDeadline() > o.Now {
 		return
 	}
-	c, hasCount, hasWork := compaction{estimate: o.NewEstimate()}, term.NewCountBudget(maxCompactionsPerStep), o.StartEstimateBudget()
-	o.compactions.RunDue(o.Now, func() bool { return hasCount() && hasWork() }, func(sw grid.SwitchIndex) { o.reviewRecord(&c, sw) })
+	c, hasCount, hasWork := compaction{estimate: o.NewEstimate()}, term.NewCountBudget(maxCompactionsPerStep),
+		o.StartEstimateBudget()
+	o.compactions.RunDue(o.Now, func() bool { return hasCount() && hasWork() },
+		func(sw grid.SwitchIndex) { o.reviewRecord(&c, sw) })
 	if len(c.settled) > 0 {
 		o.dropEvents(c.settled, 1)
 	}
@@ -113,7 +115,8 @@ func (o *Observer) compactOverflows() {
 	var switches []grid.SwitchIndex
 	o.overflows.RunDue(o.Now, nil, func(sw grid.SwitchIndex) {
 		o.scheduleCompaction(sw)
-		if eventCount := len(o.Draft.Observation(sw).Events); eventCount > 2*maxEventCount || eventCount > maxEventCount && !o.Judge.IsInput(sw) {
+		if eventCount := len(o.Draft.Observation(sw).Events); eventCount > 2*maxEventCount ||
+			eventCount > maxEventCount && !o.Judge.IsInput(sw) {
 			switches = append(switches, sw)
 		}
 	})

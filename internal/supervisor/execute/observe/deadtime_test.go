@@ -27,7 +27,8 @@ func TestNewCabinetsKeepTheAgeOfAnOutageFromAnEarlierTerm(t *testing.T) {
 			if isReplacedFirst {
 				maxExcess += 2 * time.Second // The margin of the logged readings.
 			}
-			if bound, age := f.GetTerm().GetDeadTime(f.Model.GetSegmentOfBus("a2")), f.Now-faultAt; bound < age-maxTripTime || bound > age+maxExcess {
+			if bound, age := f.GetTerm().GetDeadTime(f.Model.GetSegmentOfBus("a2")), f.Now-faultAt; bound < age-maxTripTime ||
+				bound > age+maxExcess {
 				t.Errorf("the dead time of a2 is %v, expected %v to %v", bound, age-maxTripTime, age+maxExcess)
 			}
 		})

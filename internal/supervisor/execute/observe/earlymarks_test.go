@@ -17,7 +17,8 @@ func TestEarlyClosedMarkEndsNoHoldThatAJoinedSensorCovers(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "whether a3 is held", f.GetSegment("a3").Held, true)
 	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
-	leadertest.ExpectEqual(t, "whether the hold of a3 lasts", f.GetSegment("a3").Held || f.GetSegment("a3").Origin == statepb.Origin_ORIGIN_HOLD_SUSPENDED, true)
+	leadertest.ExpectEqual(t, "whether the hold of a3 lasts", f.GetSegment("a3").Held ||
+		f.GetSegment("a3").Origin == statepb.Origin_ORIGIN_HOLD_SUSPENDED, true)
 	f.MoveByHand("a23", scenario.PositionClosed)
 	f.AdvanceTime(leadertest.SettleTime)
 	f.PlayFault("a1")

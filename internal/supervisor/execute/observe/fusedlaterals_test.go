@@ -11,8 +11,10 @@ import (
 )
 
 func TestMarkedTiePlacesNoFaultInAFusedLateral(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.Kind = "recloser" }),
-		leadertest.AddFusedLateral("a3", "x"), leadertest.ConvertToFuses, leadertest.RemoveController("ab"), leadertest.RemoveTieAC)
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23",
+		func(record *grid.SwitchRecord) { record.Kind = "recloser" }),
+		leadertest.AddFusedLateral("a3", "x"), leadertest.ConvertToFuses, leadertest.RemoveController("ab"),
+		leadertest.RemoveTieAC)
 	removeFault := f.PlayFault("a3")
 	f.MoveByHand("ab", scenario.PositionClosed)
 	f.MarkPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
@@ -26,7 +28,8 @@ func TestMarkedTiePlacesNoFaultInAFusedLateral(t *testing.T) {
 
 func TestMarkedOpenStrandsNoFusedLateralAtALaterFault(t *testing.T) {
 	for _, delay := range []time.Duration{4 * time.Second, leadertest.CompactionTime} {
-		f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a3", "x"), leadertest.RemoveLineTests, leadertest.RemoveController("a23"), leadertest.RemoveTieAC)
+		f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a3", "x"), leadertest.RemoveLineTests,
+			leadertest.RemoveController("a23"), leadertest.RemoveTieAC)
 		f.MoveByHand("a23", scenario.PositionOpen)
 		f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 		f.SendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a3"}, "")

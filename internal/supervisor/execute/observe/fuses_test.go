@@ -10,7 +10,8 @@ import (
 )
 
 func TestUnexplainedFaultCurrentListsTheFusesThatIndicatorsAllow(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a2", "y"), leadertest.AddFusedLateral("a4", "z"))
+	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a2", "y"),
+		leadertest.AddFusedLateral("a4", "z"))
 	removeFault := f.PlayFault("x")
 	f.ExpectOutages("x:possible_trip y:possible_trip")
 	f.ExpectMatch(f.GetNextAction("y").Text, "^Have a crew inspect s-y")
@@ -30,7 +31,8 @@ func TestUnexplainedFaultCurrentListsTheFusesThatIndicatorsAllow(t *testing.T) {
 
 func TestExplainedFaultCurrentListsNoFuse(t *testing.T) {
 	for bus, expected := range map[string]string{"a4": "a4:faulted", "z": "z:faulted"} {
-		f := leadertest.StartFixture(t, leadertest.AddRecloser, leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a3", "z"))
+		f := leadertest.StartFixture(t, leadertest.AddRecloser, leadertest.AddFusedLateral("a2", "x"),
+			leadertest.AddFusedLateral("a3", "z"))
 		f.PlayFault(bus)
 		f.ExpectOutages(expected)
 	}

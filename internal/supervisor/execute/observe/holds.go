@@ -74,7 +74,8 @@ func listOriginChanges(t *termView, finder *origin.Finder, dead, renewed []grid.
 	return changes
 }
 
-// newOriginFinder returns the Finder of the draft. The segments in renewed have had supply since they were logged as dead.
+// newOriginFinder returns the Finder of the draft. The segments in renewed have had supply since they were logged as
+// dead.
 func newOriginFinder(t *termView, l *timeline.Timeline, renewed []grid.SegmentIndex) *origin.Finder {
 	return origin.NewFinder(l, func(segment grid.SegmentIndex) time.Duration {
 		if !t.Draft.IsOutageUnexplained(segment) || slices.Contains(renewed, segment) {

@@ -17,7 +17,8 @@ import (
 
 func expectNoClose(f *leadertest.Fixture) {
 	f.T.Helper()
-	leadertest.ExpectEqual(f.T, "the number of closes", f.CountRecords(func(r trace.Record) bool { return r.Position == trace.Closed }), 0)
+	leadertest.ExpectEqual(f.T, "the number of closes",
+		f.CountRecords(func(r trace.Record) bool { return r.Position == trace.Closed }), 0)
 }
 
 func TestUnrelatedCloseLeavesSwitchHeld(t *testing.T) {
@@ -53,7 +54,8 @@ func TestHoldOutlastsLaterTripOfItsSwitch(t *testing.T) {
 func TestOpenThatRacesTripStaysHeld(t *testing.T) {
 	for _, delay := range []time.Duration{60 * time.Millisecond, 75 * time.Millisecond, 80 * time.Millisecond, 85 * time.Millisecond, 100 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
-			f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.Kind = "recloser" }),
+			f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23",
+				func(record *grid.SwitchRecord) { record.Kind = "recloser" }),
 				leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.From = "a3" }))
 			f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
 			f.AdvanceTime(delay)
@@ -130,7 +132,8 @@ func TestHandOpenOfSilentSwitchIsNotBackfed(t *testing.T) {
 			f.AdvanceTime(time.Minute)
 			expectNoClose(f)
 			f.ExpectHeld("")
-			leadertest.ExpectEqual(t, "the cause of a4", f.Replica.GetActiveLeader().Explain(f.Model.GetSegmentOfBus("a4")).Cause, "unproved")
+			leadertest.ExpectEqual(t, "the cause of a4",
+				f.Replica.GetActiveLeader().Explain(f.Model.GetSegmentOfBus("a4")).Cause, "unproved")
 			restoreRadio()
 			f.AdvanceTime(leadertest.SettleTime)
 			f.ExpectHeld(expected)
@@ -165,7 +168,8 @@ func TestOperatorOpenIsHeldBeforeItsReport(t *testing.T) {
 }
 
 func TestProbeSelectsNoHeldSwitch(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.LineTest = new(false) }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a12",
+		func(record *grid.SwitchRecord) { record.LineTest = new(false) }))
 	f.MoveByHand("a23", scenario.PositionOpen)
 	f.CompleteClose("ab")
 	f.PlayFault("a2")()
@@ -192,7 +196,8 @@ func TestTripCompletesNoFailedOpen(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.PlayFault("a2")
 	f.ExpectDead("a2")
-	leadertest.ExpectEqual(t, "the state of the open's plan", f.GetTerm().Draft.FinishedPlans(0)[0].State, statepb.PlanState_PLAN_STATE_FAILED)
+	leadertest.ExpectEqual(t, "the state of the open's plan", f.GetTerm().Draft.FinishedPlans(0)[0].State,
+		statepb.PlanState_PLAN_STATE_FAILED)
 }
 
 func TestBriefSupplyByPersonEndsHold(t *testing.T) {
@@ -208,12 +213,14 @@ func TestBriefSupplyByPersonEndsHold(t *testing.T) {
 
 func TestSagOfAnotherFeederExplainsNoOpen(t *testing.T) {
 	for _, isRemote := range []bool{true, false} {
-		f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) { record.Remote = &isRemote }),
+		f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a23",
+			func(record *grid.SwitchRecord) { record.Remote = &isRemote }),
 			leadertest.ChangeSwitch("c-cb", func(record *grid.SwitchRecord) { record.From = "a0" }))
 		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "c1"})
 		f.AdvanceTime(95 * time.Millisecond)
 		f.MoveByHand("a23", scenario.PositionOpen)
-		leadertest.ExpectEqual(t, "whether a34 sensed the sag", slices.ContainsFunc(f.ListEvents("a34"), func(event switchio.Event) bool { return event.HasSag }), true)
+		leadertest.ExpectEqual(t, "whether a34 sensed the sag",
+			slices.ContainsFunc(f.ListEvents("a34"), func(event switchio.Event) bool { return event.HasSag }), true)
 		f.AdvanceTime(leadertest.SettleTime)
 		f.ReplaceCabinets("a23")
 		f.AdvanceTime(time.Minute)
@@ -225,7 +232,8 @@ func TestOperatorOpenWithSilentNeighboursIsNotBackfed(t *testing.T) {
 	f := leadertest.StartFixture(t)
 	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_OPEN}, "")
 	f.WaitUntil(func() bool { return f.GetSwitch("a12").Pending != nil })
-	restoreUplinks := f.BeginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: []string{"a-cb", "a12", "a23"}, Direction: "up"})
+	restoreUplinks := f.BeginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: []string{"a-cb", "a12", "a23"},
+		Direction: "up"})
 	f.AdvanceTime(time.Minute)
 	expectNoClose(f)
 	restoreUplinks()

@@ -13,7 +13,8 @@ import (
 
 // Only the ties report the trip of a34. Soon after another outage, the estimate then extends that of a4 to a3, which is live.
 func TestInferredOutageIsListedAsUnknown(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a34",
+		func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
 	f.OpenSwitch("a-cb")
 	f.CloseSwitch("a-cb", "")
 	f.AdvanceTime(3 * time.Second)

@@ -14,9 +14,12 @@ import (
 
 func TestBriefOutagesThatASlowRadioReportsOutOfOrderAddLittleColdLoad(t *testing.T) {
 	makeManual := func(record *grid.SwitchRecord) { record.Remote = new(false) }
-	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), leadertest.ChangeSwitch("a12", makeManual), leadertest.ChangeSwitch("a23", makeManual),
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), leadertest.ChangeSwitch("a12", makeManual),
+		leadertest.ChangeSwitch("a23", makeManual),
 		leadertest.AddLateral("a4", "x"), leadertest.AddLateral("x", "y"),
-		leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS, record.ResetS = []float64{0.5}, 5 }))
+		leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
+			record.RecloseS, record.ResetS = []float64{0.5}, 5
+		}))
 	played := scenario.Default()
 	played.Radio.UplinkMS = scenario.Delay{Median: 500, P99: 3000}
 	f.Radio = radio.New(radio.NewConfig(f.Model, played, 1))

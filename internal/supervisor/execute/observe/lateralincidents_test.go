@@ -71,9 +71,11 @@ func TestFoundFaultEndsTheSearchForTheFuse(t *testing.T) {
 		playWork func(*leadertest.Fixture)
 		expected string
 	}{
-		"report only":              {func(f *leadertest.Fixture) { f.ReportWithFinding(found, "y") }, "y:possible_trip"},
-		"report, then replacement": {func(f *leadertest.Fixture) { f.ReportWithFinding(found, "y"); f.ReplaceFuse("s-y") }, ""},
-		"replacement, then report": {func(f *leadertest.Fixture) { f.ReplaceFuse("s-y"); f.ReportWithFinding(found, "y") }, ""},
+		"report only": {func(f *leadertest.Fixture) { f.ReportWithFinding(found, "y") }, "y:possible_trip"},
+		"report, then replacement": {func(f *leadertest.Fixture) { f.ReportWithFinding(found, "y"); f.ReplaceFuse("s-y") },
+			""},
+		"replacement, then report": {func(f *leadertest.Fixture) { f.ReplaceFuse("s-y"); f.ReportWithFinding(found, "y") },
+			""},
 		"temporary fault": {func(f *leadertest.Fixture) {
 			f.MarkPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 			f.ReportWithFinding(nothingFound, "y")
@@ -84,7 +86,8 @@ func TestFoundFaultEndsTheSearchForTheFuse(t *testing.T) {
 			f.ReportWithFinding(nothingFound, "x", "y", "z")
 		}, ""},
 		"patrol of another lateral": {
-			func(f *leadertest.Fixture) { f.ReportWithFinding(nothingFound, "x") }, "x:possible_trip y:possible_trip z:possible_trip",
+			func(f *leadertest.Fixture) { f.ReportWithFinding(nothingFound, "x") },
+			"x:possible_trip y:possible_trip z:possible_trip",
 		},
 		"report with no finding": {func(f *leadertest.Fixture) { f.ReportRepair("y"); f.ReplaceFuse("s-y") },
 			"x:possible_trip z:possible_trip"},
@@ -95,7 +98,8 @@ func TestFoundFaultEndsTheSearchForTheFuse(t *testing.T) {
 			f.PlayFault("y")()
 			c.playWork(f)
 			f.ExpectOutages(c.expected)
-			leadertest.ExpectEqual(t, "whether an incident is logged", len(f.GetTerm().Draft.ListLateralIncidents()) > 0, c.expected != "")
+			leadertest.ExpectEqual(t, "whether an incident is logged", len(f.GetTerm().Draft.ListLateralIncidents()) > 0,
+				c.expected != "")
 		})
 	}
 }
@@ -128,7 +132,8 @@ func TestTieBehindABlownFuseTestsNoLine(t *testing.T) {
 		"fault a3, fault a1, repair a1, wait - 15s")
 	p.CheckError(p.CheckLoggedLive("a2"))
 	p.CheckError(p.CheckListedCause("a3", "faulted"))
-	leadertest.ExpectEqual(t, "the number of failed line tests", len(p.GetTerm().Draft.FailedTestsOf(p.Model.GetSegmentOfBus("a3"))),
+	leadertest.ExpectEqual(t, "the number of failed line tests",
+		len(p.GetTerm().Draft.FailedTestsOf(p.Model.GetSegmentOfBus("a3"))),
 		0)
 }
 
@@ -228,9 +233,10 @@ func TestPossibleTripsOfFormat3BecomeOneIncident(t *testing.T) {
 }
 
 func TestFoundFaultOnTrunkAllowsAnotherTestOfItsLaterals(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddThreeLaterals, leadertest.ConvertToFuses, leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
-		record.RecloseS = []float64{0.5}
-	}))
+	f := leadertest.StartFixture(t, leadertest.AddThreeLaterals, leadertest.ConvertToFuses,
+		leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
+			record.RecloseS = []float64{0.5}
+		}))
 	removeFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
 	f.AdvanceTime(10 * time.Second)
 	f.SendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "")
@@ -241,8 +247,8 @@ func TestFoundFaultOnTrunkAllowsAnotherTestOfItsLaterals(t *testing.T) {
 	f.ExpectDead("")
 }
 
-// The laterals x and y have equal loads, so that the readings and the marks are the same for a fault in either. If it is
-// in y, the closed mark has come early, and a pickup of the trunk would reach that fault.
+// The laterals x and y have equal loads, so that the readings and the marks are the same for a fault in either. If it
+// is in y, the closed mark has come early, and a pickup of the trunk would reach that fault.
 func TestClosedMarkOfCandidateBlocksPickupInBothHistories(t *testing.T) {
 	for _, hasOpenMark := range []bool{false, true} {
 		for _, faulted := range []string{"x", "y"} {

@@ -164,7 +164,8 @@ func (o *Observer) findReportedFuse(
 }
 
 // showsClearing reports whether outcome, behind the fuse of candidate, shows that it has cleared incident. A fault that
-// begins on a dead lateral causes no passage, so one that is repaired in a dead zone shows nothing about a fuse in doubt.
+// begins on a dead lateral causes no passage, so one that is repaired in a dead zone shows nothing about a fuse in
+// doubt.
 func (o *Observer) showsClearing(
 	incident *statepb.LateralIncident, candidate *state.Candidate, outcome RepairOutcome,
 ) bool {

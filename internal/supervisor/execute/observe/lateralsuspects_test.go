@@ -8,7 +8,8 @@ import (
 )
 
 func TestSupplyEndsTheSuspicionOfALateralWhoseFuseMayHaveBlown(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.KeepLineTests("a-cb", "ab"), leadertest.AddLateralOfKindFuse("a4", "x"), leadertest.AddLateralOfKindFuse("a4", "y"),
+	f := leadertest.StartFixture(t, leadertest.KeepLineTests("a-cb", "ab"), leadertest.AddLateralOfKindFuse("a4", "x"),
+		leadertest.AddLateralOfKindFuse("a4", "y"),
 		leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1} }))
 	f.PlayFault("x")
 	f.PlayFault("a1")

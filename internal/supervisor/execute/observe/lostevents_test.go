@@ -67,7 +67,8 @@ func TestCompleteRecordsRefuteALostLineTest(t *testing.T) {
 }
 
 func TestOutageAfterARestoreNeedsNoLineTest(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddLateral("a4", "x"), leadertest.RemoveController("s-x"))
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddLateral("a4", "x"),
+		leadertest.RemoveController("s-x"))
 	f.RestoreBackup(f.TakeBackup())
 	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
 	f.PlayFault("a2")

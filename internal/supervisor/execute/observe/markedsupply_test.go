@@ -62,7 +62,8 @@ func TestEarlyClosedMarkKeepsTheNeedForALineTest(t *testing.T) {
 func TestEarlyClosedMarkKeepsALostTest(t *testing.T) {
 	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual | false | open a2-a3")
 	lostMS := term.RoundUpMS(p.GetTerm().StampLogTime())
-	p.GetTerm().Draft.UpdateSegment(p.Model.GetSegmentOfBus("a3"), func(record *statepb.Segment) { record.LostTestBeforeMs = lostMS })
+	p.GetTerm().Draft.UpdateSegment(p.Model.GetSegmentOfBus("a3"),
+		func(record *statepb.Segment) { record.LostTestBeforeMs = lostMS })
 	p.MarkPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.AdvanceTime(2 * leadertest.CompactionTime)
 	p.CheckError(p.PlaySteps("open a1-a2", "release a2", "wait - 5s"))

@@ -85,9 +85,10 @@ func New(t *term.Term) *Observer {
 	inheritSequences(view)
 	return &Observer{
 		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{}, sharedLosses: map[grid.SegmentIndex]*sharedLoss{},
-		termView: view, revocableLostTests: map[grid.SegmentIndex]bool{}, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
-		wall:          wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
-		loggedOutages: map[grid.SegmentIndex][]loggedOutage{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
+		termView: view, revocableLostTests: map[grid.SegmentIndex]bool{},
+		eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
+		wall:              wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
+		loggedOutages:     map[grid.SegmentIndex][]loggedOutage{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
 		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
 }
@@ -143,7 +144,8 @@ func (o *Observer) NextDeadline() time.Duration {
 	if len(o.changed)+len(o.outcomes)+len(o.inherited)+len(o.loopChanges) > 0 || o.Judge.NextDeadline() <= o.Now {
 		return o.Now
 	}
-	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.rechecks.GetDeadline(),
+	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(),
+		o.unconfirmed.rechecks.GetDeadline(),
 		o.dueSources.GetDeadline(), o.sags.GetDeadline(), o.Judge.NextDeadline())
 }
 

@@ -129,7 +129,8 @@ func TestUndeliveredCloseIsNoFailedTest(t *testing.T) {
 
 // The fuse blows together with the breaker, so only heartbeats show that a4 stays dead when a3 is restored.
 func TestOutageBehindBlownFuseStaysLogged(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a34",
+		func(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) }))
 	f.BeginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ab", "ac"}})
 	removeLateralFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
 	f.PlayFault("a3")()

@@ -12,7 +12,8 @@ import (
 )
 
 func TestPossibleTripKeepsItsZoneOnADeadFeeder(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a2", "y"), leadertest.AddLateral("x", "z"), leadertest.RemoveController("s-z"))
+	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a2", "y"),
+		leadertest.AddLateral("x", "z"), leadertest.RemoveController("s-z"))
 	f.PlayFault("z")
 	f.OpenSwitch("a12")
 	f.MoveByHand("s-z", scenario.PositionOpen)
@@ -40,7 +41,8 @@ func TestRepairBehindAPossibleTripCountsUntilTheNextPassage(t *testing.T) {
 		}
 		f.MarkPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 		f.AdvanceTime(leadertest.SettleTime)
-		leadertest.ExpectEqual(t, "whether x is a suspect", f.GetSegment("x").Condition == statepb.Condition_CONDITION_SUSPECT, blowsAgain)
+		leadertest.ExpectEqual(t, "whether x is a suspect",
+			f.GetSegment("x").Condition == statepb.Condition_CONDITION_SUSPECT, blowsAgain)
 	}
 }
 
@@ -61,7 +63,8 @@ func TestModelChangeWaitsForAPossibleTrip(t *testing.T) {
 }
 
 func TestNewLeaderSuspectsNoFurtherFuseAfterAnOpenMark(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a2", "y"), leadertest.AddFusedLateral("a3", "z"))
+	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a2", "y"),
+		leadertest.AddFusedLateral("a3", "z"))
 	f.PlayFault("x")
 	f.MarkPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.MarkPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)

@@ -12,7 +12,9 @@ import (
 )
 
 func changeToFuse(id string) func(*grid.Network) {
-	return leadertest.ChangeSwitch(id, func(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) })
+	return leadertest.ChangeSwitch(id, func(record *grid.SwitchRecord) {
+		record.Kind, record.Remote = "recloser", new(false)
+	})
 }
 
 // addSiblingFeeder adds the feeder d1 to the source at sourceBus.
@@ -40,7 +42,8 @@ func TestOpenDuringAnotherFaultIsNotBackfed(t *testing.T) {
 		leadertest.AddLateral("a2", "x")(network)
 		leadertest.ChangeSwitch("s-x", func(record *grid.SwitchRecord) { record.Kind = "recloser" })(network)
 	}
-	for kind, changeKind := range map[string]func(string) func(*grid.Network){"fuse": changeToFuse, "manual switch": leadertest.RemoveController} {
+	for kind, changeKind := range map[string]func(string) func(*grid.Network){"fuse": changeToFuse,
+		"manual switch": leadertest.RemoveController} {
 		for name, c := range map[string]struct{ faultBus, silentIDs, badIndicatorID string }{
 			"all in contact":            {faultBus: "d1"},
 			"silent supplying switch":   {faultBus: "d1", silentIDs: "a12"},
@@ -75,7 +78,8 @@ func TestOpenDuringAnotherFaultIsNotBackfed(t *testing.T) {
 }
 
 func TestFusePulledDuringAFaultOnItsBackupSourceIsHeld(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.AddFusedLateral("a3", "x"), leadertest.AddLateral("x", "y"), addSiblingFeeder("b0"))
+	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.AddFusedLateral("a3", "x"),
+		leadertest.AddLateral("x", "y"), addSiblingFeeder("b0"))
 	f.PlayFault("a1")
 	f.AdvanceTime(leadertest.CompactionTime)
 	openDuringSag(f, "s-x", "d1")

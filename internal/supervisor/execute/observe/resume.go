@@ -46,7 +46,8 @@ func (o *Observer) Resume() {
 // mayBeUnfinished is false for a switch at rest between live segments, whose status adds nothing to the log. It changes nothing.
 func (o *Observer) mayBeUnfinished(sw grid.SwitchIndex) bool {
 	isAffected := func(side grid.SegmentIndex) bool { return o.Draft.IsDead(side) || len(o.Draft.FailedTestsOf(side)) > 0 }
-	return o.hasUnfinishedStatus(sw) || o.Draft.Switch(sw).MayHaveTripped || o.Draft.MayHaveTripped(sw) || o.hasEarlierEvents(sw) ||
+	return o.hasUnfinishedStatus(sw) || o.Draft.Switch(sw).MayHaveTripped || o.Draft.MayHaveTripped(sw) ||
+		o.hasEarlierEvents(sw) ||
 		slices.ContainsFunc(o.Model.Switches[sw].Segments[:], isAffected)
 }
 

@@ -11,7 +11,8 @@ import (
 
 func TestOperatorOpenIsHeldWhenReportedWithADeadClose(t *testing.T) {
 	f := leadertest.StartFixture(t)
-	restoreUplinks := f.BeginEvent(scenario.Event{Type: scenario.UplinkDown, Direction: scenario.DirectionUp, Switches: []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}})
+	restoreUplinks := f.BeginEvent(scenario.Event{Type: scenario.UplinkDown, Direction: scenario.DirectionUp,
+		Switches: []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}})
 	f.OpenSwitch("a23")
 	f.PlayFault("a1")
 	f.MoveByHand("a23", scenario.PositionClosed)

@@ -7,8 +7,8 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
-// A heartbeat is no event, but it can confirm or refute a supply that is only derived. So such a supply is derived again
-// every recheckInterval, until recheckWindow after the last change in its section.
+// A heartbeat is no event, but it can confirm or refute a supply that is only derived. So such a supply is derived
+// again every recheckInterval, until recheckWindow after the last change in its section.
 const (
 	recheckInterval    = time.Second
 	recheckWindow      = time.Minute

@@ -17,7 +17,8 @@ func startUnexplainedOutage(t *testing.T) *leadertest.Fixture {
 	f.ReplaceCabinets("a12")
 	f.MoveByHand("a23", scenario.PositionOpen)
 	f.AdvanceTime(leadertest.SettleTime)
-	leadertest.ExpectEqual(t, "whether the outage of a3 is unexplained", f.GetTerm().Draft.IsOutageUnexplained(f.Model.GetSegmentOfBus("a3")), true)
+	leadertest.ExpectEqual(t, "whether the outage of a3 is unexplained",
+		f.GetTerm().Draft.IsOutageUnexplained(f.Model.GetSegmentOfBus("a3")), true)
 	return f
 }
 
@@ -45,7 +46,8 @@ func TestLaterTripExplainsNoOutageAfterNewCabinets(t *testing.T) {
 				f.AdvanceTime(time.Minute)
 				f.ExpectDead("a2 a3 a4")
 				for _, bus := range []string{"a3", "a4"} {
-					leadertest.ExpectEqual(t, "whether "+bus+" needs a release", f.GetTerm().Draft.NeedsRelease(f.Model.GetSegmentOfBus(bus)), true)
+					leadertest.ExpectEqual(t, "whether "+bus+" needs a release",
+						f.GetTerm().Draft.NeedsRelease(f.Model.GetSegmentOfBus(bus)), true)
 				}
 			})
 		}
@@ -91,9 +93,10 @@ func TestSagAfterARecloseExplainsAnOutageUnderASilentSource(t *testing.T) {
 		expectedDead string
 	}{"one trip": {nil, "a2 a3 a4"}, "a sequence": {[]float64{2, 2}, "a2"}} {
 		t.Run(name, func(t *testing.T) {
-			f := leadertest.StartFixture(t, leadertest.ShareSource, leadertest.RemoveController("a12"), leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
-				record.RecloseS, record.LineTest = test.deadTimes, new(false)
-			}))
+			f := leadertest.StartFixture(t, leadertest.ShareSource, leadertest.RemoveController("a12"),
+				leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
+					record.RecloseS, record.LineTest = test.deadTimes, new(false)
+				}))
 			f.CutRadio("a-cb", "b-cb")
 			f.AdvanceTime(leadertest.SettleTime)
 			f.PlayFault("a1")

@@ -13,11 +13,14 @@ import (
 )
 
 func convertToFuse(id string) func(*grid.Network) {
-	return leadertest.ChangeSwitch(id, func(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) })
+	return leadertest.ChangeSwitch(id, func(record *grid.SwitchRecord) {
+		record.Kind, record.Remote = "recloser", new(false)
+	})
 }
 
 func TestReplacedFuseLeavesItsLateralLive(t *testing.T) {
-	f := leadertest.StartFixture(t, convertToFuse("a12"), leadertest.RemoveController("a23"), leadertest.AddFusedLateral("a2", "x"))
+	f := leadertest.StartFixture(t, convertToFuse("a12"), leadertest.RemoveController("a23"),
+		leadertest.AddFusedLateral("a2", "x"))
 	f.PlayFault("a4")
 	leadertest.ExpectEqual(t, "the switch to inspect", f.GetNextAction("a2").Switch, "a12")
 	f.MarkPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
@@ -37,7 +40,8 @@ func TestReplacedFuseLeavesItsLateralLive(t *testing.T) {
 
 func TestReplacedFuseLeavesItsLateralLiveBesideAMarkedSwitch(t *testing.T) {
 	for _, isMarkedFirst := range []bool{false, true} {
-		f := leadertest.StartFixture(t, convertToFuse("a12"), leadertest.RemoveController("a23"), leadertest.AddFusedLateral("a2", "x"))
+		f := leadertest.StartFixture(t, convertToFuse("a12"), leadertest.RemoveController("a23"),
+			leadertest.AddFusedLateral("a2", "x"))
 		if !isMarkedFirst {
 			f.PlayFault("a4")
 		}
@@ -59,7 +63,8 @@ func TestReplacedFuseLeavesItsLateralLiveBesideAMarkedSwitch(t *testing.T) {
 // Only a34, behind the second fuse a23, measures the new supply of a2.
 func TestReplacedFuseLeavesItsLateralLiveBesideASecondFuse(t *testing.T) {
 	f := leadertest.StartFixture(t, convertToFuse("a12"), convertToFuse("a23"), leadertest.AddFusedLateral("a2", "x"),
-		leadertest.AddLateral("a2", "w"), leadertest.RemoveController("s-w"), leadertest.AddLateral("w", "y"), leadertest.RemoveTieAC, leadertest.RemoveController("ab"))
+		leadertest.AddLateral("a2", "w"), leadertest.RemoveController("s-w"), leadertest.AddLateral("w", "y"),
+		leadertest.RemoveTieAC, leadertest.RemoveController("ab"))
 	f.PlayFault("y")
 	f.MoveByHand("s-w", scenario.PositionOpen)
 	f.MarkPosition("s-w", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
@@ -71,7 +76,8 @@ func TestReplacedFuseLeavesItsLateralLiveBesideASecondFuse(t *testing.T) {
 }
 
 func TestFaultBehindAManualSwitchAndAFuseIsLocated(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.RemoveController("s-x"), leadertest.AddFusedLateral("x", "y"))
+	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.RemoveController("s-x"),
+		leadertest.AddFusedLateral("x", "y"))
 	f.PlayFault("y")
 	f.ExpectDead("y")
 	leadertest.ExpectEqual(t, "the condition of y", f.GetSegment("y").Condition, statepb.Condition_CONDITION_SUSPECT)
@@ -80,7 +86,8 @@ func TestFaultBehindAManualSwitchAndAFuseIsLocated(t *testing.T) {
 }
 
 func TestSegmentBesideABlownFuseReturnsWithItsFeeder(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.RemoveController("s-x"), leadertest.AddFusedLateral("x", "y"))
+	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.RemoveController("s-x"),
+		leadertest.AddFusedLateral("x", "y"))
 	f.PlayFault("y")
 	f.PlayFault("a3")
 	f.CheckError(f.CheckLoggedLive("a1"))
@@ -109,7 +116,8 @@ func TestUnprovedLateralIsAdvisedAPatrol(t *testing.T) {
 }
 
 func TestEarlierFuseTripDoesNotClearAnUnsensedFault(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateral("b1", "w"), leadertest.RemoveController("s-w"), leadertest.AddFusedLateral("w", "x"), leadertest.AddLateral("x", "y"))
+	f := leadertest.StartFixture(t, leadertest.AddLateral("b1", "w"), leadertest.RemoveController("s-w"),
+		leadertest.AddFusedLateral("w", "x"), leadertest.AddLateral("x", "y"))
 	f.PlayFault("x")
 	f.PlayFault("w")
 	f.ReportRepair("b1")
@@ -123,8 +131,10 @@ func TestEarlierFuseTripDoesNotClearAnUnsensedFault(t *testing.T) {
 }
 
 func TestFaultBehindABlownFuseCoversItsWholeZone(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateral("b1", "v"), leadertest.RemoveController("s-v"), leadertest.AddLateral("v", "w"), leadertest.RemoveController("s-w"),
-		leadertest.AddFusedLateral("w", "x"), leadertest.AddLateral("x", "y"), leadertest.RemoveController("s-y"), leadertest.AddLateral("x", "z"))
+	f := leadertest.StartFixture(t, leadertest.AddLateral("b1", "v"), leadertest.RemoveController("s-v"),
+		leadertest.AddLateral("v", "w"), leadertest.RemoveController("s-w"),
+		leadertest.AddFusedLateral("w", "x"), leadertest.AddLateral("x", "y"), leadertest.RemoveController("s-y"),
+		leadertest.AddLateral("x", "z"))
 	f.PlayFault("y")
 	for _, bus := range []string{"x", "y"} {
 		leadertest.ExpectEqual(t, "the condition of "+bus, f.GetSegment(bus).Condition, statepb.Condition_CONDITION_SUSPECT)

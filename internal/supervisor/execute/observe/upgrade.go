@@ -76,7 +76,8 @@ func (o *Observer) splitUncountedIncident(incident *statepb.LateralIncident, fou
 
 // replaceSegmentGrants raises the version of the grants from format 3, which gave none for a zone of several segments.
 func (o *Observer) replaceSegmentGrants() {
-	if !o.Draft.Policy().GrantsCoverZones && slices.ContainsFunc(o.Model.Switches, func(s grid.Switch) bool { return !s.Remote }) {
+	if !o.Draft.Policy().GrantsCoverZones && slices.ContainsFunc(o.Model.Switches,
+		func(s grid.Switch) bool { return !s.Remote }) {
 		o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 			policy.GrantsCoverZones, policy.GrantVersion = true, o.Draft.Version
 		})

@@ -91,7 +91,8 @@ func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentInd
 // MayBeClosingDead also covers a dead close that a lost log entry may have released.
 func (v admissionView) MayBeClosingDead(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
-	return (record.Pending.GetDead() || record.Unverified && v.term.MayLackLineTest(sw)) && v.Now < v.term.GetSettledTime(sw)
+	return (record.Pending.GetDead() || record.Unverified && v.term.MayLackLineTest(sw)) &&
+		v.Now < v.term.GetSettledTime(sw)
 }
 
 func (v admissionView) IsOpenMarkContradicted(sw grid.SwitchIndex) bool {

@@ -33,7 +33,8 @@ func TestModeBindsTheFeederThatWouldSupplyTheLoad(t *testing.T) {
 
 // proposePickupBesideManualSwitch leaves a plan that would close ab onto a4 alone, since a34 is open and has no controller.
 func proposePickupBesideManualSwitch(t *testing.T) *leadertest.Fixture {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders,
+		leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
 	f.SetFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
 	f.PlayFault("a2")
 	f.MoveByHand("a34", "open")
@@ -99,7 +100,8 @@ func TestSupplyOnlyKeepsTheApprovalOfAnotherScope(t *testing.T) {
 	for _, modes := range [][2]fenmarkv1.Mode{{advisory, supplyOnly}, {supplyOnly, advisory}} {
 		t.Run("feeder "+modes[0].String(), func(t *testing.T) {
 			f := leadertest.StartFixture(t, leadertest.ChainFeeders)
-			requests := []*fenmarkv1.SetModeRequest{{Feeder: "c", Mode: modes[0]}, {Substation: f.Model.Substations[f.Model.Sources[2].Substation].ID, Mode: modes[1]}}
+			requests := []*fenmarkv1.SetModeRequest{{Feeder: "c", Mode: modes[0]},
+				{Substation: f.Model.Substations[f.Model.Sources[2].Substation].ID, Mode: modes[1]}}
 			for _, request := range requests {
 				f.SendWrite(request, "")
 			}
@@ -112,7 +114,8 @@ func TestSupplyOnlyKeepsTheApprovalOfAnotherScope(t *testing.T) {
 			f.PlayFault("a3") // The tie ab does not touch c, which supplies it.
 			f.ExpectDead("a3 a4 b1")
 			lifted := requests[slices.Index(modes[:], advisory)]
-			f.SendWrite(&fenmarkv1.SetModeRequest{Feeder: lifted.Feeder, Substation: lifted.Substation, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "")
+			f.SendWrite(&fenmarkv1.SetModeRequest{Feeder: lifted.Feeder, Substation: lifted.Substation,
+				Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "")
 			f.AdvanceTime(2 * time.Second)
 			f.ExpectDead("a3 b1")
 		})

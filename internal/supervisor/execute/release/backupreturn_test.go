@@ -9,7 +9,8 @@ import (
 )
 
 func TestReturnCoversABackupWhoseTieHasReopened(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }),
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders,
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }),
 		func(network *grid.Network) { network.Feeders[1].RatingKVA = 2200 })
 	removeFirstFault := f.PlayFault("a3")
 	leadertest.ExpectEqual(t, "whether bc closed to make room", f.GetSwitch("bc").Closed, true)
@@ -24,7 +25,8 @@ func TestReturnCoversABackupWhoseTieHasReopened(t *testing.T) {
 
 // startWithOnlyTheBackupsReturn completes the return of feeder a, while the mode of c delays the return of b that it has started.
 func startWithOnlyTheBackupsReturn(t *testing.T) *leadertest.Fixture {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }),
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders,
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }),
 		func(network *grid.Network) { network.Feeders[1].RatingKVA = 2200 })
 	f.PlayFault("a3")()
 	f.SetFeederMode("c", fenmarkv1.Mode_MODE_DISABLED)
@@ -48,7 +50,8 @@ func TestWithdrawalOfACompletedReturnEndsTheBackups(t *testing.T) {
 func TestWithdrawalNamesTheBackupsOwnReturn(t *testing.T) {
 	f := startWithOnlyTheBackupsReturn(t)
 	f.SendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "b"}, "")
-	f.ExpectEffects(&fenmarkv1.ReturnToNormalRequest{Feeder: "a", Withdraw: true}, `\(true\) The return of feeder b stays pending`)
+	f.ExpectEffects(&fenmarkv1.ReturnToNormalRequest{Feeder: "a", Withdraw: true},
+		`\(true\) The return of feeder b stays pending`)
 	f.SetFeederMode("c", fenmarkv1.Mode_MODE_AUTOMATIC)
 	f.AdvanceTime(3 * leadertest.SettleTime)
 	f.ExpectOffNormal("")

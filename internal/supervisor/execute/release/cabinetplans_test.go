@@ -13,9 +13,12 @@ func TestNewCabinetCompletesAFailedPlan(t *testing.T) {
 		changePlant func(*leadertest.Fixture)
 		expected    statepb.PlanState
 	}{
-		"move before the replacement": {func(f *leadertest.Fixture) { f.MoveByHand("a34", "open"); f.ReplaceCabinets("a34") }, statepb.PlanState_PLAN_STATE_APPLIED},
-		"move after the replacement":  {func(f *leadertest.Fixture) { f.ReplaceCabinets("a34"); f.MoveByHand("a34", "open") }, statepb.PlanState_PLAN_STATE_APPLIED},
-		"no move":                     {func(f *leadertest.Fixture) { f.ReplaceCabinets("a34") }, statepb.PlanState_PLAN_STATE_FAILED},
+		"move before the replacement": {func(f *leadertest.Fixture) { f.MoveByHand("a34", "open"); f.ReplaceCabinets("a34") },
+			statepb.PlanState_PLAN_STATE_APPLIED},
+		"move after the replacement": {func(f *leadertest.Fixture) { f.ReplaceCabinets("a34"); f.MoveByHand("a34", "open") },
+			statepb.PlanState_PLAN_STATE_APPLIED},
+		"no move": {func(f *leadertest.Fixture) { f.ReplaceCabinets("a34") },
+			statepb.PlanState_PLAN_STATE_FAILED},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := leadertest.StartFixture(t)

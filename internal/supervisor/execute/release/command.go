@@ -68,7 +68,8 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 		return err
 	}
 	logTime := r.StampLogTime()
-	command.ReleasedMs, command.SettledMs = term.RoundUpMS(logTime), term.RoundUpMS(logTime+r.GetSettleDelay(sw, travelTime))
+	command.ReleasedMs, command.SettledMs = term.RoundUpMS(logTime),
+		term.RoundUpMS(logTime+r.GetSettleDelay(sw, travelTime))
 	r.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = command })
 	r.updateStep(sw, func(step *statepb.Step) {
 		step.State, step.Epoch = statepb.StepState_STEP_STATE_RELEASED, command.Epoch

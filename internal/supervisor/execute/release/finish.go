@@ -75,7 +75,8 @@ func (r *Releaser) findPlannedMove(step *statepb.Step, endVersion uint64) *switc
 	}
 	events := r.Draft.Observation(grid.SwitchIndex(step.Switch)).Events
 	for index := 1; index < len(events) && events[index].Epoch < endVersion; index++ {
-		if event := &events[index]; event.Sequence > step.AfterSequence && event.Closed == step.Close && events[index-1].Closed != step.Close &&
+		if event := &events[index]; event.Sequence > step.AfterSequence && event.Closed == step.Close &&
+			events[index-1].Closed != step.Close &&
 			!r.isDeadTime(grid.SwitchIndex(step.Switch), events[index:]) {
 			return event
 		}

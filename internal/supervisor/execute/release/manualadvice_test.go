@@ -12,7 +12,8 @@ import (
 )
 
 func TestAdvisedCloseByHandReliesOnNoLineTest(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"), leadertest.RemoveController("ac"), leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"), leadertest.RemoveController("ac"),
+		leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
 	f.CutRadio("a34")
 	f.AdvanceTime(500 * time.Millisecond)
 	f.PlayFault("a2")
@@ -45,7 +46,8 @@ func TestAdvisedClosesByHandShareNoHeadroom(t *testing.T) {
 }
 
 func TestAdviceFindsTheManualTieThatPasses(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"), leadertest.RemoveController("ac"), func(network *grid.Network) { network.Sources[1].RatingKVA = 1500 })
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"), leadertest.RemoveController("ac"),
+		func(network *grid.Network) { network.Sources[1].RatingKVA = 1500 })
 	f.PlayFault("a3")
 	f.ExpectMatch(f.GetNextAction("a4").Text, "^Closing ac passes")
 }
@@ -55,7 +57,8 @@ func TestAdvisedOpenIsTheApprovalOfThePlanThatHoldsIt(t *testing.T) {
 	f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_ADVISORY}, "")
 	f.AdvanceTime(leadertest.SettleTime)
 	f.PlayFault("a1")
-	leadertest.ExpectEqual(t, "the kind of the next action", f.GetNextAction("a4").Kind, fenmarkv1.NextAction_KIND_APPROVE_PLAN)
+	leadertest.ExpectEqual(t, "the kind of the next action", f.GetNextAction("a4").Kind,
+		fenmarkv1.NextAction_KIND_APPROVE_PLAN)
 }
 
 func TestMarkAfterACloseByHandHasItsTrueEffects(t *testing.T) {
@@ -88,9 +91,10 @@ func TestAdvisedPatrolLetsACloseByHandPass(t *testing.T) {
 
 func TestFuseInDoubtIsAdvisedAnInspection(t *testing.T) {
 	makeFuse := func(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) }
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a12", makeFuse), leadertest.ChangeSwitch("a23", makeFuse), func(network *grid.Network) {
-		network.Switches = slices.DeleteFunc(network.Switches, func(record grid.SwitchRecord) bool { return record.ID == "ac" })
-	})
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a12", makeFuse), leadertest.ChangeSwitch("a23", makeFuse),
+		func(network *grid.Network) {
+			network.Switches = slices.DeleteFunc(network.Switches, func(record grid.SwitchRecord) bool { return record.ID == "ac" })
+		})
 	f.PlayFault("a3")
 	f.ExpectMatch(f.GetNextAction("a3").Text, "^Have a crew inspect")
 }

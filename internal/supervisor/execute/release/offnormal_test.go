@@ -18,7 +18,8 @@ func expectReturnObstacle(f *leadertest.Fixture, pattern string) {
 }
 
 func TestReturnUndoesATransferWhosePickupNeverHappened(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }),
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders,
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }),
 		func(network *grid.Network) { network.Feeders[1].RatingKVA = 2500 })
 	f.BeginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"ab"}})
 	removeFault := f.PlayFault("a3")
@@ -71,7 +72,8 @@ func TestReturnThatIsCancelledAfterItsOpenRaisesAnAlarm(t *testing.T) {
 }
 
 func TestPendingReturnNamesATagThatBordersNoneOfItsSwitches(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.AddTap("a4"), leadertest.ChangeSwitch("tap", makeFuse))
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.AddTap("a4"),
+		leadertest.ChangeSwitch("tap", makeFuse))
 	f.PlayFault("a2")()
 	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "lateral"})
 	f.RepairAndReturn("a2")

@@ -96,7 +96,8 @@ func (r *Releaser) withdrawStep(sw grid.SwitchIndex) {
 // the waiting steps that it no longer needs, but it must show one that has delayed it.
 func (r *Releaser) retryStep(sw grid.SwitchIndex, command *statepb.Command) {
 	active, _ := r.Draft.FindStep(sw)
-	isLate := active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION && r.Now > r.ToLocalTime(command.ReleasedMs)+r.GetSettleDelay(sw, 0)
+	isLate := active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION &&
+		r.Now > r.ToLocalTime(command.ReleasedMs)+r.GetSettleDelay(sw, 0)
 	r.WakeSwitch(sw)
 	r.updateStep(sw, func(step *statepb.Step) {
 		step.State, step.WasLate = statepb.StepState_STEP_STATE_WAITING, step.WasLate || isLate && !step.Approved

@@ -62,7 +62,8 @@ func (r *Releaser) CopyWithTerm(own *term.Term) *Releaser {
 	return &releaser
 }
 
-// One step advances at most maxPlansPerStep plans for which something has changed, and maxRetriesPerStep that only wait.
+// One step advances at most maxPlansPerStep plans for which something has changed, and maxRetriesPerStep that only
+// wait.
 // The cost of waiting would otherwise grow with a backlog.
 const maxPlansPerStep, maxRetriesPerStep = 512, 32
 

@@ -50,7 +50,8 @@ func TestTransferIsCheckedAtItsRelease(t *testing.T) {
 				c.prepare(f)
 			}
 			f.AdvanceTime(time.Second)
-			steps := []plan.Step{{Switch: f.Model.SwitchByID["a34"], UnderLoad: true}, {Switch: f.Model.SwitchByID["ab"], Close: true}}
+			steps := []plan.Step{{Switch: f.Model.SwitchByID["a34"], UnderLoad: true},
+				{Switch: f.Model.SwitchByID["ab"], Close: true}}
 			release.New(f.GetTerm()).StartSequence(statepb.Purpose_PURPOSE_RELIEF, steps, nil)
 			f.AdvanceTime(leadertest.SettleTime)
 			leadertest.ExpectEqual(t, "whether a switch has moved", len(f.Records) > 0, c.isAllowed)
@@ -63,7 +64,8 @@ func TestTransferIsCheckedAtItsRelease(t *testing.T) {
 func TestAutomaticCloseRespectsAHold(t *testing.T) {
 	f := leadertest.StartFixture(t)
 	f.OpenSwitch("a34")
-	release.New(f.GetTerm()).StartSequence(statepb.Purpose_PURPOSE_RELIEF, []plan.Step{{Switch: f.Model.SwitchByID["ab"], Close: true}}, nil)
+	release.New(f.GetTerm()).StartSequence(statepb.Purpose_PURPOSE_RELIEF,
+		[]plan.Step{{Switch: f.Model.SwitchByID["ab"], Close: true}}, nil)
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("a4")
 }
@@ -80,7 +82,8 @@ func TestOpenWaitsForTheLineTestThroughIt(t *testing.T) {
 }
 
 func TestCloseWaitsForAnOpenInItsSection(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.OpenMS = new(900.0) }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a34",
+		func(record *grid.SwitchRecord) { record.OpenMS = new(900.0) }))
 	f.OpenSwitch("a23")
 	f.PlayFault("a3")
 	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_OPEN}, "")
@@ -95,8 +98,10 @@ func TestFailedCloseOfATransferPausesTheNextTransfer(t *testing.T) {
 	f.PlayFault("c1")
 	f.BeginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"ab"}})
 	f.AdvanceTime(leadertest.SettleTime)
-	steps := []plan.Step{{Switch: f.Model.SwitchByID["a34"], UnderLoad: true}, {Switch: f.Model.SwitchByID["ab"], Close: true}}
-	release.New(f.GetTerm()).StartSequence(statepb.Purpose_PURPOSE_TRANSFER, steps, []grid.SegmentIndex{f.Model.GetSegmentOfBus("c1")})
+	steps := []plan.Step{{Switch: f.Model.SwitchByID["a34"], UnderLoad: true},
+		{Switch: f.Model.SwitchByID["ab"], Close: true}}
+	release.New(f.GetTerm()).StartSequence(statepb.Purpose_PURPOSE_TRANSFER, steps,
+		[]grid.SegmentIndex{f.Model.GetSegmentOfBus("c1")})
 	f.WaitUntil(func() bool { return f.GetSwitch("ab").Stuck })
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("c1")

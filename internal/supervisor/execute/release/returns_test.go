@@ -32,7 +32,8 @@ func TestPendingReturnLeavesALaterTransfer(t *testing.T) {
 }
 
 func TestReturnLeavesAnOperatorsTransferOnTheBackup(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }))
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders,
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }))
 	transferByOperator(f, "b12", "bc")
 	f.PlayFault("a3")()
 	f.RepairAndReturn("a3")
@@ -66,9 +67,10 @@ func makeFuse(record *grid.SwitchRecord) { record.Kind, record.Remote = "reclose
 
 func TestReturnCarriesAFusedLateral(t *testing.T) {
 	for name, changes := range map[string][]func(*grid.Network){
-		"lateral":               {leadertest.AddTap("a4"), leadertest.ChangeSwitch("tap", makeFuse)},
-		"lateral, no line test": {leadertest.AddTap("a4"), leadertest.ChangeSwitch("tap", makeFuse), leadertest.RemoveLineTests},
-		"in series":             {leadertest.ChangeSwitch("a34", makeFuse)},
+		"lateral": {leadertest.AddTap("a4"), leadertest.ChangeSwitch("tap", makeFuse)},
+		"lateral, no line test": {leadertest.AddTap("a4"), leadertest.ChangeSwitch("tap", makeFuse),
+			leadertest.RemoveLineTests},
+		"in series": {leadertest.ChangeSwitch("a34", makeFuse)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := leadertest.StartFixture(t, append(changes, leadertest.ChainFeeders)...)
@@ -81,7 +83,8 @@ func TestReturnCarriesAFusedLateral(t *testing.T) {
 }
 
 func TestReturnWithNoLineTestCrossesAFuse(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("a34", makeFuse), leadertest.RemoveLineTests)
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("a34", makeFuse),
+		leadertest.RemoveLineTests)
 	f.PlayFault("a2")()
 	f.ExpectDead("a2")
 	f.RepairAndReturn("a2")
@@ -142,7 +145,8 @@ func TestReturnAddsNoLoadToAnAdvisoryBackup(t *testing.T) {
 }
 
 func TestWithdrawalKeepsTheBackupsOwnReturn(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }))
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders,
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }))
 	transferByOperator(f, "b12", "bc")
 	transferByOperator(f, "a34", "ab")
 	f.SetClosingStopped(true)
@@ -155,7 +159,8 @@ func TestWithdrawalKeepsTheBackupsOwnReturn(t *testing.T) {
 }
 
 func TestFailedCloseWithdrawsTheReturn(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddTap("a2"), leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.From = "lateral" }))
+	f := leadertest.StartFixture(t, leadertest.AddTap("a2"),
+		leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.From = "lateral" }))
 	transferByOperator(f, "a23", "ab")
 	transferByOperator(f, "tap", "ac")
 	f.BeginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a23"}})

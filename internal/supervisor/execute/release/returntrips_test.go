@@ -38,7 +38,8 @@ func countMoves(f *leadertest.Fixture, planID, switchID string) int {
 func TestReturnDrawsNoSupplyThroughATieAfterATrip(t *testing.T) {
 	for name, tieBus := range map[string]string{"tie on the interrupted side": "a4", "tie on the normal side": "a3"} {
 		t.Run(name, func(t *testing.T) {
-			f := leadertest.StartFixture(t, leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.From = tieBus }))
+			f := leadertest.StartFixture(t, leadertest.ChangeSwitch("ac",
+				func(record *grid.SwitchRecord) { record.From = tieBus }))
 			transferByOperator(f, "a34", "ab")
 			f.SetFeederMode("", fenmarkv1.Mode_MODE_ADVISORY)
 			planID := startReturn(f)

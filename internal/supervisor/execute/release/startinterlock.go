@@ -97,7 +97,8 @@ func (r *Releaser) getSpareDeadTime(sw grid.SwitchIndex) time.Duration {
 // time of the reclosing that supplies it.
 func (r *Releaser) CanOpenBeforeShot(sw grid.SwitchIndex) bool { return r.getSpareDeadTime(sw) >= 0 }
 
-// admitOpen returns why the open of sw by active cannot be released now, or nil. It may shorten the lifetime of command.
+// admitOpen returns why the open of sw by active cannot be released now, or nil. It may shorten the lifetime of
+// command.
 func (r *Releaser) admitOpen(active *statepb.Plan, sw grid.SwitchIndex, command *statepb.Command) error {
 	if r.isUnderTest(sw) {
 		return errAwaitingClose

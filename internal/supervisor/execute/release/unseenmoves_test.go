@@ -13,7 +13,8 @@ import (
 )
 
 func TestRecloserReplacedInItsDeadTimeMayHaveFailedAShot(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{2} }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a-cb",
+		func(record *grid.SwitchRecord) { record.RecloseS = []float64{2} }))
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
 	f.AdvanceTime(2400 * time.Millisecond)
 	restoreRadio := f.CutRadio("a-cb")
@@ -24,7 +25,8 @@ func TestRecloserReplacedInItsDeadTimeMayHaveFailedAShot(t *testing.T) {
 	restoreRadio()
 	f.WaitUntil(func() bool { return f.GetSwitch("a-cb").Cabinet != cabinet })
 	tests := f.GetTerm().Draft.FailedTestsOf(f.Model.GetSegmentOfBus("a4"))
-	leadertest.ExpectEqual(t, "whether a4 has an assumed test", slices.ContainsFunc(tests, (*statepb.FailedTest).GetAssumed), true)
+	leadertest.ExpectEqual(t, "whether a4 has an assumed test",
+		slices.ContainsFunc(tests, (*statepb.FailedTest).GetAssumed), true)
 }
 
 func TestAdmissionAllowsForAGrantsOpenOnlyBesideASuspect(t *testing.T) {

@@ -91,7 +91,8 @@ func TestDryRunShowsTheEffectsOfAForecast(t *testing.T) {
 }
 
 func TestLateOpenMarkKeepsTheMeasuredLoad(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveController("a34"), leadertest.RemoveController("ab"), leadertest.RemoveController("ac"))
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a34"), leadertest.RemoveController("ab"),
+		leadertest.RemoveController("ac"))
 	f.ScaleLoads(1.5, "a3", "a4")
 	f.AdvanceTime(leadertest.SettleTime)
 	measuredScale := f.GetSegment("a4").MeasuredScale

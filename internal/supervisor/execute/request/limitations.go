@@ -46,7 +46,8 @@ func (h *Handler) GetUndeclaredLimitations(sw grid.SwitchIndex) switchio.Limitat
 }
 
 // FindUndeclaredDevice returns a switch of segments whose device has one of limitations undeclared, or grid.None.
-func (h *Handler) FindUndeclaredDevice(segments []grid.SegmentIndex, limitations switchio.Limitations) grid.SwitchIndex {
+func (h *Handler) FindUndeclaredDevice(segments []grid.SegmentIndex,
+	limitations switchio.Limitations) grid.SwitchIndex {
 	for _, segment := range segments {
 		switches := h.Model.Segments[segment].Switches
 		if index := slices.IndexFunc(switches, func(sw grid.SwitchIndex) bool {

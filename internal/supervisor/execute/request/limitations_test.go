@@ -46,9 +46,10 @@ func TestUndeclaredLimitationDisablesTheFeedersOfItsSwitch(t *testing.T) {
 }
 
 func TestDeclaredLimitationsChangeNoMode(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddReclosing("a23"), leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) {
-		record.Indicator, record.Interlock = "none", "start"
-	}))
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a23"),
+		leadertest.ChangeSwitch("a23", func(record *grid.SwitchRecord) {
+			record.Indicator, record.Interlock = "none", "start"
+		}))
 	reportLimitations(f, "a23", 1<<switchio.LimitationBits-1)
 	leadertest.ExpectEqual(t, "the mode", getMode(f, "a"), state.Automatic)
 }

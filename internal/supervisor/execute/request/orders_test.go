@@ -76,7 +76,8 @@ func TestReturnToNormalInterruptsNoZoneOfAnOrder(t *testing.T) {
 
 func TestNoAutomaticCloseDrawsItsSupplyThroughAnOrderedSwitch(t *testing.T) {
 	for step, expectedDead := range map[string]string{"open b-cb": "a3 a4", "open s-x": "a3"} {
-		f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.AddLateral("b1", "x"), leadertest.RemoveController("s-x"))
+		f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.AddLateral("b1", "x"),
+			leadertest.RemoveController("s-x"))
 		id := f.OpenOrder(step)
 		f.PlayFault("a3")
 		f.ExpectDead(expectedDead)
@@ -116,7 +117,8 @@ func TestCompletionRecordsTheFinalPositions(t *testing.T) {
 	f.MoveByHand("d12", scenario.PositionOpen)
 	f.MoveByHand("db", scenario.PositionClosed)
 	f.CompleteOrder(id)
-	leadertest.ExpectEqual(t, "whether d12 and db are closed", [2]bool{f.GetSwitch("d12").Closed, f.GetSwitch("db").Closed},
+	leadertest.ExpectEqual(t, "whether d12 and db are closed",
+		[2]bool{f.GetSwitch("d12").Closed, f.GetSwitch("db").Closed},
 		[2]bool{false, true})
 	f.ExpectOutages("")
 
@@ -171,7 +173,8 @@ func TestOrderSurvivesAModelChange(t *testing.T) {
 	})
 	order := listOrders(f)[0]
 	leadertest.ExpectEqual(t, "the order", fmt.Sprint(order.Segments, order.Steps[0].Switch), "[a3 a4 x]a34")
-	f.ExpectMatch(f.RequestModelEdit(leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.From = "a2" })),
+	f.ExpectMatch(f.RequestModelEdit(leadertest.ChangeSwitch("a34",
+		func(record *grid.SwitchRecord) { record.From = "a2" })),
 		"complete or cancel the order first")
 }
 
@@ -182,7 +185,8 @@ func TestOrderWarnsOfAnUnsafeStep(t *testing.T) {
 			Options: &fenmarkv1.WriteOptions{DryRun: true}, Steps: leadertest.ParseSteps("open d12", "close db"),
 		}, "")
 		effects := fmt.Sprint(f.Response.Message.(*fenmarkv1.WriteResponse).Effects)
-		leadertest.ExpectEqual(t, "the warnings in "+effects, strings.Count(effects, "Step 2 (close db) is UNSAFE"), expectedCount)
+		leadertest.ExpectEqual(t, "the warnings in "+effects, strings.Count(effects, "Step 2 (close db) is UNSAFE"),
+			expectedCount)
 		leadertest.ExpectEqual(t, "the number of orders", len(listOrders(f)), 0)
 	}
 }

@@ -11,7 +11,8 @@ import (
 
 // startFusedZone returns a fixture whose zone has the trunk a2 and a3, and the fused laterals x and y.
 func startFusedZone(t *testing.T, changes ...func(*grid.Network)) *leadertest.Fixture {
-	return leadertest.StartFixture(t, append(changes, leadertest.RemoveController("a23"), leadertest.AddFusedLateral("a2", "x"),
+	return leadertest.StartFixture(t, append(changes, leadertest.RemoveController("a23"),
+		leadertest.AddFusedLateral("a2", "x"),
 		leadertest.AddFusedLateral("a3", "y"), leadertest.ConvertToFuses)...)
 }
 
@@ -37,7 +38,8 @@ func TestLateralsStaySuspectUnlessAFaultWasFound(t *testing.T) {
 }
 
 func TestFoundFaultClearsNothingBehindAManualRecloser(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.ConvertToFuses, leadertest.AddFusedLateral("a2", "y"))
+	f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "x"), leadertest.ConvertToFuses,
+		leadertest.AddFusedLateral("a2", "y"))
 	f.PlayFault("a2")()
 	f.ReportFinding("a2", leadertest.Found)
 	f.ExpectOutages("a2:inseparable x:inseparable y:faulted")
@@ -48,11 +50,12 @@ func TestFoundFaultClearsNothingBehindAManualRecloser(t *testing.T) {
 func TestFoundFaultClearsTheLateralsOnceTheTrunkIsReported(t *testing.T) {
 	type report = *fenmarkv1.ReportRepairRequest
 	for name, reports := range map[string][]report{
-		"one report":     {{Bus: "a3", Finding: leadertest.Found, Extent: leadertest.ToFuses}},
-		"found first":    {{Bus: "a3", Finding: leadertest.Found}, {Bus: "a2", Finding: leadertest.NothingFound}},
-		"found last":     {{Bus: "a2", Finding: leadertest.NothingFound}, {Bus: "a3", Finding: leadertest.Found}},
-		"found, twice":   {{Bus: "a3", Finding: leadertest.Found}, {Bus: "a3"}, {Bus: "a2"}},
-		"on a lateral":   {{Bus: "x", Finding: leadertest.Found, Extent: leadertest.ToFuses}, {Bus: "a2", Extent: leadertest.ToFuses}},
+		"one report":   {{Bus: "a3", Finding: leadertest.Found, Extent: leadertest.ToFuses}},
+		"found first":  {{Bus: "a3", Finding: leadertest.Found}, {Bus: "a2", Finding: leadertest.NothingFound}},
+		"found last":   {{Bus: "a2", Finding: leadertest.NothingFound}, {Bus: "a3", Finding: leadertest.Found}},
+		"found, twice": {{Bus: "a3", Finding: leadertest.Found}, {Bus: "a3"}, {Bus: "a2"}},
+		"on a lateral": {{Bus: "x", Finding: leadertest.Found, Extent: leadertest.ToFuses},
+			{Bus: "a2", Extent: leadertest.ToFuses}},
 		"all patrolled":  {{Bus: "a2", Finding: leadertest.NothingFound, Extent: fenmarkv1.ReportRepairRequest_EXTENT_ZONE}},
 		"laterals first": {{Bus: "x", MoreBuses: []string{"y"}}, {Bus: "a2", MoreBuses: []string{"a3"}}},
 	} {

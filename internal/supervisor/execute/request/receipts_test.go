@@ -13,7 +13,8 @@ import (
 func TestRepeatedKeyWithAnotherReasonIsRefused(t *testing.T) {
 	f := leadertest.StartFixture(t)
 	for _, c := range [][2]string{{"crew 1", ""}, {"crew 1 ", ""}, {"crew 2", `with the reason "crew 1"`}} {
-		f.SendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a2", Options: &fenmarkv1.WriteOptions{IdempotencyKey: "k", Reason: c[0]}}, c[1])
+		f.SendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a2",
+			Options: &fenmarkv1.WriteOptions{IdempotencyKey: "k", Reason: c[0]}}, c[1])
 	}
 }
 
@@ -24,7 +25,8 @@ func TestWriteOlderThanTheReceiptsIsNotCalledCancelled(t *testing.T) {
 		f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true, Options: newOptions(key)}, "")
 	}
 	restored := state.Restore(f.Model, 0, 0, f.GetTerm().Committed.Snapshot())
-	leadertest.ExpectEqual(t, "a snapshot's memory of the first key", restored.MayHaveExpiredReceipt(leadertest.Administrator.Name, "0"), true)
+	leadertest.ExpectEqual(t, "a snapshot's memory of the first key",
+		restored.MayHaveExpiredReceipt(leadertest.Administrator.Name, "0"), true)
 	for range 2 {
 		f.SendWrite(&fenmarkv1.CancelWriteRequest{Options: newOptions(0)}, "may have committed")
 	}
@@ -48,7 +50,8 @@ func TestLongRequestIsInTheLogAndNotInTheState(t *testing.T) {
 		}
 	}
 	f.ExpectMatch(logged, `"at_s":85500,"scale":1.125`)
-	leadertest.ExpectEqual(t, "the kept request", f.GetTerm().Committed.FindReceipt(leadertest.Administrator.Name, "k").LongRequest, "")
+	leadertest.ExpectEqual(t, "the kept request",
+		f.GetTerm().Committed.FindReceipt(leadertest.Administrator.Name, "k").LongRequest, "")
 }
 
 func TestRefusedOpenOfASilentSwitchDoesNotTrustItsPosition(t *testing.T) {

@@ -15,7 +15,8 @@ import (
 func submitRepair(f *leadertest.Fixture, bus, key string) (awaitUncleared func() string) {
 	f.LastID++
 	id := f.LastID
-	f.Replica.HandleRequest(f.Now, id, leadertest.Administrator, &fenmarkv1.ReportRepairRequest{Bus: bus, Options: &fenmarkv1.WriteOptions{IdempotencyKey: key}})
+	f.Replica.HandleRequest(f.Now, id, leadertest.Administrator,
+		&fenmarkv1.ReportRepairRequest{Bus: bus, Options: &fenmarkv1.WriteOptions{IdempotencyKey: key}})
 	return func() string {
 		f.T.Helper()
 		f.WaitUntil(func() bool { return f.Response.ID == id })
@@ -30,7 +31,8 @@ func startTestOfHiddenFault(f *leadertest.Fixture) (removeFault func()) {
 	removeFault = f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
 	f.SendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a4"}, "")
 	f.WaitUntil(func() bool {
-		return f.GetSwitch("a34").Pending.GetClose() || f.GetSwitch("ab").Pending.GetClose() || f.GetSwitch("ac").Pending.GetClose()
+		return f.GetSwitch("a34").Pending.GetClose() || f.GetSwitch("ab").Pending.GetClose() ||
+			f.GetSwitch("ac").Pending.GetClose()
 	})
 	return removeFault
 }
@@ -126,7 +128,8 @@ func TestWaitingRepairReportCanBeCancelled(t *testing.T) {
 	f := leadertest.StartFixture(t)
 	submitRepair(f, "a2", "key")
 	f.SendWrite(&fenmarkv1.CancelWriteRequest{Options: &fenmarkv1.WriteOptions{IdempotencyKey: "key"}}, "")
-	leadertest.ExpectEqual(t, "whether the write is cancelled", f.Response.Message.(*fenmarkv1.WriteResponse).Cancelled, true)
+	leadertest.ExpectEqual(t, "whether the write is cancelled", f.Response.Message.(*fenmarkv1.WriteResponse).Cancelled,
+		true)
 	f.WaitUntil(func() bool { return strings.Contains(f.Response.Refusal.GetReason(), "was cancelled") })
 	leadertest.ExpectEqual(t, "the time of the last repair", f.GetSegment("a2").RepairedMs, 0)
 }
@@ -155,7 +158,8 @@ func TestDelayedRepairReportClearsNoFaultThatFollowsItsDryRun(t *testing.T) {
 		f := leadertest.StartFixture(t, leadertest.RemoveLineTests)
 		f.PlayFault("a2")()
 		f.SendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2", Options: &fenmarkv1.WriteOptions{DryRun: true}}, "")
-		report := &fenmarkv1.ReportRepairRequest{Bus: "a2", Options: &fenmarkv1.WriteOptions{CheckedLogTimeMs: f.Response.Message.(*fenmarkv1.WriteResponse).LogTimeMs}}
+		report := &fenmarkv1.ReportRepairRequest{Bus: "a2",
+			Options: &fenmarkv1.WriteOptions{CheckedLogTimeMs: f.Response.Message.(*fenmarkv1.WriteResponse).LogTimeMs}}
 		if restartsReplica {
 			f.RestartReplica()
 		}
@@ -165,7 +169,8 @@ func TestDelayedRepairReportClearsNoFaultThatFollowsItsDryRun(t *testing.T) {
 		f.ExpectDead("")
 		f.PlayFault("a2")
 		f.SendWrite(report, "")
-		leadertest.ExpectEqual(t, "the list of uncleared buses", strings.Join(f.Response.Message.(*fenmarkv1.WriteResponse).UnclearedBuses, " "), "a2")
+		leadertest.ExpectEqual(t, "the list of uncleared buses",
+			strings.Join(f.Response.Message.(*fenmarkv1.WriteResponse).UnclearedBuses, " "), "a2")
 		f.AdvanceTime(leadertest.SettleTime)
 		f.ExpectOutages("a2:faulted")
 		f.ExpectTripsAndFailedTests(2, 0)
@@ -197,7 +202,8 @@ func TestRestoredRepairDoesNotClearALaterFault(t *testing.T) {
 			f.SetClosingStopped(false)
 			f.AdvanceTime(leadertest.SettleTime)
 			f.ExpectTripsAndFailedTests(2, 0)
-			leadertest.ExpectEqual(t, "whether a2 is shown as repaired", f.GetSegment("a2").Condition == statepb.Condition_CONDITION_REPAIRED, false)
+			leadertest.ExpectEqual(t, "whether a2 is shown as repaired",
+				f.GetSegment("a2").Condition == statepb.Condition_CONDITION_REPAIRED, false)
 			removeFault()
 			f.ReportRepair("a2")
 			f.SendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a2"}, "")

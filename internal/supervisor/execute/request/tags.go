@@ -50,7 +50,8 @@ func (h *Handler) noteTagChange(tag *statepb.Tag) {
 		segment := h.Model.Buses[tag.Bus].Segment
 		h.RetaggedSegments = append(h.RetaggedSegments, segment)
 		h.WakeSupplied(segment)
-		for _, member := range h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !h.Model.Switches[sw].Remote }, segment).Segments {
+		for _, member := range h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !h.Model.Switches[sw].Remote },
+			segment).Segments {
 			h.WakeSegment(member)
 		}
 		return
@@ -136,7 +137,9 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 // mayBeEnergizedUnseen reports whether an in-doubt close could energize segment, or the zone that its tag blocks.
 func (h *Handler) mayBeEnergizedUnseen(tag *statepb.Tag, segment grid.SegmentIndex) bool {
 	mayReachTag := func(sw grid.SwitchIndex) bool { return h.Draft.MayReachTag(tag, sw) }
-	blocked := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !h.Model.Switches[sw].Remote && mayReachTag(sw) }, segment).Segments
+	blocked := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return !h.Model.Switches[sw].Remote && mayReachTag(sw)
+	}, segment).Segments
 	// A live segment is safe from any close that is not on its supply path, unless that close was admitted for it.
 	isSupplied := slices.ContainsFunc(blocked, func(member grid.SegmentIndex) bool {
 		return !h.Draft.IsDead(member) && h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
@@ -146,7 +149,8 @@ func (h *Handler) mayBeEnergizedUnseen(tag *statepb.Tag, segment grid.SegmentInd
 	isBlocked := func(energized int32) bool { return slices.Contains(blocked, grid.SegmentIndex(energized)) }
 	return slices.ContainsFunc(h.Walker.WalkClosed(mayReachTag, segment).Segments, func(member grid.SegmentIndex) bool {
 		return slices.ContainsFunc(h.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
-			return h.Draft.IsInDoubt(sw) && (!isSupplied || slices.ContainsFunc(h.Draft.Switch(sw).Pending.GetEnergizes(), isBlocked))
+			return h.Draft.IsInDoubt(sw) && (!isSupplied ||
+				slices.ContainsFunc(h.Draft.Switch(sw).Pending.GetEnergizes(), isBlocked))
 		})
 	})
 }

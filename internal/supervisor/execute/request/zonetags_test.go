@@ -31,7 +31,8 @@ func TestTagBlocksItsZoneUnlessItsFuseIsAttested(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"), leadertest.AddLateralOfKindFuse("a3", "y"),
+			f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"),
+				leadertest.AddLateralOfKindFuse("a3", "y"),
 				leadertest.AddLateralOfKindFuse("x", "z"))
 			f.PlayFault("x")()
 			id := f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "z", OpenFuses: c.openFuses})
@@ -39,7 +40,8 @@ func TestTagBlocksItsZoneUnlessItsFuseIsAttested(t *testing.T) {
 			f.PlayFault("a1")
 			leadertest.ExpectEqual(t, "whether a3 is dead", f.GetSegment("a3").Dead, c.isBlocked)
 			if c.isBlocked {
-				leadertest.ExpectEqual(t, "the next action for a3", f.GetNextAction("a3").Kind, fenmarkv1.NextAction_KIND_RELEASE_TAG)
+				leadertest.ExpectEqual(t, "the next action for a3", f.GetNextAction("a3").Kind,
+					fenmarkv1.NextAction_KIND_RELEASE_TAG)
 			}
 			f.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
 			f.ReportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "x")
@@ -50,7 +52,8 @@ func TestTagBlocksItsZoneUnlessItsFuseIsAttested(t *testing.T) {
 }
 
 func TestOnlyAFuseOfTheTaggedZoneCanBeAttested(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"), leadertest.AddLateralOfKindFuse("a3", "y"), leadertest.AddLateralOfKindFuse("a2", "z"))
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"), leadertest.AddLateralOfKindFuse("a3", "y"),
+		leadertest.AddLateralOfKindFuse("a2", "z"))
 	for fuse, refusal := range map[string]string{"a23": "is no fuse", "s-y": "does not lie between",
 		"s-z": "does not lie between", "s": "no switch"} {
 		f.SendWrite(&fenmarkv1.PlaceTagRequest{Bus: "x", OpenFuses: []string{fuse}}, refusal)
@@ -129,7 +132,8 @@ func TestTagBlocksItsZoneAcrossAnOpenMarkUnlessItIsAttested(t *testing.T) {
 // The manual switches s-x and s-y, and the tie xy, form a loop at a4.
 func TestAttestedOpenHidesNoOtherPathToATag(t *testing.T) {
 	for _, attested := range [][]string{{"s-x"}, {"s-y"}, {"s-x", "s-y"}} {
-		f := leadertest.StartFixture(t, leadertest.AddLateral("a4", "x"), leadertest.AddLateral("a4", "y"), leadertest.RemoveController("s-x"),
+		f := leadertest.StartFixture(t, leadertest.AddLateral("a4", "x"), leadertest.AddLateral("a4", "y"),
+			leadertest.RemoveController("s-x"),
 			leadertest.RemoveController("s-y"), func(network *grid.Network) {
 				network.Switches = append(network.Switches,
 					grid.SwitchRecord{ID: "xy", From: "x", To: "y", NormallyOpen: true, Remote: new(false)})

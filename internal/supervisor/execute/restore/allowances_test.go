@@ -57,7 +57,8 @@ func TestPickupDividesItsLoadBetweenTheAllowancesOfItsBackups(t *testing.T) {
 
 func TestUtilityAllowanceGoesToTheHighestPriority(t *testing.T) {
 	for _, urgent := range []string{"a", "b", "c"} {
-		f := leadertest.StartFixture(t, removeTies, changeBus(urgent+"1", func(bus *grid.BusRecord) { bus.Priority = new(5.0) }))
+		f := leadertest.StartFixture(t, removeTies, changeBus(urgent+"1",
+			func(bus *grid.BusRecord) { bus.Priority = new(5.0) }))
 		cycleSources(f, "a", "b", "c")
 		setAllowance(f, "", 1500)
 		f.SetClosingStopped(false)

@@ -19,7 +19,8 @@ func TestRetestInterruptsABackupThatHasABlownFuse(t *testing.T) {
 }
 
 func TestTransferMovesLoadThatHasABlownFuse(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.AddLateralOfKindFuse("b2", "x"), leadertest.RemoveLineTests,
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.AddLateralOfKindFuse("b2", "x"),
+		leadertest.RemoveLineTests,
 		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }),
 		func(network *grid.Network) { network.Feeders[1].RatingKVA = 2200 })
 	f.PlayFault("x")

@@ -16,7 +16,8 @@ import (
 // startWithLastDeadTime gives a-cb three dead times, and makes a12, a23 and a34 motor switches.
 func startWithLastDeadTime(t *testing.T, deadTimeS float64, changes ...func(*grid.Network)) *leadertest.Fixture {
 	setDeadTimes := func(record *grid.SwitchRecord) { record.RecloseS = []float64{0.5, 1, deadTimeS} }
-	return leadertest.StartFixture(t, append([]func(*grid.Network){leadertest.AddReclosing("a-cb"), leadertest.ChangeSwitch("a-cb", setDeadTimes),
+	return leadertest.StartFixture(t, append([]func(*grid.Network){leadertest.AddReclosing("a-cb"),
+		leadertest.ChangeSwitch("a-cb", setDeadTimes),
 		leadertest.AddMotorSwitch("a12"), leadertest.AddMotorSwitch("a23"), leadertest.AddMotorSwitch("a34")}, changes...)...)
 }
 
@@ -108,7 +109,8 @@ func TestBranchBesideAFaultIsPickedUpOnlyIfItsOwnFeederIsSlowAndCapacityIsSpare(
 
 func TestLockoutOfTheBackupStartsNoGrantOpenInTheDeadTime(t *testing.T) {
 	makeUndirected := func(record *grid.SwitchRecord) { record.Indicator = grid.IndicatorUndirected.String() }
-	f := startWithLastDeadTime(t, 9, leadertest.ChangeSwitch("a12", makeUndirected), leadertest.ChangeSwitch("a23", makeUndirected))
+	f := startWithLastDeadTime(t, 9, leadertest.ChangeSwitch("a12", makeUndirected),
+		leadertest.ChangeSwitch("a23", makeUndirected))
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
 	f.WaitUntil(func() bool { return f.GetSwitch("ab").Closed || f.GetSwitch("ac").Closed })
 	f.AdvanceTime(time.Second)

@@ -27,7 +27,8 @@ type unsettledView struct{ *planView }
 
 func (v unsettledView) CanEnergize(segment grid.SegmentIndex) bool {
 	s := v.getSegment(segment)
-	return s.awaitsEvidence && !s.holdsFault && v.Draft.SegmentMode(segment) == state.Automatic && v.releaser.FindObstacle(segment, release.Automatic) == nil
+	return s.awaitsEvidence && !s.holdsFault && v.Draft.SegmentMode(segment) == state.Automatic &&
+		v.releaser.FindObstacle(segment, release.Automatic) == nil
 }
 
 // CanClose permits only closes that have a supply now. A cut for any other would put closes in series.

@@ -90,7 +90,8 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 				reason.Detail += fmt.Sprintf(" (switch %s)", r.Model.Switches[sw].ID)
 			}
 		}
-		if refusal := v.findRefusal(member); refusal != "" && (isUnrestored || reason.Cause == causeRestoring) && !v.segments[index].isExcluded {
+		if refusal := v.findRefusal(member); refusal != "" && (isUnrestored || reason.Cause == causeRestoring) &&
+			!v.segments[index].isExcluded {
 			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal
 		}
 		r.explanations[member] = explanation{reason, r.Now + term.TransferInterval}

@@ -13,7 +13,9 @@ import (
 
 func TestTemporaryFaultsAndLateralsAddNoCutToAPickup(t *testing.T) {
 	changes := []func(*grid.Network){leadertest.AddReclosing("c-cb"),
-		leadertest.ChangeSwitch("c-cb", func(record *grid.SwitchRecord) { record.RecloseS, record.ResetS = []float64{0.5}, 1 }),
+		leadertest.ChangeSwitch("c-cb", func(record *grid.SwitchRecord) {
+			record.RecloseS, record.ResetS = []float64{0.5}, 1
+		}),
 		leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.From = "a2" })}
 	for number := range 20 {
 		changes = append(changes, leadertest.AddLateralOfKindFuse(fmt.Sprint("a", 2+number%3), fmt.Sprint("x", number)))

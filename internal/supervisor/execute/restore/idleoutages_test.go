@@ -18,7 +18,8 @@ func countDuring(f *leadertest.Fixture, counter string, duration time.Duration) 
 	return f.GetTerm().Counters[counter] - before
 }
 
-// addTiedFeeders adds the feeders x0, x1 and so on, on the source of feeder a. Each has two buses, and a tie to the last.
+// addTiedFeeders adds the feeders x0, x1 and so on, on the source of feeder a. Each has two buses, and a tie to the
+// last.
 func addTiedFeeders(count int) func(*grid.Network) {
 	return func(network *grid.Network) {
 		for index := range count {
@@ -88,7 +89,8 @@ func TestUnchangedOutageIsRarelyPlanned(t *testing.T) {
 
 func TestOutageBesideASupplyIsNotPlannedUntilThatChanges(t *testing.T) {
 	t.Parallel()
-	f := leadertest.StartFixture(t, rateSource("b", 2500), leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
+	f := leadertest.StartFixture(t, rateSource("b", 2500),
+		leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
 	f.PlayFault("a2")
 	f.AdvanceTime(30 * time.Minute)
 	f.ExpectDead("a2 a3")
@@ -117,7 +119,8 @@ func addTransferChain(network *grid.Network) {
 
 func TestReleaseOfATagBesideABackupPermitsATransfer(t *testing.T) {
 	t.Parallel()
-	f := leadertest.StartFixture(t, addTransferChain, leadertest.ChangeSwitch("bc", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
+	f := leadertest.StartFixture(t, addTransferChain,
+		leadertest.ChangeSwitch("bc", func(record *grid.SwitchRecord) { record.Remote = new(false) }))
 	tag := f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "m1", Options: &fenmarkv1.WriteOptions{Reason: "crew 1"}})
 	f.PlayFault("a3")
 	f.AdvanceTime(10 * time.Minute)
@@ -129,7 +132,8 @@ func TestReleaseOfATagBesideABackupPermitsATransfer(t *testing.T) {
 
 func TestChangeBesideATransferredSegmentPermitsASecondTransfer(t *testing.T) {
 	t.Parallel()
-	f := leadertest.StartFixture(t, addTransferChain, leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b2" }),
+	f := leadertest.StartFixture(t, addTransferChain,
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b2" }),
 		func(network *grid.Network) { network.Feeders[2].RatingKVA = 3500 })
 	tag := f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "m1", Options: &fenmarkv1.WriteOptions{Reason: "crew 1"}})
 	f.PlayFault("b1")
@@ -186,7 +190,8 @@ func TestRecloserIsNotPolledInItsDeadTime(t *testing.T) {
 
 func TestFailedShotEndsOnceARecloseHolds(t *testing.T) {
 	t.Parallel()
-	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1, 3} }))
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a-cb",
+		func(record *grid.SwitchRecord) { record.RecloseS = []float64{1, 3} }))
 	countTests := func() int { return len(f.GetTerm().Draft.FailedTestsOf(f.Model.GetSegmentOfBus("a3"))) }
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3", ClearsAfter: 2})
 	f.WaitUntil(func() bool { return countTests() == 1 })

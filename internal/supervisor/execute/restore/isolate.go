@@ -71,7 +71,8 @@ func (v *planView) findEnclosure(seeds []grid.SegmentIndex) (zone []grid.Segment
 func (v *planView) encloseUnknownSwitches(steps []plan.Step) bool {
 	isUnknown := func(sw grid.SwitchIndex) bool {
 		// The reports of a large area delay some of its controllers until they seem silent.
-		return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && position.Get(v.estimate.Timeline, sw) == position.Unknown &&
+		return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) &&
+			position.Get(v.estimate.Timeline, sw) == position.Unknown &&
 			(len(v.area) <= maxEarlySegments || v.isUnreachable(sw))
 	}
 	isClosedAfterSteps := func(sw grid.SwitchIndex) bool {

@@ -83,8 +83,10 @@ type segmentView struct {
 
 func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
 	v := &planView{
-		LoadView: r.NewLoadView(r.Now), termServices: r.termServices, releaser: r.releaser, estimate: r.NewEstimate(), area: area,
-		segments: make([]segmentView, len(area)), positions: map[grid.SwitchIndex]bool{}, faultsPerSecond: r.faultRate.getPerSegment(r.termView), recentFaults: r.recentFaults,
+		LoadView: r.NewLoadView(r.Now), termServices: r.termServices, releaser: r.releaser, estimate: r.NewEstimate(),
+		area:     area,
+		segments: make([]segmentView, len(area)), positions: map[grid.SwitchIndex]bool{},
+		faultsPerSecond: r.faultRate.getPerSegment(r.termView), recentFaults: r.recentFaults,
 	}
 	for index, segment := range area {
 		v.segments[index] = v.readSegment(segment)
@@ -129,7 +131,8 @@ func (v *planView) contains(segment grid.SegmentIndex) bool {
 // joinsDead reports that sw counts as closed, and leads to the dead segment far. It excludes the unverified switches
 // at which state.ListOutageSegments has ended the area, since those may join the whole utility.
 func (v *planView) joinsDead(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-	return v.Draft.IsDead(far) && v.IsClosed(sw) && (!v.Draft.Switch(sw).Unverified || v.Draft.IsClosed(sw) || v.contains(far))
+	return v.Draft.IsDead(far) && v.IsClosed(sw) &&
+		(!v.Draft.Switch(sw).Unverified || v.Draft.IsClosed(sw) || v.contains(far))
 }
 
 // getSegment returns the view of a segment. Changes to that of one outside the area are discarded.
@@ -312,7 +315,8 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 	segments := v.Model.Switches[sw].Segments
 	return !v.Draft.IsDead(segments[grid.From]) && !v.Draft.IsDead(segments[grid.To]) &&
-		v.isAvailable(sw) && !v.Draft.Switch(sw).Stuck && v.Draft.SwitchMode(sw) == state.Automatic && len(v.listSupplyModes(sw)) == 0 &&
+		v.isAvailable(sw) && !v.Draft.Switch(sw).Stuck && v.Draft.SwitchMode(sw) == state.Automatic &&
+		len(v.listSupplyModes(sw)) == 0 &&
 		!v.HasTaggedSupply(v.IsClosed, sw)
 }
 

@@ -87,9 +87,11 @@ func (d *decision) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, 
 		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw)) + d.Contacts.GetBurstTime(sw)
 	}
 	timeout += d.Progress.InputDelay // The report may be in the leader's own queue.
-	dueAt, link, sides := d.getLossTime(segment)+d.Links.RoundTrip(sw)/2+timeout, d.Links.Link(sw), d.Model.Switches[sw].Segments
+	dueAt, link, sides := d.getLossTime(segment)+d.Links.RoundTrip(sw)/2+timeout, d.Links.Link(sw),
+		d.Model.Switches[sw].Segments
 	// A switch whose answers change nothing would otherwise be asked, and its area planned, in every round trip.
-	changedAt := max(d.Times[segment].ChangedBefore, d.Times[sides[grid.From]].ChangedBefore, d.Times[sides[grid.To]].ChangedBefore)
+	changedAt := max(d.Times[segment].ChangedBefore, d.Times[sides[grid.From]].ChangedBefore,
+		d.Times[sides[grid.To]].ChangedBefore)
 	if pause := link.SampledAfter - changedAt - promptPollTime; pause > 0 && len(d.AwaitedReports[segment]) == 0 {
 		dueAt = max(dueAt, link.ReceivedAt+min(pause, maxPollPause))
 	}

@@ -24,7 +24,8 @@ func TestIsolationGoesAroundASilentSwitchWhileClosingIsStopped(t *testing.T) {
 	f.CutRadio("a23")
 	f.PlayFault("a2")
 	f.ExpectDead("a1 a2 a3 a4")
-	leadertest.ExpectEqual(t, "whether a12 or a34 is closed", f.GetSwitch("a12").Closed || f.GetSwitch("a34").Closed, false)
+	leadertest.ExpectEqual(t, "whether a12 or a34 is closed", f.GetSwitch("a12").Closed ||
+		f.GetSwitch("a34").Closed, false)
 	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("a2 a3")
@@ -42,7 +43,8 @@ func TestStuckTieGivesWayToAnother(t *testing.T) {
 }
 
 func TestLowerForecastRestoresLoadThatALimitLeftDead(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.LimitBackup, func(network *grid.Network) { network.Feeders[2].RatingKVA = 1500 })
+	f := leadertest.StartFixture(t, leadertest.LimitBackup,
+		func(network *grid.Network) { network.Feeders[2].RatingKVA = 1500 })
 	f.ScaleLoads(0.5, "a1", "a2", "a3", "a4", "b1", "c1")
 	f.AdvanceTime(leadertest.SettleTime)
 	f.PlayFault("a3")

@@ -75,7 +75,8 @@ func (r *Restorer) startRetest(candidate retestCandidate, selected retestSelecti
 	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, selected.ListSteps(),
 		slices.Sorted(slices.Values(selected.tested)))
 	for _, segment := range selected.tested {
-		r.putPace(selectRetests, segment, r.getPace(findPace(r.termView, selectRetests, segment).count+1, maxRetestsPerOutage))
+		r.putPace(selectRetests, segment, r.getPace(findPace(r.termView, selectRetests, segment).count+1,
+			maxRetestsPerOutage))
 	}
 	for _, segment := range candidate.interrupted {
 		searches := r.Draft.Segment(segment).RetestInterruptions

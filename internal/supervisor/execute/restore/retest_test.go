@@ -18,7 +18,8 @@ import (
 func startWithUntestableSuspects(t *testing.T, bus string, changes ...func(*grid.Network)) *leadertest.Fixture {
 	addLineTest := func(record *grid.SwitchRecord) { record.LineTest = nil }
 	f := leadertest.StartFixture(t,
-		append(changes, leadertest.RemoveLineTests, leadertest.ChangeSwitch("ab", addLineTest), leadertest.ChangeSwitch("c-cb", addLineTest))...)
+		append(changes, leadertest.RemoveLineTests, leadertest.ChangeSwitch("ab", addLineTest),
+			leadertest.ChangeSwitch("c-cb", addLineTest))...)
 	failTestThroughTie(f, bus, "ac")
 	return f
 }
@@ -58,7 +59,8 @@ func TestRetestWithAStuckJointRestoresItsCustomersAndIsNotRepeated(t *testing.T)
 	f.BeginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"ac"}})
 	f.AdvanceTime(3 * leadertest.SettleTime)
 	f.ExpectDead("a1 a2 a3 a4")
-	leadertest.ExpectEqual(t, "the number of moves of c-cb", f.CountRecords(func(r trace.Record) bool { return r.Switch == "c-cb" }), 2)
+	leadertest.ExpectEqual(t, "the number of moves of c-cb",
+		f.CountRecords(func(r trace.Record) bool { return r.Switch == "c-cb" }), 2)
 }
 
 func TestJointThatIsKnownToBeStuckGetsOneRetest(t *testing.T) {
@@ -116,7 +118,8 @@ func TestLastInterruptionUsesTheUpstreamTester(t *testing.T) {
 			}
 		}
 	}, leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.To = "c2" }), leadertest.RemoveLineTests,
-		leadertest.ChangeSwitch("ab", addLineTest), leadertest.ChangeSwitch("c-cb", addLineTest), leadertest.ChangeSwitch("c12", addLineTest))
+		leadertest.ChangeSwitch("ab", addLineTest), leadertest.ChangeSwitch("c-cb", addLineTest),
+		leadertest.ChangeSwitch("c12", addLineTest))
 	failTestThroughTie(f, "a3", "ac", "a2c")
 	f.GetTerm().Draft.UpdateSegment(f.Model.GetSegmentOfBus("c2"), func(record *statepb.Segment) {
 		record.RetestInterruptions = []*statepb.RetestInterruptions{{Incident: f.GetSegment("a4").Incident, Count: 1,
@@ -124,7 +127,8 @@ func TestLastInterruptionUsesTheUpstreamTester(t *testing.T) {
 	})
 	f.AdvanceTime(time.Minute)
 	f.ExpectDead("a1 a3")
-	leadertest.ExpectEqual(t, "the number of interruptions of c2", countInterruptions(f, "c-cb")+countInterruptions(f, "c12"), 1)
+	leadertest.ExpectEqual(t, "the number of interruptions of c2",
+		countInterruptions(f, "c-cb")+countInterruptions(f, "c12"), 1)
 }
 
 func countInterruptions(f *leadertest.Fixture, id string) int {
@@ -163,7 +167,8 @@ func TestSearchCutsOffTheLastSuspectThatAnOperableSwitchSeparates(t *testing.T) 
 	for _, reorder := range []func(*grid.Network){
 		func(*grid.Network) {}, func(network *grid.Network) { slices.Reverse(network.Switches) },
 	} {
-		f := leadertest.StartFixture(t, leadertest.AddLateral("a4", "x"), leadertest.RemoveController("s-x"), leadertest.AddLateralOfKindFuse("a3", "y"),
+		f := leadertest.StartFixture(t, leadertest.AddLateral("a4", "x"), leadertest.RemoveController("s-x"),
+			leadertest.AddLateralOfKindFuse("a3", "y"),
 			leadertest.KeepLineTests("ab"), reorder)
 		f.BeginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ac"}})
 		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
@@ -176,7 +181,8 @@ func TestSearchCutsOffTheLastSuspectThatAnOperableSwitchSeparates(t *testing.T) 
 
 // The failed shots of a-cb met the lateral x too, and the report covers only the trunk.
 func TestRetestReachesASuspectLateralThroughItsRepairedTrunk(t *testing.T) {
-	f := leadertest.StartFixture(t, removeTies, leadertest.AddLateralOfKindFuse("a2", "x"), leadertest.KeepLineTests("a-cb"),
+	f := leadertest.StartFixture(t, removeTies, leadertest.AddLateralOfKindFuse("a2", "x"),
+		leadertest.KeepLineTests("a-cb"),
 		leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1} }))
 	removeFault := f.PlayFault("a2")
 	f.AdvanceTime(leadertest.SettleTime)

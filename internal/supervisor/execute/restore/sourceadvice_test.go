@@ -23,7 +23,8 @@ func TestOutagesOfALostSourceShareItsIncidentAndNameIt(t *testing.T) {
 	f.AdvanceTime(2 * time.Second)
 	f.ExpectOutages("a1:source_lost b1:source_lost a2:source_lost a3:source_lost a4:source_lost")
 	for _, bus := range []string{"a1", "a4", "b1"} {
-		leadertest.ExpectEqual(t, "the incident of "+bus, f.GetSegment(bus).Incident, f.GetTerm().Draft.GetSourceLoss(0).Incident)
+		leadertest.ExpectEqual(t, "the incident of "+bus, f.GetSegment(bus).Incident,
+			f.GetTerm().Draft.GetSourceLoss(0).Incident)
 	}
 	f.ExpectMatch(describeLostSource(f), "waits for source_loss_delay_s.*behind a-cb and b-cb as live.* / Wait")
 	f.ExpectEffects(&fenmarkv1.PlaceTagRequest{Bus: "a2", Options: &fenmarkv1.WriteOptions{DryRun: true}},
@@ -71,7 +72,8 @@ func TestReturnedSourceAdvisesOneReturnOfAllItsFeeders(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.ShareSource)
 	returnSource := loseSource(f, "a")
 	f.AdvanceTime(pickupTime)
-	leadertest.ExpectEqual(t, "the number of feeders whose return is advised", len(f.NewStateAdvisor().ListOffNormalFeeders()), 0)
+	leadertest.ExpectEqual(t, "the number of feeders whose return is advised",
+		len(f.NewStateAdvisor().ListOffNormalFeeders()), 0)
 	returnSource()
 	f.AdvanceTime(pickupTime)
 	_, action := f.NewStateAdvisor().AdviseOnReturnedSource(0)

@@ -19,10 +19,11 @@ func TestRetryOfAStuckSwitchKeepsTheProposedPlan(t *testing.T) {
 	f.SendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a1", ReturnToNormal: true}, "")
 	var reviewed *statepb.Plan
 	f.WaitUntil(func() bool {
-		return f.GetSwitch("a-cb").Stuck && slices.ContainsFunc(f.GetTerm().Draft.ActivePlans(), func(active *statepb.Plan) bool {
-			reviewed = active
-			return active.State == statepb.PlanState_PLAN_STATE_PROPOSED
-		})
+		return f.GetSwitch("a-cb").Stuck && slices.ContainsFunc(f.GetTerm().Draft.ActivePlans(),
+			func(active *statepb.Plan) bool {
+				reviewed = active
+				return active.State == statepb.PlanState_PLAN_STATE_PROPOSED
+			})
 	})
 	f.AdvanceTime(leadertest.SettleTime)
 	if active := f.GetTerm().Draft.ActivePlan(reviewed.Id); active.GetState() != statepb.PlanState_PLAN_STATE_PROPOSED {
@@ -95,7 +96,8 @@ func TestRetriesOfIsolatingOpensKeepTheProposedPlan(t *testing.T) {
 		return reviewed != nil
 	})
 	f.AdvanceTime(3 * leadertest.SettleTime)
-	leadertest.ExpectEqual(t, "the version of the proposed plan", f.GetTerm().Draft.ActivePlan(reviewed.Id).GetVersion(), reviewed.Version)
+	leadertest.ExpectEqual(t, "the version of the proposed plan", f.GetTerm().Draft.ActivePlan(reviewed.Id).GetVersion(),
+		reviewed.Version)
 	freeSwitches()
 	f.AdvanceTime(3 * leadertest.SettleTime)
 	f.ExpectDead("a2")

@@ -39,7 +39,8 @@ func (r *Restorer) getPace(count, freeCount int) transferPace {
 func (r *Restorer) pauseFailedTransfers() {
 	for _, segment := range r.FailedTransfers {
 		if r.Draft.IsDead(segment) {
-			r.putPace(selectTransfers, segment, r.getPace(max(findPace(r.termView, selectTransfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
+			r.putPace(selectTransfers, segment, r.getPace(max(findPace(r.termView, selectTransfers, segment).count,
+				maxTransfersPerOutage), maxTransfersPerOutage))
 		}
 	}
 	r.FailedTransfers = nil

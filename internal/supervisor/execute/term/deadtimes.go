@@ -30,7 +30,8 @@ func countFailedShots(events []switchio.Event, resetTime time.Duration) (shotCou
 			trippedAt = event.Time
 		case event.Closed != previous.Closed:
 			// Any other move, or a reclose that may have lasted for resetTime, ended an earlier sequence.
-			if event.Cause != switchio.CauseReclose || shotCount < 0 || telemetry.Lengthen(trippedAt-event.Time) > resetTime-sequenceMargin {
+			if event.Cause != switchio.CauseReclose || shotCount < 0 ||
+				telemetry.Lengthen(trippedAt-event.Time) > resetTime-sequenceMargin {
 				return shotCount, deadSince
 			}
 		}

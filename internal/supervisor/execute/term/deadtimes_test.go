@@ -19,7 +19,8 @@ func parseEvents(t *testing.T, text string) []switchio.Event {
 			t.Fatal(err)
 		}
 		event := events[len(events)-1]
-		event.Sequence, event.Time, event.TestFailed, event.Epoch = event.Sequence+1, time.Duration(seconds)*time.Second, false, 0
+		event.Sequence, event.Time, event.TestFailed, event.Epoch = event.Sequence+1, time.Duration(seconds)*time.Second,
+			false, 0
 		switch name {
 		case "trip":
 			event.Closed, event.Cause = false, switchio.CauseProtection

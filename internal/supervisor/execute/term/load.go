@@ -38,14 +38,15 @@ func (v LoadView) MayBeOpen(sw grid.SwitchIndex) bool {
 	return !v.Draft.IsClosed(sw) || v.Draft.Switch(sw).Pending != nil || v.mayOpenByGrant(sw)
 }
 
-// mayOpenByGrant reports a dead switch beside a suspect that a line test may energize. The controllers may place a fault
-// there by evidence that the leader lacks, and open sw before that close ends.
+// mayOpenByGrant reports a dead switch beside a suspect that a line test may energize. The controllers may place a
+// fault there by evidence that the leader lacks, and open sw before that close ends.
 func (v LoadView) mayOpenByGrant(sw grid.SwitchIndex) bool {
 	device := &v.Model.Switches[sw]
-	return device.Remote && v.term.IsDeadSwitch(sw) && slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
-		counted := estimate.Verdict(v.Draft.Segment(side).Restriction.GetCounted())
-		return counted != estimate.Clear && counted.AllowsLineTest()
-	})
+	return device.Remote && v.term.IsDeadSwitch(sw) &&
+		slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+			counted := estimate.Verdict(v.Draft.Segment(side).Restriction.GetCounted())
+			return counted != estimate.Clear && counted.AllowsLineTest()
+		})
 }
 
 // loadSample is a lower bound on a feeder's load scale, without cold load, at a local time.
@@ -121,7 +122,8 @@ func (v LoadView) GetColdFactor(segment grid.SegmentIndex) float64 {
 
 // InterruptedScale is LoadScale for a live segment after a transfer.
 func (v LoadView) InterruptedScale(segment grid.SegmentIndex) float64 {
-	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment), v.Settings.ColdLoad.GetFactor(v.closeDelay+BlockedTimeout))
+	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment),
+		v.Settings.ColdLoad.GetFactor(v.closeDelay+BlockedTimeout))
 }
 
 // getHeldColdFactor returns the factor that earlier outages still cause.

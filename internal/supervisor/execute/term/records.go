@@ -103,7 +103,8 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 func (r records) describeRestriction(segment grid.SegmentIndex) estimate.Restriction {
 	logged := r.Draft.Segment(segment)
 	return estimate.Restriction{
-		Counted: estimate.Verdict(logged.Restriction.GetCounted()), Imposed: estimate.Verdict(logged.Restriction.GetImposed()),
+		Counted:  estimate.Verdict(logged.Restriction.GetCounted()),
+		Imposed:  estimate.Verdict(logged.Restriction.GetImposed()),
 		OpenedAt: FromMS(logged.Restriction.GetOpenedMs()), RaisedAt: FromMS(logged.Restriction.GetRaisedMs()),
 		Trippers: logged.Restriction.GetTrippers(),
 		Awaited:  r.AwaitedReports[segment], SupplyCount: int(logged.UntestedSupplyCount),

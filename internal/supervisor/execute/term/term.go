@@ -99,8 +99,9 @@ func NewTools(model *grid.Model, pool workers.Pool) (tools []*Tools) {
 		checker := limits.NewChecker(model)
 		tools = append(tools, &Tools{
 			WorkerIndex: index,
-			Walker:      topology.NewWalker(model), Limits: checker, Admission: admit.NewChecker(model, checker), Planner: plan.NewPlanner(model),
-			Solver: powerflow.NewSolver(model), convertedTests: map[*statepb.FailedTest]estimate.Test{},
+			Walker:      topology.NewWalker(model), Limits: checker, Admission: admit.NewChecker(model, checker),
+			Planner: plan.NewPlanner(model),
+			Solver:  powerflow.NewSolver(model), convertedTests: map[*statepb.FailedTest]estimate.Test{},
 		})
 	}
 	return tools
@@ -163,7 +164,8 @@ func New(config Config, now time.Duration) *Term {
 	t := &Term{
 		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, tables),
 		Now: now, Since: now, steadySince: now, configuredSettings: config.Settings,
-		Times:         memory.RepeatValue(tables, SegmentTimes{LostAfter: state.Never, ChangedBefore: now}, len(model.Segments)),
+		Times: memory.RepeatValue(tables, SegmentTimes{LostAfter: state.Never, ChangedBefore: now},
+			len(model.Segments)),
 		loadSamples:   make([]loadSample, len(model.Feeders)),
 		branchSamples: memory.MakeSlice[loadSample](tables, len(model.Segments)),
 		Agenda: Agenda{
