@@ -52,6 +52,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [runtime-overload](runtime-overload.md) | What happens past the supervisor's capacity. |
 | [leader-capacity](leader-capacity.md) | Planning on workers, what each step gained in a blackout, and why its target is missed. |
 | [leader-turns](leader-turns.md) | What bounds a turn of the leader, its serial profile, and which targets remain missed. |
+| [lost-grid](lost-grid.md) | What bounds the leader when every source is lost, when a long turn deposes it, and what still fails at full size. |
 | [idle-outages](idle-outages.md) | Why an unchanged outage is not planned again, and what wakes it. |
 | [where-the-time-goes](where-the-time-goes.md) | The hurricane at 200,000 controllers, by phase and beside its limit. |
 | [first-turn](first-turn.md) | What a new leader of a large utility does before its first close. |

@@ -59,11 +59,43 @@ remains the only known way to the target.
 - A cache of failed tests by segment outlived a removal from the draft, so the wrong test was removed. It now pairs
   them by id.
 
+## Feeders of 1,000 switches
+
+Their long turns were not estimates. Each segment that reported an unlogged outage gave an estimated cold load to every silent segment of its section, and each of those logged the whole record.
+The stacks of the deposed leaders were in encoding and decoding that entry.
+
+| change | what it gains by itself |
+| --- | --- |
+| A segment keeps at most four estimated cold loads, and a section adds them once in a step. | Applying the log fell from 2.2 s to under 1.2 s of the replicas' CPU, and a run on an overloaded machine had no election, against two. That run also had [the new rule for busy notices](lost-grid.md#whether-a-long-turn-should-depose-a-leader). |
+| Planning makes no walk for the modes of a supply while every mode is automatic. | It was 10% of the serial time. |
+| One recheck of an unconfirmed section covers all of its segments. | No gain was shown: that call stayed at about 1.4 s of CPU. |
+
+The target of 1.5 s is at the floor. The model of [lost-grid](lost-grid.md#what-changed) gives these, in one run each:
+
+| share of the measured CPU time that is charged | 1 | 0.5 | 0.15 |
+| --- | --- | --- | --- |
+| `restore_s` p50 / p99 | 1.45 / 2.04 | 1.28 / 1.75 | 1.36 / 1.55 |
+
+With a leader nearly seven times as fast, the radio and the switches remain. A restoration of over 2 s can hide the next fault, which then costs a search of several seconds.
+The serial profile is flat: 28% judges, half of that to build each step's trees, 27% derives outages, 19% plans and 12% reviews feeders. Each builds its view of 1,000 segments again in every turn.
+The audit spends 90% of its time in load flows, one or two for the end of each lateral at each change. So its time follows the length of the outages.
+
+## Queries in a blackout
+
+The 40% of refused queries is the benchmark's figure for a phase. It includes those sent to the killed replica, which are a third, and which promise 7 does not count.
+
+A query waited for two or three turns: one to be taken in, one for the heartbeats to leave, and one for its answer. The wait for a commit after a long turn now also completes a round of proofs, and answers the queries of switches.
+So each waits for one turn, and the proof's timeout of 700 ms allows turns of nearly that length. Its own gain was not timed.
+
+Nothing here raises the rate of faults. In the model, with 8,000 faults in 7 s on 5,000 feeders, the loop is busy for 16 s, which is about 500 faults a second, and p99 is 11 s.
+The longest tasks of the parallel stages take 30 to 50% of a turn. Of the serial rest, releasing takes 21%, logging sections 18%, planning 14%, recording statuses 13% and judging 10%.
+The target needs six times that rate, so no one of them is enough.
+
 ## Open
 
 - `38e36748` line-tested a located fault in each of three real blackouts, and the later code in none. Whether those
   had the cause above was not traced, so an overloaded leader may still have another.
-- The loss of every source makes 38 segments dead for each feeder, serially, and still deposes a full-size leader.
+- The loss of every source makes 38 segments dead for each feeder, serially, and [still deposes a full-size leader](lost-grid.md).
 - On large feeders, each turn builds the timelines of its sections again, at about 1,000 segments each. That is the
   largest cost there. A timeline that outlives the turn needs invalidation by switch.
 - The cost of fuses is spread over the planner's network, the load flow and the judge's walks, each linear in segments.

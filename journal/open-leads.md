@@ -29,7 +29,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
-- `grid-return` on real processes causes over 100 elections at 5,000 feeders, and a livelock at 25,000 ([measurements](where-the-time-goes.md#the-return-of-a-grid)).
+- `grid-return` at 25,000 feeders has 19 elections, opens only 15,700 breakers before the controllers stop, and cannot be audited. A first leader of that fleet can stall for 20 s ([measurements](lost-grid.md#what-stands-in-the-way)).
 
 ## No wrong answer
 

@@ -152,3 +152,4 @@ The two needless elections came at 674 and 677 s, in a series of turns of 0.4 to
 | 100 | before `70d68075` | In `simulate`, which charges nothing for CPU: no violation, and no close before the resume. |
 
 A turn has no bound on the size of one dead area, which here is most of the utility. Each election makes the successor plan it again.
+[lost-grid](lost-grid.md) corrects that diagnosis, and has the later runs.
