@@ -6,6 +6,7 @@ It used two more methods:
 - **Doctored traces.** For each exemption that the auditor gained, it wrote traces just outside that exemption, which must still fail.
 - **Shifted cases.** It moved one or two events of a regression case to between 0.03 and 4.5 s before or after another event, and looked for unsafe moves.
   A fix for one seed often leaves its neighbours in time. Three rounds over about 850 cases, with 10 to 12 variants each, found the last three rows below. Their other failures were known issues or limits. The script is not kept.
+  On `a1110f01`, 3 variants of each of 885 cases gave unsafe moves only in cases that are marked as known. No round counted wrong estimates.
 
 ## Defects found
 
@@ -50,6 +51,7 @@ Equal readings in two histories do not suffice. Where promise 6 conflicts with p
 | `5cd62472` | Sound | The record must still gain time and a new anchor, and no event. |
 | `064d3159` | As strict for a starved leader | It counts the CPU time of the whole process. So a busy server also keeps a leader whose loop blocks for under 1 s in every turn. |
 | `0e959a59` (a test of orders) | As strict | Its tag now attests the open on which it relies. |
+| `e679b74e` | No test was lost | The 1,907 test names, the texts of the failure messages and the number of skips are the same. The moved bodies were not read. |
 | `01e17d72` (`truth`), `69afc4d9` | Equivalent | Each switch of a group is still listed once, at its first segment. |
 
 ## Product
@@ -77,3 +79,6 @@ No defect was found in these.
 | `8ee6c195`, `3557ebdf`, `da85612a`, `df186d7c`, `483641c4`, `e0a5f920`, `b4f8c25a` | They change the schedule, the plan or an explanation. Admission is the same. |
 | `0e959a59`, after its fix | A manual tie that was ever marked open now extends a tag's blocks to the next feeder, until the holder attests it. |
 | `eda9a2cc` | It only removes the refusal. The known issues of that equipment now apply to deployments. |
+| `cd3a340d` | The wait for a commit makes no decision. A report that arrives in it is taken by a following turn. |
+| `a9c8f4c2` | Only a segment with a restriction has a timer, so a late timer keeps that restriction. |
+| `a1110f01` | A script found the same tokens in all 249 files, apart from comments, separators and split strings. |
