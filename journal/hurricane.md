@@ -2,7 +2,7 @@
 
 `hurricane`, `derecho`, `ice-days`, `grid-loss` and `hurricane-peak` were defined, and none had run at full size. At `00eb89a0`, 100 s of CPU took
 `hurricane` to 448 s of its 8,040, and `ice-days` to under 8 of its 72 hours. [baseline.md](baseline.md#the-third-baseline) has the results.
-All times here are from a shared 32-core machine at load averages of 20 to 110, so only the counts are exact.
+All times here are from a shared 32-core machine at load averages of 20 to 110, so only the counts are exact. [The targets](#the-targets) has the present figures.
 
 ## The cost was the leader's
 
@@ -142,8 +142,39 @@ The first guess was that silent radios set the tail, as on the reference utility
 
 ## Three days of ice
 
-A full run now takes 17 to 23 minutes of one core, since [waiting outages](idle-outages.md) no longer cost CPU. Its profile is flat. Every run ended with each switch normal and no restriction.
+A full run now takes 17 to 23 minutes of one core, since [waiting outages](idle-outages.md) no longer cost CPU. Its profile is flat. Seeds 430001 and 430002 each ended with every switch normal and no restriction.
+In the first, nine segments had waited for up to 31 h behind empty batteries. After the [fix of the retests](bugs/laterals-stop-retests.md) it has no violation, and its avoidable minutes fell from 3.3 to 1.3%.
 
 **Memory is bounded, and does not return to its start.** In seed 430001 the leader's snapshot grew from 28 kB to 1,922 kB. Of that, 1,696 kB are the last 5,568 plans and 3,986 receipts, which are kept on purpose, up to 10,000 each.
 The rest is one record for each segment and switch that had an outage. In seed 430002, the three replicas' live heap was 9 MB at the start, 70 MB at 36 h, 34 MB at 48 h and 47 MB at the end.
 No run has reached the limit on plans.
+
+## The targets
+
+The figures are at `a1110f01`, simulated at full size on new seeds from 530001, unless stated. No run broke a safety promise. [Performance](../docs/performance.md) has the commands.
+On the same seeds the third baseline had a p50 of 32.3 s against 26.9 in the seven hurricanes that it finished, and of 32.0 against 25.0 in `derecho`. Its violations were 147 against 12, and 241 against 46.
+Each seed ran once, since virtual time repeats exactly.
+
+| target | workload, runs | figure | floor | what stands in the way |
+| --- | --- | --- | --- | --- |
+| p50 of 25 s | `hurricane`, 12 | **27.8** | 21.2 | A third of the samples need the lockout and then a motor's open. [Isolating earlier](dead-times.md#when-to-act) meets the target, and cost 1.5% more customer-minutes. |
+| | `derecho`, 12 | 25.0, at the limit | 15.3 | The same |
+| | `hurricane-peak`, 3; and 2 real at `efb9f227`, on a loaded machine | **26.1**; **28.3** | 21.1; 17.9 | The same |
+| p99 of 45 s | `hurricane`, 12 | **2,818**; 57 if restored | 36.8 | Promise 1. The floor knows every fault, but 3 to 7% of the samples of the traced storms are undecidable after a failed line test. |
+| | `derecho`, 12 | **1,845**; 58 if restored | 43.3 | The same |
+| | `hurricane-peak`, 3; 2 real | **566**; **556** | 34.2; 35.9 | The same |
+| No violation | `hurricane`, 12 | **19 in 3 runs** | 0 | These were not traced. In the traced storms, the largest remaining cause is a backup's silent recloser. |
+| | `derecho`, 12 | **46 in 4 runs** | 0 | The same. Two are plans that showed as applied late. |
+| | `hurricane-peak`, 3; 2 real | **82**; **82**, in every run | 0 | Not traced |
+| No stranded load, in kW a run | `hurricane`, 12 | **3,858** | 3,700 undecidable | Promise 1, and the violations above |
+| | `derecho`, 12 | **5,648** | 5,356 undecidable | The same |
+| | `hurricane-peak`, 3; 2 real | **32,273**; **35,489** | 30,411; 31,800 undecidable | The same |
+| Avoidable minutes of 3% | `hurricane`, 12; `derecho`, 12; `hurricane-peak`, 3 | 1.4; 2.1; 2.4 | 0.7 to 1.1 undecidable, in the traced storms | Met |
+| | `ice-days`: seed 430001 at `42582887`; 430002 at `806c5750` | 1.3; **6.1** | 0.8; 1.5 undecidable | Two runs decide nothing. Three feeders had 82% of the second one's, one of them behind failed shots. It was not repeated after the fixes. |
+| 0.2 needless operations a momentary sequence | the three storms; `ice-days`, 2 | 0.05, 0.09 and 0.10; 0.11 and 0.05 | 0 | Met |
+| No hidden fault is energized twice | `hurricane` and `derecho` on 50 feeders, 12 each, at `42582887` | **14 of 126** faults, 5 of them three times | 1 energization, with no line test | All 14 followed the return of a source in one run, after 95 minutes. In the case that was traced, a fault further out masked the nearer one. Closing zone by zone would avoid that, at a motor's open and close for each, and was not tried. |
+| 95% of the load back in 60 s | `grid-loss`, 12 | 99.9% by kW | p99 of 12.1 s | Met. One plan showed as applied late. |
+| p99 of 18 s | `slow-switches`, 12 from 520001; 3 real at `728f6cef` | **22.8**; **25.1** | 8.1 | Each hidden fault costs a round of 8 s. [Three designs](slow-switches.md) were tried. |
+| p99 of 0.35 s | `fibre`, 6 real at `806c5750` | **0.65** | 0.17 | Hidden faults, the failover and the silence timeout of 400 ms. Nothing was tried for it. |
+| No worse than at `6ad9d68` | `leader-kill`, `sparse`, `collector-19` | See [performance](../docs/performance.md) | | |
+| A normal state, and memory as at the start | `ice-days`, 2 | Normal, with no restriction; **1.5 and 1.8 MiB more state** | | The history of plans and receipts, [above](#three-days-of-ice) |
