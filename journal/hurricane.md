@@ -176,5 +176,6 @@ Each seed ran once, since virtual time repeats exactly.
 | 95% of the load back in 60 s | `grid-loss`, 12 | 99.9% by kW | p99 of 12.1 s | Met. One plan showed as applied late. |
 | p99 of 18 s | `slow-switches`, 12 from 520001; 3 real at `728f6cef` | **22.8**; **25.1** | 8.1 | Each hidden fault costs a round of 8 s. [Three designs](slow-switches.md) were tried. |
 | p99 of 0.35 s | `fibre`, 6 real at `806c5750` | **0.65** | 0.17 | Hidden faults, the failover and the silence timeout of 400 ms. Nothing was tried for it. |
-| No worse than at `6ad9d68` | `leader-kill`, `sparse`, `collector-19` | See [performance](../docs/performance.md) | | |
+| No worse a p99 than at `6ad9d68` | `leader-kill`, `sparse`: 12 from 520001, at `4c09f4e0` | 2.20 against 2.17; 3.94 against 3.77 | | Within the noise |
+| | `collector-19`, the same | **6.86** against 5.38 | | [The count rule needs the deferred reports](compact-reports.md#the-count-rule-needs-the-deferred-reports) |
 | A normal state, and memory as at the start | `ice-days`, 2 | Normal, with no restriction; **1.5 and 1.8 MiB more state** | | The history of plans and receipts, [above](#three-days-of-ice) |
