@@ -35,8 +35,8 @@ func TestModelChanges(t *testing.T) {
 	f.run("fenmark admin model apply next.json", "0 differences")
 	removedID, splitBusID := f.editNetwork(f.joinPath("next.json"))
 	f.expect(`jq '.switches[0].from = "absent"' next.json >bad.json; fenmark admin model diff bad.json`, 2, "bad.json", "absent")
-	f.expect(`jq '.switches[0] += {interlock: "start", line_test: false}' next.json >bad.json; fenmark admin model apply bad.json`,
-		2, `support interlock "start"`)
+	f.run(`jq '.switches[0] += {interlock: "start", line_test: false}' next.json >start.json
+		fenmark admin model diff start.json`, "interlock: default -> start")
 	f.expect("fenmark admin model diff next.json --substation absent=$GATEWAY", 2, "absent")
 
 	f.run("fenmark tags place --reason crew --switch " + removedID)
