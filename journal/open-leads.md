@@ -17,6 +17,9 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 | `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
 | `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
+- At `e2f1adbd`, a close overloads an element in the seeds 42001961, 42003741, 42004358 and 46000986 of `--ordinary --practices`. None is traced.
+- On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure, and one history event said "energized under a tag" for a supply that preceded the tag ([last check](last-check.md)).
+- All three runs of `soak --ordinary` in that check stranded load, and in one, two blocks of reclosing outlasted their tags by 25 and 27 s. The soak's check of approvals ignores that a return to normal replaces one.
 - At `7d5d3ccf`, in seed 41400472 of `--ordinary --practices`, a crew closes a switch while the dead close of a retest travels, and that close completes onto the fault.
 - At `7d5d3ccf`, the [DNP3 storm](dnp3-adapter.md#storms) of seed 13 never plans a clear segment that has a supply at two switches.
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
