@@ -91,6 +91,27 @@ Nothing here raises the rate of faults. In the model, with 8,000 faults in 7 s o
 The longest tasks of the parallel stages take 30 to 50% of a turn. Of the serial rest, releasing takes 21%, logging sections 18%, planning 14%, recording statuses 13% and judging 10%.
 The target needs six times that rate, so no one of them is enough.
 
+## Against the last release
+
+`bf84d1c9` and `7ca8cf7f` ran alternately on an idle machine, three times each, with the commands of [the manual](../docs/performance.md#the-leader) and each commit's own auditor.
+The second lacks the last two changes of [lost-grid](lost-grid.md#what-changed).
+
+| | `bf84d1c9` | `7ca8cf7f` |
+| --- | --- | --- |
+| `blackout`: p50 | 12.4, 10.0, 10.5 | 8.7, 9.2, 9.1 |
+| p99, a lower bound | 27.1, 25.2, 25.7 | 23.4, 23.9, 23.6 |
+| stranded at 35 s, GW | 7.8, 6.2, 6.4 | 4.7, 5.4, 4.8 |
+| elections, of which the kill causes one | 6, 2, 1 | 1, 1, 1 |
+| plans that showed as applied late | 92, 0, 0 | 447, 334, 712 |
+| the leader's MiB | 2,588, 2,392, 2,403 | 2,132, 2,111, 2,152 |
+| feeders of 1,000 switches: p99 | 12.1, no result in 75 s, 8.1 | 5.4, 4.7, 6.1 |
+| elections after the first | 6, 4, 3 | 0, 0, 0 |
+| queries refused | 48%, no result, 23% | 2.3%, 0, 0 |
+| audit, s | 37, no result, 25 | 11, 15, 27 |
+
+Neither commit broke promise 7 in this short blackout, and the earlier one did on the large feeders. **Promise 4 is worse in the blackout.** The likely cause is the bound on a turn's reports, which
+delays a command's result. That was not traced.
+
 ## Open
 
 - `38e36748` line-tested a located fault in each of three real blackouts, and the later code in none. Whether those

@@ -1,6 +1,6 @@
 # Measuring the release
 
-The manual's figures came from six commits, and most from the release before last. They were all measured again or removed.
+The manual's figures came from six commits, and most from the release before last. Those of the storms, the leader and the reads were measured again or removed, but for the full fleet, which needs ten machines.
 
 ## Method
 
@@ -11,15 +11,37 @@ Each was one `fenmark bench --runs 1`, and their `samples.json` were pooled as `
 
 Each cell is 12 simulated storms from seed 520001, with that commit's own binaries and auditor: pooled p50 / p99, and the mean unrestored kW.
 
-| workload | `6ad9d68` | `bf84d1c9` | `4c09f4e0` |
-| --- | --- | --- | --- |
-| `leader-kill` | 0.83 / 2.17; 34,120 | 0.83 / 2.24; 34,332 | 0.85 / 2.20; 34,255 |
-| `sparse` | 0.89 / 3.77; 72,660 | 0.89 / 4.22; 73,152 | 0.89 / 3.94; 73,016 |
-| `no-line-tests` | | 0.86 / 3.91; 34,339 | 0.85 / 3.03; 34,428 |
-| `protective-line-tests` | | 0.85 / 3.59; 34,381 | 0.84 / 3.50; 34,440 |
-| `collector-19` | 1.27 / 5.38; 34,157 | | 2.08 / 6.86; 34,123 |
+| workload | `6ad9d68` | `bf84d1c9` | `4c09f4e0` | `a1110f01` |
+| --- | --- | --- | --- | --- |
+| `leader-kill` | 0.83 / 2.17; 34,120 | 0.83 / 2.24; 34,332 | 0.85 / 2.20; 34,255 | 0.85 / 2.24; 34,263 |
+| `sparse` | 0.89 / 3.77; 72,660 | 0.89 / 4.22; 73,152 | 0.89 / 3.94; 73,016 | 0.89 / 3.94; 72,526 |
+| `no-line-tests` | | 0.86 / 3.91; 34,339 | 0.85 / 3.03; 34,428 | 0.85 / 3.54; 34,130 |
+| `protective-line-tests` | | 0.85 / 3.59; 34,381 | 0.84 / 3.50; 34,440 | 0.85 / 3.30; 34,411 |
+| `collector-19` | 1.27 / 5.38; 34,157 | | 2.08 / 6.86; 34,123 | 2.09 / 6.58; 34,315 |
 
-The goal against `bf84d1c9` was unrestored load within 1% and no worse a p99. Against `6ad9d68` it was no worse a result, which [`collector-19` misses](compact-reports.md#the-count-rule-needs-the-deferred-reports).
+The goal against `bf84d1c9` was unrestored load within 1% and no worse a p99, which holds. Against `6ad9d68` it was no worse a result. [`collector-19` misses that](compact-reports.md#the-count-rule-needs-the-deferred-reports).
+The other two are 3 and 5% worse in p99. That is less than the last two columns differ in `no-line-tests`, so it may be noise.
+
+## Against the third baseline
+
+The same simulated storms from seed 530001, at full size, each commit with its own auditor. Virtual time does not depend on the machine, so each ran once.
+`611f79e5` finished only 7 of the 12 hurricanes in 13 minutes, so that row leans toward the cheaper storms.
+
+| workload | commit | p50 / p90 / p99 | stranded kW | violations, in runs | wall time of a run, s |
+| --- | --- | --- | --- | --- | --- |
+| `hurricane`, those 7 | `611f79e5` | 32.3 / 56.9 / 3,202 | 3,756 | 147 in 7 | 568 to 777 |
+| | `a1110f01` | 26.9 / 42.6 / 2,818 | 3,191 | 12 in 2 | 354 to 486, for all 12 |
+| `derecho`, 12 | `611f79e5` | 32.0 / 56.7 / 2,386 | 7,320 | 241 in 11 | 223 to 423 |
+| | `a1110f01` | 25.0 / 47.6 / 1,845 | 5,648 | 46 in 4 | 156 to 225 |
+| `grid-loss`, 12 | `611f79e5` | 8.1 / 20.4 / 44.1 | 0 | 3 in 3 | 133 to 190 |
+| | `a1110f01` | 8.6 / 20.7 / 41.7 | 0 | 1 in 1 | 103 to 138 |
+
+In the two valid real runs of `hurricane-peak`, the first close followed the leader's kill by 1.9 and 55.9 s. The second looked like a stall, and was none: the first sampled loss of supply near
+the kill came 25 s after it, and was restored in 31 s. So that workload's kill says little about a failover.
+
+## Real storms at `806c5750`
+
+Six runs each from seed 510001, with no violation, had a p50 / p99 of 0.87 / 2.54 s in `leader-kill`, 0.92 / 4.02 s in `sparse` and 0.25 / 0.65 s in `fibre`. One `leader-kill` had its first close after 0.93 s, and the others within 0.33 s.
 
 ## Why `fibre` misses 0.35 s
 
@@ -197,3 +219,7 @@ Of its 135 pages of repairs, **130 were provisional**, so a request for the whol
 
 `readbench flood` sends the largest requests from many viewers. In one run of 200 viewers, with 12,000 controllers, 1,500 faults and replicas limited to 2 GiB of data,
 the leader peaked at 915 MiB resident. No replica exited, no leader was replaced, and every promise was kept. That run had no tags.
+
+### A lost backhaul
+
+Of the load that a substation would otherwise have again after 30 s, 99.4% had it in 24 simulated storms from seed 55100, and over 97% in six real ones. The worst of those simulated storms had 91%, and one with seed 88101 had 72%.
