@@ -9,6 +9,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | --- | --- |
 | [authority-split](authority-split.md) | How utilities divide authority between the centre and the field, and why only the open is delegated. |
 | [level-triggered-leader](level-triggered-leader.md) | The leader derives each action from the log and the newest statuses, which every replica holds. |
+| [stage-interfaces](stage-interfaces.md) | What each stage of the leader may call, and how wide that remains. |
 | [estimator](estimator.md) | The log stores events, and one estimator derives what may be energized; compared with the rules that it replaced. |
 | [evidence](evidence.md) | Which status describes the present outage, with the counterexample behind each rule. |
 | [hidden-faults](hidden-faults.md) | How a failed line test is divided to find a fault that no indicator showed. |

@@ -20,6 +20,19 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `e2f1adbd`, a close overloads an element in the seeds 42001961, 42003741, 42004358 and 46000986 of `--ordinary --practices`. None is traced.
 - On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure, and one history event said "energized under a tag" for a supply that preceded the tag ([last check](last-check.md)).
 - All three runs of `soak --ordinary` in that check stranded load, and in one, two blocks of reclosing outlasted their tags by 25 and 27 s. The soak's check of approvals ignores that a return to normal replaces one.
+- At `a1110f01`, 177 of the 200,000 default seeds from 61000001 failed, and 152 of those restored late or stranded load. The five unsafe ones have cases, and fail at `4c09f4e0` too. These have none, and are not traced:
+
+  | failure | seeds |
+  | --- | --- |
+  | A shown fault is cleared | 61089654, 61168378 |
+  | The estimate excludes a true position | 61088424, 61146550 |
+  | A blown fuse is not listed | 61161081, and with `--ordinary --practices` 62001211 |
+  | A restriction falls with no new observation | 61127528, 61172112, and with `--ordinary --practices` 62001779 |
+  | A restriction rises with none | 61096618, 61098030, 61119031, 61148549, 61190044 |
+  | Queries are refused | 61090257 |
+  | A plan shows as applied late | 61025846, 61191770 |
+
+- In `blackout`, 334 to 712 plans show as applied late, against at most 92 at `bf84d1c9`. The cause is not traced.
 - At `7d5d3ccf`, in seed 41400472 of `--ordinary --practices`, a crew closes a switch while the dead close of a retest travels, and that close completes onto the fault.
 - At `7d5d3ccf`, the [DNP3 storm](dnp3-adapter.md#storms) of seed 13 never plans a clear segment that has a supply at two switches.
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
