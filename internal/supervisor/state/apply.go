@@ -11,7 +11,7 @@ import (
 )
 
 // Format is the version of the entry and snapshot encoding.
-const Format = 5
+const Format = 6
 
 // Decode parses a log entry or a snapshot.
 func Decode(data []byte) (*statepb.Entry, error) {
@@ -25,9 +25,9 @@ func Decode(data []byte) (*statepb.Entry, error) {
 	if entry.Format == 2 {
 		upgradeFormat2Entry(entry)
 	}
-	// Formats 4 and 5 add fields that restrict switching, so a release that would ignore them must refuse the entry. The
-	// first leader of format 5 converts the findings of the earlier formats to restrictions.
-	if entry.Format == 3 || entry.Format == 4 {
+	// Formats 4 to 6 add fields that restrict switching, so a release that would ignore them must refuse the entry. The
+	// first leader converts the findings of the formats before 5 to restrictions.
+	if entry.Format >= 3 && entry.Format < Format {
 		entry.Format = Format
 	}
 	if entry.Format != Format {
