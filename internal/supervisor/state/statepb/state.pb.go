@@ -1863,6 +1863,8 @@ type Segment struct {
 	RetestInterruptions []*RetestInterruptions `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
 	// Only on a source's own segment, whose `dead` is never set: the present or the latest loss of that source.
 	SourceLoss *SourceLoss `protobuf:"bytes,400,opt,name=source_loss,json=sourceLoss,proto3" json:"sourceLoss,omitempty"`
+	// Only on a source's own segment: the log time of the source's latest loss, even one too brief for source_loss, or 0.
+	SourceLostMs uint64 `protobuf:"varint,401,opt,name=source_lost_ms,json=sourceLostMs,proto3" json:"sourceLostMs,omitempty"`
 	// Present while no proof rules out a shown fault.
 	Restriction *Restriction `protobuf:"bytes,26,opt,name=restriction,proto3" json:"restriction,omitempty"`
 	// A proof has settled the outages up to this number.
@@ -2103,6 +2105,13 @@ func (x *Segment) GetSourceLoss() *SourceLoss {
 	return nil
 }
 
+func (x *Segment) GetSourceLostMs() uint64 {
+	if x != nil {
+		return x.SourceLostMs
+	}
+	return 0
+}
+
 func (x *Segment) GetRestriction() *Restriction {
 	if x != nil {
 		return x.Restriction
@@ -2278,6 +2287,8 @@ type SourceLoss struct {
 	Lasting bool `protobuf:"varint,4,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	// The wall time at which the source returned, or 0 while it is lost.
 	ReturnedWallMs int64 `protobuf:"varint,5,opt,name=returned_wall_ms,json=returnedWallMs,proto3" json:"returnedWallMs,omitempty"`
+	// For each breaker whose last status still showed the loss at the return: an upper bound on its clock at that time.
+	OutdatedClocks []*ClockReading `protobuf:"bytes,6,rep,name=outdated_clocks,json=outdatedClocks,proto3" json:"outdatedClocks,omitempty"`
 }
 
 func (x *SourceLoss) Reset() {
@@ -2319,6 +2330,13 @@ func (x *SourceLoss) GetReturnedWallMs() int64 {
 		return x.ReturnedWallMs
 	}
 	return 0
+}
+
+func (x *SourceLoss) GetOutdatedClocks() []*ClockReading {
+	if x != nil {
+		return x.OutdatedClocks
+	}
+	return nil
 }
 
 // Allowance limits the load that closes may connect.
@@ -4424,6 +4442,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Probed = m.Probed
 	r.FaultFound = m.FaultFound
 	r.Unpatrolled = m.Unpatrolled
+	r.SourceLostMs = m.SourceLostMs
 	r.SettledOutage = m.SettledOutage
 	r.ProvedMs = m.ProvedMs
 	r.UntestedSupplyCount = m.UntestedSupplyCount
@@ -4500,6 +4519,7 @@ func (m *SourceLoss) CloneVT() *SourceLoss {
 	r.SinceWallMs = m.SinceWallMs
 	r.Lasting = m.Lasting
 	r.ReturnedWallMs = m.ReturnedWallMs
+	r.OutdatedClocks = protobuf_go_lite.CloneVTSlice(m.OutdatedClocks)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -6564,6 +6584,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SourceLostMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SourceLostMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SourceLoss != nil {
 		size, err := m.SourceLoss.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7012,6 +7039,18 @@ func (m *SourceLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.OutdatedClocks) > 0 {
+		for iNdEx := len(m.OutdatedClocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OutdatedClocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.ReturnedWallMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReturnedWallMs))
@@ -9293,6 +9332,7 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.SourceLoss.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SourceLostMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -9341,6 +9381,10 @@ func (m *SourceLoss) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SinceWallMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Lasting)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReturnedWallMs)
+	for _, e := range m.OutdatedClocks {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12565,6 +12609,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceLostMs", wireType)
+			}
+			m.SourceLostMs = 0
+			m.SourceLostMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -12880,6 +12933,19 @@ func (m *SourceLoss) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedClocks", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.OutdatedClocks = append(m.OutdatedClocks, &ClockReading{})
+			if err := m.OutdatedClocks[len(m.OutdatedClocks)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
