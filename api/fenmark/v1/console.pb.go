@@ -2994,7 +2994,10 @@ func (x *ListEventsResponse) GetCsv() string {
 type WatchEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Start after this version. Without it, only new events are sent.
-	AfterVersion  *uint64 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
+	AfterVersion *uint64 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
+	// The log_identity of the response that gave after_version. Without it, the stream cannot detect that the log has
+	// lost that entry and reused its version.
+	LogIdentity   string `protobuf:"bytes,2,opt,name=log_identity,json=logIdentity,proto3" json:"log_identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3036,14 +3039,26 @@ func (x *WatchEventsRequest) GetAfterVersion() uint64 {
 	return 0
 }
 
+func (x *WatchEventsRequest) GetLogIdentity() string {
+	if x != nil {
+		return x.LogIdentity
+	}
+	return ""
+}
+
 type WatchEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
 	Events []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	// Resume after this version, on any replica.
+	// Resume after this version, with log_identity, on any replica.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The stream skipped these entries.
-	Gap           *HistoryGap `protobuf:"bytes,3,opt,name=gap,proto3" json:"gap,omitempty"`
+	Gap *HistoryGap `protobuf:"bytes,3,opt,name=gap,proto3" json:"gap,omitempty"`
+	// An opaque name of the log to which version refers.
+	LogIdentity string `protobuf:"bytes,4,opt,name=log_identity,json=logIdentity,proto3" json:"log_identity,omitempty"`
+	// The log has lost these entries, which the stream had passed. The stream returns to the first of their versions,
+	// which now belong to other entries.
+	Withdrawn     *HistoryGap `protobuf:"bytes,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3095,6 +3110,20 @@ func (x *WatchEventsResponse) GetVersion() uint64 {
 func (x *WatchEventsResponse) GetGap() *HistoryGap {
 	if x != nil {
 		return x.Gap
+	}
+	return nil
+}
+
+func (x *WatchEventsResponse) GetLogIdentity() string {
+	if x != nil {
+		return x.LogIdentity
+	}
+	return ""
+}
+
+func (x *WatchEventsResponse) GetWithdrawn() *HistoryGap {
+	if x != nil {
+		return x.Withdrawn
 	}
 	return nil
 }
@@ -3818,14 +3847,17 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x11.fenmark.v1.EventR\x06events\x12.\n" +
 	"\x13next_before_version\x18\x02 \x01(\x04R\x11nextBeforeVersion\x12*\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x16.fenmark.v1.HistoryGapR\x04gaps\x12\x10\n" +
-	"\x03csv\x18\x04 \x01(\tR\x03csv\"P\n" +
+	"\x03csv\x18\x04 \x01(\tR\x03csv\"s\n" +
 	"\x12WatchEventsRequest\x12(\n" +
-	"\rafter_version\x18\x01 \x01(\x04H\x00R\fafterVersion\x88\x01\x01B\x10\n" +
-	"\x0e_after_version\"\x84\x01\n" +
+	"\rafter_version\x18\x01 \x01(\x04H\x00R\fafterVersion\x88\x01\x01\x12!\n" +
+	"\flog_identity\x18\x02 \x01(\tR\vlogIdentityB\x10\n" +
+	"\x0e_after_version\"\xdd\x01\n" +
 	"\x13WatchEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.fenmark.v1.EventR\x06events\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
-	"\x03gap\x18\x03 \x01(\v2\x16.fenmark.v1.HistoryGapR\x03gap\"\xf3\x01\n" +
+	"\x03gap\x18\x03 \x01(\v2\x16.fenmark.v1.HistoryGapR\x03gap\x12!\n" +
+	"\flog_identity\x18\x04 \x01(\tR\vlogIdentity\x124\n" +
+	"\twithdrawn\x18\x05 \x01(\v2\x16.fenmark.v1.HistoryGapR\twithdrawn\"\xf3\x01\n" +
 	"\x10GetReportRequest\x12 \n" +
 	"\ffrom_unix_ms\x18\x01 \x01(\x03R\n" +
 	"fromUnixMs\x12\x1c\n" +
@@ -3978,37 +4010,38 @@ var file_fenmark_v1_console_proto_depIdxs = []int32{
 	48, // 38: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
 	29, // 39: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
 	48, // 40: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	2,  // 41: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	48, // 42: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 43: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 44: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 45: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	11, // 46: fenmark.v1.ConsoleService.ListAlarms:input_type -> fenmark.v1.ListAlarmsRequest
-	16, // 47: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	18, // 48: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	13, // 49: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
-	23, // 50: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	27, // 51: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	30, // 52: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	32, // 53: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	34, // 54: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 55: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 56: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 57: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	12, // 58: fenmark.v1.ConsoleService.ListAlarms:output_type -> fenmark.v1.ListAlarmsResponse
-	17, // 59: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	19, // 60: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	14, // 61: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
-	24, // 62: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	28, // 63: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	31, // 64: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	33, // 65: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	35, // 66: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	55, // [55:67] is the sub-list for method output_type
-	43, // [43:55] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	48, // 41: fenmark.v1.WatchEventsResponse.withdrawn:type_name -> fenmark.v1.HistoryGap
+	2,  // 42: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	48, // 43: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 44: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 45: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 46: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	11, // 47: fenmark.v1.ConsoleService.ListAlarms:input_type -> fenmark.v1.ListAlarmsRequest
+	16, // 48: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	18, // 49: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	13, // 50: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	23, // 51: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	27, // 52: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	30, // 53: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	32, // 54: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	34, // 55: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 56: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 57: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 58: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	12, // 59: fenmark.v1.ConsoleService.ListAlarms:output_type -> fenmark.v1.ListAlarmsResponse
+	17, // 60: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	19, // 61: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	14, // 62: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	24, // 63: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	28, // 64: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	31, // 65: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	33, // 66: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	35, // 67: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	56, // [56:68] is the sub-list for method output_type
+	44, // [44:56] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }

@@ -3323,6 +3323,10 @@ type Policy struct {
 	Forecast         []*ForecastStep `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
 	// The wall time of the first step of forecast, or 0 if an earlier release logged it.
 	ForecastWallMs int64 `protobuf:"varint,160,opt,name=forecast_wall_ms,json=forecastWallMs,proto3" json:"forecastWallMs,omitempty"`
+	// The clocks by which forecast keeps its schedule where log time misses a period, or absent if none was known.
+	ForecastAnchor *TimeAnchor `protobuf:"bytes,550,opt,name=forecast_anchor,json=forecastAnchor,proto3" json:"forecastAnchor,omitempty"`
+	// The time that log time has missed since forecast was set. The steps that had not started are earlier by it.
+	ForecastMissedMs uint64 `protobuf:"varint,551,opt,name=forecast_missed_ms,json=forecastMissedMs,proto3" json:"forecastMissedMs,omitempty"`
 	// The load scale that the feeders last measured, up to the highest forecast that they had confirmed. It bounds a lower forecast.
 	ConfirmedScale float64 `protobuf:"fixed64,230,opt,name=confirmed_scale,json=confirmedScale,proto3" json:"confirmedScale,omitempty"`
 	// The latest term whose election needed a replica that may have lost entries.
@@ -3428,6 +3432,20 @@ func (x *Policy) GetForecast() []*ForecastStep {
 func (x *Policy) GetForecastWallMs() int64 {
 	if x != nil {
 		return x.ForecastWallMs
+	}
+	return 0
+}
+
+func (x *Policy) GetForecastAnchor() *TimeAnchor {
+	if x != nil {
+		return x.ForecastAnchor
+	}
+	return nil
+}
+
+func (x *Policy) GetForecastMissedMs() uint64 {
+	if x != nil {
+		return x.ForecastMissedMs
 	}
 	return 0
 }
@@ -4868,6 +4886,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.GrantVersion = m.GrantVersion
 	r.GrantsCoverZones = m.GrantsCoverZones
 	r.ForecastWallMs = m.ForecastWallMs
+	r.ForecastMissedMs = m.ForecastMissedMs
 	r.ConfirmedScale = m.ConfirmedScale
 	r.UnprovedTerm = m.UnprovedTerm
 	r.EntriesLost = m.EntriesLost
@@ -4884,6 +4903,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.HasRestrictions = m.HasRestrictions
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
+	r.ForecastAnchor = protobuf_go_lite.CloneVTValue(m.ForecastAnchor)
 	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
 	r.PreviousWitnesses = protobuf_go_lite.CloneVTValue(m.PreviousWitnesses)
 	r.LostPositions = protobuf_go_lite.CloneVTSlice(m.LostPositions)
@@ -8189,6 +8209,25 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ForecastMissedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ForecastMissedMs))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ForecastAnchor != nil {
+		size, err := m.ForecastAnchor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.Allowances) > 0 {
 		for iNdEx := len(m.Allowances) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Allowances[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9728,6 +9767,11 @@ func (m *Policy) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.ForecastAnchor != nil {
+		l = m.ForecastAnchor.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ForecastMissedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -15192,6 +15236,30 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 550:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForecastAnchor", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.ForecastAnchor == nil {
+				m.ForecastAnchor = &TimeAnchor{}
+			}
+			if err := m.ForecastAnchor.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 551:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForecastMissedMs", wireType)
+			}
+			m.ForecastMissedMs = 0
+			m.ForecastMissedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
