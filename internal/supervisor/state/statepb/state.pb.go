@@ -1825,6 +1825,8 @@ type Segment struct {
 	Incident uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The wall time at which the segment was last found dead.
 	DeadSinceWallMs int64 `protobuf:"varint,6,opt,name=dead_since_wall_ms,json=deadSinceWallMs,proto3" json:"deadSinceWallMs,omitempty"`
+	// While `dead` is set: a log time after the start of that outage. An earlier repair report says nothing about its cause.
+	DeadBeforeMs uint64 `protobuf:"varint,600,opt,name=dead_before_ms,json=deadBeforeMs,proto3" json:"deadBeforeMs,omitempty"`
 	// Lower bounds on some cabinets' clocks at the start of the latest outage. They date it once its own events do not.
 	LossClocks []*ClockReading `protobuf:"bytes,150,rep,name=loss_clocks,json=lossClocks,proto3" json:"lossClocks,omitempty"`
 	// The number of the last outage whose cold load has been logged.
@@ -1961,6 +1963,13 @@ func (x *Segment) GetIncident() uint64 {
 func (x *Segment) GetDeadSinceWallMs() int64 {
 	if x != nil {
 		return x.DeadSinceWallMs
+	}
+	return 0
+}
+
+func (x *Segment) GetDeadBeforeMs() uint64 {
+	if x != nil {
+		return x.DeadBeforeMs
 	}
 	return 0
 }
@@ -4448,6 +4457,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Origin = m.Origin
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
+	r.DeadBeforeMs = m.DeadBeforeMs
 	r.OutageCount = m.OutageCount
 	r.UnconfirmedOutageCount = m.UnconfirmedOutageCount
 	r.Settling = m.Settling
@@ -6603,6 +6613,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.DeadBeforeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DeadBeforeMs))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.SourceLostMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SourceLostMs))
@@ -9372,6 +9389,7 @@ func (m *Segment) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SourceLostMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.DeadBeforeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -12659,6 +12677,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceLostMs = 0
 			m.SourceLostMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadBeforeMs", wireType)
+			}
+			m.DeadBeforeMs = 0
+			m.DeadBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
