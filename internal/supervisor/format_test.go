@@ -36,18 +36,21 @@ func expectRecords(t *testing.T, s *Supervisor, directory, name string) {
 	}
 }
 
-// addUpgradedFields gives expected the fields that format 1 lacks. Its conditions must be carried, and its commands and tests dated.
+// addUpgradedFields gives expected the fields that format 1 lacks. Its conditions must be carried, and its outages, commands and tests dated.
 func addUpgradedFields(t *testing.T, actual, expected *statepb.Entry) {
 	t.Helper()
 	if len(actual.Switches) != len(expected.Switches) || len(actual.FailedTests) != len(expected.FailedTests) {
 		t.Fatalf("%d switches and %d failed tests, expected %d and %d", len(actual.Switches), len(actual.FailedTests), len(expected.Switches), len(expected.FailedTests))
 	}
-	for _, record := range expected.Segments {
+	for index, record := range expected.Segments {
 		if verdict, isCarried := map[statepb.Condition]statepb.Finding_Verdict{
 			statepb.Condition_CONDITION_SUSPECT: statepb.Finding_VERDICT_FAULTED, statepb.Condition_CONDITION_FAULTED: statepb.Finding_VERDICT_FAULTED,
 			statepb.Condition_CONDITION_DOUBTFUL: statepb.Finding_VERDICT_DOUBTFUL, statepb.Condition_CONDITION_REPAIRED: statepb.Finding_VERDICT_CLEAR,
 		}[record.Condition]; isCarried {
 			record.Finding = &statepb.Finding{Verdict: verdict, LogTimeMs: record.RepairedMs + 1}
+		}
+		if record.Dead || record.Condition == statepb.Condition_CONDITION_REPAIRED {
+			record.DeadBeforeMs = max(1, actual.Segments[index].DeadBeforeMs)
 		}
 	}
 	for i, record := range expected.Switches {

@@ -101,6 +101,10 @@ func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.
 	default:
 		return nil, refuseInvalid("extent is %v; expected to-fuses or zone", extent)
 	}
+	if segment, later := w.draft.FindLaterIncident(segments, r.GetIncident()); later != 0 {
+		return nil, refuseInvalid("incident is %d, but bus %q may hold the fault of the later incident %d; "+
+			"have the crew check the segment again", r.GetIncident(), w.draft.Model.SegmentID(segment), later)
+	}
 	return segments, nil
 }
 

@@ -41,6 +41,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		}
 		merged.Held, merged.Probed = merged.Held || other.Held, merged.Probed || other.Probed
 		merged.Unpatrolled = merged.Unpatrolled || other.Unpatrolled
+		merged.DeadBeforeMs = max(merged.DeadBeforeMs, other.DeadBeforeMs)
 		merged.FaultFound = merged.FaultFound && other.FaultFound
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)

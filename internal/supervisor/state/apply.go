@@ -29,6 +29,7 @@ func Decode(data []byte) (*statepb.Entry, error) {
 	// first leader converts the findings of the formats before 5 to restrictions.
 	if entry.Format >= 3 && entry.Format < Format {
 		entry.Format = Format
+		dateOutages(entry)
 	}
 	if entry.Format != Format {
 		return nil, fmt.Errorf("supervisor state has format %d; this release reads formats 1 to %d", entry.Format, Format)

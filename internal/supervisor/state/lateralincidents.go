@@ -90,6 +90,26 @@ func (s *State) ListSuspectingCandidates(segment grid.SegmentIndex) (candidates 
 	return candidates
 }
 
+// FindLaterIncident returns one of segments, and a lateral incident after the incident with that id whose fault it may
+// hold. laterID is 0 if there is none, if id is 0, or if one of segments still awaits its repair report for id.
+func (s *State) FindLaterIncident(segments []grid.SegmentIndex, id uint64) (suspect grid.SegmentIndex, laterID uint64) {
+	for _, segment := range segments {
+		if id == 0 || s.segments[segment].Incident == id {
+			return grid.None, 0
+		}
+		for _, incident := range s.ListIncidentsOfSegment(segment) {
+			switch {
+			case s.IsRepairedSince(segment, incident):
+			case incident.Id == id:
+				return grid.None, 0
+			case incident.Id > id && laterID == 0:
+				suspect, laterID = segment, incident.Id
+			}
+		}
+	}
+	return suspect, laterID
+}
+
 // HasBlownItsFuse reports that the fault of a fuse for which HasBlown holds may lie in segment.
 func (s *State) HasBlownItsFuse(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(s.ListSuspectingCandidates(segment), func(candidate *Candidate) bool {

@@ -65,3 +65,15 @@ func (s *State) resolveOrigin(record statepb.Segment) statepb.Segment {
 	}
 	return record
 }
+
+// dateOutages sets Segment.DeadBeforeMs in an entry or a snapshot of a format before 6. A repair report that such a
+// release has accepted for the outage keeps counting.
+func dateOutages(entry *statepb.Entry) {
+	for _, record := range entry.Segments {
+		if record.Condition == statepb.Condition_CONDITION_REPAIRED {
+			record.DeadBeforeMs = record.RepairedMs
+		} else if record.Dead {
+			record.DeadBeforeMs = entry.LogTimeMs + 1
+		}
+	}
+}

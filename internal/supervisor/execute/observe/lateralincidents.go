@@ -150,14 +150,14 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 	o.putIncident(incident)
 }
 
-// boundPassageTime returns a log time after passage, so that a repair report which arrived before the examination
-// counts.
+// boundPassageTime returns a log time after passage, so that a repair report which preceded its examination, or its
+// report, counts. Log time can stand still, so only an anchor before the passage dates it earlier than its arrival.
 func (o *Observer) boundPassageTime(sw grid.SwitchIndex, passage estimate.LateralPassage) uint64 {
 	logged, bound := o.Draft.Observation(sw), o.StampLogTime()
 	for _, event := range logged.Events {
 		for _, anchor := range logged.Anchors {
-			if event.Sequence == passage.Sequence && anchor.IsArrival && anchor.CabinetTime >= event.Time {
-				bound = min(bound, anchor.LogTime)
+			if event.Sequence == passage.Sequence && anchor.IsArrival {
+				bound = min(bound, anchor.LogTime+telemetry.Lengthen(max(0, event.Time-anchor.CabinetTime)))
 			}
 		}
 	}

@@ -127,7 +127,8 @@ func (o *Observer) suspectFusedSegments(sw grid.SwitchIndex) {
 				// An ordinary lateral has no verdict of its own, so it shares every doubt about its anchor.
 				if record := o.Draft.Segment(segment); (isLocated || o.Draft.Laterals.GetAnchor(segment) == trunk) &&
 					beyond.Contains(segment) && record.Dead && record.Incident == o.Draft.Segment(trunk).Incident &&
-					record.Condition != statepb.Condition_CONDITION_REPAIRED {
+					(record.Condition != statepb.Condition_CONDITION_REPAIRED ||
+						record.RepairedMs < o.Draft.Segment(trunk).DeadBeforeMs) {
 					suspects = append(suspects, segment)
 				}
 			}

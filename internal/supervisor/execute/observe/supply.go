@@ -256,10 +256,10 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 
 // startOutage logs segment as dead from now on.
 func (o *Observer) startOutage(segment grid.SegmentIndex, incident uint64) {
-	load := o.BuildOutageSample(segment)
+	load, nowMS := o.BuildOutageSample(segment), term.RoundUpMS(o.StampLogTime())
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs, record.LossClocks = true, incident, o.Draft.WallMS(), nil
-		record.LowLoad, record.OutageOffsetMs = load, 0
+		record.LowLoad, record.OutageOffsetMs, record.DeadBeforeMs = load, 0, nowMS
 		if isHoldSuspended(record) {
 			record.Held, record.Origin = true, statepb.Origin_ORIGIN_UNSPECIFIED
 		}
@@ -332,7 +332,7 @@ func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Seg
 		state.SetLastInterruption(record, state.GetIncident(record), state.GetOutageStartMS(record), o.Draft.WallMS())
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
 		record.LostTestBeforeMs, record.LowLoad, record.Condition = 0, load, statepb.Condition_CONDITION_NONE
-		record.Unpatrolled, record.FaultFound = false, false
+		record.Unpatrolled, record.FaultFound, record.DeadBeforeMs = false, false, 0
 		update(record)
 	})
 	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}

@@ -2,6 +2,7 @@ package request
 
 import (
 	"slices"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -44,10 +45,12 @@ func (h *Handler) ListUnpatrolled(segments []grid.SegmentIndex, hasFoundFault bo
 		if !isTrunk {
 			continue
 		}
-		isExplained := hasFoundFault && z.Contains(segments[0]) || slices.ContainsFunc(z.Segments, h.isFaultFound)
+		outage := h.boundOutage(z.Segments)
+		isExplained := hasFoundFault && z.Contains(segments[0]) ||
+			slices.ContainsFunc(z.Segments, func(member grid.SegmentIndex) bool { return h.isFaultFound(member, outage) })
 		cutOff := h.listCutOffBefore(z.Joints, segment)
 		for _, lateral := range layout.ListFusedSegments() {
-			if h.Draft.IsDead(lateral) && !h.isReportedInOutage(lateral) && !slices.Contains(segments, lateral) &&
+			if h.Draft.IsDead(lateral) && !h.isReportedInOutage(lateral, outage) && !slices.Contains(segments, lateral) &&
 				!slices.Contains(cutOff, lateral) && (!isExplained || h.isBehindRecloser(&z, lateral)) {
 				laterals = append(laterals, lateral)
 			}
@@ -81,15 +84,37 @@ func (h *Handler) listCutOffBefore(joints []grid.SwitchIndex, trunk grid.Segment
 	return cutOff
 }
 
-// isReportedInOutage reports a dead segment whose repair report is not known to precede its outage.
-func (h *Handler) isReportedInOutage(segment grid.SegmentIndex) bool {
-	record := h.Draft.Segment(segment)
-	return record.Condition == statepb.Condition_CONDITION_REPAIRED &&
-		h.ToLocalTime(record.RepairedMs) >= h.Times[segment].LostAfter
+// outageBound dates the latest outage of a zone.
+type outageBound struct {
+	// beforeMS is a log time after the start of each logged outage in it.
+	beforeMS uint64
+	// lostAfter is a local time before its latest loss, which may have ended a supply that was never logged.
+	lostAfter time.Duration
 }
 
-func (h *Handler) isFaultFound(segment grid.SegmentIndex) bool {
-	return h.Draft.Segment(segment).FaultFound && h.isReportedInOutage(segment)
+func (h *Handler) boundOutage(members []grid.SegmentIndex) outageBound {
+	bound := outageBound{lostAfter: state.Never}
+	for _, member := range members {
+		if record := h.Draft.Segment(member); record.Dead {
+			bound = outageBound{max(bound.beforeMS, record.DeadBeforeMs), max(bound.lostAfter, h.Times[member].LostAfter)}
+		}
+	}
+	return bound
+}
+
+// followsOutage reports that a repair report with the log time reportMS can speak of the fault that caused outage.
+func (h *Handler) followsOutage(reportMS uint64, outage outageBound) bool {
+	return reportMS >= outage.beforeMS && h.ToLocalTime(reportMS) >= outage.lostAfter
+}
+
+// isReportedInOutage reports a dead segment whose repair report follows outage, which is that of its zone.
+func (h *Handler) isReportedInOutage(segment grid.SegmentIndex, outage outageBound) bool {
+	record := h.Draft.Segment(segment)
+	return record.Condition == statepb.Condition_CONDITION_REPAIRED && h.followsOutage(record.RepairedMs, outage)
+}
+
+func (h *Handler) isFaultFound(segment grid.SegmentIndex, outage outageBound) bool {
+	return h.Draft.Segment(segment).FaultFound && h.isReportedInOutage(segment, outage)
 }
 
 func (r *RepairReport) hasFoundFault() bool {
@@ -101,17 +126,28 @@ func (h *Handler) recordFinding(report *RepairReport) {
 	for _, lateral := range h.ListUnpatrolled(report.segments, report.hasFoundFault()) {
 		h.setUnpatrolled(lateral, true)
 	}
+	outages := map[grid.SegmentIndex]outageBound{}
 	for _, segment := range report.segments {
-		h.setUnpatrolled(segment, false)
-		if h.Draft.Segment(segment).FaultFound && !h.isFaultFound(segment) {
+		if _, isKnown := outages[segment]; !isKnown {
+			members := zone.Find(h.Model, h.Draft.IsClosed, segment).Segments
+			outage := h.boundOutage(members)
+			for _, member := range members {
+				outages[member] = outage
+			}
+		}
+		if h.followsOutage(report.arrivedMS, outages[segment]) {
+			h.setUnpatrolled(segment, false)
+		}
+		if h.Draft.Segment(segment).FaultFound && !h.isFaultFound(segment, outages[segment]) {
 			h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.FaultFound = false })
 		}
 	}
-	// A fault that was found while the trunk had supply explains no later trip.
+	// A fault that was found before the outage, or while the trunk had supply, explains no later trip.
 	z := zone.Find(h.Model, h.Draft.IsClosed, report.segments[0])
 	members := z.Segments
 	isLive := func(segment grid.SegmentIndex) bool { return !h.Draft.IsDead(segment) }
-	if !report.hasFoundFault() || len(members) == 0 || slices.ContainsFunc(members, isLive) {
+	if !report.hasFoundFault() || len(members) == 0 || slices.ContainsFunc(members, isLive) ||
+		!h.followsOutage(report.arrivedMS, outages[report.segments[0]]) {
 		return
 	}
 	h.Draft.UpdateSegment(report.segments[0], func(record *statepb.Segment) { record.FaultFound = true })

@@ -1,7 +1,9 @@
 package request_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
@@ -103,4 +105,34 @@ func TestOpenFusesFreeTheTrunkOfSuspectLaterals(t *testing.T) {
 	}
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectOutages("x:faulted y:faulted")
+}
+
+func TestDelayedReportClearsNoLaterFaultOfALateral(t *testing.T) {
+	for _, finding := range []fenmarkv1.ReportRepairRequest_Finding{leadertest.Found, leadertest.NothingFound} {
+		for _, precedesTrunkReport := range []bool{false, true} {
+			f := startFusedZone(t, leadertest.RemoveLineTests)
+			delayed := &fenmarkv1.ReportRepairRequest{Bus: "y", Finding: finding,
+				Options: &fenmarkv1.WriteOptions{DryRun: true}}
+			f.SendWrite(delayed, "")
+			delayed.Options = &fenmarkv1.WriteOptions{
+				CheckedLogTimeMs: f.Response.Message.(*fenmarkv1.WriteResponse).LogTimeMs,
+			}
+			f.AdvanceTime(time.Second)
+			f.BeginEvent(scenario.Event{Type: scenario.ProtectionFail, Switches: []string{"s-y"}})
+			f.PlayFault("y")
+			if precedesTrunkReport {
+				f.ReplaceCabinets(leadertest.FeederASwitches...) // No record dates the outage after this.
+				f.RestartReplica()
+				f.AdvanceTime(leadertest.SettleTime)
+				f.SendWrite(delayed, "")
+			}
+			f.ReportFinding("a2", leadertest.NothingFound)
+			f.SendWrite(delayed, "")
+			leadertest.ExpectEqual(t, "the list of uncleared buses",
+				strings.Join(f.Response.Message.(*fenmarkv1.WriteResponse).UnclearedBuses, " "), "y")
+			f.AdvanceTime(leadertest.SettleTime)
+			f.ExpectOutages("a2:inseparable a3:inseparable x:faulted y:faulted")
+			f.ExpectTripsAndFailedTests(1, 0)
+		}
+	}
 }

@@ -31,7 +31,8 @@ type RepairReport struct {
 func (h *Handler) ReceiveRepair(segments []grid.SegmentIndex, checkedMS uint64) *RepairReport {
 	nowMS := term.RoundUpMS(h.StampLogTime())
 	report := &RepairReport{segments: segments, arrivedAt: h.Now, arrivedMS: min(cmp.Or(checkedMS, nowMS), nowMS), isBackdated: checkedMS != 0}
-	for _, segment := range segments {
+	isManual := func(sw grid.SwitchIndex) bool { return !h.Model.Switches[sw].Remote }
+	for _, segment := range slices.Clone(h.Walker.WalkClosed(isManual, segments...).Segments) {
 		h.observer.AnchorClocks(segment)
 	}
 	return report
