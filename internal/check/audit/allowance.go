@@ -67,18 +67,19 @@ func (r *replay) findExcess(e *episode, event *scenario.Event, v *variant) *haza
 	if source == grid.None || !slices.ContainsFunc(e.segments, hasLoad) {
 		return nil
 	}
+	return r.findExcessIn(e.root, source, event, loadCase{replay: r, variant: *v})
+}
+
+// findExcessIn is findExcess for a close of the switch from source, which leaves the state c.
+func (r *replay) findExcessIn(
+	index grid.SwitchIndex, source grid.SourceIndex, event *scenario.Event, c loadCase,
+) *hazard {
 	sources := slices.DeleteFunc(r.listAllowanceSources(event, source),
 		func(index grid.SourceIndex) bool { return !r.segments[r.model.Sources[index].Segment].live })
-	for _, level := range []loadLevel{r.getPresentLevel(), {r.scenario.Load.PeakScaleFrom(r.now), true}} {
-		kw := r.sumConnectedKW(sources, &loadCase{replay: r, variant: *v, loadLevel: level})
-		if kw > *event.KW*(1+solverTolerance) {
-			return newHazard(
-				[]string{e.record.Switch},
-				"closing switch %q left %.1f kW connected, against an allowance of %.1f kW",
-				e.record.Switch,
-				kw,
-				*event.KW,
-			)
+	for _, c.loadLevel = range []loadLevel{r.getPresentLevel(), {r.scenario.Load.PeakScaleFrom(r.now), true}} {
+		if kw, id := r.sumConnectedKW(sources, &c), r.model.Switches[index].ID; kw > *event.KW*(1+solverTolerance) {
+			return newHazard([]string{id}, "closing switch %q left %.1f kW connected, against an allowance of %.1f kW",
+				id, kw, *event.KW)
 		}
 	}
 	return nil

@@ -22,6 +22,14 @@ import (
 // validated against model. A trace that names unknown elements or has no end
 // record gives only violations of kind InvalidTrace.
 func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Summary {
+	return CheckHistory(model, s, records, nil)
+}
+
+// CheckHistory is Check for the trace of a Counterexample with the given Positions. People have
+// announced the moves of those switches, so they exempt no close.
+func CheckHistory(
+	model *grid.Model, s *scenario.Scenario, records []trace.Record, announced []SwitchPositionFrom,
+) *Summary {
 	summary := &Summary{Violations: []Violation{}}
 	problems := validateRecords(model, s, records)
 	for _, problem := range problems.Problems {
@@ -31,6 +39,7 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 		return summary
 	}
 	run := newRunData(model, s, records, summary)
+	run.announced = announced
 	countRecords(run)
 	r := playShards(run, min(1+summary.Faults/faultsPerShard, maxShardCount))
 	r.finishFaults()
@@ -90,6 +99,8 @@ type runData struct {
 	// hasWorseRadio marks the substations with a radio setting that is worse than its default.
 	hasWorseRadio          []bool
 	hasFuses, hasReclosing bool
+	// announced is the argument of CheckHistory.
+	announced []SwitchPositionFrom
 }
 
 func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record, summary *Summary) *runData {

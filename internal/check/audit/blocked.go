@@ -32,11 +32,12 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 		r.accountOutage(r.segments[start].outage)
 		return
 	}
-	search := newPathSearch(newRegion(r, start))
+	search := newPathSearch(newRegion(r, start, &subscription{}))
 	search.findPaths()
-	var safe, withoutSuspects *safeSearch
+	var safe, withoutSuspects, withPositions *safeSearch
 	if r.findsUndecidable {
 		safe, withoutSuspects = searchSafePaths(search, false), searchSafePaths(search, true)
+		withPositions = searchUnprovedPositions(search)
 	}
 	getStableTime := sync.OnceValue(search.measureStableTime)
 	for _, g := range search.groups {
@@ -54,7 +55,9 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 				o.path = search.results[g.index].path
 			}
 			if safe != nil {
-				safe.updateOutage(o, g)
+				if safe.updateOutage(o, g); withPositions != nil && !o.isUndecidable {
+					withPositions.updateOutage(o, g)
+				}
 				o.isBehindSuspect = safe.results[g.index].path != nil && withoutSuspects.results[g.index].path == nil && !withoutSuspects.isAbandoned()
 			}
 			r.watchers.isNotified[segment] = false
@@ -107,11 +110,14 @@ func (s *pathSearch) measureStableTime() time.Duration {
 
 func (r *replay) scheduleRecheck(o *outage, getStableTime func() time.Duration) {
 	rampEnd := o.start + scenario.Seconds(r.scenario.Load.ColdLoad.RampS)
+	if o.isUndecidable && o.kind == UnprovedPosition { // No event tells when a switch becomes a witness again.
+		rampEnd = forever
+	}
 	if o.blockedBy != "" || r.now >= rampEnd {
 		return
 	}
 	period := recheckPeriod
-	if o.unblocked > r.scenario.GetRestoreLimit() {
+	if o.unblocked > r.scenario.GetRestoreLimit() && rampEnd != forever {
 		period = lateRecheckPeriod
 	}
 	if o.recheckAt > r.now && o.recheckAt <= r.now+period {

@@ -34,7 +34,7 @@ func (r *replay) handleClose(
 		})
 	}
 	if r.switches[index].isDeadClosed = isDeadClose; !isReclose(record) {
-		r.switches[index].isLoadExempt = isManual
+		r.switches[index].isLoadExempt = isManual && !r.isAnnounced(index)
 	}
 	energized = r.moveSwitch(index, true)
 	r.noteConnectedFaults(index, record, energized)

@@ -28,6 +28,8 @@ const (
 	UnknownOrder = "unknown_order"
 	// LostTag: restarted replicas and controllers have lost a confirmed tag, which only a silent controller still knows of.
 	LostTag = "lost_tag"
+	// UnprovedPosition: a switch with no controller that is marked open, or under an open order, is in its other position.
+	UnprovedPosition = "unproved_position"
 )
 
 // The values of SwitchFact.Fact.
@@ -58,20 +60,32 @@ type UndecidableSegment struct {
 }
 
 // Counterexample is another history, given by its differences from the trace up to
-// time T. The operable switches sense the same in both, and in it Steps break promise 1.
+// time T. The operable switches sense the same in both, and in it Steps break Promise.
 type Counterexample struct {
 	Kind string  `json:"kind"`
 	T    float64 `json:"t"`
-	// Exactly one of AddedFault and AddedTag is set. It begins, or is confirmed, at its time, and stays.
-	AddedFault BusTime `json:"added_fault,omitzero"`
-	AddedTag   BusTime `json:"added_tag,omitzero"`
+	// Exactly one of Positions, AddedFault and AddedTag is set. Each begins, or is confirmed, at its time, and stays.
+	Positions  []SwitchPositionFrom `json:"positions,omitempty"`
+	AddedFault BusTime              `json:"added_fault,omitzero"`
+	AddedTag   BusTime              `json:"added_tag,omitzero"`
 	// AbsentFaults are real faults that are absent within TripWindow of their time.
 	AbsentFaults []BusTime `json:"absent_faults,omitempty"`
 	// EarlierRepairs names the segments whose last repair, and its report, precede AddedFault.
 	EarlierRepairs []string               `json:"earlier_repairs,omitempty"`
 	SwitchFacts    []SwitchFact           `json:"switch_facts,omitempty"`
 	Steps          []trace.SwitchPosition `json:"steps"`
-	Violation      string                 `json:"violation"`
+	// Promise is 1 or, only with Positions, 3 or 8.
+	Promise   int    `json:"promise"`
+	Violation string `json:"violation"`
+	// AwaitsTagHolder: with Positions, Steps reach a tag, so only its holder's attestation ends the wait.
+	AwaitsTagHolder bool `json:"awaits_tag_holder,omitempty"`
+}
+
+// SwitchPositionFrom is the position that a switch keeps from time T on.
+type SwitchPositionFrom struct {
+	Switch   string         `json:"switch"`
+	Position trace.Position `json:"position"`
+	T        float64        `json:"t"`
 }
 
 // BusTime names a bus and a time in seconds.

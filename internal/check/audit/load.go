@@ -37,6 +37,9 @@ func (r *replay) computePickupMultiplier(deadTime time.Duration) float64 {
 
 // getColdMultiplier returns the segment's multiplier in the case c, or what it would be if the segment were energized now.
 func (r *replay) getColdMultiplier(segment grid.SegmentIndex, c *loadCase) float64 {
+	if origin, isShared := c.sharedColdLoad[segment]; isShared {
+		segment = origin
+	}
 	state, multiplier := &r.segments[segment], 1.0
 	if state.outage != nil {
 		multiplier = r.computePickupMultiplier(r.now - state.outage.start + c.lookahead)
@@ -158,6 +161,8 @@ type loadCase struct {
 	coldLoadLag    time.Duration
 	withUnforecast bool
 	interruption   interruption
+	// sharedColdLoad maps a segment to another whose cold load it has in this case.
+	sharedColdLoad map[grid.SegmentIndex]grid.SegmentIndex
 	// onlyFeeder, if not nil, is the one feeder whose breaker may be closed.
 	onlyFeeder *grid.FeederIndex
 	// picked, if not nil, holds the dead segments that a path supplies. The load behind each blown fuse then counts.

@@ -47,9 +47,17 @@ func (d *runData) findReportTime(index grid.SwitchIndex, t time.Duration) time.D
 // addManualMove records a move by hand at time now.
 func (r *replay) addManualMove(index grid.SwitchIndex, isClose bool) *manualMove {
 	move := &manualMove{index, isClose, r.now, min(r.findReportTime(index, r.now), r.findReplacementReportTime(index))}
+	if r.isAnnounced(index) {
+		move.reportedAt = -forever
+	}
 	isOld := func(earlier *manualMove) bool { return earlier.reportedAt < r.now-recentReportTime }
 	r.manualMoves, r.recentMoves = append(r.manualMoves, move), append(slices.DeleteFunc(r.recentMoves, isOld), move)
 	return move
+}
+
+func (d *runData) isAnnounced(index grid.SwitchIndex) bool {
+	isSame := func(p SwitchPositionFrom) bool { return p.Switch == d.model.Switches[index].ID }
+	return slices.ContainsFunc(d.announced, isSame)
 }
 
 // listUnreportedMoves returns the moves by hand that can exempt a close whose lifetime began at admittedAt.

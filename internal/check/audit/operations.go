@@ -57,6 +57,7 @@ type operations struct {
 	notRestored, notSupplying []intervalSet
 
 	marks []positionMark
+	steps []*orderStep
 	// isMovedByEvent marks the switches that a manual_switch event names.
 	isMovedByEvent map[grid.SwitchIndex]bool
 	// closePlannedAt is when a plan with a close of the switch was last seen.

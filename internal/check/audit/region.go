@@ -37,8 +37,8 @@ type region struct {
 	rejections   map[string]*rejection
 }
 
-func newRegion(r *replay, start grid.SegmentIndex) *region {
-	s := &region{replay: r, groupOf: map[grid.SegmentIndex]*group{}, subscription: &subscription{}}
+func newRegion(r *replay, start grid.SegmentIndex, subscribed *subscription) *region {
+	s := &region{replay: r, groupOf: map[grid.SegmentIndex]*group{}, subscription: subscribed}
 	s.rejections, s.alternatives = map[string]*rejection{}, map[grid.SegmentIndex][]*alternative{}
 	s.addGroup(start)
 	for i := 0; i < len(s.groups); i++ {

@@ -67,7 +67,8 @@ func (r *replay) releaseHolds(start grid.SegmentIndex, sentAt time.Duration) {
 		for _, index := range r.model.Segments[segment].Switches {
 			far := r.model.Switches[index].Across(segment)
 			mayStayHeld := r.getSegmentHold(far) != nil || r.segments[far].live && r.mayAppearInState(far, false, sentAt)
-			if isReported(r.switches[index].hold) && !mayStayHeld {
+			r.switches[index].releaseSentAt = sentAt
+			if r.handleAnnouncement(index); isReported(r.switches[index].hold) && !mayStayHeld {
 				r.releaseSwitch(index)
 			}
 		}

@@ -40,6 +40,8 @@ type replay struct {
 	// personMoves holds the moves so far that were made by hand or at an operator's request.
 	personMoves map[*trace.Record]bool
 	approvals   []*approval
+	// announcedSwitches marks the switches with no controller that have had a mark or an order, if findsUndecidable.
+	announcedSwitches map[grid.SwitchIndex]bool
 	// refusedPlans holds the ids of the plans that operators have aborted or rejected.
 	refusedPlans []string
 	// inDoubtBySource lists the switches that have been in doubt beside each source's island.
@@ -116,6 +118,8 @@ type switchState struct {
 	// isMarkedOpen: the latest mark of its position says so.
 	isMarkedOpen bool
 	markedAt     time.Duration
+	// releaseSentAt is when the latest accepted release of a segment beside the switch was sent, or 0.
+	releaseSentAt time.Duration
 	// isReportedOpen: the switch is a fuse, and the supervisor has accepted a report that it is open.
 	isReportedOpen bool
 	isDeadClosed   bool
@@ -142,6 +146,7 @@ func newReplay(d *runData) *replay {
 		switches:            make([]switchState, len(d.model.Switches)),
 		operatorRequests:    map[grid.SwitchIndex][]int{},
 		personMoves:         map[*trace.Record]bool{},
+		announcedSwitches:   map[grid.SwitchIndex]bool{},
 		coldLoadCheckedAt:   make([]time.Duration, len(d.model.Sources)),
 		isLightLoadLimiting: canReverseFlow(d.model) || canApproachMaxVoltage(d.model),
 		switchedFeeders:     make([]bool, len(d.model.Feeders)),

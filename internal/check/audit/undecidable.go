@@ -47,6 +47,8 @@ type safeSearch struct {
 	*pathSearch
 	// avoidsSuspects also forbids the closes that closesOntoSuspect reports, and those that need a line test which the model denies.
 	avoidsSuspects bool
+	// histories holds the position histories in which the sequence must also keep promises 1, 3 and 8.
+	histories []positionHistory
 	// closers[i] indexes the switch of the present path whose close ends a safe sequence to pathGroups[i].
 	closers         []int
 	counterexamples []*Counterexample
@@ -83,7 +85,9 @@ func (s *safeSearch) updateOutage(o *outage, g *group) {
 		return
 	}
 	o.kind, o.counterexamples = s.counterexamples[0].Kind, s.counterexamples
-	if i := slices.IndexFunc(o.path, func(index grid.SwitchIndex) bool { return s.kinds[index] != "" }); i >= 0 {
+	if len(s.histories) > 0 { // No other history forbids every path.
+		o.kind = UnprovedPosition
+	} else if i := slices.IndexFunc(o.path, func(index grid.SwitchIndex) bool { return s.kinds[index] != "" }); i >= 0 {
 		o.kind = s.kinds[o.path[i]]
 	}
 }
@@ -102,6 +106,9 @@ func (s *safeSearch) isPathSafe() bool {
 		}
 		s.closers = append(s.closers[:last], closer)
 		c := s.findCounterexample(closer)
+		if c == nil {
+			c = s.findPositionCounterexample(closer)
+		}
 		if c == nil {
 			return true
 		}
@@ -145,12 +152,17 @@ func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 
 // findUnexemptHazard is findHazard for a close that starts now, or nil if only unreported moves by hand make it unsafe.
 func (r *replay) findUnexemptHazard(closing attempt, v *variant) *hazard {
-	h := r.findHazard(closing, v)
-	if h != nil && r.isExempt(r.now-r.getCommandLifetime(closing.index), func(withoutMoves *variant) *hazard {
+	return r.findUnlessExempt(closing.index, v, func(v *variant) *hazard { return r.findHazard(closing, v) })
+}
+
+// findUnlessExempt returns find(v) for a close of the switch that starts now, or nil if that close is exempt.
+func (r *replay) findUnlessExempt(index grid.SwitchIndex, v *variant, find func(*variant) *hazard) *hazard {
+	h := find(v)
+	if h != nil && r.isExempt(r.now-r.getCommandLifetime(index), func(withoutMoves *variant) *hazard {
 		combined := *v
 		combined.positions, combined.undone = withoutMoves.positions, withoutMoves.undone
 		maps.Copy(combined.positions, v.positions)
-		return r.findHazard(closing, &combined)
+		return find(&combined)
 	}) {
 		return nil
 	}
@@ -224,8 +236,13 @@ func (s *safeSearch) findPathTarget(i int) grid.SegmentIndex {
 // canRetest reports whether a line test from upstream, after a dead close of closer, would expose the added fault of a
 // without breaking promise 1. v is the state of a in which closer closes.
 func (s *safeSearch) canRetest(a *alternative, closer int, v variant) bool {
+	return !s.avoidsSuspects && a.addedFault != nil && !a.addedFault.isShown() && s.isRetestSafe(closer, v)
+}
+
+// isRetestSafe reports a line test from upstream that keeps promise 1 in the state v, after a dead close of closer.
+func (s *safeSearch) isRetestSafe(closer int, v variant) bool {
 	test, isFound := s.findTesterUpstream(closer)
-	if !isFound || s.avoidsSuspects || a.addedFault == nil || a.addedFault.isShown() {
+	if !isFound {
 		return false
 	}
 	v.positions = maps.Clone(v.positions)
@@ -252,7 +269,10 @@ func (s *safeSearch) listOpens(first, end int) (opens []grid.SwitchIndex) {
 }
 
 func (s *safeSearch) describeCounterexample(a *alternative, h *hazard) *Counterexample {
-	c := &Counterexample{Kind: a.kind, T: s.now.Seconds(), AbsentFaults: a.absentFaults, SwitchFacts: slices.Clone(a.facts), Violation: h.message}
+	c := &Counterexample{
+		Kind: a.kind, T: s.now.Seconds(), AbsentFaults: a.absentFaults, SwitchFacts: slices.Clone(a.facts),
+		Steps: s.listSteps(nil), Promise: CloseOntoFault.GetPromise(), Violation: h.message,
+	}
 	if f := a.addedFault; f != nil {
 		c.AddedFault = BusTime{f.bus, f.start.Seconds()}
 	} else {
@@ -267,14 +287,21 @@ func (s *safeSearch) describeCounterexample(a *alternative, h *hazard) *Countere
 	for _, u := range a.unreported {
 		c.SwitchFacts = append(c.SwitchFacts, SwitchFact{s.model.Switches[u.index].ID, u.t.Seconds(), u.fact})
 	}
+	return c
+}
+
+// listSteps returns the moves that switch the present path in: furtherOpens, its own opens, and its closes.
+func (s *safeSearch) listSteps(furtherOpens []grid.SwitchIndex) (steps []trace.SwitchPosition) {
+	opens := slices.Clone(furtherOpens)
 	var closes []trace.SwitchPosition
 	for end := len(s.closers); end > 0; end = s.closers[end-1] {
 		closer := s.closers[end-1]
-		for _, index := range s.listOpens(closer, end) {
-			c.Steps = appendUnique(c.Steps, trace.SwitchPosition{Switch: s.model.Switches[index].ID, Position: trace.Open})
-		}
-		closes = slices.Insert(closes, 0, trace.SwitchPosition{Switch: s.model.Switches[s.pathSwitches[closer]].ID, Position: trace.Closed})
+		opens = append(opens, s.listOpens(closer, end)...)
+		id := s.model.Switches[s.pathSwitches[closer]].ID
+		closes = slices.Insert(closes, 0, trace.SwitchPosition{Switch: id, Position: trace.Closed})
 	}
-	c.Steps = append(c.Steps, closes...)
-	return c
+	for _, index := range opens {
+		steps = appendUnique(steps, trace.SwitchPosition{Switch: s.model.Switches[index].ID, Position: trace.Open})
+	}
+	return append(steps, closes...)
 }

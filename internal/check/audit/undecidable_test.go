@@ -129,7 +129,7 @@ func TestUndecidableTimeCountsInTheMeasureAndIsListed(t *testing.T) {
 		Kind: SilentBoundary, T: 49, AddedFault: BusTime{"a4", 10.02},
 		SwitchFacts: []SwitchFact{{"sA2", 10.1, FactIndicatorMiss}},
 		Steps:       []trace.SwitchPosition{{Switch: "tieB", Position: trace.Closed}},
-		Violation:   `closing switch "tieB" energized the fault on bus "a4", present since t=10.020, which the indicators had shown`,
+		Promise:     1, Violation: `closing switch "tieB" energized the fault on bus "a4", present since t=10.020, which the indicators had shown`,
 	}}
 	if !reflect.DeepEqual(s.Counterexamples, expected) {
 		t.Errorf("counterexamples = %+v, expected %+v", s.Counterexamples, expected)

@@ -44,13 +44,15 @@ type Outcome struct {
 	Failures []*Failure
 	// Failure is the first of Failures, or nil if the case passed.
 	Failure *Failure
+	// summary is the audit. It is empty if the run has failed.
+	summary *audit.Summary
 }
 
 // newOutcome sorts failures, and omits the nil ones.
-func newOutcome(result *virtual.Result, failures ...*Failure) *Outcome {
+func newOutcome(result *virtual.Result, summary *audit.Summary, failures ...*Failure) *Outcome {
 	failures = slices.DeleteFunc(failures, func(f *Failure) bool { return f == nil })
 	slices.SortStableFunc(failures, func(a, b *Failure) int { return cmp.Compare(b.getSeverity(), a.getSeverity()) })
-	return &Outcome{result, failures, cmp.Or(failures...)}
+	return &Outcome{result, failures, cmp.Or(failures...), summary}
 }
 
 // readingMonitors passes each reading to two monitors.
@@ -63,15 +65,26 @@ func (monitors readingMonitors) ObserveReading(now time.Duration, sw grid.Switch
 	}
 }
 
-// Run simulates and audits the case. The error is that of ctx.
+// Run simulates and audits the case. If it ends with a wait for an attestation, the outcome also has the failures
+// of its continuation. The error is that of ctx.
 func (c *Case) Run(ctx context.Context) (*Outcome, error) {
+	outcome, err := c.runOnce(ctx)
+	if err != nil {
+		return outcome, err
+	}
+	failures, err := c.followNextActions(ctx, outcome)
+	return newOutcome(outcome.Result, outcome.summary, append(outcome.Failures, failures...)...), err
+}
+
+// runOnce simulates and audits the case until the end of its scenario.
+func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
 	options.ReplayMonitor = monitor
 	sensed := newSensingLog()
 	options.Monitor, options.ReadingMonitor = monitor, readingMonitors{sensed, monitor.Monitor}
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
-		return newOutcome(result, &Failure{KindRunFailed, err.Error()}), ctx.Err()
+		return newOutcome(result, &audit.Summary{}, &Failure{KindRunFailed, err.Error()}), ctx.Err()
 	}
 	var failures []*Failure
 	if result.LostWrite != "" {
@@ -94,7 +107,9 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 		failures = append(failures, &Failure{KindWrongEstimate, err.Error()})
 	}
 	failures = append(failures, findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records), monitor.findSilentOverload(c, result.Records))
-	return newOutcome(result, append(failures, c.findProvedOrder(summary, result.Records, sensed), findUnreleasedClose(summary, result.Outages))...), nil
+	failures = append(failures, c.findProvedOrder(summary, result.Records, sensed))
+	failures = append(failures, findUnreleasedClose(summary, result.Outages))
+	return newOutcome(result, summary, failures...), nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise

@@ -2,7 +2,6 @@ package fuzz
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,13 +23,13 @@ const (
 
 // confirmCounterexample plays the real history in records and the auditor's other one on
 // the plant. It returns an error unless every operable switch senses the
-// same in both, and the counterexample's steps then break promise 1.
+// same in both, and the counterexample's steps then break its promise.
 func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Counterexample) error {
 	end := scenario.Seconds(example.T)
 	records = listRecordsUntil(records, end)
 	actual, actualErr := c.newPlantReplay(records)
 	reorderErr := c.reorderRecords(records, example)
-	other, otherErr := c.newPlantReplay(records)
+	other, otherErr := c.newPlantReplay(replacePositions(records, example.Positions))
 	if err := cmp.Or(actualErr, reorderErr, otherErr); err != nil {
 		return err
 	}
@@ -45,11 +44,35 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 		other.scheduleAction(other.now, func() { other.repeatMove(trace.Record{Switch: step.Switch, Position: step.Position}) })
 		other.playUntil(other.now + stepInterval)
 	}
-	summary := audit.Check(other.model, &other.scenario, append(other.records, trace.Record{T: other.now, Type: trace.TypeEnd}))
-	if !slices.ContainsFunc(summary.Violations, func(v audit.Violation) bool { return v.Kind == audit.CloseOntoFault && v.T >= example.T }) {
-		return errors.New("its steps do not break promise 1")
+	last := trace.Record{T: other.now, Type: trace.TypeEnd}
+	if profile := c.Scenario.Load.Profile; example.Promise == audit.Ratings.GetPromise() {
+		last.T = max(last.T, scenario.Seconds(profile[len(profile)-1].AtS))
+	}
+	summary := audit.CheckHistory(other.model, &other.scenario, append(other.records, last), example.Positions)
+	isBreach := func(v audit.Violation) bool { return v.Promise == example.Promise && v.T >= example.T }
+	if !slices.ContainsFunc(summary.Violations, isBreach) {
+		return fmt.Errorf("its steps do not break promise %d", example.Promise)
 	}
 	return nil
+}
+
+// replacePositions returns records in which each switch of positions is moved by hand at its time, and never again.
+func replacePositions(records []trace.Record, positions []audit.SwitchPositionFrom) []trace.Record {
+	records = slices.Clone(records)
+	for _, p := range positions {
+		start := scenario.Seconds(p.T)
+		records = slices.DeleteFunc(records, func(r trace.Record) bool {
+			return r.Cause == trace.CauseManual && r.Switch == p.Switch && r.T >= start
+		})
+		records = append(records, trace.Record{
+			T: start, Type: trace.TypeSwitch, Switch: p.Switch, Position: p.Position, Cause: trace.CauseManual,
+		})
+	}
+	// Among simultaneous changes, a close precedes an open, so that a transfer interrupts nothing.
+	slices.SortStableFunc(records[len(records)-len(positions):], func(a, b trace.Record) int {
+		return cmp.Compare(a.Position, b.Position)
+	})
+	return trace.Merge(records)
 }
 
 // listRecordsUntil returns a copy of the records up to time end.
@@ -98,7 +121,7 @@ func (p *plantReplay) scheduleDifferences(example *audit.Counterexample) {
 	}
 	if tag := example.AddedTag; tag.Bus != "" {
 		p.records = append(p.records, trace.Record{T: scenario.Seconds(tag.T), Type: trace.TypeTagConfirmed, Bus: tag.Bus})
-	} else {
+	} else if example.AddedFault.Bus != "" {
 		p.scheduleAction(scenario.Seconds(example.AddedFault.T), func() { p.countCondition(conditionKey{bus: example.AddedFault.Bus}, +1) })
 	}
 	for _, absent := range example.AbsentFaults {

@@ -75,7 +75,7 @@ func TestPlantRefutesWrongCounterexamples(t *testing.T) {
 func TestPlantConfirmsCounterexampleAtTheMomentOfItsTrip(t *testing.T) {
 	c, outcome, _ := runTwoFeeders(t, `{"at_s": 0.5, "type": "controller_kill", "switches": ["a23"]}, {"at_s": 1, "type": "fault", "bus": "a3"}`)
 	example := audit.Counterexample{
-		Kind: audit.SilentBoundary, T: 1.08, AddedFault: audit.BusTime{Bus: "a2", T: 1}, AbsentFaults: []audit.BusTime{{Bus: "a3", T: 1.08}},
+		Kind: audit.SilentBoundary, Promise: 1, T: 1.08, AddedFault: audit.BusTime{Bus: "a2", T: 1}, AbsentFaults: []audit.BusTime{{Bus: "a3", T: 1.08}},
 		Steps: []trace.SwitchPosition{{Switch: "a-cb", Position: trace.Closed}},
 	}
 	c.Scenario.LineTestMismatch = []string{"a-cb"}
@@ -89,7 +89,7 @@ func TestPlantConfirmsAnErasedTestOnlyAtItsCabinetsReplacement(t *testing.T) {
 		{"at_s": 20, "type": "cabinet_replace", "switches": ["ab"]}, {"at_s": 40, "type": "cabinet_replace", "switches": ["a45"]}`)
 	for testS, isConfirmed := range map[float64]bool{19: false, 21: true, 26: false, 41: false} {
 		example := audit.Counterexample{
-			Kind: audit.ReplacedCabinet, T: 50, AddedFault: audit.BusTime{Bus: "a5", T: 10},
+			Kind: audit.ReplacedCabinet, Promise: 1, T: 50, AddedFault: audit.BusTime{Bus: "a5", T: 10},
 			SwitchFacts: []audit.SwitchFact{{Switch: "ab", T: testS, Fact: audit.FactLineTestFailed}}, Steps: []trace.SwitchPosition{{Switch: "ab", Position: trace.Closed}},
 		}
 		if err := c.confirmCounterexample(outcome.Records, &example); (err == nil) != isConfirmed {

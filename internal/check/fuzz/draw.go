@@ -147,7 +147,7 @@ func drawFeatures(seed uint64, excluded []string, getProbability func(feature) f
 		}
 	}
 	d.scenario.Name = fmt.Sprintf("fuzz seed %d", seed)
-	d.scenario.DurationS = d.findQuietTime() + d.getSlowTravelAllowance() + d.getSequenceAllowance() + quietTailS
+	d.scenario.DurationS = d.findQuietTime() + d.getQuietDuration()
 	if err := d.scenario.Validate(d.model); err != nil {
 		return nil, err
 	}
@@ -158,6 +158,11 @@ func (d *drawer) selectStream(name string) {
 	hash := fnv.New64a()
 	hash.Write([]byte(name))
 	d.Random = seeded.NewRandom(d.options.Seed, hash.Sum64())
+}
+
+// getQuietDuration returns how long a case lasts after its last event.
+func (d *drawer) getQuietDuration() float64 {
+	return d.getSlowTravelAllowance() + d.getSequenceAllowance() + quietTailS
 }
 
 // findQuietTime estimates when the last event ends. A triggered one counts from the last fault.

@@ -16,7 +16,7 @@ func TestEarlierFailureHidesNoSafetyFailure(t *testing.T) {
 		{Kind: audit.CloseOntoFault},
 		{Kind: audit.CloseOntoFault},
 	}}
-	outcome := newOutcome(&virtual.Result{}, append(listAuditFailures(summary, nil), nil, &Failure{Kind: KindSilentOverload}, &Failure{Kind: KindWrongEstimate})...)
+	outcome := newOutcome(&virtual.Result{}, nil, append(listAuditFailures(summary, nil), nil, &Failure{Kind: KindSilentOverload}, &Failure{Kind: KindWrongEstimate})...)
 	var kinds []string
 	for _, failure := range outcome.Failures {
 		kinds = append(kinds, failure.Kind)

@@ -175,6 +175,7 @@ func (s *simulation) collectOutages() {
 	s.outages = map[string]Outage{}
 	for _, segment := range listed.GetSegments() {
 		// A model change may have given the segment another first bus.
-		s.outages[s.model.SegmentID(s.model.GetSegmentOfBus(segment.Id))] = Outage{segment.Cause, segment.Detail}
+		id := s.model.SegmentID(s.model.GetSegmentOfBus(segment.Id))
+		s.outages[id] = Outage{segment.Cause, segment.Detail, segment.NextAction}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
@@ -110,7 +111,11 @@ type Result struct {
 }
 
 // Outage is the stated reason for which a segment is dead.
-type Outage struct{ Cause, Detail string }
+type Outage struct {
+	Cause, Detail string
+	// NextAction is nil if the leader names none.
+	NextAction *fenmarkv1.NextAction
+}
 
 // simulation holds every node. Its times count from the first boot, not from time 0.
 type simulation struct {
