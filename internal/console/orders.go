@@ -13,7 +13,7 @@ import (
 // addOrderAlarms raises an alarm for each switching order that is overdue.
 func (s surveyor) addOrderAlarms() {
 	for _, order := range s.current.ListOrders() {
-		if s.takenAt.UnixMilli() <= state.GetDueWallMS(order) {
+		if !state.IsOverdue(order, s.takenAt.UnixMilli()) {
 			continue
 		}
 		segments := state.ConvertIndexes[grid.SegmentIndex](order.Segments)

@@ -27,7 +27,7 @@ func (s *Supervisor) ListOrders(now time.Duration) *fenmarkv1.ListOrdersResponse
 		described := &fenmarkv1.Order{
 			Id: order.Id, Holder: order.Holder, Reason: order.Reason, OpenedUnixMs: order.OpenedWallMs,
 			DueUnixMs: state.GetDueWallMS(order),
-			Overdue:   state.IsOverdue(order, s.Committed.LogTime(now)),
+			Overdue:   state.IsOverdue(order, s.Committed.EstimateWallMS(now)),
 		}
 		for _, step := range order.Steps {
 			device := &model.Switches[step.Switch]

@@ -25,3 +25,8 @@ func (d *Draft) AddClockStep(step time.Duration) {
 
 // SetUnloggedClockStep has entries dated as if the wall clock had not changed by step.
 func (d *Draft) SetUnloggedClockStep(step time.Duration) { d.unloggedStepMS = step.Milliseconds() }
+
+// EstimateWallMS returns the leader's wall time at the local time now, from that of the last applied entry.
+func (s *State) EstimateWallMS(now time.Duration) int64 {
+	return s.wallMS + (now - s.logTimeAt).Milliseconds()
+}

@@ -3,9 +3,7 @@ package state
 import (
 	"maps"
 	"slices"
-	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -96,7 +94,5 @@ func (s *State) IsUnsettled(sw grid.SwitchIndex) bool {
 // GetDueWallMS returns the wall time at which order becomes overdue.
 func GetDueWallMS(order *statepb.Order) int64 { return order.OpenedWallMs + int64(order.DurationMs) }
 
-// IsOverdue reports that order has been open for longer than its duration at logTime.
-func IsOverdue(order *statepb.Order, logTime time.Duration) bool {
-	return logTime > fieldlink.FromMilliseconds(order.OpenedMs+order.DurationMs)
-}
+// IsOverdue reports that order has been open for longer than its duration at the wall time wallMS.
+func IsOverdue(order *statepb.Order, wallMS int64) bool { return wallMS > GetDueWallMS(order) }

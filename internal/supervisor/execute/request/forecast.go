@@ -46,6 +46,7 @@ func (h *Handler) SetForecast(steps []ForecastStep, discardsMeasuredLoad bool) {
 	steps = h.completeSteps(steps)
 	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.Forecast, policy.ForecastWallMs = nil, h.Draft.WallMS()
+		policy.ForecastAnchor, policy.ForecastMissedMs = h.Draft.TimeAnchor(), 0
 		for _, step := range steps {
 			from := logTime + telemetry.Lengthen(max(0, step.After))
 			if step.After > 0 {

@@ -82,7 +82,9 @@ func (t *Term) getLowestStartedScale() float64 {
 
 // getStepDelay bounds, besides ExpiryMargin, how much later than its true start a step near logTime comes into force.
 func (t *Term) getStepDelay(logTime time.Duration) time.Duration {
-	return minLogTimeJump + 2*fieldlink.GetMaxDrift(logTime-FromMS(t.Draft.Policy().Forecast[0].FromMs))
+	policy := t.Draft.Policy()
+	age := logTime - FromMS(policy.Forecast[0].FromMs) + FromMS(policy.ForecastMissedMs)
+	return minLogTimeJump + 2*fieldlink.GetMaxDrift(age)
 }
 
 // MayPrecedeRise reports that the forecast may have risen since the local time sampledAt.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -18,31 +19,41 @@ const minLogTimeJump = 500 * time.Millisecond
 
 // StampLogTime returns the present log time, for use in a record.
 func (t *Term) StampLogTime() time.Duration {
-	t.Draft.PutTimeAnchor(func() (clocks []*statepb.ClockReading) {
-		for _, sw := range t.Contacts.ChooseWitnesses() {
-			if link := t.Links.Link(sw); t.isAgeBounded(link) {
-				reading := link.Status.Time + telemetry.Lengthen(t.Now-link.SampledAfter) + time.Millisecond
-				clocks = append(clocks, &statepb.ClockReading{Address: uint32(t.Model.GetAddress(sw)), Cabinet: link.Status.Cabinet, TimeMs: RoundUpMS(reading)})
-			}
-		}
-		return clocks
-	})
+	t.Draft.PutTimeAnchor(func() []*statepb.ClockReading { return t.readClocks(t.Contacts.ChooseWitnesses()) })
 	return t.Draft.LogTime(t.Now)
+}
+
+// readClocks returns upper bounds on the present times of those cabinets of switches that have one.
+func (t *Term) readClocks(switches []grid.SwitchIndex) (clocks []*statepb.ClockReading) {
+	for _, sw := range switches {
+		if link := t.Links.Link(sw); t.isAgeBounded(link) {
+			reading := link.Status.Time + telemetry.Lengthen(t.Now-link.SampledAfter) + time.Millisecond
+			clocks = append(clocks, &statepb.ClockReading{
+				Address: uint32(t.Model.GetAddress(sw)), Cabinet: link.Status.Cabinet, TimeMs: RoundUpMS(reading),
+			})
+		}
+	}
+	return clocks
+}
+
+// proveLogTime returns the log time of anchor plus the time that has provably passed since, or 0 if none of its clocks
+// is heard.
+func (t *Term) proveLogTime(anchor *statepb.TimeAnchor) (proved time.Duration) {
+	for _, clock := range anchor.GetClocks() {
+		if link := t.findClockLink(clock); link != nil {
+			wallElapsed := time.Duration(t.Draft.WallMS()-anchor.WallMs) * time.Millisecond
+			elapsed := min(link.GetClockBound(t.Now)-FromMS(clock.TimeMs), wallElapsed)
+			proved = max(proved, FromMS(anchor.LogTimeMs)+telemetry.Shorten(max(0, elapsed)))
+		}
+	}
+	return proved
 }
 
 // catchUpLogTime adds to log time whatever it has provably missed since its anchor.
 func (t *Term) catchUpLogTime() {
-	anchor := t.Draft.TimeAnchor()
-	for _, clock := range anchor.GetClocks() {
-		link := t.findClockLink(clock)
-		if link == nil {
-			continue
-		}
-		elapsed := min(link.GetClockBound(t.Now)-FromMS(clock.TimeMs), time.Duration(t.Draft.WallMS()-anchor.WallMs)*time.Millisecond)
-		if proved := FromMS(anchor.LogTimeMs) + telemetry.Shorten(max(0, elapsed)); proved > t.Draft.LogTime(t.Now)+minLogTimeJump {
-			t.Draft.AdvanceLogTime(proved)
-			t.steadySince = t.Now
-		}
+	if proved := t.proveLogTime(t.Draft.TimeAnchor()); proved > t.Draft.LogTime(t.Now)+minLogTimeJump {
+		t.Draft.AdvanceLogTime(proved)
+		t.steadySince = t.Now
 	}
 }
 

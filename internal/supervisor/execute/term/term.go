@@ -142,6 +142,7 @@ type Data struct {
 	configuredSettings Settings
 	// steadySince is the local time from which log time has run without a jump.
 	steadySince time.Duration
+	forecastLag forecastLag
 	// closeDelay is the result of GetCloseDelay.
 	closeDelay time.Duration
 }
@@ -196,6 +197,7 @@ func (t *Term) SetClocks(now time.Duration, wall time.Time, progress Progress) {
 	t.Draft.Begin(now, wall, progress.NextIndex)
 	t.Contacts.SetWallTime(wall)
 	t.catchUpLogTime()
+	t.catchUpForecast()
 	t.RefreshForecast()
 }
 
