@@ -89,3 +89,43 @@ func TestInterruptedGroupChangeIsRepeatedOrCancelled(t *testing.T) {
 	f.killReplicas(2, 3)
 	f.placeTag("acknowledged")
 }
+
+// addLearners starts a learner at each index.
+func (f *field) addLearners(indexes ...int) {
+	f.reserveAddresses(indexes...)
+	for _, index := range indexes {
+		f.run(fmt.Sprintf(`fenmark admin add-replica %d --address "$ADDRESS_%[1]d"`, index))
+	}
+	f.restartGateways()
+	f.installReplicas(indexes...)
+	f.run("fenmark status --wait replicas")
+}
+
+func TestRevocationFromAnOlderCopyFollowsTheMovedGroup(t *testing.T) {
+	f := startField(t)
+	f.run("fenmark admin token add ana --role operator; cp -r cluster first-copy; cp -r cluster second-copy")
+	f.addLearners(3, 4, 5)
+	f.run("fenmark admin set-group 3 4 5")
+	f.run("fenmark admin token revoke ana --dir second-copy")
+	f.expect("fenmark status --profile cluster/profiles/ana.json", 2, "revoked")
+
+	// Only the removed replicas answer.
+	f.killReplicas(3, 4, 5)
+	f.expect("fenmark admin token add bo --role viewer --dir first-copy", 3, "may NOT be in force")
+	for index := 3; index <= 5; index++ {
+		f.startReplica(index)
+	}
+	f.run("fenmark status --wait replicas")
+	f.run("fenmark admin sync --discard-staged --dir first-copy", "3 of 3")
+	f.run("! fenmark admin token list --dir first-copy | grep ana")
+}
+
+func TestAuthorityIsNotRetiredWhileALearnerIsDown(t *testing.T) {
+	f := startField(t)
+	f.addLearners(3)
+	f.killReplicas(3)
+	f.run("fenmark admin authority add")
+	f.expect("fenmark admin authority retire", 3, "every replica is up", "replica 3")
+	f.startReplica(3)
+	f.run("fenmark status --wait replicas; fenmark admin authority retire; fenmark status --wait replicas")
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/api/client"
@@ -93,12 +94,6 @@ func (s *adminSession) publishManifest(ctx context.Context) error {
 	return s.sendManifest(ctx)
 }
 
-// sendManifest succeeds if a majority stores the manifest. Every later majority
-// then includes a replica that passes it on.
-func (s *adminSession) sendManifest(ctx context.Context) error {
-	return s.sendManifestToAtLeast(ctx, s.Manifest.GetGroup().CountMembers()/2+1)
-}
-
 // installManifest sends the manifest to every replica. A repeat changes nothing.
 func (s *adminSession) installManifest(ctx context.Context) []replicaResult[*fenmarkv1.InstallManifestResponse] {
 	request := &fenmarkv1.InstallManifestRequest{Manifest: s.Manifest.Marshal()}
@@ -116,14 +111,37 @@ func markLearners[Response any](m *cluster.Manifest, results []replicaResult[Res
 	return results
 }
 
-// sendManifestToAtLeast sends the manifest to every replica, and succeeds if requiredCount store it.
-func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount int) error {
+// sendManifest succeeds if a majority stores the manifest. Every later majority
+// then includes a replica that passes it on.
+func (s *adminSession) sendManifest(ctx context.Context) error {
+	return s.confirmManifest(ctx, s.installManifest(ctx))
+}
+
+// sendManifestToAll is sendManifest for a manifest that every replica must store, the learners too.
+func (s *adminSession) sendManifestToAll(ctx context.Context) error {
 	results := s.installManifest(ctx)
-	failures := listFailures(results)
-	results = selectMembers(results)
-	summary := fmt.Sprintf("manifest version %d is installed on %d of %d replicas", s.Manifest.Version, len(results)-len(failures), len(results))
-	if len(results)-len(failures) < requiredCount {
+	for _, index := range s.Manifest.ListAdmitted() {
+		if err := results[index].err; err != nil {
+			return fmt.Errorf("replica %d lacks manifest version %d: %w", index, s.Manifest.Version, err)
+		}
+	}
+	return s.confirmManifest(ctx, results)
+}
+
+// confirmManifest succeeds if the results of installManifest show that the manifest is in force.
+func (s *adminSession) confirmManifest(
+	ctx context.Context, results []replicaResult[*fenmarkv1.InstallManifestResponse],
+) error {
+	failures, memberCount := listFailures(results), len(selectMembers(results))
+	summary := fmt.Sprintf("manifest version %d is installed on %d of %d replicas",
+		s.Manifest.Version, memberCount-len(failures), memberCount)
+	if requiredCount := s.Manifest.GetGroup().CountMembers()/2 + 1; memberCount-len(failures) < requiredCount {
 		return fmt.Errorf("%s; run `fenmark admin sync` when %d are up\n%w", summary, requiredCount, errors.Join(failures...))
+	}
+	// While the group changes, only the log tells whether the members have left already.
+	if s.mayHaveMissedGroup(results) && !s.awaitSecuredManifest(ctx) {
+		return fmt.Errorf("%s, but may NOT be in force: the group is changing, and may now consist of replicas that "+
+			"lack it; run `fenmark admin sync` when those are up, or use the newest cluster directory", summary)
 	}
 	for _, failure := range failures {
 		fmt.Fprintf(s.console.Err, "%v (it gets the manifest when it reaches a peer, unless it holds a change that failed)\n", failure)
@@ -145,6 +163,25 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 	return err
 }
 
+// mayHaveMissedGroup reports that a majority of the replicas that now vote may lack the manifest.
+func (s *adminSession) mayHaveMissedGroup(results []replicaResult[*fenmarkv1.InstallManifestResponse]) bool {
+	// A change may have replaced an earlier one that the log has finished, so any learner may vote.
+	return s.Manifest.NextGroup != nil &&
+		slices.ContainsFunc(results, func(r replicaResult[*fenmarkv1.InstallManifestResponse]) bool {
+			return r.isLearner && r.err != nil && !errors.Is(r.err, errRemoved)
+		})
+}
+
+// isManifestSecured reports that response, to a request with the authority's proof, shows the directory's manifest or
+// a descendant as secured. Its version alone may be that of another change.
+func (s *adminSession) isManifestSecured(response *fenmarkv1.GetCredentialsResponse) bool {
+	if !response.GetManifestSecured() {
+		return false
+	}
+	secured, err := s.ParseManifest(response.Manifest)
+	return err == nil && secured.Includes(s.Manifest)
+}
+
 const (
 	securedManifestTimeout      = 3 * time.Second
 	securedRevocationTimeout    = 15 * time.Second
@@ -160,13 +197,14 @@ func (s *adminSession) awaitSecuredManifest(ctx context.Context) (isSecured bool
 	if s.isRevoking {
 		timeout = securedRevocationTimeout
 	}
+	proof, _ := s.CreateAuthorityProof() // Without it, no response shows a manifest.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ctx.Err() == nil {
 		results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (bool, error) {
 			for ; ctx.Err() == nil; time.Sleep(securedManifestPollInterval) {
-				response, err := replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
-				if err == nil && response.ManifestSecured && response.ManifestVersion >= s.Manifest.Version {
+				response, _ := replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{AuthorityProof: proof})
+				if s.isManifestSecured(response) {
 					cancel()
 					return true, nil
 				}

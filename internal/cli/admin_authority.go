@@ -45,8 +45,7 @@ func (c *retireAuthorityCommand) Run(ctx context.Context, console *Console) erro
 
 // reissueCertificates leaves every replica with a certificate and a stored manifest from the next authority.
 func (s *adminSession) reissueCertificates(ctx context.Context) error {
-	replicaCount := s.Manifest.GetGroup().CountMembers()
-	if err := s.sendManifestToAtLeast(ctx, replicaCount); err != nil {
+	if err := s.sendManifestToAll(ctx); err != nil {
 		return err
 	}
 	if err := s.PromoteAuthority(); err != nil {
@@ -57,5 +56,5 @@ func (s *adminSession) reissueCertificates(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.sendManifestToAtLeast(ctx, replicaCount)
+	return s.sendManifestToAll(ctx)
 }

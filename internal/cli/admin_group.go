@@ -131,7 +131,7 @@ func (s *adminSession) checkNextGroup(results []statusResult, check *statusComma
 func (s *adminSession) awaitSecuredGroup(ctx context.Context) error {
 	isSecured := func(result credentialsResult) bool {
 		r := result.response
-		return r.GetManifestSecured() && r.ManifestVersion == s.Manifest.Version &&
+		return r.GetManifestSecured() && slices.Index(s.Manifest.ListDigests(), r.LoggedManifestDigest) == 0 &&
 			slices.EqualFunc(r.SecuredGroup, s.Manifest.NextGroup, func(a int32, b int) bool { return int(a) == b })
 	}
 	for ; ctx.Err() == nil; time.Sleep(securedManifestPollInterval) {

@@ -71,18 +71,25 @@ func (s *adminSession) reconcileManifest(ctx context.Context, discardsStaged boo
 	if err := s.activateAdminToken(ctx); err != nil {
 		return nil, nil, err
 	}
-	held, loggedDigests, fetchErr := s.fetchManifests(ctx)
-	if ctx.Err() != nil {
-		return nil, nil, ctx.Err()
+	for {
+		earlier := s.Manifest
+		held, loggedDigests, fetchErr := s.fetchManifests(ctx)
+		if ctx.Err() != nil {
+			return nil, nil, ctx.Err()
+		}
+		if err = s.Reconcile(held, discardsStaged, loggedDigests...); errors.Is(err, cluster.ErrDiverged) {
+			err = fmt.Errorf("%w. Run `fenmark admin sync --discard-staged`, then repeat every change that did not "+
+				"succeed from this directory", err)
+		}
+		if err != nil || s.Manifest == earlier {
+			return s.Manifest.PadManifests(held), fetchErr, err
+		}
+		// The adopted manifest may revoke a replica that is connected, or name other replicas.
+		s.api.Close()
+		if err := s.connect(""); err != nil {
+			return nil, nil, err
+		}
 	}
-	if err = s.Reconcile(held, discardsStaged, loggedDigests...); errors.Is(err, cluster.ErrDiverged) {
-		err = fmt.Errorf("%w. Run `fenmark admin sync --discard-staged`, then repeat every change that did not succeed from this directory", err)
-	}
-	if err == nil { // The manifest may now revoke a replica that is connected, or name other addresses.
-		defer s.api.Close()
-		err = s.connect("")
-	}
-	return s.Manifest.PadManifests(held), fetchErr, err // The directory may not have known every replica.
 }
 
 // activateAdminToken replaces the administrator's profile once a majority accepts the staged token.

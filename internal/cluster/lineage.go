@@ -70,10 +70,16 @@ func (l *Lineage) includes(other *Lineage) bool {
 	return l.hasDigest(other.Digest) || other.Start == other.Version && other.Version < l.Start
 }
 
+// IsOfAnotherCluster reports that l and other are both known, and have no manifest in common.
+func (l *Lineage) IsOfAnotherCluster(other *Lineage) bool {
+	return l != nil && other != nil && !l.hasDigest(other.Digest) && !slices.ContainsFunc(other.Ancestors, l.hasDigest) &&
+		(l.Start == 0 || other.Start == 0)
+}
+
 // LacksChangesOf reports that other, which may be nil, is of the same cluster as m, and that m does not descend from it.
 func (m *Manifest) LacksChangesOf(other *Lineage) bool {
 	own := m.getLineage()
-	return other != nil && !own.includes(other) && (slices.ContainsFunc(other.Ancestors, own.hasDigest) || own.Start > 0 && other.Start > 0)
+	return other != nil && !own.includes(other) && !own.IsOfAnotherCluster(other)
 }
 
 // findManifestInForce returns the newest of candidates that includes the logged manifests and every later change that a majority has stored, or nil.
@@ -106,12 +112,12 @@ func (d *Directory) IsStaged(held []*Manifest) bool {
 // Reconcile makes the directory's manifest include those that the replicas hold, as far as that is safe.
 // held is nil for a replica that did not answer. If the directory has changes that the manifest in force
 // lacks, and lacks some of its changes, Reconcile returns ErrDiverged, or with discardsStaged drops the former.
-// loggedDigests are those that the replicas' logs name.
+// loggedDigests are those that the replicas' logs name. An adopted manifest may name further replicas, so ask them
+// and repeat the call until it leaves the manifest as it is.
 func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool, loggedDigests ...string) error {
 	if isAdopted, err := d.adoptLaterTakeover(held, discardsStaged); isAdopted || err != nil {
 		return err
 	}
-	held = d.Manifest.selectMembers(held)
 	includesLogged := func(manifest *Manifest) bool {
 		return manifest != nil && !slices.ContainsFunc(loggedDigests, func(digest string) bool { return !manifest.includesDigest(digest) })
 	}
@@ -119,7 +125,8 @@ func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool, loggedDiges
 	if !slices.ContainsFunc(held, includesLogged) {
 		candidates = []*Manifest{d.Manifest}
 	}
-	inForce := findManifestInForce(candidates, held, includesLogged)
+	// A learner of this manifest may be a member of a later one, which the replicas that have left never get.
+	inForce := findManifestInForce(candidates, d.Manifest.selectMembers(held), includesLogged)
 	if inForce == nil {
 		for _, manifest := range held {
 			if manifest != nil && !d.Manifest.Includes(manifest) && manifest.Includes(d.Manifest) {
