@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/util/input"
 )
@@ -38,10 +39,11 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		if backup.Index < version {
 			return errors.New("the replica lost state during the backup; try again")
 		}
-		err = saveBackup(console, c.Output, data, func(path string) ([]*fenmarkv1.HistoryGap, error) {
-			return downloadHistoryWithFailover(ctx, api, leaderIndex, path, backup.Index, c.Timeout)
-		})
-		if err != nil {
+		download := &historyDownload{
+			api: api, leaderIndex: leaderIndex, statuses: getStatuses(ctx, api), through: backup.Index, timeout: c.Timeout,
+		}
+		source := func(visit func(history.Batch) error) error { return download.copyBatches(ctx, visit) }
+		if err := saveBackup(console, c.Output, data, source, download.getExpiredVersion()); err != nil {
 			return err
 		}
 		if c.JSON {

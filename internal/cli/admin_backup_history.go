@@ -1,18 +1,13 @@
 package cli
 
 import (
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
-	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/history"
@@ -24,6 +19,8 @@ const (
 	historySuffix = ".history"
 	// stateOnlySuffix names a backup that has no history, if a whole one is at the requested path.
 	stateOnlySuffix = ".state-only"
+	// incompleteSuffix names a backup that lacks entries of the one at the requested path.
+	incompleteSuffix = ".incomplete"
 	// stagedHistoryInfix is followed by a digest of the backup that the history belongs to.
 	stagedHistoryInfix = historySuffix + "-staged-"
 )
@@ -42,26 +39,67 @@ func findHistoryPath(backupPath string, data []byte) string {
 	return backupPath + historySuffix
 }
 
-// saveBackup writes the backup data to path, and has writeHistory write its history. After an
-// interruption at any point, path holds the earlier backup or this one, each with its own history.
-func saveBackup(console *Console, path string, data []byte, writeHistory func(path string) ([]*fenmarkv1.HistoryGap, error)) error {
+// saveBackup writes the backup data to path, and the history of source beside it. After an interruption at any point,
+// path holds the earlier backup or this one, each with its own history. The versions up to expiredVersion need not be
+// kept.
+func saveBackup(console *Console, path string, data []byte, source history.BatchSource, expiredVersion uint64) error {
+	backup, err := cluster.ParseBackup(path, data)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return usageError("--output: %w", err)
 	}
 	stagedPath := getStagedHistoryPath(path, data)
-	gaps, historyErr := writeHistory(stagedPath)
+	gaps, historyErr := history.WriteArchive(stagedPath, source, backup.Index)
 	if historyErr != nil {
 		return saveStateOnly(path, data, historyErr)
 	}
-	if err := cluster.WriteSecret(path, data); err != nil {
+	printGaps(console, gaps)
+	target, lossErr := path, checkEarlierBackup(path, backup, gaps, expiredVersion)
+	if lossErr != nil {
+		target += incompleteSuffix
+	}
+	if err := cluster.WriteSecret(target, data); err != nil {
 		return errors.Join(usageError("--output: %w", err), os.Remove(stagedPath))
 	}
-	if err := errors.Join(cluster.RenameDurably(stagedPath, path+historySuffix), removeStagedHistories(path)); err != nil {
+	if err := cluster.RenameDurably(stagedPath, target+historySuffix); err != nil {
 		return usageError("--output: %w", err)
 	}
-	printGaps(console, gaps)
-	_, err := fmt.Fprintln(console.Err, "wrote", path+historySuffix)
+	if lossErr != nil {
+		return fmt.Errorf("%s keeps the earlier backup, since %w. This one is in %s, and can be restored. "+
+			"Repeat the command once every replica runs, or move the earlier backup away", path, lossErr, target)
+	}
+	if err := removeStagedHistories(path); err != nil {
+		return usageError("--output: %w", err)
+	}
+	_, err = fmt.Fprintln(console.Err, "wrote", path+historySuffix)
 	return err
+}
+
+// checkEarlierBackup returns an error if the backup at path has entries that next, whose history has gaps, lacks.
+// A file that cannot be restored, or that is of another cluster, has none.
+func checkEarlierBackup(path string, next *cluster.Backup, gaps []*fenmarkv1.HistoryGap, expiredVersion uint64) error {
+	data, _ := os.ReadFile(path) // An absent file does not parse.
+	earlier, _ := cluster.ParseBackup(path, data)
+	if earlier == nil || earlier.Manifest.IsOfAnotherCluster(next.Manifest) {
+		return nil
+	}
+	if earlier.Index > next.Index && earlier.Term >= next.Term {
+		return fmt.Errorf("it has version %d, and this one only %d", earlier.Index, next.Index)
+	}
+	if len(gaps) == 0 {
+		return nil
+	}
+	for _, held := range history.ListArchiveRanges(findHistoryPath(path, data)) {
+		for _, gap := range gaps {
+			first, last := max(gap.FirstVersion, held.After+1, expiredVersion+1), min(gap.LastVersion, held.Through)
+			if first <= last {
+				return fmt.Errorf("its history has versions %d to %d, which this one lacks", first, last)
+			}
+		}
+	}
+	return nil
 }
 
 // saveStateOnly writes a backup whose history failed with historyErr. It replaces no backup that has a history.
@@ -87,75 +125,6 @@ func removeStagedHistories(backupPath string) error {
 		}
 	}
 	return err
-}
-
-// downloadHistoryWithFailover is downloadHistory from the replica at leaderIndex or, if that fails, from the first other serving replica that succeeds.
-func downloadHistoryWithFailover(ctx context.Context, api *client.Client, leaderIndex int, path string, through uint64, timeout time.Duration) ([]*fenmarkv1.HistoryGap, error) {
-	gaps, err := downloadHistory(ctx, api.Replica(leaderIndex), path, through, timeout)
-	if err == nil {
-		return gaps, nil
-	}
-	failures := []error{fmt.Errorf("replica %d: %w", leaderIndex, err)}
-	for index, status := range getStatuses(ctx, api) {
-		// The stream of a replica outside the majority would end early, and count as withheld.
-		if index == leaderIndex || !status.response.GetServing() {
-			continue
-		}
-		if gaps, err = downloadHistory(ctx, api.Replica(index), path, through, timeout); err == nil {
-			return gaps, nil
-		}
-		failures = append(failures, fmt.Errorf("replica %d: %w", index, err))
-	}
-	return nil, errors.Join(failures...)
-}
-
-// downloadHistory writes the replica's history up to the version through to
-// path. timeout bounds the time in which the download makes no progress.
-func downloadHistory(ctx context.Context, replica *client.Replica, path string, through uint64, timeout time.Duration) ([]*fenmarkv1.HistoryGap, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(timeout, cancel)
-	defer watchdog.Stop()
-	stream, err := replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: new(uint64(0))})
-	if err != nil {
-		return nil, err
-	}
-	return history.WriteArchive(path, func(visit func(history.Batch) error) error {
-		for after := uint64(0); after < through; {
-			if !stream.Receive() {
-				if isHistoryWithheld(ctx, replica, stream.Err()) {
-					return visit(history.Batch{Range: history.Range{After: through, Through: through, AfterMS: time.Now().UnixMilli()}})
-				}
-				return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
-			}
-			if response := stream.Msg(); response.Version > after {
-				watchdog.Reset(timeout)
-				if err := visit(convertToBatch(after, response)); err != nil {
-					return err
-				}
-				after = response.Version
-			}
-		}
-		return nil
-	}, through)
-}
-
-// isHistoryWithheld reports that a stream ended with streamErr at the end of an intact history, whose later entries are not yet secured.
-func isHistoryWithheld(ctx context.Context, replica *client.Replica, streamErr error) bool {
-	if client.GetRefusal(streamErr).GetCode() != fenmarkv1.Refusal_CODE_STALE {
-		return false
-	}
-	status, err := replica.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
-	return err == nil && status.HistoryProblem == ""
-}
-
-// convertToBatch takes the response that follows the version after in a stream.
-func convertToBatch(after uint64, response *fenmarkv1.WatchEventsResponse) history.Batch {
-	batch := history.Batch{Range: history.Range{After: after, Through: response.Version}, Events: response.Events}
-	if gap := response.Gap; gap != nil {
-		batch.After, batch.AfterMS = gap.LastVersion, gap.ToUnixMs
-	}
-	return batch
 }
 
 // restoreHistory gives every replica the history at path.

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"time"
 
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/replica"
@@ -48,9 +47,7 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	if c.Diverged != "" { // The replica's history follows the surviving log.
 		err = cluster.WriteSecret(c.Output, data)
 	} else {
-		err = saveBackup(console, c.Output, data, func(path string) ([]*fenmarkv1.HistoryGap, error) {
-			return history.WriteArchive(path, history.ReadStopped(directory.HistoryPath()), snapshot.Index)
-		})
+		err = saveBackup(console, c.Output, data, history.ReadStopped(directory.HistoryPath()), 0)
 	}
 	if err != nil {
 		return fmt.Errorf("the backup with %s: %w", description, err)

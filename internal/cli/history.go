@@ -122,6 +122,7 @@ type followHistoryCommand struct {
 	// advancedAt is when a stream last passed a version, and failureCount the number of streams that have ended since.
 	advancedAt   time.Time
 	failureCount int
+	logIdentity  string
 }
 
 // Run resumes on another replica whenever a stream breaks or stalls. It fails once none has advanced for the timeout.
@@ -165,17 +166,21 @@ func (c *followHistoryCommand) printStream(ctx context.Context, console *Console
 	defer cancel()
 	watchdog := time.AfterFunc(streamTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: c.After})
+	stream, err := replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: c.After, LogIdentity: c.logIdentity})
 	if err != nil {
 		return err, nil
 	}
 	for stream.Receive() {
 		response := stream.Msg()
-		if c.After == nil || response.Version > *c.After {
+		if c.After == nil || response.Version != *c.After {
 			watchdog.Reset(streamTimeout)
 			c.advancedAt, c.failureCount = time.Now(), 0
 		}
-		c.After = &response.Version
+		c.After, c.logIdentity = &response.Version, response.LogIdentity
+		if lost := response.Withdrawn; lost != nil {
+			fmt.Fprintf(console.Err, "warning: the log has lost versions %d to %d, and gives them to other events\n",
+				lost.FirstVersion, lost.LastVersion)
+		}
 		if response.Gap != nil {
 			printGaps(console, []*fenmarkv1.HistoryGap{response.Gap})
 		}

@@ -110,26 +110,38 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 		}
 		version = s.getVersion()
 	}
+	cursor, err := s.recorder.OpenCursor(version, request.LogIdentity)
+	if err != nil {
+		return s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "%v", err)
+	}
 	sentAt, advancedAt, isCaughtUp := time.Time{}, time.Now(), false
 	sendBatch := func() error {
-		batch, found, err := s.recorder.ReadBatch(version, math.MaxUint64, defaultEventLimit)
-		if found {
+		response, sentVersion := &fenmarkv1.WatchEventsResponse{}, cursor.Version
+		if err := s.recorder.RewindCursor(cursor); err != nil {
+			return s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "%v", err)
+		} else if cursor.Version < sentVersion {
+			response.Withdrawn = &fenmarkv1.HistoryGap{FirstVersion: cursor.Version + 1, LastVersion: sentVersion}
+		}
+		batch, found, err := s.recorder.ReadAtCursor(cursor, defaultEventLimit)
+		if found = found || response.Withdrawn != nil; found {
 			advancedAt = time.Now()
 		} else if err == nil {
-			err = s.checkIdleStream(version, advancedAt)
+			err = s.checkIdleStream(cursor.Version, advancedAt)
 		}
 		if err != nil {
 			return err
 		}
-		response := &fenmarkv1.WatchEventsResponse{Events: batch.Events, Version: max(version, batch.Through)}
-		if batch.After > version {
-			response.Gap = &fenmarkv1.HistoryGap{FirstVersion: version + 1, LastVersion: batch.After, ToUnixMs: batch.AfterMS}
+		if batch.After > cursor.Version {
+			response.Gap = &fenmarkv1.HistoryGap{
+				FirstVersion: cursor.Version + 1, LastVersion: batch.After, ToUnixMs: batch.AfterMS,
+			}
 		}
 		if found || time.Since(sentAt) > keepaliveInterval-refreshInterval {
+			cursor.Version, sentAt = max(cursor.Version, batch.Through), time.Now()
+			response.Events, response.Version, response.LogIdentity = batch.Events, cursor.Version, cursor.GetLogIdentity()
 			if err := stream.Send(response); err != nil {
 				return err
 			}
-			version, sentAt = response.Version, time.Now()
 		}
 		isCaughtUp = len(batch.Events) < defaultEventLimit
 		return nil

@@ -43,7 +43,7 @@ func limitBatches(source BatchSource, through uint64) BatchSource {
 			if batch.After > through {
 				return nil
 			}
-			return visit(batch.cutAfter(through))
+			return visit(batch.CutAfter(through))
 		})
 	}
 }
@@ -122,6 +122,16 @@ func readFile(fileSystem vfs.FS, path string, visit func(Batch) error) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return read(file, info.Size(), visit)
+}
+
+// ListArchiveRanges returns the entries that a restore would get from the archive, or legacy file, at path.
+func ListArchiveRanges(path string) []Range {
+	var covered coverage
+	_ = readFile(vfs.Default, path, func(batch Batch) error { // A damaged or absent file has no batch.
+		covered = covered.addRange(batch.Range)
+		return nil
+	})
+	return covered
 }
 
 // ReadStopped returns the history of a stopped replica, whose database is at path.

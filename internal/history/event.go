@@ -61,8 +61,8 @@ type Batch struct {
 	Events []*fenmarkv1.Event
 }
 
-// cutAfter returns b without the entries above version. It reuses the memory of b.
-func (b Batch) cutAfter(version uint64) Batch {
+// CutAfter returns b without the entries above version. It reuses the memory of b.
+func (b Batch) CutAfter(version uint64) Batch {
 	if b.Through > version {
 		b.Through, b.ThroughMS = version, 0
 		b.Events = slices.DeleteFunc(b.Events, func(event *fenmarkv1.Event) bool { return event.Version > version })

@@ -42,7 +42,7 @@ func dropLostEntries(batches []Batch, earlier, current replica.Progress) (kept [
 	}
 	for _, batch := range batches {
 		if batch.After < lastKept {
-			kept = append(kept, batch.cutAfter(lastKept))
+			kept = append(kept, batch.CutAfter(lastKept))
 		}
 	}
 	return kept

@@ -12,8 +12,8 @@ import (
 const (
 	// minSkippedTerms separates a skip from the terms that ordinary elections use up.
 	minSkippedTerms = minUnprovedTermGap / 2
-	// maxSkipCount bounds the list. Beyond it a skip is forgotten, and so is any loss at that skip.
-	maxSkipCount = 64
+	// MaxSkipCount bounds the list. Beyond it a skip is forgotten, and so is any loss at that skip.
+	MaxSkipCount = 64
 )
 
 // Skip states that the entry with LastTerm and LastIndex is followed by one of NextTerm.
@@ -60,12 +60,12 @@ func (s skipList) appendEntry(previous position, nextTerm uint64) skipList {
 	if nextTerm < previous.term+minSkippedTerms {
 		return s
 	}
-	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm}); len(s) <= maxSkipCount {
+	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm}); len(s) <= MaxSkipCount {
 		return s
 	}
 	// The skip that follows the fewest entries goes, so a crash loop does not displace the recovery that preceded it.
 	shortest := 1
-	for index := 2; index < maxSkipCount; index++ {
+	for index := 2; index < MaxSkipCount; index++ {
 		if s[index].LastIndex-s[index-1].LastIndex <= s[shortest].LastIndex-s[shortest-1].LastIndex {
 			shortest = index
 		}

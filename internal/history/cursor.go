@@ -1,0 +1,91 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"fenmark.example/fenmark/internal/replication"
+)
+
+// The log reuses the versions of lost entries, so a version alone names no entry. The skips of the log complete it.
+
+const logIdentityPrefix = "1"
+
+// ErrBehindCursor reports that the replica may still hold entries that the log of a Cursor has replaced.
+var ErrBehindCursor = errors.New("this replica has not reached the log from which the stream resumes")
+
+// Cursor is the position of a stream.
+type Cursor struct {
+	Version uint64
+	skips   []replication.Skip
+}
+
+// GetLogIdentity returns the value with which OpenCursor resumes at c.
+func (c *Cursor) GetLogIdentity() string {
+	var identity strings.Builder
+	identity.WriteString(logIdentityPrefix)
+	for _, skip := range c.skips {
+		fmt.Fprintf(&identity, "-%x.%x", skip.LastIndex, skip.NextTerm)
+	}
+	return identity.String()
+}
+
+// OpenCursor returns the position after version in the log with logIdentity, or in this replica's if that is "".
+func (r *Recorder) OpenCursor(version uint64, logIdentity string) (*Cursor, error) {
+	cursor := &Cursor{Version: version}
+	if logIdentity == "" {
+		cursor.skips = r.listStoredSkips()
+		return cursor, nil
+	}
+	for _, field := range strings.SplitN(logIdentity, "-", replication.MaxSkipCount+1)[1:] {
+		var skip replication.Skip
+		_, _ = fmt.Sscanf(field, "%x.%x", &skip.LastIndex, &skip.NextTerm) // The comparison below covers any failure.
+		cursor.skips = append(cursor.skips, skip)
+	}
+	if cursor.GetLogIdentity() != logIdentity {
+		return nil, fmt.Errorf("log_identity is %.80q; expected the value of an earlier response", logIdentity)
+	}
+	return cursor, nil
+}
+
+// listStoredSkips returns the skips of the log to which the readable events belong.
+func (r *Recorder) listStoredSkips() []replication.Skip {
+	d, _ := r.Store.getDatabase()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if d != nil && d.skips.Load() != nil {
+		stored := *d.skips.Load()
+		if _, isCut := findLastKept(stored, r.progress.Skips); !isCut {
+			return stored // The applied entries lag the database after a restart.
+		}
+	}
+	return r.progress.Skips
+}
+
+// RewindCursor moves cursor back to the last entry that this replica's log shares with its own.
+func (r *Recorder) RewindCursor(cursor *Cursor) error {
+	_, appliedTerm := r.getTerms()
+	skips := r.listStoredSkips()
+	if len(cursor.skips) > 0 {
+		term := cursor.skips[len(cursor.skips)-1].NextTerm
+		if appliedTerm < term && !slices.ContainsFunc(skips, func(s replication.Skip) bool { return s.NextTerm == term }) {
+			return ErrBehindCursor
+		}
+	}
+	if lastKept, isCut := findLastKept(cursor.skips, skips); isCut {
+		cursor.Version, cursor.skips = min(cursor.Version, lastKept), skips
+	}
+	return nil
+}
+
+// ReadAtCursor is ReadBatch for the entries after cursor. It finds none while RewindCursor is due.
+func (r *Recorder) ReadAtCursor(cursor *Cursor, eventLimit int) (batch Batch, ok bool, err error) {
+	batch, ok, err = r.ReadBatch(cursor.Version, math.MaxUint64, eventLimit)
+	if _, isCut := findLastKept(cursor.skips, r.listStoredSkips()); isCut {
+		return Batch{}, false, err
+	}
+	return batch, ok, err
+}
