@@ -32,6 +32,8 @@ type presentView struct {
 	fitted map[grid.SegmentIndex]float64
 	// isReadBack counts no switch as closed that only may be.
 	isReadBack bool
+	// isCappedByMeters allows no current above a meter's, even within meterTolerance, since the result counts as measured.
+	isCappedByMeters bool
 }
 
 // LoadScale implements limits.State.
@@ -93,6 +95,8 @@ func (v presentView) getTargetAmps(sw grid.SwitchIndex, modelAmps float64) float
 	switch {
 	case reported-1 > max(modelAmps, 1)*(1+meterTolerance):
 		return reported - 1
+	case reported+1 < modelAmps && v.isCappedByMeters:
+		return max(reported, 1)
 	case reported+1 < modelAmps*(1-meterTolerance):
 		return reported + 1
 	}

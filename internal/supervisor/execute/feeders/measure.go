@@ -368,6 +368,7 @@ func (r *Reviewer) estimateLoads(live liveFeeder, scales map[grid.SegmentIndex]f
 	m := &r.measurements[live.feeder]
 	if m.fitted == nil {
 		meters, view := r.listMeters(live, live.settledAt)
+		view.isCappedByMeters = true
 		for _, segment := range live.Segments {
 			if r.Draft.IsDead(segment) {
 				view.fitted[segment] = 0

@@ -110,3 +110,24 @@ func TestTieInDoubtCausesNoOverload(t *testing.T) {
 		return !f.GetSwitch("dc").Unverified
 	})
 }
+
+func TestForecastWithinTheMeterToleranceDropsNoLoad(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RateBackup(2025))
+	f.PlayFault("a3")
+	f.ExpectDead("a3")
+	f.SetForecast(0, 1.018)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("a3")
+	overload := f.GetTerm().Draft.Feeder(f.Model.FeederByID["b"]).Overload
+	leadertest.ExpectEqual(t, "whether only the forecast breaks the limit", overload.GetForecastOnly(), true)
+}
+
+func TestSwitchingCountsTheOtherFeedersOfASourceAsMeasured(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.ShareSource, leadertest.RemoveTieAC,
+		func(network *grid.Network) { network.Sources[0].RatingKVA = 5200 })
+	f.SetForecast(0, 2.5)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.BeginEvent(scenario.Event{Type: scenario.ManualSwitch, Switches: []string{"a34"}, Position: "open"})
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the number of measured overloads", f.GetTerm().Counters["overload_measured"], 0)
+}

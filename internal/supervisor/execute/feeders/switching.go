@@ -43,6 +43,13 @@ func (r *Reviewer) checkSwitchingFeeder(live liveFeeder) {
 	if !r.isFarFromLimits(view, view, live.feeder) {
 		violations = r.Limits.ListViolations(view, live.feeder)
 	}
+	if sharing := r.listSharingFeeders(live.feeder); len(violations) > 0 && len(sharing) > 1 {
+		// So far the other feeders have counted at the forecast.
+		for _, other := range sharing {
+			r.estimateLoads(r.findLiveFeeder(other), view.fitted)
+		}
+		violations, isMeasured = r.listSharedViolations(view, live.feeder)
+	}
 	if len(violations) > 0 {
 		r.logOverload(live.feeder, &violations[0], !isMeasured)
 	} else if violation := r.findBreakerOverload(live.feeder, r.Since); violation != nil {
@@ -79,11 +86,12 @@ func (r *Reviewer) fitSwitchingFeeder(view presentView, feeder grid.FeederIndex)
 		slices.Clone(live.Parents),
 		func(sw grid.SwitchIndex) bool { return !r.hasSample(sw, movedAt) },
 	)
+	view.isCappedByMeters = true
 	view.fitLoads(feeder, live.Component, meters)
 	return slices.Contains(meters, live.Parents[0])
 }
 
-// listSharedViolations returns the limits of a steady feeder that the load of view breaks, together with that of
+// listSharedViolations returns the limits of feeder that the load of view breaks, together with that of
 // the sharing feeders that are being switched. isMeasured is false if one of those has only its expected load.
 func (r *Reviewer) listSharedViolations(
 	view presentView,
