@@ -8,12 +8,13 @@ import (
 // inherits the loss of its bus, since only a reading ends one.
 func (c *conversion) convertSources() {
 	for _, record := range c.Entry.Segments {
-		record.SourceLoss = nil
+		record.SourceLoss, record.SourceLostMs = nil, 0
 	}
 	for i := range c.next.Sources {
 		source := &c.next.Sources[i]
 		if earlier := c.findEarlierSource(source); earlier != grid.None {
-			c.Entry.Segments[source.Segment].SourceLoss = c.current.GetSourceLoss(earlier).CloneVT()
+			record, logged := c.Entry.Segments[source.Segment], c.current.Segment(c.base.Sources[earlier].Segment)
+			record.SourceLoss, record.SourceLostMs = logged.SourceLoss.CloneVT(), logged.SourceLostMs
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package observe
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,12 +32,15 @@ func (o *Observer) recordSourceLoss(sw grid.SwitchIndex) {
 	}
 	source := o.Model.Feeders[feeder].Source
 	lostAt := o.Draft.LogTime(o.Now) - (link.GetClockBound(o.Now) - events[index].Time)
-	resumedMS := o.Draft.Policy().ResumedMs
-	if earlier, isKnown := o.sourceLosses[source]; isKnown && lostAt < earlier+time.Second ||
+	bus, resumedMS := o.Model.Sources[source].Segment, o.Draft.Policy().ResumedMs
+	if earlierMS := o.Draft.Segment(bus).SourceLostMs; earlierMS != 0 && lostAt < term.FromMS(earlierMS)+time.Second ||
 		resumedMS != 0 && lostAt <= term.FromMS(resumedMS) {
 		return
 	}
-	o.sourceLosses[source] = lostAt
+	o.StampLogTime()
+	o.Draft.UpdateSegment(bus, func(record *statepb.Segment) {
+		record.SourceLostMs = term.RoundUpMS(max(lostAt, time.Millisecond))
+	})
 	if last := &events[len(events)-1]; last.Live[o.GetSourceSide(sw)] { // It ended before it could be logged.
 		o.addSourceColdLoad(source, last.Time-events[index].Time)
 	}
@@ -50,8 +53,21 @@ func (o *Observer) recordSourceLoss(sw grid.SwitchIndex) {
 	}
 }
 
+// listSourceLossTimes returns the log time of each source's latest loss since the last resume, in ascending order.
+func (o *Observer) listSourceLossTimes() (times []time.Duration) {
+	for index := range o.Model.Sources {
+		record := o.Draft.Segment(o.Model.Sources[index].Segment)
+		// Format 5 has no SourceLostMs.
+		if lostMS := cmp.Or(record.SourceLostMs, record.SourceLoss.GetBeforeMs()); lostMS > o.Draft.Policy().ResumedMs {
+			times = append(times, term.FromMS(lostMS))
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
 func (o *Observer) isGridLost() bool {
-	limit, times := max(gridLossCount, len(o.Model.Sources)/gridLossDivisor), slices.Sorted(maps.Values(o.sourceLosses))
+	limit, times := max(gridLossCount, len(o.Model.Sources)/gridLossDivisor), o.listSourceLossTimes()
 	for last := limit; last < len(times); last++ {
 		if times[last]-times[last-limit] <= gridLossWindow {
 			return true
@@ -63,7 +79,6 @@ func (o *Observer) isGridLost() bool {
 // AcknowledgeGridLoss precedes a resume of closing. After a loss of the transmission grid, only new losses count.
 func (o *Observer) AcknowledgeGridLoss() {
 	if o.isGridLost() || o.Draft.Policy().StopReason == gridLossReason {
-		clear(o.sourceLosses)
 		resumedMS := term.RoundUpMS(o.StampLogTime())
 		o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.ResumedMs = resumedMS })
 	}

@@ -81,3 +81,30 @@ func TestOnlyBreakerOfALostSourceStaysClosedWhileSilent(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "whether a-cb is logged as closed", f.GetSwitch("a-cb").Closed, true)
 }
+
+func TestEndedLossesCountAfterAFailover(t *testing.T) {
+	f := leadertest.StartFixture(t, addSources)
+	endLoss := f.BeginEvent(scenario.Event{
+		Type: scenario.SourceLoss, Sources: []string{"s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7"},
+	})
+	f.AdvanceTime(3 * time.Second)
+	endLoss()
+	f.AdvanceTime(38 * time.Second)
+	f.RestartReplica()
+	f.AdvanceTime(leadertest.SettleTime)
+	loseSources(f, 8, 16, true)
+}
+
+func TestNewTermDoesNotRepeatAnEndedLoss(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.ShareSource)
+	endLoss := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.AdvanceTime(2 * time.Second)
+	f.CutRadio("b-cb")
+	f.AdvanceTime(time.Second)
+	endLoss()
+	f.AdvanceTime(2 * leadertest.SettleTime)
+	incident := f.GetSegment("a0").SourceLoss.Incident
+	f.ApplyModelEdit(func(network *grid.Network) { network.Feeders[2].RatingKVA = 9000 })
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the incident of the latest loss", f.GetSegment("a0").SourceLoss.Incident, incident)
+}

@@ -61,7 +61,7 @@ func (o *Observer) findDeadReading(source grid.SourceIndex) (breaker grid.Switch
 	breaker, receivedAt = grid.None, state.Never
 	for _, sw := range o.Model.Segments[o.Model.Sources[source].Segment].Switches {
 		switch link := o.Links.Link(sw); {
-		case !o.IsLogged(sw) || link.Status.Live[o.GetSourceSide(sw)]:
+		case !o.IsLogged(sw) || link.Status.Live[o.GetSourceSide(sw)] || o.precedesReturn(sw):
 		case !o.Contacts.IsSilent(sw):
 			return sw, link.ReceivedAt
 		case link.ReceivedAt > receivedAt:
@@ -69,6 +69,27 @@ func (o *Observer) findDeadReading(source grid.SourceIndex) (breaker grid.Switch
 		}
 	}
 	return breaker, receivedAt
+}
+
+// precedesReturn reports that the newest status of the breaker sw is older than the logged return of its source.
+func (o *Observer) precedesReturn(sw grid.SwitchIndex) bool {
+	status := &o.Links.Link(sw).Status
+	return slices.ContainsFunc(o.Draft.GetSourceLoss(o.GetBreakerSource(sw)).GetOutdatedClocks(),
+		func(clock *statepb.ClockReading) bool {
+			return int(clock.Address) == o.Model.GetAddress(sw) && clock.Cabinet == status.Cabinet &&
+				status.Time <= term.FromMS(clock.TimeMs)
+		})
+}
+
+// listOutdatedClocks bounds the present time on the clock of each breaker whose newest status shows source dead.
+func (o *Observer) listOutdatedClocks(source grid.SourceIndex) (clocks []*statepb.ClockReading) {
+	for _, sw := range o.Model.Segments[o.Model.Sources[source].Segment].Switches {
+		if link := o.Links.Link(sw); link.IsHeard() && !link.Status.Live[o.GetSourceSide(sw)] {
+			clocks = append(clocks, &statepb.ClockReading{Address: uint32(o.Model.GetAddress(sw)),
+				Cabinet: link.Status.Cabinet, TimeMs: term.RoundUpMS(link.GetClockBound(o.Now))})
+		}
+	}
+	return clocks
 }
 
 // isBackfed reports that closed switches join the bus of source to another source, whose voltage proves no return.
@@ -97,7 +118,8 @@ func (o *Observer) startSourceLoss(source grid.SourceIndex, breaker grid.SwitchI
 	age := max(0, o.Links.Link(breaker).GetClockBound(o.Now)-events[start].Time)
 	o.Logger.Warn("source lost", "source", o.Model.Sources[source].ID)
 	started := statepb.SourceLoss{
-		Incident: o.Draft.AllocateID(), SinceWallMs: o.Draft.WallMS() - age.Milliseconds(),
+		OutdatedClocks: o.Draft.GetSourceLoss(source).GetOutdatedClocks(),
+		Incident:       o.Draft.AllocateID(), SinceWallMs: o.Draft.WallMS() - age.Milliseconds(),
 		BeforeMs: term.RoundUpMS(max(0, o.StampLogTime()-age)),
 	}
 	o.updateSourceLoss(source, func(loss *statepb.SourceLoss) { *loss = started })
@@ -121,7 +143,9 @@ func (o *Observer) endSourceLoss(source grid.SourceIndex) {
 	o.Logger.Info("source returned", "source", o.Model.Sources[source].ID)
 	o.addSourceColdLoad(source, max(o.Now-o.ToLocalTime(loss.BeforeMs),
 		time.Duration(o.Draft.WallMS()-loss.SinceWallMs)*time.Millisecond))
-	o.updateSourceLoss(source, func(loss *statepb.SourceLoss) { loss.ReturnedWallMs = o.Draft.WallMS() })
+	o.updateSourceLoss(source, func(loss *statepb.SourceLoss) {
+		loss.ReturnedWallMs, loss.OutdatedClocks = o.Draft.WallMS(), o.listOutdatedClocks(source)
+	})
 	o.FreedSources = append(o.FreedSources, source)
 }
 
