@@ -232,12 +232,10 @@ func (l *Timeline) WasSuppliedAfter(segment grid.SegmentIndex, logTime time.Dura
 	})
 }
 
-// IsLastSupplyRecorded reports that one switch has both the start and the end of the last supply of a dead segment.
-func (l *Timeline) IsLastSupplyRecorded(segment grid.SegmentIndex) bool {
+// WasLostBefore reports that the present outage of a dead segment provably began before logTime.
+func (l *Timeline) WasLostBefore(segment grid.SegmentIndex, logTime time.Duration) bool {
 	s := l.GetSegment(segment)
-	return slices.ContainsFunc(s.Terminals, func(t Terminal) bool {
-		return t.FindPhaseStart(s.Phase) >= 0 && t.FindPhaseStart(s.Phase-1) >= 0
-	})
+	return IsDeadPhase(s.Phase) && l.IsBefore(l.DatePhase(s, s.Phase), NewLogInstant(logTime))
 }
 
 // IterateOutages yields the dead phases of s from FirstPhase, in order.

@@ -60,7 +60,7 @@ func (o *Observer) replaceSighting(sw grid.SwitchIndex, status *fieldlink.Status
 	o.putObservation(sw, estimate.Observation{CompleteUntil: status.Time}, false)
 	if status.Closed != o.Draft.IsClosed(sw) {
 		isLostOpen := !status.Closed && cause == switchio.CauseCommand && o.needsLostOpenHold(sw, 0, status.Live)
-		if o.setPosition(sw, status.Closed, cause); isLostOpen {
+		if o.setPosition(sw, status.Closed, o.attributeMove(sw, status.Closed, cause)); isLostOpen {
 			o.holdLostOpen(sw, 0)
 		}
 	}

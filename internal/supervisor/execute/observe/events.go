@@ -122,7 +122,10 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand || isCommanded {
 		// A controller counts as silent until its downlink works too, so its events can precede the end of that.
 		o.Judge.NoteMove(sw, event.Closed, true)
-		o.logPosition(sw, event.Closed, event.Cause)
+		o.logPosition(sw, event.Closed, o.attributeMove(sw, event.Closed, event.Cause))
+	}
+	if !event.Closed && event.Cause == switchio.CauseProtection && o.Model.Switches[sw].HasReclosing() {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.InSequence = true }) // A status must end it.
 	}
 	if isLostOpen {
 		o.holdLostOpen(sw, event.Epoch)

@@ -32,9 +32,9 @@ func listOriginChanges(t *termView, finder *origin.Finder, dead, renewed []grid.
 		if t.Draft.Laterals.Contains(segment) {
 			return true
 		}
-		// A release covers one outage, and lost events may hide that a later one followed it.
+		// A release covers no outage that may have begun after it.
 		if record.Origin == statepb.Origin_ORIGIN_RELEASED && slices.Contains(renewed, segment) &&
-			!finder.IsLastSupplyRecorded(segment) {
+			!finder.WasLostBefore(segment, term.FromMS(record.HeldMs)) {
 			return false
 		}
 		// A hold from an earlier format has no time.

@@ -53,6 +53,8 @@ type Observer struct {
 	overflows term.Timers[grid.SwitchIndex]
 	// eventsRequestedAt is when the omitted events of a new cabinet were first requested.
 	eventsRequestedAt map[grid.SwitchIndex]time.Duration
+	// lockoutsSeenAt holds the cabinet time of the first status that showed a lockout which settleLockout has yet to judge.
+	lockoutsSeenAt map[grid.SwitchIndex]time.Duration
 	// passages holds the switches that fault current has passed and left live.
 	passages    term.Timers[grid.SwitchIndex]
 	unconfirmed unconfirmedSupplies
@@ -73,8 +75,6 @@ type Observer struct {
 	// tripFinder caches the result of getTripFinder.
 	tripFinder *origin.Finder
 	wall       wallTracker
-	// sourceLosses holds the log time of the latest loss of each source.
-	sourceLosses map[grid.SourceIndex]time.Duration
 	// dueSources holds the sources whose loss may have begun, outlasted its delay or ended.
 	dueSources term.Timers[grid.SourceIndex]
 }
@@ -86,10 +86,11 @@ func New(t *term.Term) *Observer {
 	return &Observer{
 		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{}, sharedLosses: map[grid.SegmentIndex]*sharedLoss{},
 		termView: view, revocableLostTests: map[grid.SegmentIndex]bool{},
+		lockoutsSeenAt:    map[grid.SwitchIndex]time.Duration{},
 		eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:              wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
-		loggedOutages:     map[grid.SegmentIndex][]loggedOutage{}, sourceLosses: map[grid.SourceIndex]time.Duration{},
-		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
+		loggedOutages:     map[grid.SegmentIndex][]loggedOutage{},
+		lastOutages:       map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
 }
 

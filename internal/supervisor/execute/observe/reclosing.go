@@ -20,6 +20,9 @@ func (o *Observer) recordSequence(sw grid.SwitchIndex, status *fieldlink.Status)
 		record.Inferred != nil && o.Links.Link(sw).SampledAfter < o.ToLocalTime(record.Inferred.LogTimeMs) {
 		return
 	}
+	if !isInSequence && !o.settleLockout(sw, status) {
+		return
+	}
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.InSequence = isInSequence })
 	if !o.Draft.IsClosed(sw) && !isInSequence {
 		o.noteFreedCapacity(sw)

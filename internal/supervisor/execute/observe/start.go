@@ -60,6 +60,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	if mayBeSectionalizingOpen(record, start) {
 		start.Cause = switchio.CauseNone
 	}
+	o.holdInferredOpen(sw, &start)
 	start.LossCounts[grid.From] += offsets[grid.From]
 	start.LossCounts[grid.To] += offsets[grid.To]
 	if observation.Events = []switchio.Event{start}; len(events) > 1 {

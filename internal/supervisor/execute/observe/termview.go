@@ -17,6 +17,7 @@ type termServices interface {
 	BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) time.Duration
 	BuildOutageSample(segment grid.SegmentIndex) *statepb.LoadSample
 	EndOutageSample(segment grid.SegmentIndex) *statepb.LoadSample
+	FindUnusedShot(sw grid.SwitchIndex) (deadTimeStart int, hasShot bool)
 	FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex
 	FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex

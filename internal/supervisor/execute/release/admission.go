@@ -129,6 +129,7 @@ var (
 )
 
 // FindObstacle returns what, apart from the indications, forbids energizing segment, or nil.
+// Only an operator's close of a named switch passes a hold. The caller of a probe names no switch, and may not know.
 func (t *termView) FindObstacle(segment grid.SegmentIndex, authority Authority) error {
 	switch record := t.Draft.Segment(segment); {
 	case !t.Draft.HasOnlyLiveLineTags(segment):
@@ -141,11 +142,11 @@ func (t *termView) FindObstacle(segment grid.SegmentIndex, authority Authority) 
 		return ErrUnpatrolled
 	case record.Dead && !t.IsTagLossExcluded(segment, t.Contacts.IsWitnessChecked):
 		return ErrUnheard
-	case (record.Held || record.Dead && t.AwaitsOperatorOpen(segment)) && authority < ByOperator:
+	case (record.Held || record.Dead && t.AwaitsOperatorOpen(segment)) && authority != ByOperator:
 		return ErrHeld
-	case t.Draft.IsOutageUnexplained(segment) && authority != ByOperator: // A suspect is listed as faulted, so the caller of a probe may not know.
+	case t.Draft.IsOutageUnexplained(segment) && authority != ByOperator:
 		return ErrUnexplained
-	case authority < ByOperator && t.FindSilentHeldSwitch(segment) != grid.None:
+	case authority != ByOperator && t.FindSilentHeldSwitch(segment) != grid.None:
 		return ErrSilentHeld
 	}
 	return nil

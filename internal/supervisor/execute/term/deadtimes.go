@@ -78,3 +78,34 @@ func (t *Term) IsDeadManualSwitch(sw grid.SwitchIndex) bool {
 	device := &t.Model.Switches[sw]
 	return !device.Remote && !t.Draft.Laterals.ContainsSwitch(device) && t.IsDeadSwitch(sw)
 }
+
+// FindUnusedShot reports that the record of sw, which is open, proves that a shot was left after its last trip or
+// failed test. deadTimeStart is the index of that event.
+func (t *Term) FindUnusedShot(sw grid.SwitchIndex) (deadTimeStart int, hasShot bool) {
+	events, device := t.Draft.Observation(sw).Events, &t.Model.Switches[sw]
+	// tripCount is an upper bound, unlike the result of countFailedShots.
+	tripCount, trippedAt := 0, time.Duration(0)
+	for index, event := range slices.Backward(events) {
+		isFirst := index == 0 || event.Sequence != events[index-1].Sequence+1
+		wasClosed := !isFirst && events[index-1].Closed
+		switch {
+		case event.Closed && !wasClosed:
+			hasReset := telemetry.Shorten(trippedAt-event.Time) > device.GetResetTime()+sequenceMargin
+			// A trip soon after a close by a command or by hand locks out at once.
+			if hasReset || event.Cause == switchio.CauseNone || tripCount > 1 && event.Cause != switchio.CauseReclose {
+				return deadTimeStart, tripCount > 0 && tripCount <= len(device.ListDeadTimes())
+			}
+			if isFirst || event.Cause != switchio.CauseReclose {
+				return 0, false
+			}
+		case isFirst:
+			return 0, false
+		case event.TestFailed || wasClosed && !event.Closed:
+			if tripCount++; tripCount == 1 {
+				deadTimeStart = index
+			}
+			trippedAt = event.Time
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,110 @@
+package observe_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// startSecondDeadTime returns a fixture in which the recloser a12 has failed one of its two shots onto a fault in a3.
+func startSecondDeadTime(t *testing.T, prepare func(*leadertest.Fixture)) *leadertest.Fixture {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a12"))
+	prepare(f)
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.AdvanceTime(3 * time.Second)
+	f.ExpectTripsAndFailedTests(2, 0)
+	return f
+}
+
+func TestLockoutByHandIsHeld(t *testing.T) {
+	for name, isSilent := range map[string]bool{"in contact": false, "silent": true} {
+		t.Run(name, func(t *testing.T) {
+			restoreRadio := func() {}
+			f := startSecondDeadTime(t, func(f *leadertest.Fixture) {
+				if isSilent {
+					restoreRadio = f.CutRadio("a12")
+				}
+			})
+			f.MoveByHand("a12", "open")
+			restoreRadio()
+			f.AdvanceTime(2 * leadertest.SettleTime)
+			leadertest.ExpectEqual(t, "whether a12 is held", f.GetSwitch("a12").Held, true)
+			leadertest.ExpectEqual(t, "whether a2 is held", f.GetSegment("a2").Held, true)
+			f.ReleaseHold("a2")
+			f.RestartReplica()
+			f.AdvanceTime(2 * leadertest.SettleTime)
+			leadertest.ExpectEqual(t, "whether a2 is dead after the release", f.GetSegment("a2").Dead, false)
+		})
+	}
+}
+
+func TestExplainedLockoutIsNotHeld(t *testing.T) {
+	for name, causeLockout := range map[string]func(*leadertest.Fixture){
+		"last shot": func(*leadertest.Fixture) {},
+		"lost supply": func(f *leadertest.Fixture) {
+			endLoss := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+			f.AdvanceTime(3 * time.Second)
+			endLoss()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startSecondDeadTime(t, func(*leadertest.Fixture) {})
+			causeLockout(f)
+			f.AdvanceTime(2 * leadertest.SettleTime)
+			leadertest.ExpectEqual(t, "whether a12 is held", f.GetSwitch("a12").Held, false)
+			f.ExpectDead("a3")
+		})
+	}
+}
+
+func TestInferredOpenIsHeldIfANewCabinetShowsAPersonsOpen(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	restoreRadio := f.CutRadio("a23")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.MoveByHand("a23", "open")
+	f.WaitUntil(func() bool { return !f.GetSwitch("a23").Closed })
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ReplaceCabinets("a23")
+	restoreRadio()
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether a23 is held", f.GetSwitch("a23").Held, true)
+}
+
+func TestReleaseDoesNotCoverAnOpenWhileLogTimeStoodStill(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.OpenSwitch("a34")
+	f.SetClosingStopped(true)
+	f.ReleaseHold("a4")
+	f.AdvanceTime(time.Second)
+	restoreRadio := f.CutRadio("a34", "ab", "ac")
+	f.IsReplicaBusy = true
+	f.MoveByHand("a34", "closed")
+	f.AdvanceTime(5 * time.Second)
+	f.MoveByHand("a34", "open")
+	f.AdvanceTime(time.Minute)
+	f.ReplaceCabinets("a-cb", "a12", "a23", "b-cb", "c-cb")
+	f.RestartReplica()
+	f.IsReplicaBusy = false
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ReportRepair("c1") // Its entry renews the time anchor before an earlier clock is heard, so log time never catches up.
+	restoreRadio()
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectHeld("a4")
+}
+
+func TestProbeNeedsTheReleaseOfAHold(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a23"))
+	removeFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+	f.AdvanceTime(500 * time.Millisecond)
+	f.OpenSwitch("a23")
+	f.AdvanceTime(leadertest.SettleTime)
+	removeFault()
+	f.ExpectHeld("a3 a4")
+	f.SendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a4"}, "a person opened its switch")
+	f.ReleaseHold("a4")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.SendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a4"}, "")
+}
