@@ -23,8 +23,12 @@ import (
 // ResponseTimeout is the time after which the adapter abandons a request and its stream.
 const ResponseTimeout = 2 * time.Second
 
-// minPollBudget is the least that the sense time must leave for the poll interval and two round trips.
+// minPollBudget is the least that the sense time must leave for the poll interval and the round trips.
 const minPollBudget = 20 * time.Millisecond
+
+// roundTripsPerBudget covers what one lease can need: the poll interval or a poll, a select, an operate, the poll that
+// shows a change, and the one that shows its flags.
+const roundTripsPerBudget = 6
 
 // Config describes one start of an adapter.
 type Config struct {
@@ -74,6 +78,7 @@ type Adapter struct {
 	association association
 	image       image
 	evidence    evidence
+	loadMeter   loadMeter
 	// reset clears the fault flags, and selected is the operation that has the stream.
 	reset, selected *operation
 	nextResetAt     time.Duration
@@ -81,7 +86,7 @@ type Adapter struct {
 
 // GetMinSenseTime returns the least sense time that a device's delays allow, given its longest round trip.
 func GetMinSenseTime(points *pointmap.Map, roundTrip time.Duration) time.Duration {
-	return 2*points.ReportTime + max(minPollBudget, 3*roundTrip)
+	return 2*points.ReportTime + max(minPollBudget, roundTripsPerBudget*roundTrip)
 }
 
 // New starts an adapter, with no stream to its device.
@@ -129,6 +134,9 @@ func (a *Adapter) Flush(now time.Duration) Output {
 	a.sendNextRequest(now)
 	output := a.output
 	a.output, output.DeviceBytes = Output{}, a.master.TakeOutput()
+	if until := a.evidence.getFlaggedUntil(); a.image.isComplete && until != a.durable.FlaggedUntil {
+		a.durable.FlaggedUntil, a.isStateDue = until, true
+	}
 	if hasGap := a.evidence.isLost || len(a.evidence.pending) > 0; a.isStateDue || hasGap != a.durable.HasGap {
 		a.durable.HasGap = hasGap
 		a.isStateDue, output.State = false, a.encodeState()
@@ -140,7 +148,7 @@ func (a *Adapter) Flush(now time.Duration) Output {
 func (a *Adapter) NextDeadline() time.Duration {
 	deadline := min(a.master.NextDeadline(), a.getExpiry(a.durable.Move), a.getExpiry(a.durable.Block))
 	if a.association.isConnected && a.master.IsIdle() {
-		deadline = min(deadline, a.association.nextPollAt)
+		deadline = min(deadline, a.getPollTime())
 	}
 	return deadline
 }

@@ -27,13 +27,17 @@ type association struct {
 	isSynchronized                 bool
 	isRestartResetDue, isEnableDue bool
 	nextPollAt                     time.Duration
-	indications                    application.Indications
+	// pollSentAt is the sending of the latest poll, and roundTrip the duration of the last that was answered.
+	pollSentAt, roundTrip time.Duration
+	// hasSelected means that a select has followed the latest poll.
+	hasSelected bool
+	indications application.Indications
 }
 
 // SetConnected tells the adapter that a stream to the device has opened or ended.
 func (a *Adapter) SetConnected(isConnected bool) {
 	a.master.ResetStream()
-	a.abandonSelection()
+	a.selected = nil
 	a.association = association{isConnected: isConnected, isEnableDue: a.points.IsUnsolicited}
 	a.problem = "the device has not answered yet"
 	if !isConnected {
@@ -54,10 +58,14 @@ func (a *Adapter) handleResponse(now time.Duration, response *master.Response) {
 	if response.Indications&historyIndications != 0 {
 		a.loseEvidence(fmt.Sprintf("the device reports a restart, an event overflow or a corrupt configuration (%#04x)",
 			uint16(response.Indications)))
+		a.evidence.mayLackTrip = true
+	}
+	if a.durable.FlaggedUntil == 0 && response.Indications&application.DeviceRestart != 0 {
+		a.durable.FlaggedUntil, a.isStateDue = never, true // No adapter has reset a flag since that restart.
 	}
 	if response.Err != nil {
 		a.problem, s.isSynchronized = "unreadable response: "+response.Err.Error(), false
-		a.abandonSelection()
+		a.selected = nil
 		return
 	}
 	a.applyValues(now, response.Values)
@@ -66,6 +74,7 @@ func (a *Adapter) handleResponse(now time.Duration, response *master.Response) {
 	case response.Request == application.Read && response.IsFinal:
 		s.isSynchronized, s.isRestartResetDue = true, response.Indications&application.DeviceRestart != 0
 		s.isEnableDue = s.isEnableDue || s.isRestartResetDue && a.points.IsUnsolicited
+		s.roundTrip = now - s.pollSentAt
 		if a.pollCount++; a.pollCount <= maxStaleSequenceCount {
 			s.nextPollAt = now
 		} else if a.checkPoll(now) {
@@ -82,7 +91,7 @@ func (a *Adapter) handleResponse(now time.Duration, response *master.Response) {
 // checkPoll reports whether the poll that has just ended shows the device's whole state.
 func (a *Adapter) checkPoll(now time.Duration) bool {
 	s := &a.association
-	a.problem = a.adoptStaticValues()
+	a.problem = a.adoptStaticValues(now)
 	switch {
 	case s.indications&historyIndications != 0:
 		a.problem = a.evidence.lossReason
@@ -105,9 +114,25 @@ func (a *Adapter) sendNextRequest(now time.Duration) {
 		s.isEnableDue = false
 		a.master.SendRequest(now, application.EnableUnsolicited, application.EncodeClasses(1, 2, 3))
 	case s.isSynchronized && a.sendControl(now):
-	case now >= s.nextPollAt:
+	case now >= a.getPollTime():
 		s.nextPollAt = now + (a.config.SenseTime-2*a.points.ReportTime)/pollsPerBudget
+		s.pollSentAt, s.hasSelected = now, false
 		clear(a.image.polled)
 		a.master.SendRequest(now, application.Read, pollObjects)
 	}
+}
+
+// getPollTime returns when the next poll is due. A held change needs one after the report time, and no earlier poll
+// may still have the stream then.
+func (a *Adapter) getPollTime() time.Duration {
+	s := &a.association
+	for _, c := range a.evidence.pending {
+		if holdEnd := c.heldSince + a.points.ReportTime; holdEnd > s.pollSentAt {
+			if s.nextPollAt+s.roundTrip > holdEnd {
+				return holdEnd
+			}
+			break
+		}
+	}
+	return s.nextPollAt
 }

@@ -13,52 +13,77 @@ import (
 // never precedes every time, and can be subtracted from one.
 const never = time.Duration(math.MinInt64 / 2)
 
-// exitWindowCount exceeds the age, in group windows, up to which the supervisor can take a passage for the exit of a
-// loss's own trip. A latched flag may have merged the entries that should balance it.
-const exitWindowCount = 4
-
-var passagesBySignal = map[pointmap.SignalName]switchio.Direction{
-	pointmap.Fault:        switchio.Undirected,
-	pointmap.FaultForward: switchio.Forward,
-	pointmap.FaultReverse: switchio.Reverse,
-}
-
-// levelSignals are the position and the voltage of each side. flagSignals count only when they rise.
+// levelSignals are the position and the voltage of each side.
 var (
-	levelSignals = []pointmap.SignalName{pointmap.Closed, pointmap.FromVoltage, pointmap.ToVoltage}
-	flagSignals  = []pointmap.SignalName{pointmap.Fault, pointmap.FaultForward, pointmap.FaultReverse, pointmap.Tripped}
+	levelSignals   = []pointmap.SignalName{pointmap.Closed, pointmap.FromVoltage, pointmap.ToVoltage}
+	voltageSignals = levelSignals[1:]
 )
 
+// change is a change of a level signal, or the rise of a fault flag.
 type change struct {
 	signal pointmap.SignalName
 	isOn   bool
+	// isTrip marks an open with which `tripped` rose.
+	isTrip bool
+	// timeMS is the device's time of the change.
+	timeMS uint64
+	// heldSince is when a change was seen that a flag may yet explain, or never.
+	heldSince time.Duration
+	// absentAt is the latest time as of which a poll has shown the device without the change.
+	absentAt time.Duration
 }
+
+func (c change) isPassage() bool { return passagesBySignal[c.signal] != switchio.NoPassage }
+func (c change) isLoss() bool    { return !c.isOn && slices.Contains(voltageSignals, c.signal) }
+func (c change) isReturn() bool  { return c.isOn && slices.Contains(voltageSignals, c.signal) }
+func (c change) isHeld() bool    { return c.heldSince != never }
 
 // evidence turns the changes of the image into the events of a cabinet.
 type evidence struct {
 	// isLost ends the cabinet: the next complete poll begins another.
 	isLost     bool
 	lossReason string
-	// openCause is that of an open among the changes that ended the cabinet, if a trip or a person caused it.
-	openCause switchio.Cause
+	// mayLackTrip means that a rise of `tripped` may have been missed since the cabinet's last event.
+	mayLackTrip bool
 	// isOn holds each event signal's last determined state, pending changes included.
-	isOn    map[pointmap.SignalName]bool
+	isOn map[pointmap.SignalName]bool
+	// pending holds the changes that have no event yet. While isLost, that is only an open.
 	pending []change
-	// heldSince is when the latest pending change was seen that a flag may yet explain, or never.
-	heldSince time.Duration
-	// provedAt is the latest time as of which the reading is known to be true.
-	provedAt time.Duration
-	// The latest times of a passage, of a set fault flag, of a loss and a return of voltage, and of a trip.
-	passedAt, flaggedAt, lostAt, returnedAt, trippedAt time.Duration
+	// provedAt is the latest time as of which the reading is known to be true, and polledAt that of the image.
+	provedAt, polledAt time.Duration
+	// The latest times of a passage, of a change of a fault flag, and of a loss and a return of voltage.
+	passedAt, flaggedAt, lostAt, returnedAt time.Duration
+	// trippedAt is the time of a rise of `tripped` that no open has followed yet.
+	trippedAt time.Duration
 	// clearedAt is when a fault flag last fell while current could pass. It may have hidden a passage until then.
-	clearedAt time.Duration
+	clearedAt  time.Duration
+	latestFlag latestFlag
 }
 
 func newEvidence() evidence {
 	return evidence{
-		isOn:      map[pointmap.SignalName]bool{},
-		heldSince: never, provedAt: never,
+		isOn:     map[pointmap.SignalName]bool{},
+		provedAt: never, polledAt: never,
 		passedAt: never, flaggedAt: never, lostAt: never, returnedAt: never, trippedAt: never, clearedAt: never,
+	}
+}
+
+// findPendingOpen returns the pending change that has left the switch open, or nil.
+func (e *evidence) findPendingOpen() *change {
+	for index, c := range slices.Backward(e.pending) {
+		if c.signal == pointmap.Closed && !e.isOn[pointmap.Closed] {
+			return &e.pending[index]
+		}
+	}
+	return nil
+}
+
+// collectTrip follows a rise of `tripped`, which a device may report before or after the open.
+func (e *evidence) collectTrip(now time.Duration) {
+	if open := e.findPendingOpen(); open != nil && !open.isTrip {
+		open.isTrip = true
+	} else {
+		e.trippedAt = now
 	}
 }
 
@@ -74,50 +99,75 @@ func (a *Adapter) getLevel(name pointmap.SignalName) pointmap.State {
 }
 
 // resumeEvidence compares the first poll of a process with the saved reading.
-func (a *Adapter) resumeEvidence() {
+func (a *Adapter) resumeEvidence(now time.Duration) {
 	e, saved := &a.evidence, &a.durable.Reading.Event
 	for index, isOn := range []bool{saved.Closed, saved.Live[0], saved.Live[1]} {
 		e.isOn[levelSignals[index]] = isOn
 	}
-	for _, name := range flagSignals {
-		e.isOn[name] = a.points.MayBeOn(name, a.image.values)
-	}
-	if a.collectChanges(0); len(e.pending) > 0 && !e.isLost {
+	a.resumeFlags(now)
+	if a.collectChanges(now); len(e.pending) > 0 && !e.isLost {
 		a.loseEvidence("the device changed while the adapter was stopped")
 	}
+	e.mayLackTrip = e.mayLackTrip || e.isLost && e.isOn[pointmap.Tripped]
+}
+
+func (a *Adapter) createChange(name pointmap.SignalName, isOn bool) change {
+	return change{signal: name, isOn: isOn, timeMS: a.image.eventTimeMS, heldSince: never, absentAt: a.evidence.polledAt}
 }
 
 // collectChanges adds the differences between the image and the last determined states to the pending changes.
 func (a *Adapter) collectChanges(now time.Duration) {
 	e := &a.evidence
 	for _, name := range flagSignals {
-		isOn := a.points.MayBeOn(name, a.image.values)
-		if isOn && !e.isOn[name] {
-			e.pending = append(e.pending, change{name, true})
+		if isOn := a.points.MayBeOn(name, a.image.values); isOn != e.isOn[name] {
+			a.collectFlagChange(now, name, isOn)
 		}
-		if (isOn || e.isOn[name]) && name != pointmap.Tripped {
-			e.flaggedAt = now
-			if !isOn && e.isOn[pointmap.Closed] && (e.isOn[pointmap.FromVoltage] || e.isOn[pointmap.ToVoltage]) {
-				e.clearedAt = now
-			}
-		}
-		e.isOn[name] = isOn
 	}
 	if !a.points.HasBothVoltages() && a.getLevel(pointmap.Closed) != pointmap.On {
 		a.loseEvidence("the switch is not closed, and one of its sides has no voltage sensor")
 	}
 	for _, name := range levelSignals {
 		state := a.getLevel(name)
-		isOn := state == pointmap.On
-		if state == pointmap.Undetermined || isOn == e.isOn[name] {
+		c := a.createChange(name, state == pointmap.On)
+		switch {
+		case state == pointmap.Undetermined || c.isOn == e.isOn[name]:
 			continue
+		case c.isOn:
+			e.latestFlag = latestFlag{}
+		case name == pointmap.Closed && now-e.trippedAt <= a.config.SenseTime:
+			c.isTrip, e.trippedAt = true, never
 		}
-		e.isOn[name], e.pending = isOn, append(e.pending, change{name, isOn})
 		// A loss of voltage and an open mean something else with a flag, which the device may report after them.
-		if !isOn && (name != pointmap.Closed || !a.isMovingTo(false)) {
-			e.heldSince, a.association.nextPollAt = now, now+a.points.ReportTime
+		if !c.isOn && (name != pointmap.Closed || !a.isMovingTo(false)) {
+			c.heldSince = now
+		}
+		e.isOn[name], e.pending = c.isOn, append(e.pending, c)
+	}
+}
+
+// takeSettledChanges removes and returns the pending changes whose flags a poll as of provedAt has shown.
+//
+// The effects of one trip can arrive in several polls. Each waits only for its own flags, so that the lease goes on.
+func (e *evidence) takeSettledChanges(provedAt time.Duration) (settled []change) {
+	count := slices.IndexFunc(e.pending, func(c change) bool { return c.heldSince > provedAt })
+	if count < 0 {
+		settled, e.pending = e.pending, nil
+		return settled
+	}
+	isRise := func(c change) bool { return c.isOn && !c.isPassage() }
+	if !slices.ContainsFunc(e.pending[:count], change.isHeld) || slices.ContainsFunc(e.pending, isRise) {
+		return nil
+	}
+	var rest []change
+	for index, c := range e.pending {
+		if index < count || c.isPassage() {
+			settled = append(settled, c)
+		} else {
+			rest = append(rest, c)
 		}
 	}
+	e.pending = rest
+	return settled
 }
 
 // findUndeterminedLevel returns a level signal that has no state, or "". Contacts may be between positions in a move.
@@ -141,10 +191,13 @@ func (a *Adapter) publishChanges(now, provedAt time.Duration) {
 	if len(e.pending) > 0 && !e.isLost && !a.hasLease(now) {
 		a.loseEvidence("a change arrived later than sense_ms")
 	}
-	if e.isLost {
-		e.pending, e.heldSince = nil, never
-	} else if provedAt >= e.heldSince {
-		a.recordPendingChanges(now)
+	if !e.isLost {
+		a.recordChanges(now, e.takeSettledChanges(provedAt))
+	}
+	if open := e.findPendingOpen(); e.isLost && open != nil {
+		e.pending = []change{*open}
+	} else if e.isLost {
+		e.pending = nil
 	}
 	if name := a.findUndeterminedLevel(now); name != "" {
 		a.problem, provedAt = string(name)+" is between its states, or its phases disagree", never
@@ -152,17 +205,22 @@ func (a *Adapter) publishChanges(now, provedAt time.Duration) {
 			a.problem = string(name) + " is not mapped, and the switch is not closed"
 		}
 	}
-	isProof := provedAt+a.config.SenseTime > now
-	if len(e.pending) > 0 || e.isLost && !isProof {
-		return
-	}
-	if e.isLost {
+	if e.polledAt = max(e.polledAt, provedAt); e.isLost {
+		if provedAt+a.config.SenseTime <= now {
+			return
+		}
 		a.startCabinet(now)
 	}
-	before := *r
+	if len(e.pending) > 0 {
+		if provedAt = min(provedAt, e.pending[0].absentAt); provedAt <= e.provedAt {
+			return
+		}
+	}
+	before, isProof := *r, provedAt+a.config.SenseTime > now
 	if isProof {
-		e.provedAt, r.ValidUntil = provedAt, provedAt+a.config.SenseTime
-		r.CurrentA = float32(a.points.GetCurrentA(a.image.values))
+		if e.provedAt, r.ValidUntil = provedAt, provedAt+a.config.SenseTime; len(e.pending) == 0 {
+			r.CurrentA = a.sampleLoad(now)
+		}
 		before.ValidUntil, before.CurrentA = r.ValidUntil, r.CurrentA
 	}
 	if a.updateStatus(); *r != before {
@@ -189,44 +247,39 @@ func (a *Adapter) updateStatus() {
 	switch {
 	case isOn(pointmap.Lockout):
 		r.Reclose = switchio.RecloseLockedOut
-	case mayBeOn(pointmap.InSequence):
+	case mayBeOn(pointmap.InSequence),
+		// With no such point, nothing shows that an open switch has no shot left.
+		a.points.LacksSequenceInput() && !r.Event.Closed && !r.RecloseBlocked:
 		r.Reclose = switchio.RecloseInSequence
 	default:
 		r.Reclose = switchio.RecloseIdle
 	}
 }
 
-// recordPendingChanges makes an event of each pending change, with the flags first.
-func (a *Adapter) recordPendingChanges(now time.Duration) {
+// recordChanges makes an event of each change, with the flags first.
+func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 	e, r := &a.evidence, &a.durable.Reading
-	changes := e.pending
-	e.pending, e.heldSince = nil, never
+	if name := a.findLastingPassage(now, changes); name != "" {
+		changes = append(changes, a.createChange(name, true))
+	}
 	if reason := a.findAmbiguity(now, changes); reason != "" {
+		e.pending = append(changes, e.pending...)
 		a.loseEvidence(reason)
-		switch {
-		case !slices.Contains(changes, change{pointmap.Closed, false}):
-		case slices.Contains(changes, change{pointmap.Tripped, true}) || now-e.trippedAt <= a.config.SenseTime:
-			e.openCause = switchio.CauseProtection
-		case !a.isMovingTo(false):
-			e.openCause = switchio.CauseManual
-		}
 		return
 	}
 	for _, c := range changes {
-		if c.signal == pointmap.Tripped {
-			e.trippedAt = now
-		} else if passage := passagesBySignal[c.signal]; passage != switchio.NoPassage {
+		if c.isPassage() {
 			event := a.beginEvent(now)
-			e.passedAt, event.Passage, event.HasSag = now, passage, true
+			e.passedAt, event.Passage, event.HasSag = now, passagesBySignal[c.signal], true
 			a.recordEvent(event)
 		}
 	}
 	for _, c := range changes {
 		event := a.beginEvent(now)
-		switch side := slices.Index(levelSignals, c.signal) - 1; {
+		switch side := slices.Index(voltageSignals, c.signal); {
 		case c.signal == pointmap.Closed:
 			event.Closed = c.isOn
-			a.attributeMove(now, &event)
+			a.attributeMove(&event, c.isTrip)
 		case side < 0:
 			continue
 		case c.isOn:
@@ -240,47 +293,11 @@ func (a *Adapter) recordPendingChanges(now time.Duration) {
 	}
 }
 
-// findAmbiguity tells why the fault flags do not show whether current passed at a loss of voltage, or returns "".
-func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
-	e, window := &a.evidence, a.config.SenseTime
-	overlapTime := max(a.points.ClearingTime+window, exitWindowCount*switchio.GetGroupWindow(window))
-	hasPassage := slices.ContainsFunc(changes, func(c change) bool { return passagesBySignal[c.signal] != 0 })
-	hasVoltage := func(isOn bool) bool {
-		return slices.Contains(changes, change{pointmap.FromVoltage, isOn}) ||
-			slices.Contains(changes, change{pointmap.ToVoltage, isOn})
-	}
-	isFlagged := e.isOn[pointmap.Fault] || e.isOn[pointmap.FaultForward] || e.isOn[pointmap.FaultReverse]
-	switch {
-	case hasPassage && !hasVoltage(true) && a.durable.Reading.Event.Live == [2]bool{}:
-		return "a fault flag rose more than report_ms after the loss of voltage"
-	case hasPassage && hasRepeatedLoss(changes):
-		return "voltage was lost twice with one rise of a fault flag"
-	case hasPassage || !hasVoltage(false):
-	case now-e.passedAt <= window && e.returnedAt < e.passedAt && !hasVoltage(true): // The same trip.
-	case isFlagged || now-e.flaggedAt <= window:
-		return "voltage was lost while a fault flag was still set"
-	case now-e.passedAt <= overlapTime && e.lostAt < e.passedAt:
-		return "a fault flag rose more than sense_ms before the loss of voltage"
-	case now-e.clearedAt <= overlapTime && e.lostAt < e.clearedAt:
-		return "a fault flag was reset shortly before the loss of voltage"
-	}
-	return ""
-}
-
-// hasRepeatedLoss reports that one side loses its voltage more than once in changes.
-func hasRepeatedLoss(changes []change) bool {
-	return slices.ContainsFunc(levelSignals[1:], func(side pointmap.SignalName) bool {
-		loss := change{side, false}
-		return slices.Contains(changes[slices.Index(changes, loss)+1:], loss)
-	})
-}
-
 // attributeMove sets the cause of a move. What nothing else explains is a person's.
-func (a *Adapter) attributeMove(now time.Duration, event *switchio.Event) {
-	isTrip := !event.Closed && now-a.evidence.trippedAt <= a.config.SenseTime
+func (a *Adapter) attributeMove(event *switchio.Event, isTrip bool) {
 	switch move := a.durable.Move; {
 	case isTrip:
-		event.Cause, a.evidence.trippedAt = switchio.CauseProtection, never
+		event.Cause = switchio.CauseProtection
 	case a.isMovingTo(event.Closed):
 		event.Cause, move.HasMoved = move.Request.Cause, true
 		if event.Cause == switchio.CauseCommand {
@@ -319,16 +336,31 @@ func (a *Adapter) startCabinet(now time.Duration) {
 		a.output.Readings = []switchio.Reading{switchio.ResetReading}
 	}
 	a.collectChanges(now)
-	e.isLost, e.pending, e.heldSince, e.passedAt, e.trippedAt = false, nil, never, never, never
+	cause := a.findOpenCause()
+	e.isLost, e.mayLackTrip, e.pending, e.passedAt, e.trippedAt = false, false, nil, never, never
 	r.Cabinet, r.Number = 1+a.random.Uint32N(math.MaxUint32), 1
 	r.Event = switchio.Event{
 		Time: now, LossCounts: [2]uint32{a.random.Uint32(), a.random.Uint32()}, Closed: e.isOn[pointmap.Closed],
-		Live: [2]bool{e.isOn[pointmap.FromVoltage], e.isOn[pointmap.ToVoltage]},
+		Cause: cause, Live: [2]bool{e.isOn[pointmap.FromVoltage], e.isOn[pointmap.ToVoltage]},
 	}
-	if !r.Event.Closed {
-		r.Event.Cause = e.openCause
-	}
-	e.openCause = switchio.CauseNone
 	a.durable.Events, a.isStateDue = []switchio.Event{r.Event}, true
 	a.output.NewCabinetReason = e.lossReason
+}
+
+// findOpenCause returns the cause with which a new cabinet begins: a trip, an open by hand, or none.
+// The controller may not have reported even the last recorded open.
+func (a *Adapter) findOpenCause() switchio.Cause {
+	e, recorded := &a.evidence, a.durable.Reading.Event.Cause
+	switch open := e.findPendingOpen(); {
+	case e.isOn[pointmap.Closed]:
+	case open == nil:
+		if recorded == switchio.CauseProtection || recorded == switchio.CauseManual {
+			return recorded
+		}
+	case open.isTrip:
+		return switchio.CauseProtection
+	case !a.isMovingTo(false) && (!e.mayLackTrip || !a.points.HasSignal(pointmap.Tripped)):
+		return switchio.CauseManual
+	}
+	return switchio.CauseNone
 }

@@ -204,10 +204,13 @@ func TestPossibleGapInTheHistoryBeginsANewCabinet(t *testing.T) {
 			f.closeAndSupply()
 			f.HandleRequest(f.now, switchio.Request{WritesInhibit: true, InhibitVersion: 7})
 			f.advanceTime(ms)
-			causeGap(f)
+			process, expected := f.Adapter, uint64(7)
+			if causeGap(f); f.Adapter != process {
+				expected = switchio.UnknownInhibitVersion
+			}
 			f.advanceTime(3 * time.Second)
-			if f.expectCabinetCount(2); f.reading.InhibitVersion != 7 {
-				t.Fatalf("InhibitVersion is %d, expected 7", f.reading.InhibitVersion)
+			if f.expectCabinetCount(2); f.reading.InhibitVersion != expected {
+				t.Fatalf("InhibitVersion is %d, expected %d", f.reading.InhibitVersion, expected)
 			}
 		})
 	}

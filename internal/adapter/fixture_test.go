@@ -158,7 +158,7 @@ func (f *fixture) wasTrue(name pointmap.SignalName, isOn bool) bool {
 	for _, c := range slices.Backward(f.history[name]) {
 		if c.state != pointmap.Undetermined && (c.state == pointmap.On) == isOn {
 			return true
-		} else if c.at < f.now-testSenseTime {
+		} else if c.at < f.now-f.config.SenseTime {
 			break
 		}
 	}
@@ -184,8 +184,8 @@ func (f *fixture) checkTruth() {
 		for side, name := range levelSignals[1:] {
 			first := f.events[0]
 			count := r.Event.LossCounts[side] - first.LossCounts[side]
-			if !f.wasTrue(name, r.Event.Live[side]) || count < f.countLosses(name, first.Time, f.now-testSenseTime) ||
-				count > f.countLosses(name, first.Time-testSenseTime, f.now) {
+			if !f.wasTrue(name, r.Event.Live[side]) || count < f.countLosses(name, first.Time, f.now-f.config.SenseTime) ||
+				count > f.countLosses(name, first.Time-f.config.SenseTime, f.now) {
 				f.t.Fatalf("at %v the %s of %+v is wrong, with %d losses: %v", f.now, name, r, count, f.history[name])
 			}
 		}

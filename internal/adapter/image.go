@@ -25,6 +25,8 @@ type image struct {
 	// hasMismatch means that a static value of the previous poll contradicted the events.
 	hasMismatch  bool
 	recentEvents []application.Value
+	// eventTimeMS is the device's time of the latest event.
+	eventTimeMS uint64
 }
 
 func newImage(points *pointmap.Map) image {
@@ -76,7 +78,7 @@ func (a *Adapter) applyEvent(now time.Duration, event application.Value) {
 	case isChange && !event.HasTime:
 		a.loseEvidence(fmt.Sprintf("an event of %v has no time", event.Point))
 	}
-	if i.values[event.Point] = event; isChange && i.isComplete {
+	if i.values[event.Point], i.eventTimeMS = event, event.TimeMS; isChange && i.isComplete {
 		a.collectChanges(now)
 	}
 }
@@ -90,7 +92,7 @@ func (a *Adapter) hasOtherState(value application.Value) bool {
 }
 
 // adoptStaticValues checks a finished poll against the events. It returns what keeps it from being a proof, or "".
-func (a *Adapter) adoptStaticValues() (problem string) {
+func (a *Adapter) adoptStaticValues(now time.Duration) (problem string) {
 	i := &a.image
 	hadMismatch, isFirst := i.hasMismatch, !i.isComplete
 	i.hasMismatch = false
@@ -116,7 +118,7 @@ func (a *Adapter) adoptStaticValues() (problem string) {
 		}
 	}
 	if i.isComplete = true; isFirst {
-		a.resumeEvidence()
+		a.resumeEvidence(now)
 	}
 	return problem
 }

@@ -14,7 +14,7 @@ import (
 // resetInterval separates the attempts to reset fault flags that stay set.
 const resetInterval = 10 * time.Second
 
-// operation is one control. It is selected at most once, and operated at most once.
+// operation is one control. It is operated at most once.
 type operation struct {
 	Request switchio.Request
 	Control pointmap.ControlName
@@ -50,7 +50,7 @@ func (a *Adapter) HandleRequest(now time.Duration, request switchio.Request) {
 	switch {
 	case !a.isAttached:
 	case request.WritesInhibit:
-		r.InhibitVersion, a.isStateDue = request.InhibitVersion, true
+		r.InhibitVersion = request.InhibitVersion
 		a.emitReading()
 	case request.WritesBlock && (a.durable.Block != nil || !a.points.HasControl(pointmap.BlockReclosing)):
 		r.BlockRequestID, r.BlockOutcome = request.ID, switchio.OutcomeLocal
@@ -101,7 +101,7 @@ func (a *Adapter) checkInterlocks(now time.Duration, o *operation) switchio.Outc
 		return switchio.OutcomeDone
 	case request.WritesBlock:
 	case request.Close && request.DeadClose, !request.Close && request.OnlyIfDead && r.Event.Closed:
-		if live != [2]bool{} {
+		if live != [2]bool{} || r.Event.Closed && a.carriesCurrent() {
 			return switchio.OutcomeLive
 		}
 	case !request.Close:
@@ -133,7 +133,9 @@ func (a *Adapter) endOperation(o *operation, outcome switchio.Outcome) {
 	}
 	switch o {
 	case a.reset:
-		a.reset = nil
+		if a.reset = nil; outcome == switchio.OutcomeExpired {
+			a.nextResetAt = 0
+		}
 		return
 	case a.durable.Block:
 		if outcome != switchio.OutcomeDone && outcome != switchio.OutcomeLocal {
@@ -174,9 +176,8 @@ func (a *Adapter) advanceOperations(now time.Duration) {
 // scheduleReset clears latched flags, which would hide the next passage or trip.
 func (a *Adapter) scheduleReset(now time.Duration) {
 	isFlagged := slices.ContainsFunc(flagSignals, func(name pointmap.SignalName) bool { return a.evidence.isOn[name] })
-	if !isFlagged {
-		a.nextResetAt = 0
-	} else if a.reset == nil && now >= a.nextResetAt && a.points.HasControl(pointmap.ResetFault) && a.hasLease(now) {
+	if isFlagged && a.reset == nil && now >= a.nextResetAt && a.points.HasControl(pointmap.ResetFault) &&
+		a.hasLease(now) {
 		a.reset = &operation{Request: switchio.Request{Deadline: now + resetInterval}, Control: pointmap.ResetFault}
 		a.nextResetAt = now + resetInterval
 	}
@@ -189,14 +190,14 @@ func (a *Adapter) sendControl(now time.Duration) bool {
 	isSettled := len(a.evidence.pending) == 0 && a.problem == ""
 	switch index := slices.IndexFunc(operations, isReady); {
 	case a.selected != nil && (!isSettled || !isReady(a.selected)):
-		a.abandonSelection()
+		a.selected = nil // It is selected again, if its deadline allows that.
 		return false
 	case a.selected != nil:
 		a.selected.IsOperated, a.isStateDue = true, true
-	case index < 0 || !isSettled || now >= a.association.nextPollAt: // A poll that is due keeps the lease.
-		return false
+	case index < 0 || !isSettled || a.association.hasSelected && now >= a.getPollTime():
+		return false // A poll that is due keeps the lease. On a slow link one always is, so the two take turns.
 	default:
-		a.selected, function = operations[index], application.Select
+		a.selected, a.association.hasSelected, function = operations[index], true, application.Select
 	}
 	a.master.SendRequest(now, function, application.EncodeControl(a.points.Controls[a.selected.Control]))
 	return true
@@ -213,12 +214,4 @@ func (a *Adapter) handleSelectResponse(now time.Duration, response *master.Respo
 	default:
 		a.endOperation(o, switchio.OutcomeNoMotion)
 	}
-}
-
-// abandonSelection gives up the operation that has the stream. One that was operated still awaits its read-back.
-func (a *Adapter) abandonSelection() {
-	if o := a.selected; o != nil && !o.IsOperated {
-		a.endOperation(o, switchio.OutcomeExpired)
-	}
-	a.selected = nil
 }

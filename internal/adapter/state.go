@@ -26,6 +26,9 @@ type durableState struct {
 	Move, Block *operation
 	// BusyUntil bounds any move that an earlier process started and left no record of.
 	BusyUntil time.Duration
+	// FlaggedUntil is the latest time at which a fault flag may have been set, stillFlagged or never.
+	// It is 0 if that is unknown, as in a state that an earlier release saved.
+	FlaggedUntil time.Duration
 }
 
 func (a *Adapter) encodeState() []byte {
@@ -54,13 +57,14 @@ func (a *Adapter) restoreState(now time.Duration) error {
 		}
 	}
 	if a.durable.ClockID != a.config.ClockID {
-		inhibitVersion := a.durable.Reading.InhibitVersion
-		a.durable = durableState{ClockID: a.config.ClockID, Reading: switchio.Reading{InhibitVersion: inhibitVersion}}
+		a.durable = durableState{ClockID: a.config.ClockID}
 		if a.canControl {
 			a.durable.BusyUntil = now + a.getSelectBound() + a.points.TravelTime
 		}
 	}
 	a.durable.Reading.Limitations = a.points.GetLimitations()
+	// The state shares a disk with the controller's, so both may be old.
+	a.durable.Reading.InhibitVersion = switchio.UnknownInhibitVersion
 	// With no lease, each event that the device still holds counts as late.
 	a.durable.Reading.ValidUntil, a.evidence.isLost = 0, len(a.durable.Events) == 0 || a.durable.HasGap
 	a.evidence.lossReason = "the adapter started with no complete history"

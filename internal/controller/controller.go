@@ -134,7 +134,7 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 	}
 	if s.Reading = reading; !s.isAttached {
 		s.isAttached, s.bootNumber = true, reading.Number
-		c.isolation.isGrantUnchecked = c.durable.grant != nil
+		c.isolation.isGrantUnchecked = c.durable.grant != nil || s.isInhibitUnknown()
 		c.resetIsolation(now)
 		return
 	}
@@ -199,7 +199,7 @@ func (c *Controller) Flush(now time.Duration) *Output {
 		return &c.output
 	}
 	c.advanceCommand(now)
-	if c.inhibit.effectiveVersion != c.durable.grant.GetVersion() {
+	if c.inhibit.effectiveVersion != c.durable.grant.GetVersion() || c.sensor.isInhibitUnknown() {
 		c.updateInhibit()
 	}
 	c.isolateIfFaulted(now)

@@ -14,9 +14,20 @@ type inhibit struct {
 	foreignVersion uint64
 }
 
+// isInhibitUnknown reports that the register may have lost a revocation. Only a leader can then confirm the grant.
+func (s *sensor) isInhibitUnknown() bool { return s.InhibitVersion == switchio.UnknownInhibitVersion }
+
+// getInhibitVersion returns the revocation that the switch knows of, or 0.
+func (s *sensor) getInhibitVersion() uint64 {
+	if s.isInhibitUnknown() {
+		return 0
+	}
+	return s.InhibitVersion
+}
+
 // isInhibited reports whether the switch knows of a revocation that is newer than the stored grant.
 func (c *Controller) isInhibited() bool {
-	return c.sensor.InhibitVersion > c.durable.grant.GetVersion()
+	return c.sensor.getInhibitVersion() > c.durable.grant.GetVersion()
 }
 
 func (c *Controller) isIsolationGranted() bool {
@@ -31,6 +42,8 @@ func (c *Controller) updateInhibit() {
 		expected = 0
 	}
 	switch {
+	case c.sensor.isInhibitUnknown() && (c.isolation.isGrantUnchecked || c.durable.grant == nil):
+		c.inhibit.effectiveVersion = version
 	case c.isInhibited() && c.sensor.InhibitVersion != c.inhibit.foreignVersion || c.sensor.InhibitVersion == expected:
 		c.inhibit.effectiveVersion, c.inhibit.foreignVersion = version, 0
 	case c.inhibit.requestedVersion != version:

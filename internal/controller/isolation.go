@@ -20,7 +20,8 @@ const (
 	// grantOpenLifetime exceeds the longest select timeout of a device, which an adapter must fit before the deadline.
 	grantOpenLifetime = 2 * time.Second
 	// A stored grant may have been revoked, so after a boot it waits for a leader's
-	// answer, which carries any newer one. With no leader it applies after grantCheckTimeout.
+	// answer, which carries any newer one. With no leader it applies after grantCheckTimeout,
+	// unless the switch may have lost a revocation.
 	grantCheckTimeout = 2 * time.Second
 )
 
@@ -84,7 +85,8 @@ type evidence struct {
 // The boot and the witness exclude a delayed message, which could otherwise undo a later revocation.
 func (c *Controller) replacesForeignVersion(m *fieldlink.Downlink) bool {
 	foreign := m.Grant.Replaces
-	return foreign.GetBoot() == c.boot && foreign.Version == max(c.durable.grant.GetVersion(), c.sensor.InhibitVersion) && m.WitnessIndex >= c.durable.witnessIndex
+	return foreign.GetBoot() == c.boot && foreign.Version == max(c.durable.grant.GetVersion(), c.sensor.getInhibitVersion()) &&
+		m.WitnessIndex >= c.durable.witnessIndex
 }
 
 // acceptGrant reports whether the grant of m replaced the stored one.
@@ -99,7 +101,7 @@ func (c *Controller) acceptGrant(now time.Duration, m *fieldlink.Downlink) bool 
 		return false
 	}
 	if isReplacement {
-		c.inhibit = inhibit{foreignVersion: c.sensor.InhibitVersion}
+		c.inhibit = inhibit{foreignVersion: c.sensor.getInhibitVersion()}
 	}
 	grant.Replaces, c.durable.grant = nil, grant
 	c.storage.saveAt = now
@@ -220,7 +222,7 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 }
 
 func (c *Controller) getGrantCheckDeadline() time.Duration {
-	if !c.isolation.isGrantUnchecked {
+	if !c.isolation.isGrantUnchecked || c.sensor.isInhibitUnknown() {
 		return Never
 	}
 	return c.bootTime + grantCheckTimeout

@@ -195,6 +195,26 @@ func TestLeaderAnswerSettlesStoredGrant(t *testing.T) {
 	}
 }
 
+func TestStoredGrantWaitsForALeaderIfTheRegisterIsUnknown(t *testing.T) {
+	for expectedCount, grant := range []*fieldpb.Grant{{Version: 2}, nil} {
+		a, b, c := createSegment(t)
+		tripFeeder(1, a, b, c)
+		b.peerReports, b.reading.InhibitVersion = nil, switchio.UnknownInhibitVersion
+		b.rebootController()
+		exchangeReports(100*ms, a, b, c)
+		b.advanceTime(10 * grantCheckTimeout)
+		b.expectRequestCount(0)
+		b.pollStatus()
+		answer := b.buildAnswer()
+		answer.Grant = grant
+		b.sendDownlink(answer)
+		b.expectRequestCount(expectedCount)
+		if actual := b.reading.InhibitVersion; actual != grant.GetVersion() {
+			t.Errorf("the register holds %d, expected %d", actual, grant.GetVersion())
+		}
+	}
+}
+
 func TestRevocationIsReportedOnlyOnceTheSwitchHoldsIt(t *testing.T) {
 	f := createFixture(t, 0, true)
 	grantSegment(f)

@@ -30,6 +30,8 @@ type Counters struct {
 	FirstSequence uint64
 	// Sides is indexed like switchio.Event.Live.
 	Sides [2]Side
+	// RecentPassages holds the latest MaxPassageCount passages.
+	RecentPassages []Passage
 }
 
 // Side is the voltage history of one side of a switch.
@@ -90,8 +92,6 @@ type Tracker struct {
 	window   time.Duration
 	counters Counters
 	last     switchio.Event
-	// recent holds the latest MaxPassageCount passages.
-	recent []Passage
 	// closedAt and movedAt are the latest times at which the switch was sensed closed, and sensed to move.
 	closedAt, movedAt time.Duration
 	// falseFlagAt is the time of the latest flag with no sag.
@@ -157,7 +157,8 @@ func (t *Tracker) countPassages(event switchio.Event) {
 }
 
 func (t *Tracker) addPassage(p Passage) {
-	t.recent = append(t.recent[max(len(t.recent)-MaxPassageCount+1, 0):], p)
+	recent := t.counters.RecentPassages
+	t.counters.RecentPassages = append(slices.Clip(recent[max(len(recent)-MaxPassageCount+1, 0):]), p)
 }
 
 // updateRecentLosses applies update to a copy of each side's last loss, if that is at most one group window old.
@@ -193,7 +194,7 @@ func (t *Tracker) countVoltageChange(side *Side, isLive bool, event *switchio.Ev
 		since++ // A passage in the same reading as the previous loss came with that loss.
 	}
 	since = min(since, now-overlapWindowCount*t.window)
-	for _, p := range t.recent {
+	for _, p := range t.counters.RecentPassages {
 		if p.SensedAt >= since {
 			loss.Passages = append(loss.Passages, p)
 			loss.HasTripped = loss.HasTripped || p.Direction == switchio.NoPassage && now-p.SensedAt <= t.window

@@ -85,3 +85,30 @@ func TestRecloserProvesNothingBeforeItCanSenseItsTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestBreakerThatFlagsAndStaysLiveDoesNotClearACollapsedZone(t *testing.T) {
+	for passage, isClear := range map[switchio.Direction]bool{switchio.NoPassage: true, switchio.Forward: false} {
+		buildReport := func(isLive bool, passage switchio.Direction) *evidence.Report {
+			c := startCabinet()
+			c.addEvent(time.Minute, isLive, passage, true)
+			now := c.event.Time + time.Second
+			return &evidence.Report{Counters: c.GetCounters(), SampledAt: now, SampledAfter: now, ReceivedAt: now}
+		}
+		breaker := evidence.Terminal{
+			Side: 1, Segment: 1, Report: buildReport(true, passage), HasIndicator: true, IsProtective: true,
+			IsAtSource: true, ClosedUntil: time.Hour, SupplyUntil: time.Hour,
+		}
+		silentEntry := evidence.Terminal{
+			Side: 1, FarSegment: 1, IsSilent: true, HasIndicator: true, ClosedUntil: time.Hour, SupplyUntil: time.Hour,
+			ListBeyond: func() []evidence.Terminal { return []evidence.Terminal{breaker} },
+		}
+		exit := evidence.Terminal{
+			Report: buildReport(false, switchio.NoPassage), HasIndicator: true, MayCollapse: true,
+			ClosedUntil: time.Hour, SupplyUntil: evidence.Never,
+		}
+		z := evidence.Zone{Settings: settings, Terminals: []evidence.Terminal{silentEntry, exit}}
+		if actual := z.Assess(0, 0).Reason; (actual == evidence.NoReason) != isClear {
+			t.Errorf("with the passage %d at the breaker, the reason is %v", passage, actual)
+		}
+	}
+}

@@ -27,6 +27,8 @@ type inquiry struct {
 	section int
 	// since precedes each trip whose passage a switch may count with the loss.
 	since time.Duration
+	// mayBeCollapse means that the loss may precede its trip.
+	mayBeCollapse bool
 	// awaitsReport means that a proof has lacked the report of a switch that is not silent.
 	awaitsReport  bool
 	crossingCount int
@@ -41,7 +43,8 @@ func (i *inquiry) isExhausted() bool { return i.crossingCount > maxCrossingCount
 func newReference(h history, index int) *reference {
 	bound := h.boundLoss(index)
 	since := bound.first - overlapWindowCount*h.settings.getWindow()
-	return &reference{history: h, index: index, bound: bound, inquiry: &inquiry{section: h.Section, since: since}}
+	common := &inquiry{section: h.Section, since: since, mayBeCollapse: h.MayCollapse}
+	return &reference{history: h, index: index, bound: bound, inquiry: common}
 }
 
 // crossSwitch returns the reference for the far side of t, of which own is the reading. A switch that has reported
@@ -141,6 +144,9 @@ func (r *reference) readHistory(own *reading, h history, s scope) Reason {
 		return InnerTrip
 	}
 	if comparesTimes && h.findSupply(func(i interval) bool { return i.contains(r.bound) }) > 0 {
+		if r.mayBeCollapse && h.Section == r.section && r.hasConcurrentEntry(h) {
+			return LossesDiffer
+		}
 		return NoReason
 	}
 	index, gap := r.matchLoss(h)
@@ -169,6 +175,17 @@ func (r *reference) readHistory(own *reading, h history, s scope) Reason {
 		return FlagLatched
 	}
 	return NoReason
+}
+
+// hasConcurrentEntry reports that h has flagged current into its zone at about the time of the loss.
+func (r *reference) hasConcurrentEntry(h history) bool {
+	_, exit := getDirections(h.Terminal.Side)
+	isEntry := func(p Passage) bool {
+		return p.Direction != exit && p.Direction != switchio.NoPassage &&
+			h.Report.boundChange(p.SensedAt, r.settings).overlaps(interval{r.since, r.bound.last})
+	}
+	return slices.ContainsFunc(h.Report.RecentPassages, isEntry) ||
+		slices.ContainsFunc(h.Losses, func(loss Loss) bool { return slices.ContainsFunc(loss.Passages, isEntry) })
 }
 
 // matchLoss returns the index of the reference in h, or the reason why h has none.

@@ -85,6 +85,8 @@ type Terminal struct {
 	IsDetached bool
 	// IsNumbered means that its LossCount is equal, at one loss, to that of each other such terminal of its segment.
 	IsNumbered bool
+	// MayCollapse means that it also reports a loss when a fault collapses its voltage, before any trip.
+	MayCollapse bool
 	// IsLatched means that a flag hides further passages until it resets.
 	IsLatched bool
 	// These are the latest times at which the switch may have been closed, may have supplied the zone, and may have

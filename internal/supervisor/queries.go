@@ -14,6 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/planted"
 )
 
@@ -36,7 +37,8 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 		Local: record.Local, Stuck: record.Stuck, DiskFailed: record.DiskFailed, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
 	sampledAfter, datedFrom := s.dateLoggedPosition(now, record, link)
-	if s.isFresh(now, sampledAfter, datedFrom) || planted.IsActive(planted.StaleRead) {
+	if s.isFresh(now, sampledAfter, datedFrom) && !mayBeBetweenPositions(record, link) ||
+		planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}
 	if record.Pending != nil {
@@ -44,6 +46,13 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 	}
 	s.describeEquipment(now, sw, described)
 	return described
+}
+
+// mayBeBetweenPositions reports that the position in record may have ended at the start of a travel. The contacts of a
+// real device part or make at any time during one, and it shows the new position only at the end.
+func mayBeBetweenPositions(record *statepb.Switch, link *telemetry.Link) bool {
+	status := &link.Status
+	return status.Equipment.Limitations&switchio.CompletesMoves != 0 && (status.Moving || status.Closed != record.Closed)
 }
 
 // isFresh reports that what a switch sensed after the local time sampledAfter was true within the last 5 s.

@@ -15,7 +15,10 @@
 // Only with sense_ms 0 does one reading hold all the effects of a trip.
 package switchio
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Direction is the direction of fault current through a switch.
 type Direction uint8
@@ -73,6 +76,9 @@ const (
 	OutcomeCancelled              // a Cancel or an attachment ended that wait
 )
 
+// UnknownInhibitVersion is the Reading.InhibitVersion of a switch that may have lost its register, until the next write.
+const UnknownInhibitVersion = math.MaxUint64
+
 // Reading is the state of the switch. All of it outlives the controller.
 type Reading struct {
 	// Number increases with every change to a field other than CurrentA and InhibitVersion.
@@ -98,7 +104,7 @@ type Reading struct {
 	RequestID uint64
 	Outcome   Outcome
 	// InhibitVersion is a retained register that only the controller writes: the
-	// version of the grant that forbids isolation, or 0.
+	// version of the grant that forbids isolation, 0, or UnknownInhibitVersion.
 	InhibitVersion uint64
 
 	Reclose RecloseState

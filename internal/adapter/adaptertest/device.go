@@ -12,6 +12,9 @@ import (
 // MaxEventCount is the capacity of a Device's event buffer.
 const MaxEventCount = dnp3device.MaxEventCount
 
+// RelatchTime is the delay of a fault flag.
+const RelatchTime = 10 * time.Millisecond
+
 const never = time.Duration(math.MaxInt64)
 
 // Operation is a control that a Device has carried out.
@@ -25,16 +28,18 @@ type Device struct {
 	*dnp3device.Device
 	Operations []Operation
 	IsStuck    bool
+	// FaultFlag, unless empty, is the flag of a current that still flows. It rises again RelatchTime after a reset.
+	FaultFlag pointmap.SignalName
 
 	points *pointmap.Map
 	// The contacts reach target at arrivalAt.
-	target    pointmap.State
-	arrivalAt time.Duration
+	target               pointmap.State
+	arrivalAt, relatchAt time.Duration
 }
 
 // NewDevice returns an open switch with only its `from` side live, and 100 A in each phase.
 func NewDevice(points *pointmap.Map) *Device {
-	d := &Device{points: points, arrivalAt: never}
+	d := &Device{points: points, arrivalAt: never, relatchAt: never}
 	d.Device = dnp3device.New(points, d.operateControl)
 	d.SetSignal(0, pointmap.FromVoltage, pointmap.On)
 	d.SetCurrent(0, 100)
@@ -47,6 +52,7 @@ func (d *Device) operateControl(now time.Duration, name pointmap.ControlName) {
 	switch name {
 	case pointmap.ResetFault:
 		d.ResetFlags(now)
+		d.relatchAt = now + RelatchTime
 	case pointmap.BlockReclosing:
 		d.SetSignal(now, pointmap.ReclosingBlocked, pointmap.On)
 	case pointmap.UnblockReclosing:
@@ -74,6 +80,11 @@ func (d *Device) Flush(now time.Duration) []byte {
 	if now >= d.arrivalAt {
 		d.arrivalAt = never
 		d.SetPosition(now, d.target)
+	}
+	if now >= d.relatchAt {
+		if d.relatchAt = never; d.FaultFlag != "" {
+			d.SetSignal(now, d.FaultFlag, pointmap.On)
+		}
 	}
 	return d.Outstation.Flush(now)
 }

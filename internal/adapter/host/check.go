@@ -71,6 +71,10 @@ func CheckDevice(output io.Writer, dial Dialer, points *pointmap.Map, senseTime 
 	if gaps := points.ListControlGaps(); gaps != nil {
 		fmt.Fprintf(output, "monitored only, since the map lacks: %s\n", strings.Join(gaps, ", "))
 	}
+	if points.LacksSequenceInput() {
+		fmt.Fprintf(output, "with no input %q, the open switch counts as about to reclose until it is locked out\n",
+			pointmap.InSequence)
+	}
 	for _, problem := range problems {
 		fmt.Fprintln(output, "PROBLEM", problem)
 	}

@@ -126,6 +126,9 @@ func (m *Map) isReclosing() bool {
 		m.HasControl(BlockReclosing) || m.HasControl(UnblockReclosing)
 }
 
+// LacksSequenceInput reports that the device recloses, and that no point shows when it may.
+func (m *Map) LacksSequenceInput() bool { return m.isReclosing() && !m.HasSignal(InSequence) }
+
 func (m *Map) getIndicator() grid.Indicator {
 	switch {
 	case m.HasSignal(FaultForward):

@@ -12,6 +12,7 @@ import (
 
 	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/dnp3/link"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/input"
 )
 
@@ -25,8 +26,7 @@ const (
 	maxClearingMS      = 60_000
 )
 
-// defaultClearingMS allows for slow time-overcurrent protection.
-const defaultClearingMS = 5000
+const defaultClearingMS = float64(switchio.DefaultClearingTime / time.Millisecond)
 
 // SignalName is a key of a map's inputs.
 type SignalName string

@@ -148,6 +148,7 @@ func (v zoneView) buildTerminal(
 		Switch: int(sw), Side: int(device.SideOf(near.segment)), Segment: int(near.segment), Section: near.section,
 		FarSegment: int(far.segment), IsAtSource: v.isSource(far.segment), IsNumbered: true,
 		Fuse: int(near.fuse), IsDetached: near.isDetached, Report: v.getReportAt(sw, v.lostBefore),
+		MayCollapse:  device.LatchedFlags,
 		HasIndicator: device.Indicator != grid.IndicatorNone && (!v.usesMarks || !v.Draft.Switch(sw).IndicatorBad),
 		IsProtective: device.IsProtective(), IsSilent: v.Contacts.IsSilent(sw),
 		ClosedUntil: v.getClosedUntil(sw), SupplyUntil: evidence.Never, ProtectionUntil: evidence.Never,

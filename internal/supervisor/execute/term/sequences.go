@@ -50,12 +50,17 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	}
 	// A trip further up the path changes nothing at a segment that was already dead, and can still supply it later.
 	changedBefore := t.Times[segment].ChangedBefore
-	for _, sw := range t.ListPossibleSupplySwitches(segment) {
+	path := t.ListPossibleSupplySwitches(segment)
+	nearest := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].IsProtective() })
+	if nearest >= 0 && t.mayBeClearing(path[nearest]) {
+		return path[nearest]
+	}
+	for _, sw := range path {
 		record := t.Draft.Switch(sw)
 		// Only its own report tells that a lost source has returned to a breaker.
 		mayHaveSupply := !t.IsDeadSwitch(sw) || t.Model.Switches[sw].Heads != grid.None && t.Contacts.IsSilent(sw)
 		hasUnreportedTrip := record.Closed && mayHaveSupply && !record.RecloseBlock.GetConfirmed() &&
-			(record.InSequence || t.Links.Link(sw).SampledAfter < changedBefore)
+			(record.InSequence || t.Links.Link(sw).SampledAfter < changedBefore+t.Settings.SenseTime)
 		if isInDeadTime(sw) || hasUnreportedTrip && t.Model.Switches[sw].HasReclosing() && isRecent(sw) {
 			return sw
 		}
@@ -71,6 +76,29 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 		}
 	}
 	return grid.None
+}
+
+// mayBeClearing reports that sw has flagged fault current, and may yet trip on it and begin a sequence. Such a fault
+// collapses the voltage behind sw, which real devices report as a loss.
+func (t *Term) mayBeClearing(sw grid.SwitchIndex) bool {
+	device, record := &t.Model.Switches[sw], t.Draft.Switch(sw)
+	if !device.LatchedFlags || !device.HasReclosing() || !record.Closed || record.RecloseBlock.GetConfirmed() ||
+		t.Links.Link(sw).Status.Cabinet != record.Cabinet {
+		return false
+	}
+	clearingTime := max(switchio.DefaultClearingTime, t.Settings.GetMaxTripTime()) + t.Settings.SenseTime
+	sensedUntil := t.Links.Link(sw).Status.Time
+	if t.Contacts.IsSilent(sw) {
+		sensedUntil = t.Links.Link(sw).GetClockBound(t.Now)
+	}
+	for _, event := range slices.Backward(t.Draft.Observation(sw).Events) {
+		if !event.Closed || sensedUntil-event.Time > clearingTime {
+			break
+		} else if event.Passage != switchio.NoPassage {
+			return true
+		}
+	}
+	return false
 }
 
 // findDeadTrunk is FindDeadComponent, but enters no ordinary lateral, since those have no controller.

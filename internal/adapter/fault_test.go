@@ -1,0 +1,232 @@
+package adapter
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/adapter/pointmap"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+const faultCurrentA = 3000
+
+// beginFault sets a flag that rises again after each reset.
+func (f *fixture) beginFault(flag pointmap.SignalName) {
+	f.device.FaultFlag = flag
+	f.device.SetCurrent(f.now, faultCurrentA)
+	f.advanceTime(10 * ms)
+	f.setSignal(flag, pointmap.On)
+}
+
+func (f *fixture) endFault() {
+	f.device.FaultFlag = ""
+	f.device.SetCurrent(f.now, 0)
+}
+
+func (f *fixture) tripRecloser() {
+	f.endFault()
+	f.setSignal(pointmap.Tripped, pointmap.On)
+	f.device.SetPosition(f.now, pointmap.Off)
+	f.setSignal(pointmap.ToVoltage, pointmap.Off)
+}
+
+func (f *fixture) countPassages() int {
+	return len(slices.DeleteFunc(slices.Clone(f.events), func(e switchio.Event) bool { return e.Passage == 0 }))
+}
+
+// replaceMap restarts the adapter with a changed copy of its map.
+func (f *fixture) replaceMap(change func(*pointmap.Map)) {
+	points := *f.config.Map
+	points.Signals = maps.Clone(points.Signals)
+	change(&points)
+	f.config.Map = &points
+	f.restartAdapter()
+	f.advanceTime(3 * time.Second)
+}
+
+func TestEachTripOfASequenceIsATripWithAPassage(t *testing.T) {
+	for _, isUnsolicited := range []bool{false, true} {
+		for clearingTime := time.Duration(0); clearingTime < 3*testSenseTime; clearingTime += clearingTime/4 + ms {
+			f := createFixture(t, "recloser", false)
+			f.device.Restart()
+			f.replaceMap(func(m *pointmap.Map) { m.IsUnsolicited = isUnsolicited })
+			cabinetCount := f.cabinetCount
+			for range 3 {
+				f.closeAndSupply()
+				f.beginFault(pointmap.FaultForward)
+				f.advanceTime(clearingTime)
+				f.tripRecloser()
+				f.advanceTime(500 * ms)
+				if loss := f.groupLastLoss(1); loss.Passage != switchio.Forward || !loss.HasTripped {
+					t.Fatalf("after %v with unsolicited %t, the loss is %+v", clearingTime, isUnsolicited, loss)
+				}
+			}
+			if f.expectCabinetCount(cabinetCount); clearingTime < testSenseTime/2 && f.countPassages() != 3 {
+				t.Fatalf("3 trips after %v gave %d passages", clearingTime, f.countPassages())
+			}
+		}
+	}
+}
+
+func TestCollapsedSwitchKeepsItsPassageAndRefusesADeadOpen(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.closeAndSupply()
+	loseBothSides(f)
+	f.beginFault(pointmap.Fault)
+	f.advanceTime(300 * ms)
+	f.sendRequest(switchio.Request{OnlyIfDead: true})
+	if f.advanceTime(time.Second); f.reading.Outcome != switchio.OutcomeLive || f.device.IsMoving() {
+		t.Fatalf("got %+v under fault current, expected a refusal", f.reading)
+	}
+	f.endFault()
+	f.advanceTime(300 * ms)
+	f.sendRequest(switchio.Request{OnlyIfDead: true})
+	f.advanceTime(4 * time.Second)
+	if f.expectCabinetCount(1); f.reading.Event.Closed || f.countPassages() != 1 {
+		t.Fatalf("got %+v, expected one passage and an open", f.events)
+	}
+}
+
+func TestFaultCurrentIsNoLoad(t *testing.T) {
+	for _, flag := range []pointmap.SignalName{"", pointmap.Fault} { // The first does not rise again.
+		f := createFixture(t, "motor-switch", false)
+		f.closeAndSupply()
+		f.beginFault(pointmap.Fault)
+		f.device.FaultFlag = flag
+		for range 45 {
+			if f.advanceTime(100 * ms); f.reading.CurrentA != 100 {
+				t.Fatalf("CurrentA is %g, expected the load of 100", f.reading.CurrentA)
+			}
+		}
+		f.endFault()
+		f.device.SetCurrent(f.now, 150)
+		if f.advanceTime(6 * time.Second); f.reading.CurrentA != 150 {
+			t.Fatalf("CurrentA is %g, expected the new load of 150", f.reading.CurrentA)
+		}
+	}
+}
+
+func TestRestartRemembersAFlagThatWasReset(t *testing.T) {
+	for _, isStateLost := range []bool{false, true} {
+		f := createFixture(t, "motor-switch", false)
+		f.closeAndSupply()
+		f.setSignal(pointmap.Fault, pointmap.On)
+		if f.advanceTime(time.Second); isStateLost {
+			f.config.SavedState = nil
+		}
+		f.restartAdapter()
+		f.advanceTime(2 * time.Second)
+		cabinetCount := f.cabinetCount
+		loseBothSides(f)
+		f.advanceTime(time.Second)
+		f.expectCabinetCount(cabinetCount + 1)
+	}
+}
+
+func TestStateWithNoFlagTimeContinuesItsCabinet(t *testing.T) {
+	for delay, cabinetCount := range map[time.Duration]int{time.Second: 2, 6 * time.Second: 1} {
+		f := createFixture(t, "motor-switch", false)
+		f.closeAndSupply() // The release that saved the state had the same history.
+		var err error
+		if f.config.SavedState, err = os.ReadFile("testdata/no-flag-time.state"); err != nil {
+			t.Fatal(err)
+		}
+		f.events = nil
+		f.restartAdapter()
+		f.advanceTime(delay)
+		f.expectCabinetCount(1)
+		loseBothSides(f)
+		f.advanceTime(time.Second)
+		f.expectCabinetCount(cabinetCount)
+	}
+}
+
+func TestOpenRecloserWithNoSequenceInputMayReclose(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.replaceMap(func(m *pointmap.Map) { delete(m.Signals, pointmap.InSequence) })
+	f.closeAndSupply()
+	f.tripRecloser()
+	for _, expected := range []switchio.RecloseState{switchio.RecloseInSequence, switchio.RecloseLockedOut} {
+		if f.advanceTime(time.Second); f.reading.Reclose != expected {
+			t.Fatalf("Reclose is %d, expected %d", f.reading.Reclose, expected)
+		}
+		f.setSignal(pointmap.Lockout, pointmap.On)
+	}
+}
+
+func TestNewCabinetKeepsTheCauseOfAnOpen(t *testing.T) {
+	open := func(f *fixture) { f.device.SetPosition(f.now, pointmap.Off) }
+	whileLinkIsDown := func(changes ...func(*fixture)) func(*fixture) {
+		return func(f *fixture) {
+			f.isLinkDown = true
+			for _, change := range changes {
+				f.advanceTime(time.Second)
+				change(f)
+			}
+			f.isLinkDown = false
+		}
+	}
+	restartDevice := func(f *fixture) { f.device.Restart() }
+	for name, c := range map[string]struct {
+		play     func(*fixture)
+		expected switchio.Cause
+	}{
+		"slow open by hand": {func(f *fixture) {
+			f.device.SetPosition(f.now, pointmap.Undetermined)
+			f.advanceTime(1500 * ms)
+			open(f)
+		}, switchio.CauseManual},
+		"open with no link":    {whileLinkIsDown(open), switchio.CauseManual},
+		"open with no adapter": {whileLinkIsDown(open, (*fixture).restartAdapter), switchio.CauseManual},
+		"open before the end of the history": {func(f *fixture) {
+			open(f)
+			f.advanceTime(time.Second)
+			restartDevice(f)
+		}, switchio.CauseManual},
+		"trip with no link": {whileLinkIsDown((*fixture).tripRecloser), switchio.CauseProtection},
+		"open after a reclose": {
+			whileLinkIsDown((*fixture).tripRecloser, (*fixture).closeAndSupply, open), switchio.CauseManual,
+		},
+		"open or trip before a restart of the device": {whileLinkIsDown(open, restartDevice), switchio.CauseNone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := createFixture(t, "recloser", false)
+			f.closeAndSupply()
+			c.play(f)
+			f.advanceTime(5 * time.Second)
+			if f.expectCabinetCount(2); f.reading.Event.Cause != c.expected {
+				t.Fatalf("the cause is %d, expected %d", f.reading.Event.Cause, c.expected)
+			}
+		})
+	}
+}
+
+// TestLeastSenseTimeSuffices plays a trip whose effects arrive separately, and then a close, at each phase of the polls.
+func TestLeastSenseTimeSuffices(t *testing.T) {
+	for _, c := range []struct{ reportTime, delay time.Duration }{{300 * ms, 2 * ms}, {20 * ms, 80 * ms}, {200 * ms, 40 * ms}} {
+		for phase := time.Duration(0); phase < 400*ms; phase += 23 * ms {
+			f := createFixture(t, "recloser", false)
+			f.replaceMap(func(m *pointmap.Map) {
+				m.ReportTime, m.IsUnsolicited, f.delay = c.reportTime, phase/ms%2 == 0, c.delay
+				f.config.SenseTime = GetMinSenseTime(m, 2*c.delay+ms)
+			})
+			f.closeAndSupply()
+			f.advanceTime(phase)
+			f.setSignal(pointmap.FaultForward, pointmap.On)
+			f.setSignal(pointmap.FromVoltage, pointmap.Off)
+			f.advanceTime(c.reportTime / 2)
+			f.setSignal(pointmap.ToVoltage, pointmap.Off)
+			f.advanceTime(c.reportTime / 2)
+			f.tripRecloser()
+			f.advanceTime(3 * time.Second)
+			f.sendRequest(switchio.Request{Close: true, DeadClose: true})
+			if f.advanceTime(3 * time.Second); f.reading.Outcome != switchio.OutcomeDone {
+				t.Fatalf("with %+v and the phase %v, got %+v", c, phase, f.reading)
+			}
+			f.expectCabinetCount(1)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package adapter
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/adapter/pointmap"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// exitWindowCount exceeds the age, in group windows, up to which the supervisor can take a passage for the exit of a
+// loss's own trip. A latched flag may have merged the entries that should balance it.
+const exitWindowCount = 4
+
+// stillFlagged is the durableState.FlaggedUntil of a fault flag that is set.
+const stillFlagged = time.Duration(math.MaxInt64)
+
+var passagesBySignal = map[pointmap.SignalName]switchio.Direction{
+	pointmap.Fault:        switchio.Undirected,
+	pointmap.FaultForward: switchio.Forward,
+	pointmap.FaultReverse: switchio.Reverse,
+}
+
+// flagSignals count only when they rise.
+var flagSignals = []pointmap.SignalName{pointmap.Fault, pointmap.FaultForward, pointmap.FaultReverse, pointmap.Tripped}
+
+// latestFlag follows the fault flag that rose last. A flag that is reset under fault current may rise again at once,
+// and that is still one passage.
+type latestFlag struct {
+	// signal is "" once voltage has returned or the switch has closed.
+	signal pointmap.SignalName
+	roseAt time.Duration
+	// hasRelatched means that the latest rise continued an earlier one.
+	hasRelatched bool
+	// fellAtMS is the device's time of the latest fall.
+	fellAtMS uint64
+}
+
+// collectFlagChange follows a rise or a fall of one of flagSignals.
+func (a *Adapter) collectFlagChange(now time.Duration, name pointmap.SignalName, isOn bool) {
+	e, flag := &a.evidence, &a.evidence.latestFlag
+	if isOn {
+		a.nextResetAt = 0
+	}
+	switch {
+	case name == pointmap.Tripped && isOn:
+		e.collectTrip(now)
+	case name == pointmap.Tripped:
+	case isOn:
+		isContinued := name == flag.signal && a.mayBeRelatching(now, a.image.eventTimeMS)
+		if *flag = (latestFlag{signal: name, roseAt: now, hasRelatched: isContinued}); !isContinued {
+			e.pending = append(e.pending, a.createChange(name, true))
+		}
+		e.flaggedAt = now
+	default:
+		if e.flaggedAt = now; name == flag.signal {
+			flag.fellAtMS = a.image.eventTimeMS
+		}
+		if e.isOn[pointmap.Closed] && (e.isOn[pointmap.FromVoltage] || e.isOn[pointmap.ToVoltage]) {
+			e.clearedAt = now
+		}
+	}
+	e.isOn[name] = isOn
+}
+
+// mayBeRelatching reports that no reset has shown the current of the latest flag to have ended by the device's timeMS.
+func (a *Adapter) mayBeRelatching(now time.Duration, timeMS uint64) bool {
+	flag := &a.evidence.latestFlag
+	return now-flag.roseAt <= a.config.SenseTime &&
+		(a.evidence.isOn[flag.signal] || timeMS <= flag.fellAtMS+uint64(a.points.ReportTime.Milliseconds()))
+}
+
+// findLastingPassage returns the flag of a current that has lasted until a loss in changes, if the event of its
+// passage is too old to come with that loss. Otherwise it returns "".
+func (a *Adapter) findLastingPassage(now time.Duration, changes []change) pointmap.SignalName {
+	e := &a.evidence
+	index := slices.IndexFunc(changes, change.isLoss)
+	if index < 0 || !e.latestFlag.hasRelatched || now-e.passedAt <= a.config.SenseTime ||
+		slices.ContainsFunc(changes, change.isPassage) || !a.mayBeRelatching(now, changes[index].timeMS) {
+		return ""
+	}
+	return e.latestFlag.signal
+}
+
+func (e *evidence) isFlagged() bool {
+	return e.isOn[pointmap.Fault] || e.isOn[pointmap.FaultForward] || e.isOn[pointmap.FaultReverse]
+}
+
+// getFlaggedUntil returns the value of durableState.FlaggedUntil.
+func (e *evidence) getFlaggedUntil() time.Duration {
+	if e.isFlagged() {
+		return stillFlagged
+	}
+	return max(e.flaggedAt, e.clearedAt)
+}
+
+// resumeFlags takes the flags of the first poll. An earlier process may have reset one under fault current.
+func (a *Adapter) resumeFlags(now time.Duration) {
+	e := &a.evidence
+	for _, name := range flagSignals {
+		e.isOn[name] = a.points.MayBeOn(name, a.image.values)
+	}
+	if e.clearedAt = min(a.durable.FlaggedUntil, now); a.durable.FlaggedUntil == 0 {
+		e.clearedAt = now
+	}
+}
+
+// findAmbiguity tells why the fault flags do not show whether current passed at a loss of voltage, or returns "".
+func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
+	e, window, last := &a.evidence, a.config.SenseTime, &a.durable.Reading.Event
+	overlapTime := max(a.points.ClearingTime+window, exitWindowCount*switchio.GetGroupWindow(window))
+	hasPassage, hasReturn := slices.ContainsFunc(changes, change.isPassage), slices.ContainsFunc(changes, change.isReturn)
+	isCutOff := last.Live == [2]bool{} || last.Closed && last.Live != [2]bool{true, true} && e.returnedAt < e.lostAt
+	switch {
+	case hasPassage && !hasReturn && isCutOff:
+		return "a fault flag rose more than report_ms after the loss of voltage"
+	case hasPassage && hasRepeatedLoss(changes):
+		return "voltage was lost twice with one rise of a fault flag"
+	case hasPassage || !slices.ContainsFunc(changes, change.isLoss):
+	case now-e.passedAt <= window && e.returnedAt < e.passedAt && !hasReturn: // The same trip.
+	case e.isFlagged() || now-e.flaggedAt <= window:
+		return "voltage was lost while a fault flag was still set"
+	case now-e.passedAt <= overlapTime && e.lostAt < e.passedAt:
+		return "a fault flag rose more than sense_ms before the loss of voltage"
+	case now-e.clearedAt <= overlapTime && e.lostAt < e.clearedAt:
+		return "a fault flag may have been reset shortly before the loss of voltage"
+	}
+	return ""
+}
+
+// hasRepeatedLoss reports that one side loses its voltage more than once in changes.
+func hasRepeatedLoss(changes []change) bool {
+	return slices.ContainsFunc(voltageSignals, func(side pointmap.SignalName) bool {
+		isLoss := func(c change) bool { return c.signal == side && !c.isOn }
+		return slices.ContainsFunc(changes[slices.IndexFunc(changes, isLoss)+1:], isLoss)
+	})
+}
