@@ -46,7 +46,7 @@ func (s surveyor) addSourceAlarms() {
 	for source := range grid.SourceIndex(len(s.model.Sources)) {
 		if text, action := s.advisor.AdviseOnReturnedSource(source); action != nil {
 			s.addSourceAlarm(source, &fenmarkv1.Alarm{
-				Id:          "returned/" + action.Source,
+				Id:          "returned/" + s.model.Sources[source].ID,
 				Priority:    medium,
 				Kind:        "source_returned",
 				Text:        text,

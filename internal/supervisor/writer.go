@@ -160,7 +160,8 @@ func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refus
 }
 
 // findAttestedFuses returns the distinct fuses with ids. Each must lie between bus and a controller of its zone.
-// Another switch with no controller is accepted if it is already marked open, and bounds that zone.
+// Another switch with no controller, or a fuse of another zone, is accepted if it is already marked open, and closed
+// switches join it to bus.
 func (w writer) findAttestedFuses(bus grid.BusIndex, ids []string) (fuses []grid.SwitchIndex,
 	refusal *fenmarkv1.Refusal) {
 	model := w.draft.Model
@@ -187,11 +188,12 @@ func (w writer) findAttestedFuses(bus grid.BusIndex, ids []string) (fuses []grid
 		case model.Switches[fuse].Remote:
 			return nil, refuseInvalid("switch %q in open_fuses is no fuse, and has a controller", id)
 		case !zone.IsFuse(&model.Switches[fuse]):
-			if !slices.Contains(zone.Find(model, w.draft.IsClosed, segment).OpenJoints, fuse) {
-				return nil, refuseInvalid("switch %q in open_fuses is no fuse, and is not marked open in the zone of bus %q",
+			if !w.leader.IsOpenAround(segment, fuse) {
+				return nil, refuseInvalid("switch %q in open_fuses is no fuse, and is not marked open around bus %q",
 					id, model.Buses[bus].ID)
 			}
-		case !slices.Contains(above, fuse):
+		case !slices.Contains(above, fuse) &&
+			(z.Contains(model.Switches[fuse].Segments[grid.From]) || !w.leader.IsOpenAround(segment, fuse)):
 			return nil, refuseInvalid("fuse %q does not lie between bus %q and a controller of its zone", id,
 				model.Buses[bus].ID)
 		}

@@ -171,8 +171,11 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case a.current.FindZoneTag(segment) != nil:
 		tag := a.current.FindZoneTag(segment)
 		action := adviseRelease(tag)
-		action.Text += " Or have its holder replace it by one that attests the open fuse or switch."
-		detail := fmt.Sprintf("do-not-energize tag %d behind a fuse or an open mark blocks its zone", tag.Id)
+		if !tag.LiveLine {
+			action.Text += " Or have its holder replace it by one that attests the open fuse or switch."
+		}
+		detail := fmt.Sprintf("%s tag %d behind a fuse or an open mark blocks its zone",
+			map[bool]string{false: "do-not-energize", true: "live-line"}[tag.LiveLine], tag.Id)
 		return &Reason{Cause: CauseTagged, Detail: detail, NextAction: action}
 	case record.Held:
 		detail := "it is held, since a person opened its switch or rejected its plan"

@@ -45,8 +45,7 @@ func (a *Advisor) MayGainSupply(segment grid.SegmentIndex) bool {
 }
 
 func (a *Advisor) findPossibleSupplyPath(segment grid.SegmentIndex) []grid.SwitchIndex {
-	mayConduct := func(sw grid.SwitchIndex) bool { return a.current.MayBeClosed(sw) || a.current.IsUnsettled(sw) }
-	return a.walker.FindSupplyPath(mayConduct, segment)
+	return a.walker.FindSupplyPath(a.current.MayConduct, segment)
 }
 
 // findSupplyingOrder returns an open order whose steps may have given supply to a segment that counts as dead, or nil.

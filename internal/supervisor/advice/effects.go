@@ -84,10 +84,17 @@ func (a *Advisor) PredictRelease(tag *statepb.Tag) Effects {
 }
 
 // findUnsuppliedSide returns the segments on the side of sw that reaches no source without it, or nil.
-func (a *Advisor) findUnsuppliedSide(sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
+func (a *Advisor) findUnsuppliedSide(sw grid.SwitchIndex) []grid.SegmentIndex {
+	return a.findUnsuppliedSideWith(sw, a.current.IsClosed)
+}
+
+// findUnsuppliedSideWith is findUnsuppliedSide with the positions of isClosed.
+func (a *Advisor) findUnsuppliedSideWith(
+	sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool,
+) (segments []grid.SegmentIndex) {
 	for _, side := range a.model.Switches[sw].Segments {
 		component := a.walker.WalkToSource(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
-			return other != sw && a.current.IsClosed(other)
+			return other != sw && isClosed(other)
 		}, side)
 		if !component.IsSupplied() && !slices.Contains(segments, side) {
 			segments = append(segments, component.Segments...)

@@ -66,7 +66,32 @@ func (a *Advisor) PredictOrder(order *statepb.Order, refusals []error) Effects {
 				index+1, NameOrderStep(a.model, order.Steps[index]), refusal)...)
 		}
 	}
+	effects = append(effects, a.warnOfTaggedSteps(order)...)
 	return append(effects, buildNote("An order de-energizes nothing, and protects nobody. Tag each place of work.")...)
+}
+
+// warnOfTaggedSteps names the do-not-operate tags on the switches of order, and the live-line tags that one of its
+// closes energizes after the earlier steps. Admission lets an operator pass the second kind.
+func (a *Advisor) warnOfTaggedSteps(order *statepb.Order) (effects Effects) {
+	positions := map[grid.SwitchIndex]bool{}
+	isClosed := func(sw grid.SwitchIndex) bool {
+		if position, isMoved := positions[sw]; isMoved {
+			return position
+		}
+		return a.current.IsClosed(sw)
+	}
+	for index, step := range order.Steps {
+		sw := grid.SwitchIndex(step.Switch)
+		warnings := a.warnOfSwitchTags(sw)
+		if step.Close && !isClosed(sw) {
+			warnings = append(warnings, a.warnOfLiveLineTags(a.findUnsuppliedSideWith(sw, isClosed))...)
+		}
+		for _, warning := range warnings {
+			effects = append(effects, buildWarning("Step %d (%s): %s", index+1, NameOrderStep(a.model, step), warning.Text)...)
+		}
+		positions[sw] = step.Close
+	}
+	return effects
 }
 
 // PredictOrderEnd returns the effects of ending order, which records moves.

@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -47,10 +48,37 @@ func (a *Advisor) findReturnObstacle(sw grid.SwitchIndex) string {
 	if reason != nil && (reason.Cause != CauseHeld || !a.current.Switch(sw).HeldByOperator) {
 		return fmt.Sprintf("switch %s cannot move, since %s", device.ID, reason.Detail)
 	}
+	if tie := a.findManualTie(sw); tie != grid.None {
+		return fmt.Sprintf("a crew must open %s, which has no controller, before %s can close", a.model.Switches[tie].ID, device.ID)
+	}
 	if order := a.findInterruptedOrder(sw); order != nil {
 		return fmt.Sprintf("opening %s would interrupt the zone of %s", device.ID, NameOrder(order))
 	}
 	return a.findSegmentObstacle(device.Segments[:], func(grid.SegmentIndex) bool { return true })
+}
+
+// findManualTie returns a tie with no controller that supplies the load of the open, normally closed switch sw, or
+// grid.None.
+func (a *Advisor) findManualTie(sw grid.SwitchIndex) grid.SwitchIndex {
+	isTie := func(other grid.SwitchIndex) bool { return a.model.Switches[other].NormallyOpen }
+	for _, side := range a.model.Switches[sw].Segments {
+		path := a.walker.FindSupplyPath(a.current.IsClosed, side)
+		if index := slices.IndexFunc(path, isTie); index >= 0 && !isTie(sw) && !a.model.Switches[path[index]].Remote {
+			return path[index]
+		}
+	}
+	return grid.None
+}
+
+// adviseOnManualTie returns the open of a tie that findManualTie finds for one of switches, or nil.
+func (a *Advisor) adviseOnManualTie(switches []grid.SwitchIndex) *fenmarkv1.NextAction {
+	for _, sw := range switches {
+		if tie := a.findManualTie(sw); tie != grid.None {
+			return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_OPEN, tie, "Have a crew open %s by hand, which interrupts "+
+				"its customers. Record that and release their hold, so that automation closes their normal supply.")
+		}
+	}
+	return nil
 }
 
 // isTaggedOrJoinedOutage reports a tagged segment, or a dead one that a switch with no controller may join to others.
@@ -99,7 +127,7 @@ func (a *Advisor) ListOffNormalFeeders(feeders ...grid.FeederIndex) (found []Off
 				id, a.nameSwitches(open))
 			action := Advise("Request its return with `fenmark outages return-to-normal %s`. "+
 				"That briefly interrupts the customers of each tie.", id)
-			found = append(found, OffNormalFeeder{feeder, text, action})
+			found = append(found, OffNormalFeeder{feeder, text, cmp.Or(a.adviseOnManualTie(open), action)})
 		}
 	}
 	return found

@@ -125,7 +125,7 @@ func (a *Advisor) ListLostSources() (lost []*fenmarkv1.LostSource) {
 }
 
 // AdviseOnReturnedSource returns a sentence and an action if source is back from a loss, and ties still supply some of
-// its feeders with no return to normal requested. Otherwise the action is nil.
+// its feeders with no return to normal requested, or by a tie that a crew must open. Otherwise the action is nil.
 func (a *Advisor) AdviseOnReturnedSource(index grid.SourceIndex) (string, *fenmarkv1.NextAction) {
 	if a.current.GetSourceLoss(index) == nil || a.current.IsSourceLost(index) {
 		return "", nil
@@ -133,14 +133,15 @@ func (a *Advisor) AdviseOnReturnedSource(index grid.SourceIndex) (string, *fenma
 	source := &a.model.Sources[index]
 	open := slices.DeleteFunc(slices.Clone(a.model.Segments[source.Segment].Switches), func(sw grid.SwitchIndex) bool {
 		return a.current.Switch(sw).Tripped || a.current.IsDead(a.getHead(sw)) ||
-			!slices.Contains(a.current.ListUncoveredOpens(a.model.Switches[sw].Heads), sw)
+			!slices.Contains(a.current.ListUncoveredOpens(a.model.Switches[sw].Heads), sw) &&
+				(!a.current.IsReturning(sw) || a.findManualTie(sw) == grid.None)
 	})
 	if len(open) == 0 {
 		return "", nil
 	}
 	return fmt.Sprintf("Source %s has returned, and ties still supply the load of %s", source.ID, a.nameSwitches(open)),
-		&fenmarkv1.NextAction{
+		cmp.Or(a.adviseOnManualTie(open), &fenmarkv1.NextAction{
 			Kind: fenmarkv1.NextAction_KIND_RETURN_SOURCE, Source: source.ID,
 			Text: "Once its supply is steady, return its feeders to normal. That briefly interrupts those customers.",
-		}
+		})
 }

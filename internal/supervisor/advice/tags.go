@@ -70,15 +70,35 @@ func PredictIgnoredAttestation(id string) Effects {
 		"If it is open now, mark it open, and place the tag again.", id)
 }
 
+// SelectAttestationEffects returns those of effects that say what became of the attestation of the switches with ids.
+func SelectAttestationEffects(effects Effects, ids []string) (selected Effects) {
+	keep := func(expected Effects) (isPresent bool) {
+		isPresent = slices.ContainsFunc(effects, func(effect *fenmarkv1.Effect) bool { return effect.Text == expected[0].Text })
+		if isPresent {
+			selected = append(selected, expected...)
+		}
+		return isPresent
+	}
+	keep(PredictAttestation(slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		return keep(PredictIgnoredAttestation(id))
+	})))
+	return selected
+}
+
 // PredictLiveLineTag returns the effects of a live-line tag on segment.
 func (a *Advisor) PredictLiveLineTag(segment grid.SegmentIndex) Effects {
 	return buildWarning("Segment %s stays LIVE. Wait until the tag is confirmed, with reclosing blocked.",
 		a.model.SegmentID(segment))
 }
 
-// warnOfLiveLineTags returns a warning for each of segments that carries only live-line tags.
+// warnOfLiveLineTags returns a warning for each segment with only live-line tags that a supply of segments may reach.
 func (a *Advisor) warnOfLiveLineTags(segments []grid.SegmentIndex) (effects Effects) {
-	for _, segment := range segments {
+	reached := slices.Clone(segments)
+	isDead := func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return a.current.IsDead(far) }
+	for _, tag := range a.current.ListReachedTags(a.walker, segments, isDead) {
+		reached = append(reached, a.model.Buses[tag.Bus].Segment)
+	}
+	for _, segment := range slices.Compact(reached) {
 		if tags := a.current.ListSegmentTags(segment); len(tags) > 0 && a.current.HasOnlyLiveLineTags(segment) {
 			effects = append(effects, buildWarning(
 				"DANGER: it energizes segment %s under live-line %s. First have the holder confirm that the crew is clear.",

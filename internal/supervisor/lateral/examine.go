@@ -215,7 +215,8 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 	for _, extent := range []searchExtent{indicatedZone, beyondMissedIndicator, beyondUnmarkedClose} {
 		conducts := func(t timeline.Terminal) bool {
 			return t.Switch != entry.Switch && (extent == beyondMissedIndicator || !x.hasIndicated(t, c)) &&
-				(t.MayBeClosed() || x.mayBeMarkedAfter(t, c) || !t.Device.Remote && extent == beyondUnmarkedClose ||
+				(t.MayBeClosed() || t.IsUnsettled || x.mayBeMarkedAfter(t, c) ||
+					!t.Device.Remote && extent == beyondUnmarkedClose ||
 					t.Device.Remote && position.MayBeClosedAt(l, t.Switch, first) || x.mayBeUnmarkedSupply(t.Switch, first))
 		}
 		// A trip beyond a switch that may have been open all along explains nothing.

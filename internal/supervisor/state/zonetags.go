@@ -1,10 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // Only a mark says that a fuse or a manual switch is open. That mark may precede its move, and the crew under a tag may
@@ -16,7 +18,6 @@ func (s *State) isAttested(tag *statepb.Tag, fuse grid.SwitchIndex) bool {
 }
 
 // isOpenByMark reports an open fuse, or another switch with no controller that a person has marked open.
-// The mark of a recloser that fault current may have opened reports a trip, and so precedes no move.
 func (s *State) isOpenByMark(sw grid.SwitchIndex) bool {
 	device := &s.Model.Switches[sw]
 	if s.IsClosed(sw) {
@@ -28,19 +29,50 @@ func (s *State) isOpenByMark(sw grid.SwitchIndex) bool {
 
 // MayReachTag reports whether a supply on one side of sw counts as reaching the other, for tag.
 func (s *State) MayReachTag(tag *statepb.Tag, sw grid.SwitchIndex) bool {
-	return s.MayBeClosed(sw) || s.isOpenByMark(sw) && !s.isAttested(tag, sw)
+	if s.isOpenByMark(sw) && !s.IsUnsettled(sw) {
+		return !s.isAttested(tag, sw)
+	}
+	return s.MayConduct(sw)
 }
 
-// FindZoneTag returns a do-not-energize tag that blocks segment across a fuse or an open mark, or nil.
+// ListReachedTags returns the tags for which MayReachTag lets a supply of segments, which are distinct, go on to the
+// tag's own segment. It omits those on segments, and those beyond a switch for which mayPass(switch, far side) is false.
+func (s *State) ListReachedTags(
+	walker *topology.Walker, segments []grid.SegmentIndex, mayPass func(grid.SwitchIndex, grid.SegmentIndex) bool,
+) (tags []*statepb.Tag) {
+	if len(s.tags) == 0 {
+		return nil
+	}
+	listReached := func(tag *statepb.Tag) []grid.SegmentIndex {
+		return walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return s.MayReachTag(tag, sw) && mayPass(sw, far)
+		}, segments...).Segments[len(segments):]
+	}
+	for _, segment := range listReached(&statepb.Tag{}) {
+		for _, tag := range s.segmentTags[segment] {
+			if len(tag.OpenFuses) == 0 || slices.Contains(listReached(tag), segment) {
+				tags = append(tags, tag)
+			}
+		}
+	}
+	return tags
+}
+
+// FindZoneTag returns a tag that blocks segment across a fuse or an open mark, or nil. It prefers a do-not-energize tag.
 func (s *State) FindZoneTag(segment grid.SegmentIndex) *statepb.Tag {
 	if len(s.segmentTags) == 0 {
 		return nil
 	}
 	// Open marks can form a loop, so an attested open on one path to a tag says nothing about the others.
-	return s.searchZoneTags(segment, nil, func(tag *statepb.Tag) bool {
+	isReached := func(tag *statepb.Tag) bool {
 		return len(tag.OpenFuses) == 0 ||
 			s.searchZoneTags(segment, tag, func(other *statepb.Tag) bool { return other == tag }) != nil
-	})
+	}
+	first := s.searchZoneTags(segment, nil, isReached)
+	if !first.GetLiveLine() {
+		return first
+	}
+	return cmp.Or(s.searchZoneTags(segment, nil, func(tag *statepb.Tag) bool { return !tag.LiveLine && isReached(tag) }), first)
 }
 
 // searchZoneTags returns the first tag that isMatch selects beyond the fuses and open marks of segment, or nil.

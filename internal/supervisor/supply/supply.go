@@ -29,7 +29,7 @@ const (
 	NoDoubt Doubt = iota
 	// BehindCandidate: a switch on its supply path may have cleared a lateral incident.
 	BehindCandidate
-	// BehindOrder: an open switching order may have moved a switch of its zone.
+	// BehindOrder: an open switching order may have moved a switch of its zone, or given it a supply.
 	BehindOrder
 	// Contradicted: it counts as live, and the recorded positions join it to a segment that is sensed dead.
 	Contradicted
@@ -101,6 +101,9 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 		v.walker.FindSupplyPath(v.current.IsClosed, start) != nil
 	mayReturn := v.current.HasLostSource() &&
 		slices.ContainsFunc(v.walker.ListSupplySegments(v.current.IsClosed, start), v.current.IsLostSourceSegment)
+	isClosedByHand := func(sw grid.SwitchIndex) bool { return v.current.IsClosed(sw) || v.current.IsUnsettled(sw) }
+	mayBeSuppliedByOrder := v.current.CountOrders() > 0 && len(sensed) < len(z.Segments) &&
+		(slices.ContainsFunc(z.OpenJoints, v.current.IsUnsettled) || v.walker.FindSupplyPath(isClosedByHand, start) != nil)
 	for _, segment := range z.Segments {
 		answer := Answer{Doubt: common, Switch: grid.None}
 		switch isDead := v.current.IsDead(segment); {
@@ -109,7 +112,7 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 		case slices.Contains(sensed, segment):
 		case isDead && isJoined:
 			answer.Doubt = JoinedToSource
-		case isDead && slices.ContainsFunc(z.OpenJoints, v.current.IsUnsettled):
+		case isDead && mayBeSuppliedByOrder:
 			answer.Doubt = BehindOrder
 		}
 		v.answers[segment] = answer

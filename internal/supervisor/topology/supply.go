@@ -1,6 +1,10 @@
 package topology
 
-import "fenmark.example/fenmark/internal/grid"
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
 
 // ListSupplySegments returns segment and the segments through which closed switches supply it, nearest first
 // and ending with the source's own. It returns nil if closed switches reach no source.
@@ -55,4 +59,33 @@ func (w *Walker) ListSuppliedSegments(
 		}
 	}
 	return append([]grid.SegmentIndex{segment}, w.WalkClosed(isClosed, heads...).Segments...)
+}
+
+// ListPossibleSupplyPaths returns the switches of every path from segment to a source through those for which
+// mayConduct holds. A loop counts as part of a path. For a radial component, the result is that of FindSupplyPath.
+func (w *Walker) ListPossibleSupplyPaths(
+	mayConduct func(grid.SwitchIndex) bool, segment grid.SegmentIndex,
+) (switches []grid.SwitchIndex) {
+	component := w.WalkClosed(mayConduct, segment)
+	if !component.HasLoop && len(component.Breakers) == 1 || !component.IsSupplied() {
+		return w.FindSupplyPath(mayConduct, segment)
+	}
+	isTreeEdge, isOnPath := map[grid.SwitchIndex]bool{}, map[grid.SegmentIndex]bool{}
+	for _, sw := range component.Parents {
+		isTreeEdge[sw] = true
+	}
+	for index, member := range slices.Backward(component.Segments) {
+		for _, sw := range w.model.Segments[member].Switches {
+			if !isTreeEdge[sw] && mayConduct(sw) {
+				if isOnPath[member] = true; !slices.Contains(switches, sw) {
+					switches = append(switches, sw)
+				}
+			}
+		}
+		if parent := component.Parents[index]; isOnPath[member] && parent != grid.None {
+			switches, isOnPath[w.model.Switches[parent].Across(member)] = append(switches, parent), true
+		}
+	}
+	slices.Reverse(switches)
+	return switches
 }

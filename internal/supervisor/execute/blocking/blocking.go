@@ -72,12 +72,12 @@ func (b *Blocker) requireAllBlocks() {
 }
 
 // listReclosers returns the switches whose reclosing could energize the zone of tag, if the switch closing, unless
-// it is grid.None, were closed too. isSupplied is false if the recorded positions join no source to that zone.
-// isPartial means that a path ends at a switch which awaits its verification.
+// it is grid.None, were closed too. isSupplied is false if no source is joined to that zone outside the switching orders.
+// isPartial means that a path ends at a switch which awaits its verification, or whose sequence may be unreported.
 func (b *Blocker) listReclosers(
 	tag *statepb.Tag, closing grid.SwitchIndex,
 ) (switches []grid.SwitchIndex, isSupplied, isPartial bool) {
-	conducts := func(sw grid.SwitchIndex) bool {
+	isJoined := func(sw grid.SwitchIndex) bool {
 		if sw != closing && b.awaitsVerification(sw) {
 			isPartial = true
 			return false
@@ -85,28 +85,34 @@ func (b *Blocker) listReclosers(
 		return sw == closing || b.Draft.MayReachTag(tag, sw)
 	}
 	segment := b.Model.Buses[tag.Bus].Segment
-	component := b.Walker.WalkClosed(conducts, segment)
-	isSupplied = component.IsSupplied()
-	if !isSupplied && (!b.Draft.IsDead(segment) || b.isReportedLive(component.Segments)) {
-		// Its supply passes a switch that is recorded as open, as after a mark that precedes its move.
-		isRecordedPath, members := conducts, slices.Clone(component.Segments)
-		isDead := func(side grid.SegmentIndex) bool { return b.Draft.IsDead(side) && !slices.Contains(members, side) }
-		conducts = func(sw grid.SwitchIndex) bool {
-			sides := b.Model.Switches[sw].Segments
-			return isRecordedPath(sw) || !b.Model.Switches[sw].Remote && !slices.ContainsFunc(sides[:], isDead)
-		}
-		component = b.Walker.WalkClosed(conducts, segment)
-	}
-	switches = b.Walker.FindSupplyPath(conducts, segment)
-	if component.HasLoop && component.IsSupplied() || len(component.Breakers) > 1 { // There are several paths.
-		for _, member := range component.Segments {
-			switches = append(switches, b.Model.Segments[member].Switches...)
-		}
-	}
-	switches = slices.DeleteFunc(switches, func(sw grid.SwitchIndex) bool {
-		return !b.Model.Switches[sw].HasReclosing() || !conducts(sw)
+	members := b.Walker.WalkClosed(isJoined, segment).Segments
+	isSupplied = b.Walker.FindSupplyPath(func(sw grid.SwitchIndex) bool {
+		return isJoined(sw) && (b.Draft.IsClosed(sw) || !b.Draft.IsUnsettled(sw))
+	}, segment) != nil
+	// Such a supply passes a switch that is recorded as open, as after a close with no mark.
+	hasUnknownSupply := !isSupplied && (!b.Draft.IsDead(segment) || b.isReportedLive(members))
+	isMember := func(side grid.SegmentIndex) bool { return slices.Contains(members, side) }
+	isOtherDead := func(side grid.SegmentIndex) bool { return b.Draft.IsDead(side) && !isMember(side) }
+	// A block takes a report and a command, so it must precede a close by hand that is declared, or that nothing reports.
+	switches = b.Walker.ListPossibleSupplyPaths(func(sw grid.SwitchIndex) bool {
+		device := &b.Model.Switches[sw]
+		return isJoined(sw) || b.Draft.IsOrdered(sw) || !device.Remote &&
+			(tag.LiveLine && slices.ContainsFunc(device.Segments[:], isMember) ||
+				hasUnknownSupply && !slices.ContainsFunc(device.Segments[:], isOtherDead))
+	}, segment)
+	isPartial = isPartial || !isSupplied && !tag.Confirmed && slices.ContainsFunc(members, b.mayBorderUnreportedSequence)
+	return slices.DeleteFunc(switches, func(sw grid.SwitchIndex) bool { return !b.Model.Switches[sw].HasReclosing() }),
+		isSupplied, isPartial
+}
+
+// mayBorderUnreportedSequence reports a recloser of segment whose newest status precedes the last change of segment,
+// and whose sequence time has not elapsed since the last supply.
+func (b *Blocker) mayBorderUnreportedSequence(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(b.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		device := &b.Model.Switches[sw]
+		return device.HasReclosing() && b.Links.Link(sw).SampledAfter < b.Times[segment].ChangedBefore &&
+			b.GetTimeSinceSupply(segment) < b.Settings.GetSequenceTime(device)
 	})
-	return switches, isSupplied, isPartial
 }
 
 // isReportedLive reports that the latest status of some controller shows voltage on one of segments. An open mark logs
@@ -155,10 +161,14 @@ func (b *Blocker) RequireBlocks(tag *statepb.Tag, closing grid.SwitchIndex) (are
 // RequireBlocksForClose is RequireBlocks for the tags on energized, which a close of sw would supply.
 func (b *Blocker) RequireBlocksForClose(sw grid.SwitchIndex, energized []grid.SegmentIndex) (areConfirmed bool) {
 	areConfirmed = true
+	tags := b.Draft.ListReachedTags(b.Walker, energized, func(_ grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return b.Draft.IsDead(far)
+	})
 	for _, segment := range energized {
-		for _, tag := range b.Draft.ListSegmentTags(segment) {
-			areConfirmed = b.RequireBlocks(tag, sw) && areConfirmed
-		}
+		tags = append(tags, b.Draft.ListSegmentTags(segment)...)
+	}
+	for _, tag := range tags {
+		areConfirmed = b.RequireBlocks(tag, sw) && areConfirmed
 	}
 	return areConfirmed
 }
@@ -215,7 +225,8 @@ func (b *Blocker) followPaths(sw grid.SwitchIndex) {
 		return
 	}
 	conducts := func(other grid.SwitchIndex) bool {
-		return !b.Model.Switches[other].Remote || b.Draft.MayBeClosed(other) && !b.awaitsVerification(other)
+		return !b.Model.Switches[other].Remote || b.Draft.IsOrdered(other) ||
+			b.Draft.MayConduct(other) && !b.awaitsVerification(other)
 	}
 	for _, segment := range b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments {
 		for _, tag := range b.Draft.ListSegmentTags(segment) {

@@ -50,6 +50,9 @@ func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 func (r *Reviewer) startReturn(closed grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	path := r.Walker.FindSupplyPath(r.Draft.IsClosed, segment)
 	index := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].NormallyOpen })
+	if index >= 0 && !r.Model.Switches[path[index]].Remote { // No request covers it, so the return waits for a crew.
+		return false
+	}
 	if index >= 0 && !r.Draft.IsReturning(path[index]) { // The tie closed after the request.
 		r.releaser.SetReturning(closed, false)
 		r.DueFeeders.Schedule(r.Model.Switches[closed].Feeder, r.Now)

@@ -78,7 +78,8 @@ func (j *Judge) shareLoss(segment grid.SegmentIndex, number uint32, lostAfter ti
 // wasClosedSince reports that sw is logged as closed, or may have been at or after a local time.
 func (j *Judge) wasClosedSince(sw grid.SwitchIndex, since time.Duration) bool {
 	record := j.Draft.Switch(sw)
-	return record.Closed || record.ClosedUntilMs != 0 && j.ToLocalTime(record.ClosedUntilMs) >= since
+	return record.Closed || j.Draft.IsUnsettled(sw) ||
+		record.ClosedUntilMs != 0 && j.ToLocalTime(record.ClosedUntilMs) >= since
 }
 
 // isSensed reports that a controller of segment is in contact.
@@ -147,6 +148,13 @@ func (j *Judge) mayHaveClosedUnseen(sw grid.SwitchIndex) bool {
 func (j *Judge) RecordUnseenClose(sw grid.SwitchIndex) {
 	if j.mayHaveClosedUnseen(sw) {
 		j.NoteUnseenClose(sw)
+		j.recordPossibleClose(sw)
+	}
+}
+
+// RecordOrderedMove precedes the end of a step for sw in a switching order. Its crew may have closed sw meanwhile.
+func (j *Judge) RecordOrderedMove(sw grid.SwitchIndex) {
+	if j.Draft.IsUnsettled(sw) && !j.Draft.IsClosed(sw) {
 		j.recordPossibleClose(sw)
 	}
 }

@@ -35,11 +35,13 @@ func (v zoneView) getClosedUntil(sw grid.SwitchIndex) time.Duration {
 	record := v.Draft.Switch(sw)
 	fromMS := record.ClosedFromMs
 	if !record.Closed {
-		fromMS = record.Pending.GetReleasedMs()
+		if fromMS = record.Pending.GetReleasedMs(); v.Draft.IsUnsettled(sw) {
+			fromMS = v.Draft.FindSwitchOrder(sw).OpenedMs
+		}
 	}
 	isReleasedLater := v.untilMS != 0 && fromMS > v.untilMS || v.BoundLocalTime(fromMS) > v.until
 	switch {
-	case v.Draft.MayBeClosed(sw) && (record.Unverified || record.InSequence || !isReleasedLater):
+	case (v.Draft.MayBeClosed(sw) || v.Draft.IsUnsettled(sw)) && (record.Unverified || record.InSequence || !isReleasedLater):
 		return v.Now
 	case record.ClosedUntilMs != 0:
 		return v.ToLocalTime(record.ClosedUntilMs)
@@ -111,7 +113,7 @@ func (v zoneView) listMembers(start member) []member {
 // precede its close.
 func (r reader) isUnmovedJoint(sw grid.SwitchIndex) bool {
 	device, record := &r.Model.Switches[sw], r.Draft.Switch(sw)
-	return !device.Remote && !device.IsProtective() && record.Closed && record.Inferred == nil
+	return !device.Remote && !device.IsProtective() && r.Draft.MustConduct(sw) && record.Inferred == nil
 }
 
 func (r reader) isSource(segment grid.SegmentIndex) bool {

@@ -34,6 +34,8 @@ type admissionView struct {
 	authority Authority
 	// interrupted lists the segments that lose supply when Opened opens.
 	interrupted []grid.SegmentIndex
+	// assumedOpen lists the switches that crews are assumed to have opened, which the log does not hold.
+	assumedOpen []grid.SwitchIndex
 	term        *termView
 }
 
@@ -113,13 +115,21 @@ func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
 			return fmt.Errorf("segment %s: %w", v.Model.SegmentID(segment), cause)
 		}
 	}
+	tags := v.Draft.ListReachedTags(v.Walker, segments, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return v.IsDead(far) && sw != v.Opened && !slices.Contains(v.assumedOpen, sw)
+	})
+	if index := slices.IndexFunc(tags, v.authority.isBlockedBy); index >= 0 {
+		segment := v.Model.Buses[tags[index].Bus].Segment
+		return fmt.Errorf("a switch under an order, or with an open mark that a tag's holder has not attested, "+
+			"may be closed: segment %s: %w", v.Model.SegmentID(segment), v.term.FindObstacle(segment, v.authority))
+	}
 	return nil
 }
 
 // The obstacles that people, and the loss of what people logged, put in the way of a close.
 var (
 	ErrTagged      = errors.New("it carries a do-not-energize tag")
-	ErrTaggedZone  = errors.New("a do-not-energize tag lies behind a fuse or an open mark that its holder has not attested")
+	ErrTaggedZone  = errors.New("a tag lies behind a fuse or an open mark that its holder has not attested")
 	ErrLiveLine    = errors.New("it carries a live-line tag, so only an operator's own close may energize it")
 	ErrUnheard     = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
 	ErrHeld        = errors.New("a person opened its switch or rejected its plan")
@@ -136,7 +146,7 @@ func (t *termView) FindObstacle(segment grid.SegmentIndex, authority Authority) 
 		return ErrTagged
 	case t.Draft.IsSegmentTagged(segment) && authority != ByOperator:
 		return ErrLiveLine
-	case t.Draft.FindZoneTag(segment) != nil:
+	case authority.isBlockedBy(t.Draft.FindZoneTag(segment)):
 		return ErrTaggedZone
 	case record.Unpatrolled && authority != Probe:
 		return ErrUnpatrolled

@@ -58,6 +58,11 @@ func (a Authority) getModeLimit() state.Mode {
 	return state.Automatic
 }
 
+// isBlockedBy reports that tag, which may be nil, forbids a close with that authority which may reach it.
+func (a Authority) isBlockedBy(tag *statepb.Tag) bool {
+	return tag != nil && (!tag.LiveLine || a != ByOperator)
+}
+
 // checkSegmentModes returns errMode unless a step with that authority may interrupt or energize all of segments.
 func checkSegmentModes(draft *state.Draft, segments []grid.SegmentIndex, authority Authority) error {
 	if slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool { return draft.SegmentMode(segment) > authority.getModeLimit() }) {
@@ -91,7 +96,7 @@ func (r *Releaser) ListSupplyModes(sw grid.SwitchIndex) (modes []state.Mode) {
 		// A dead side gets its supply from closes that are under way.
 		conducts := func(other grid.SwitchIndex) bool { return other != sw && r.isClosedOrClosing(other) }
 		for _, passed := range r.Walker.FindSupplyPath(conducts, side) {
-			if modes = r.Draft.AppendSwitchModes(modes, passed); r.Draft.IsOrdered(passed) {
+			if modes = r.Draft.AppendSwitchModes(modes, passed); r.Draft.FindSwitchOrder(passed) != nil {
 				modes = append(modes, state.Disabled) // A crew may be operating it.
 			}
 		}

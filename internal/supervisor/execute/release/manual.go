@@ -10,7 +10,7 @@ import (
 // manualView also counts the moves that crews may make, which the log does not hold.
 type manualView struct {
 	admissionView
-	assumedClosed, assumedOpen []grid.SwitchIndex
+	assumedClosed []grid.SwitchIndex
 }
 
 func (v manualView) IsClosed(sw grid.SwitchIndex) bool {
@@ -32,8 +32,8 @@ func (r *Releaser) CheckCompletedClose(sw grid.SwitchIndex) error {
 
 func (r *Releaser) checkManualView(sw grid.SwitchIndex, assumedClosed, assumedOpen []grid.SwitchIndex, assumedDead []grid.SegmentIndex) error {
 	view := r.newAdmissionView(r.NewEstimate(), ByOperator)
-	view.interrupted = assumedDead
-	energized, err := r.Admission.CheckClose(manualView{view, assumedClosed, assumedOpen}, sw, view.PeakScale)
+	view.interrupted, view.assumedOpen = assumedDead, assumedOpen
+	energized, err := r.Admission.CheckClose(manualView{view, assumedClosed}, sw, view.PeakScale)
 	if err == nil && r.reachesUnansweredTest(energized) {
 		return errAwaitingClose
 	}

@@ -20,6 +20,12 @@ func (h *Handler) MayPrecedeClosedMark(sw grid.SwitchIndex) bool {
 		h.Now < max(h.Since, h.ToLocalTime(record.Inferred.LogTimeMs))+writeReorderingWindow
 }
 
+// IsOpenAround reports that sw is recorded as open, and that closed switches join one of its sides to segment.
+func (h *Handler) IsOpenAround(segment grid.SegmentIndex, sw grid.SwitchIndex) bool {
+	return !h.Draft.IsClosed(sw) &&
+		slices.Contains(h.Walker.WalkClosed(h.Draft.IsClosed, h.Model.Switches[sw].Segments[:]...).Segments, segment)
+}
+
 // CheckAttestations follows a status of sw. It ends the attestations that a voltage at sw disproves.
 func (h *Handler) CheckAttestations(sw grid.SwitchIndex) {
 	if h.Draft.TagCount() == 0 {

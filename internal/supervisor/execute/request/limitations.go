@@ -62,6 +62,6 @@ func (h *Handler) FindUndeclaredDevice(segments []grid.SegmentIndex,
 // mayBeReclosedUnblocked reports that a device whose reclosing the model omits, and so nothing blocks, borders the
 // segments that may be joined to segment.
 func (h *Handler) mayBeReclosedUnblocked(segment grid.SegmentIndex) bool {
-	joined := h.Walker.WalkClosed(h.Draft.MayBeClosed, segment).Segments
+	joined := h.Walker.WalkClosed(h.Draft.MayConduct, segment).Segments
 	return h.FindUndeclaredDevice(joined, switchio.Recloses) != grid.None
 }

@@ -19,7 +19,7 @@ func (h *Handler) BuildOrder(
 		seeds = append(seeds, h.Model.Switches[step.Switch].Segments[:]...)
 	}
 	segments := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
-		return !h.Model.Switches[sw].Remote && (h.Draft.IsClosed(sw) || h.Draft.IsUnsettled(sw))
+		return !h.Model.Switches[sw].Remote && h.Draft.MayConduct(sw)
 	}, seeds...).Segments
 	slices.Sort(segments)
 	return &statepb.Order{
@@ -48,7 +48,7 @@ func (h *Handler) CheckOrder(order *statepb.Order) error {
 
 // listConnectedSegments returns the segments of order, and all that closed switches may join to them.
 func (h *Handler) listConnectedSegments(order *statepb.Order) []grid.SegmentIndex {
-	return h.Walker.WalkClosed(h.Draft.MayBeClosed, state.ConvertIndexes[grid.SegmentIndex](order.Segments)...).Segments
+	return h.Walker.WalkClosed(h.Draft.MayConduct, state.ConvertIndexes[grid.SegmentIndex](order.Segments)...).Segments
 }
 
 // isAwaitedByInterruptedLoad reports that a plan has opened a switch under load, and has yet to move sw.
@@ -78,6 +78,9 @@ func (h *Handler) EndOrder(order *statepb.Order, moves []*statepb.OrderStep) {
 	for _, move := range moves {
 		h.recordMark(grid.SwitchIndex(move.Switch), move.Close)
 	}
+	for _, step := range order.Steps {
+		h.observer.Judge.RecordOrderedMove(grid.SwitchIndex(step.Switch))
+	}
 	h.Draft.Remove(order.Id)
 	h.noteOrderChange(order)
 }
@@ -89,6 +92,8 @@ func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
 		return step.Switch == int32(sw) && !step.Marked
 	})
 	if index >= 0 && order.Steps[index].Close == isClosed {
+		h.observer.Judge.RecordOrderedMove(sw)
+		h.DueBlockPaths.Schedule(sw, h.Now)
 		order = order.CloneVT()
 		order.Steps[index].Marked = true
 		h.Draft.PutOrder(order)
@@ -96,11 +101,14 @@ func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
 	}
 }
 
-// noteOrderChange renews the plans that depend on order. Its reservations can bind a dead area on any feeder
+// noteOrderChange renews the plans and the reclose blocks that depend on order. Its reservations can bind a dead area on any feeder
 // of the sources around it.
 func (h *Handler) noteOrderChange(order *statepb.Order) {
 	for _, segment := range order.Segments {
 		h.DueFeeders.Schedule(h.Model.Segments[segment].Feeder, h.Now)
+	}
+	for _, step := range order.Steps {
+		h.DueBlockPaths.Schedule(grid.SwitchIndex(step.Switch), h.Now)
 	}
 	h.WakeAllAreas()
 }

@@ -19,7 +19,7 @@ import (
 func (h *Handler) ListPatrolled(seeds []grid.SegmentIndex, includesLaterals bool) []grid.SegmentIndex {
 	joined := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 		device := &h.Model.Switches[sw]
-		return !device.Remote && h.Draft.IsClosed(sw) && (includesLaterals || !zone.IsFuse(device))
+		return !device.Remote && h.Draft.MustConduct(sw) && (includesLaterals || !zone.IsFuse(device))
 	}, seeds...).Segments
 	isSeed := func(segment grid.SegmentIndex) bool { return slices.Contains(seeds, segment) }
 	return append(seeds, slices.DeleteFunc(joined, isSeed)...)

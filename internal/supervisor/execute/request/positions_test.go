@@ -1,0 +1,169 @@
+package request_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+)
+
+// startWithManualTransfer returns a fixture in which a crew can move a4 to feeder b, by the switches a34 and ab.
+func startWithManualTransfer(t *testing.T, changes ...func(*grid.Network)) *leadertest.Fixture {
+	return leadertest.StartFixture(t, append(changes, leadertest.RemoveController("a34"),
+		leadertest.RemoveController("ab"))...)
+}
+
+// transferUnderOrder opens the order for startWithManualTransfer, and makes its moves with no mark.
+func transferUnderOrder(f *leadertest.Fixture) (orderID uint64) {
+	orderID = f.OpenOrder("open a34", "close ab")
+	f.MoveByHand("a34", scenario.PositionOpen)
+	f.MoveByHand("ab", scenario.PositionClosed)
+	f.AdvanceTime(leadertest.SettleTime)
+	return orderID
+}
+
+func TestTagBlocksTheReclosersOfEachSupplyThatAnOrderAllows(t *testing.T) {
+	f := startWithManualTransfer(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.ExpectBlocked("a-cb")
+	id := transferUnderOrder(f)
+	f.ExpectBlocked("a-cb b-cb")
+	f.CompleteOrder(id)
+	f.OpenOrder("close ac")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectBlocked("a-cb b-cb c-cb")
+}
+
+func TestLiveLineTagBlocksTheReclosersBeyondAManualTie(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"), leadertest.RemoveController("ab"))
+	id := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a2"))
+	f.ExpectBlocked("a-cb b-cb")
+	f.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectBlocked("")
+}
+
+func TestOpenMarkHidesNoTagBehindTheNextController(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"))
+	f.OpenSwitch("a12")
+	id := f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.ReleaseHold("a2")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.CheckError(f.CheckLoggedDead("a4"))
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4", OpenFuses: []string{"a23"}})
+	f.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.CheckError(f.CheckLoggedLive("a2"))
+}
+
+func TestFaultBehindTheTieOfAnOrderIsASuspect(t *testing.T) {
+	f := startWithManualTransfer(t, leadertest.RemoveLineTests)
+	id := transferUnderOrder(f)
+	f.PlayFault("a4")
+	f.MoveByHand("ab", scenario.PositionOpen)
+	f.CompleteOrder(id, "open ab")
+	f.ReleaseHold("a4")
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the moves of ac", countAutomaticMoves(f, "ac"), 0)
+	f.ExpectOutages("b1:faulted a4:faulted")
+}
+
+func TestPatrolReportStopsAtTheSwitchOfAnOrder(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"), leadertest.RemoveLineTests)
+	f.PlayFault("a3")
+	id := f.OpenOrder("open a23")
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.ReportFinding("a2", fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND)
+	f.CompleteOrder(id)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectOutages("a3:faulted")
+	f.ExpectTripsAndFailedTests(1, 0)
+}
+
+func TestFuseOnASectionThatAnOrderHasMovedIsACandidate(t *testing.T) {
+	f := startWithManualTransfer(t, leadertest.AddLateralOfKindFuse("a4", "x"), leadertest.AddLateralOfKindFuse("b1", "y"))
+	transferUnderOrder(f)
+	f.PlayFault("x")
+	isCandidate := f.GetTerm().Draft.MayHaveTripped(f.Model.SwitchByID["s-x"])
+	leadertest.ExpectEqual(t, "whether s-x is a candidate", isCandidate, true)
+}
+
+func TestMarkedStepCarriesNoPickupUntilItsOrderEnds(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.ExtendOnlyBackup, leadertest.RemoveController("b12"))
+	id := f.OpenOrder("close b12")
+	f.MarkPosition("b12", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.PlayFault("a3")
+	f.ExpectDead("a3 a4")
+	f.CompleteOrder(id)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("a3")
+}
+
+func TestOrderWarnsOfEveryKindOfTag(t *testing.T) {
+	for pattern, tag := range map[string]*fenmarkv1.PlaceTagRequest{
+		`Step 1 \(open a34\): DANGER: a34 carries do-not-operate`:              {Switch: "a34"},
+		`Step 2 \(close ab\): DANGER: ab carries do-not-operate`:               {Switch: "ab"},
+		`Step 2 \(close ab\): DANGER: it energizes segment a4 under live-line`: leadertest.BuildLiveLineTag("a4"),
+	} {
+		f := startWithManualTransfer(t)
+		f.PlaceConfirmedTag(tag)
+		f.ExpectEffects(&fenmarkv1.OpenOrderRequest{Steps: leadertest.ParseSteps("open a34", "close ab")}, pattern)
+	}
+}
+
+func TestLiveLineTagOnALateralAllowsTheOperatorsClose(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a4", "x"))
+	f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("x"))
+	f.OpenSwitch("a34")
+	f.ReleaseHold("a4")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("a4 x")
+	f.ExpectEffects(&fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_CLOSED},
+		"DANGER: it energizes segment x under live-line")
+}
+
+func TestSegmentThatAnOrderMayBackfeedIsNotCalledDead(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"), leadertest.RemoveController("ab"),
+		leadertest.AddLateralOfKindFuse("a3", "x"))
+	f.OpenSwitch("a12")
+	segment := f.Model.GetSegmentOfBus("x")
+	leadertest.ExpectEqual(t, "the supply", f.NewStateAdvisor().Supply.GetSupply(segment).Supply, fenmarkv1.Supply_SUPPLY_DEAD)
+	f.OpenOrder("close ab")
+	leadertest.ExpectEqual(t, "the supply", f.NewStateAdvisor().Supply.GetSupply(segment).Supply, fenmarkv1.Supply_SUPPLY_UNKNOWN)
+}
+
+func TestReturnNamesTheManualTieThatACrewMustOpen(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.RemoveController("ab"))
+	endLoss := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.AdvanceTime(15 * time.Second)
+	f.MoveByHand("ab", scenario.PositionClosed)
+	f.MarkPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	endLoss()
+	f.AdvanceTime(15 * time.Second)
+	f.SendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectMatch(f.NewStateAdvisor().ExplainPendingReturn(0), "a crew must open ab")
+	_, action := f.NewStateAdvisor().AdviseOnReturnedSource(0)
+	leadertest.ExpectEqual(t, "the switch of the next action", action.GetSwitch(), "ab")
+	f.MoveByHand("ab", scenario.PositionOpen)
+	f.MarkPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.ReleaseHold("a4")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("")
+}
+
+func TestEffectsOfAnAttestationCanBeSelected(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"), leadertest.AddLateralOfKindFuse("x", "y"))
+	f.MarkPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	request := &fenmarkv1.PlaceTagRequest{Bus: "y", OpenFuses: []string{"s-x", "s-y"}}
+	f.SendWrite(request, "")
+	selected := advice.SelectAttestationEffects(f.Response.Message.(*fenmarkv1.WriteResponse).Effects, request.OpenFuses)
+	f.ExpectMatch(fmt.Sprint(selected), "Ignores your attestation of s-x.*Records s-y as open")
+}
