@@ -144,6 +144,7 @@ func (c *conversion) convertSwitches() {
 func (c *conversion) addController(device *grid.Switch, record *statepb.Switch) {
 	record.Inferred = cmp.Or(record.Inferred, &statepb.Sighting{ByPerson: true, LogTimeMs: c.Entry.LogTimeMs})
 	record.Unverified, c.hasNewController = !record.Closed, true
+	record.OpenMark = statepb.Switch_OPEN_MARK_UNSPECIFIED
 	c.addNote("switch %q keeps its recorded position until its controller reports; run `fenmark admin provision` for its key", device.ID)
 }
 

@@ -259,6 +259,45 @@ func (x StepState) String() string {
 	return strconv.Itoa(int(x))
 }
 
+type Switch_OpenMark int32
+
+const (
+	// There is none, or it precedes format 6. It then counts as unproved for as long as its sighting lasts.
+	Switch_OPEN_MARK_UNSPECIFIED Switch_OpenMark = 0
+	// It may precede its move.
+	Switch_OPEN_MARK_UNPROVED Switch_OpenMark = 1
+	// A reading has proved the open, or a person has attested it.
+	Switch_OPEN_MARK_PROVED Switch_OpenMark = 2
+)
+
+// Enum value maps for Switch_OpenMark.
+var (
+	Switch_OpenMark_name = map[int32]string{
+		0: "OPEN_MARK_UNSPECIFIED",
+		1: "OPEN_MARK_UNPROVED",
+		2: "OPEN_MARK_PROVED",
+	}
+	Switch_OpenMark_value = map[string]int32{
+		"OPEN_MARK_UNSPECIFIED": 0,
+		"OPEN_MARK_UNPROVED":    1,
+		"OPEN_MARK_PROVED":      2,
+	}
+)
+
+func (x Switch_OpenMark) Enum() *Switch_OpenMark {
+	p := new(Switch_OpenMark)
+	*p = x
+	return p
+}
+
+func (x Switch_OpenMark) String() string {
+	name, valid := Switch_OpenMark_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 // The numbers equal those of estimate.Verdict.
 type Finding_Verdict int32
 
@@ -754,6 +793,8 @@ type Switch struct {
 	Replaced *ReplacedRecord `protobuf:"bytes,212,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// The switchio.Limitations that its device last reported, if the model lacked one of them then. Otherwise 0.
 	ReportedLimitations uint32 `protobuf:"varint,230,opt,name=reported_limitations,json=reportedLimitations,proto3" json:"reportedLimitations,omitempty"`
+	// For a switch with no controller that is recorded as open.
+	OpenMark Switch_OpenMark `protobuf:"varint,650,opt,name=open_mark,json=openMark,proto3" json:"openMark,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -1019,6 +1060,13 @@ func (x *Switch) GetReportedLimitations() uint32 {
 		return x.ReportedLimitations
 	}
 	return 0
+}
+
+func (x *Switch) GetOpenMark() Switch_OpenMark {
+	if x != nil {
+		return x.OpenMark
+	}
+	return Switch_OPEN_MARK_UNSPECIFIED
 }
 
 // ReplacedRecord holds the events of a cabinet that has been replaced, or has restarted.
@@ -4154,6 +4202,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.ClosedUntilMs = m.ClosedUntilMs
 	r.ClosedFromMs = m.ClosedFromMs
 	r.ReportedLimitations = m.ReportedLimitations
+	r.OpenMark = m.OpenMark
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
 	r.TripZone = protobuf_go_lite.CloneSlice(m.TripZone)
@@ -5462,6 +5511,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.OpenMark != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenMark))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ReportedLimitations != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReportedLimitations))
@@ -9091,6 +9147,7 @@ func (m *Switch) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReportedLimitations)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.OpenMark)
 	n += len(m.unknownFields)
 	return n
 }
@@ -10849,6 +10906,17 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReportedLimitations = 0
 			m.ReportedLimitations, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenMark", wireType)
+			}
+			m.OpenMark = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.OpenMark = Switch_OpenMark(_v)
 			if err != nil {
 				return err
 			}
