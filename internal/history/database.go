@@ -1,20 +1,21 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"regexp"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 // Format is the version of the database and of an archive.
@@ -53,6 +54,7 @@ func openDatabase(path string, options *pebble.Options) (*database, error) {
 	d.coverage.Store(&coverage{})
 	// Later formats take an unsynced tail of the write-ahead log for damage; see pebblefs.Paced.
 	options.FormatMajorVersion = pebble.FormatColumnarBlocks
+	options.FS = pebblefs.Checked{FS: cmp.Or(options.FS, vfs.Default)}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { d.isDamaged.Store(true) }}
 	var err error
 	if d.pebble, err = pebble.Open(path, options); err != nil {
@@ -64,15 +66,7 @@ func openDatabase(path string, options *pebble.Options) (*database, error) {
 	return d, nil
 }
 
-// damagePattern matches the damage for which Pebble has no error value: a truncated
-// table, and a change in the OPTIONS file, which has no checksum.
-var damagePattern = regexp.MustCompile(`object size mismatch|(comparer|merger) name from file`)
-
-// isDamage separates damaged or missing files from errors of the environment, such as a held lock.
-func isDamage(err error) bool {
-	return errors.Is(err, errDamaged) || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) ||
-		errors.Is(err, pebble.ErrDBNotPristine) || err != nil && damagePattern.MatchString(err.Error())
-}
+func isDamage(err error) bool { return errors.Is(err, errDamaged) || pebblefs.IsDamage(err) }
 
 // loadMetadata accepts a database without metadata, which has never been written to.
 func (d *database) loadMetadata() error {
@@ -213,7 +207,7 @@ func deleteEvent(update *pebble.Batch, event *fenmarkv1.Event) (err error) {
 func (d *database) scanEvents(topic Topic, first, end uint64, isBackward bool, visit func(*fenmarkv1.Event) bool) (err error) {
 	defer func() {
 		if err != nil {
-			d.isDamaged.CompareAndSwap(false, errors.Is(err, errDamaged))
+			d.isDamaged.CompareAndSwap(false, isDamage(err))
 			err = newUnavailableError(err)
 		}
 	}()

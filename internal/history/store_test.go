@@ -217,3 +217,24 @@ func TestReplayKeepsTheEventsThatAnotherReleaseDerived(t *testing.T) {
 		t.Errorf("the events are %q, expected the stored one of entry 1, and new ones of entry 2", texts)
 	}
 }
+
+func TestDamagedTableVersionSetsTheDatabaseAside(t *testing.T) {
+	log, config := buildStories(30), newMemoryConfig()
+	for range 2 { // The second opening moves the events to a table.
+		f := openRecorder(t, config, 0)
+		f.applyEntries(log, 0)
+		f.Store.close()
+	}
+	for _, name := range listFiles(t, config.FS, memoryPath, ".sst") {
+		file, err := config.FS.Open(memoryPath + "/" + name)
+		check(t, err)
+		data, err := io.ReadAll(file)
+		check(t, err)
+		data[len(data)-12] ^= 1
+		writeFile(t, config.FS, memoryPath+"/"+name, data)
+	}
+	openRecorder(t, config, 0)
+	if len(listFiles(t, config.FS, "/", "damaged")) != 1 {
+		t.Error("the database was not set aside")
+	}
+}

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"regexp"
 	"slices"
 	"sync/atomic"
 
@@ -76,21 +74,11 @@ func OpenOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) 
 	return s, nil
 }
 
-// corruptionPattern matches the damage for which Pebble has no error value: a
-// truncated table, and a changed name in the OPTIONS file, which has no checksum.
-var corruptionPattern = regexp.MustCompile(`object size mismatch|(comparer|merger) name from file`)
-
-// isCorruption separates damaged or missing files from errors of the environment,
-// such as a held lock or a denied permission, which must not discard data.
-func isCorruption(err error) bool {
-	return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) ||
-		errors.Is(err, pebble.ErrDBNotPristine) || // The format marker is missing.
-		err != nil && corruptionPattern.MatchString(err.Error())
-}
+func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebblefs.IsDamage(err) }
 
 func (s *Store) openDatabase() error {
 	options := &pebble.Options{
-		FS: pebblefs.Ordered{FS: s.fs},
+		FS: pebblefs.Checked{FS: pebblefs.Ordered{FS: s.fs}},
 		// This format tells a damaged write-ahead log from one with a torn tail.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		Logger:             pebblefs.Logger{Logger: s.logger},
@@ -133,7 +121,7 @@ func (s *Store) openDatabase() error {
 }
 
 // handleBackgroundError takes the failure of a flush or a compaction, which Pebble would retry at once and without end.
-// It ends the process. Damage only fails the next Save, so that an Open in progress can set the store aside.
+// It ends the process. Damage is left to the next Save, so that an Open in progress can set the store aside.
 func (s *Store) handleBackgroundError(err error) {
 	if !isCorruption(err) {
 		pebblefs.Logger{Logger: s.logger}.Fatalf("store %s cannot write a table: %v", s.path, err)
@@ -188,7 +176,9 @@ func (s *Store) Save(update replication.Update) error {
 	if s.failure != nil {
 		return s.failure
 	} else if damage := s.damage.Load(); damage != nil {
-		return *damage
+		if err := s.rebuildDatabase(); err != nil {
+			return fmt.Errorf("%w, after %v", err, *damage)
+		}
 	}
 	if update.SetAside != nil {
 		if err := s.setLogAside(*update.SetAside); err != nil {

@@ -16,7 +16,7 @@ func OpenReadOnly(directory string) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	database, err := pebble.Open(filepath.Join(directory, databaseName), &pebble.Options{
-		FS: pebblefs.ReadOnly, ReadOnly: true, Logger: pebblefs.DiscardLogger,
+		FS: pebblefs.Checked{FS: pebblefs.ReadOnly}, ReadOnly: true, Logger: pebblefs.DiscardLogger,
 		// The default handler is fatal. The read that found the damage fails too.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})

@@ -17,13 +17,14 @@ func (fs Ordered) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(fs, fs.PathDir(name)); err != nil {
+	if err := SyncDirectory(fs, fs.PathDir(name)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
 }
 
-func syncDirectory(fs vfs.FS, name string) error {
+// SyncDirectory makes the entries of the directory name durable.
+func SyncDirectory(fs vfs.FS, name string) error {
 	directory, err := fs.OpenDir(name)
 	if err != nil {
 		return err

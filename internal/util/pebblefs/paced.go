@@ -82,7 +82,7 @@ func (fs *Paced) wrapFile(name string, file vfs.File, err error) (vfs.File, erro
 func (fs *Paced) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if fs.checkWrite(err) == nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
-		if err := syncDirectory(fs, fs.PathDir(name)); err != nil {
+		if err := SyncDirectory(fs, fs.PathDir(name)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
