@@ -20,7 +20,10 @@ func (h *host) countAbsentControllers(ctx context.Context) int32 {
 	}
 	ctx, cancel := context.WithTimeout(ctx, driver.RequestTimeout)
 	defer cancel()
-	leader := h.api.Replica(h.statuses.getLeader())
+	leader, err := h.api.getReplica(h.statuses.getLeader())
+	if err != nil {
+		return 0
+	}
 	response, err := fenmarkv1connect.NewModelServiceClient(leader, leader.URL()).GetModel(ctx, &fenmarkv1.GetModelRequest{})
 	if err != nil {
 		return 0

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/api/client"
@@ -16,6 +18,7 @@ import (
 	"fenmark.example/fenmark/internal/gateway"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/fleet"
 	"fenmark.example/fenmark/internal/util/input"
 )
@@ -101,15 +104,39 @@ func waitForSilence(ctx context.Context, directory *cluster.Directory) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*silenceTimeout)
 	defer cancel()
 	for start := time.Now(); ; sleepFor(ctx, statusPollPeriod) {
-		switch status, err := api.GetStatus(ctx, &fenmarkv1.GetStatusRequest{}); {
+		switch heardCount, err := countHeardControllers(ctx, api, directory.Manifest); {
+		case err != nil && ctx.Err() != nil:
+			return fmt.Errorf("no replica that hears the field answers; start the replicas first: %w", err)
 		case err != nil:
-			return fmt.Errorf("no replica answers; start the replicas first: %w", err)
-		case status.ControllersHeard == 0:
+		case heardCount == 0:
 			return nil
 		case time.Since(start) > silenceTimeout:
-			return input.Errorf(directory.Path, "the cluster hears %d controllers, expected none: a simulated field must not run beside another field", status.ControllersHeard)
+			return input.Errorf(directory.Path, "the cluster hears %d controllers, expected none: a simulated field "+
+				"must not run beside another field", heardCount)
 		}
 	}
+}
+
+// countHeardControllers returns the highest count of any replica, since one may be cut off from the field. The voter
+// gets no statuses.
+func countHeardControllers(ctx context.Context, api *client.Client, manifest *cluster.Manifest) (int32, error) {
+	var counts []int32
+	var failures []error
+	for _, index := range manifest.ListAdmitted() {
+		if index >= api.ReplicaCount() || manifest.Replicas[index].VotesOnly {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, driver.RequestTimeout)
+		status, err := api.Replica(index).GetStatus(callContext, &fenmarkv1.GetStatusRequest{})
+		if cancel(); err == nil {
+			counts = append(counts, status.ControllersHeard)
+		}
+		failures = append(failures, err)
+	}
+	if len(counts) == 0 {
+		return 0, cmp.Or(errors.Join(failures...), errors.New("the profile lists none"))
+	}
+	return slices.Max(counts), nil
 }
 
 // configureAttachedFleet has the radios bind an address from which they reach the gateways.

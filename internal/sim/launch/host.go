@@ -13,9 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fenmark.example/fenmark/api/client"
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/fleet"
@@ -57,7 +56,7 @@ type host struct {
 	stopping     <-chan struct{}
 	replicaExits chan error // has room for every local replica
 	workers      sync.WaitGroup
-	api          *client.Client
+	api          *replicaClients
 	statuses     statusWatcher
 	exchange     *exchange
 	fleet        *fleet.Fleet
@@ -98,7 +97,7 @@ func (h *host) runShare(ctx context.Context) (err error) {
 }
 
 func (h *host) startProcesses(ctx context.Context) (err error) {
-	if h.api, err = client.Open(h.cluster.ProfilePath(cmp.Or(h.ClientName, cluster.AdminName))); err != nil {
+	if h.api, err = openReplicaClients(h.cluster.ProfilePath(cmp.Or(h.ClientName, cluster.AdminName))); err != nil {
 		return err
 	}
 	if err := h.prepareGateways(ctx); err != nil {
@@ -221,11 +220,10 @@ func (h *host) reconcileReplicas() error {
 }
 
 func (h *host) watchStatuses(ctx context.Context) {
-	h.statuses.statuses = make([]*fenmarkv1.GetStatusResponse, h.Scenario.Replicas)
-	h.statuses.startedAt = time.Now()
-	for index := range h.Scenario.Replicas {
+	h.statuses.startedAt, h.statuses.expected = time.Now(), h.cluster.Manifest.ListAdmitted()
+	for index := range replication.MaxReplicas {
 		if h.share.Client || h.replicas[index] != nil {
-			h.workers.Go(func() { h.statuses.pollReplica(ctx, index, h.api.Replica(index)) })
+			h.workers.Go(func() { h.statuses.pollReplica(ctx, index, h.api) })
 		}
 	}
 }
@@ -257,7 +255,7 @@ func (h *host) stopProcesses(isComplete bool) (err error) {
 		}
 	}
 	if h.api != nil {
-		h.api.Close()
+		h.api.close()
 	}
 	return err
 }

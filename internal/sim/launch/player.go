@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fenmark.example/fenmark/api/client"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -172,7 +174,11 @@ func (p *player) flushDriver(ctx context.Context, isFirst bool) {
 func (p *player) sendRequest(ctx context.Context, request driver.Request) {
 	ctx, cancel := context.WithTimeout(ctx, driver.RequestTimeout)
 	defer cancel()
-	response, err := p.api.Replica(request.Replica).Call(ctx, request.Message)
+	var response proto.Message
+	replica, err := p.api.getReplica(request.Replica)
+	if err == nil {
+		response, err = replica.Call(ctx, request.Message)
+	}
 	p.postInput(func(p *player) { p.driver.HandleResponse(p.getTime(), request.ID, response, client.GetRefusal(err)) })
 }
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/sim/driver"
 )
 
@@ -16,17 +16,26 @@ const statusPollPeriod = 100 * time.Millisecond
 
 // statusWatcher polls replicas with GetStatus, to learn who leads and when the cluster is ready.
 type statusWatcher struct {
-	mutex    sync.Mutex
-	statuses []*fenmarkv1.GetStatusResponse // the latest of each replica, or nil
-	leader   int                            // the last one seen
-	term     uint64                         // the leader's
+	mutex sync.Mutex
+	// expected has the indexes of the replicas at the start. Another is polled once it leads.
+	expected []int
+	statuses [replication.MaxReplicas]*fenmarkv1.GetStatusResponse // the latest of each replica, or nil
+	leader   int                                                   // the last one seen
+	term     uint64                                                // the leader's
 	// startedAt is when the polling began, from which the times of startUp count.
 	startedAt time.Time
 	startUp   StartUp
 }
 
-func (w *statusWatcher) pollReplica(ctx context.Context, index int, replica *client.Replica) {
-	for ctx.Err() == nil {
+func (w *statusWatcher) pollReplica(ctx context.Context, index int, clients *replicaClients) {
+	for !slices.Contains(w.expected, index) && w.getLeader() != index && ctx.Err() == nil {
+		sleepFor(ctx, statusPollPeriod)
+	}
+	for ; ctx.Err() == nil; sleepFor(ctx, statusPollPeriod) {
+		replica, err := clients.getReplica(index)
+		if err != nil {
+			continue
+		}
 		callContext, cancel := context.WithTimeout(ctx, driver.RequestTimeout)
 		status, err := replica.GetStatus(callContext, &fenmarkv1.GetStatusRequest{})
 		cancel()
@@ -39,7 +48,6 @@ func (w *statusWatcher) pollReplica(ctx context.Context, index int, replica *cli
 			}
 			w.mutex.Unlock()
 		}
-		sleepFor(ctx, statusPollPeriod)
 	}
 }
 
@@ -68,19 +76,23 @@ func (w *statusWatcher) getStatus(replica int) *fenmarkv1.GetStatusResponse {
 func (w *statusWatcher) findObstacle(absentCount int32) string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if index := slices.Index(w.statuses, nil); index >= 0 {
-		return fmt.Sprintf("replica %d has not answered", index)
+	for _, index := range w.expected {
+		if w.statuses[index] == nil {
+			return fmt.Sprintf("replica %d has not answered", index)
+		}
 	}
 	leader := w.statuses[w.leader]
-	if int(leader.Leader) != w.leader {
+	if leader == nil || int(leader.Leader) != w.leader {
 		return "there is no leader"
 	}
 	if !leader.Ready && (absentCount == 0 || leader.ControllersGranted+absentCount < leader.ControllerCount) {
 		return fmt.Sprintf("the leader has heard from %d of %d controllers, and %d hold their grants",
 			leader.ControllersHeard, leader.ControllerCount, leader.ControllersGranted)
 	}
-	if index := slices.IndexFunc(w.statuses, func(s *fenmarkv1.GetStatusResponse) bool { return !s.Serving }); index >= 0 {
-		return fmt.Sprintf("replica %d does not serve queries", index)
+	for _, index := range w.expected {
+		if !w.statuses[index].Serving {
+			return fmt.Sprintf("replica %d does not serve queries", index)
+		}
 	}
 	return ""
 }
