@@ -18,9 +18,7 @@ func (d *deployment) reserveAddresses(indexes ...int) {
 }
 
 func (f *field) restartGateways() {
-	for _, gateway := range f.gateways {
-		killProcess(gateway)
-	}
+	f.stopGateways()
 	f.startGateways()
 }
 
@@ -128,4 +126,46 @@ func TestAuthorityIsNotRetiredWhileALearnerIsDown(t *testing.T) {
 	f.expect("fenmark admin authority retire", 3, "every replica is up", "replica 3")
 	f.startReplica(3)
 	f.run("fenmark status --wait replicas; fenmark admin authority retire; fenmark status --wait replicas")
+}
+
+func (f *field) stopGateways() {
+	for _, gateway := range f.gateways {
+		killProcess(gateway)
+	}
+}
+
+// The log has finished the first change, so the replicas that both manifests name as the group have no vote.
+func TestTakeoverFollowsAnInterruptedReversalOfAChange(t *testing.T) {
+	f := startField(t)
+	f.placeTag("earlier")
+	f.addLearners(3, 4, 5)
+	f.stopGateways()
+	f.expect("fenmark admin set-group 3 4 5 --timeout 3s", 3, "not secured")
+	f.startGateways()
+	f.waitForOutput("fenmark status | head -4 | grep -c learner", "3")
+	f.stopGateways()
+	f.expect("fenmark admin set-group 0 1 2 --timeout 1s", 3, "not secured")
+	f.killReplicas(3, 4, 5)
+	f.startGateways()
+	f.waitForOutput("fenmark status", "gives the votes to replicas [3 4 5]")
+	f.run("fenmark admin takeover", "Replicas [0 1 2] are now the cluster")
+	f.run("fenmark status --wait ready --timeout 60s; fenmark tags", "earlier")
+
+	// A new index takes the address of a removed replica.
+	f.run(`fenmark admin add-replica 6 --address "$ADDRESS_3"`, ",-,")
+	f.restartGateways()
+	f.installReplicas(6)
+	f.run("fenmark admin set-group 0 1 6")
+}
+
+func TestVoterCountsNoFieldKey(t *testing.T) {
+	f := startFieldWithFlags(t, "--site north,south,hut --voter 2")
+	f.killReplicas(0, 1, 2)
+	f.startReplica(1)
+	f.startReplica(2) // It needs the witnesses' statuses.
+	f.run("fenmark status --wait leader --timeout 60s")
+	f.startReplica(0)
+	f.run("fenmark status --wait replicas; fenmark admin key add; fenmark admin provision -o keys")
+	f.installKeys("keys")
+	f.waitForOutput("fenmark admin key retire", "3 of 3")
 }

@@ -26,7 +26,7 @@ func main() {
 	if addresses, err := gateway.ResolveAddresses(*listen); len(addresses) != 1 {
 		exitstatus.ExitOnError(exitstatus.BadInput, errors.Join(fmt.Errorf("--listen is %q, expected one HOST:PORT", *listen), err))
 	}
-	replicas, err := gateway.ParseNames(*replicaList)
+	replicas, err := gateway.ParseReplicaNames(*replicaList)
 	if err != nil {
 		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--replicas: %w", err))
 	}

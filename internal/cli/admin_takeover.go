@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func (s *adminSession) findSurvivors(ctx context.Context) (survivors []int, err 
 	}
 	group := s.Manifest.GetGroup()
 	group.Outgoing = replication.BuildMask(s.Manifest.NextGroup...) // An unfinished change may need both majorities.
-	if group.HasQuorum(replication.BuildMask(survivors...)) {
+	if mask := replication.BuildMask(survivors...); group.HasQuorum(mask) && s.hasLoggedQuorum(ctx, statuses, mask) {
 		return nil, fmt.Errorf("no takeover: replicas %v answer and are a majority; `fenmark status` shows what "+
 			"they wait for", survivors)
 	}
@@ -94,6 +95,18 @@ func (s *adminSession) findSurvivors(ctx context.Context) (survivors []int, err 
 		)
 	}
 	return survivors, nil
+}
+
+// hasLoggedQuorum reports that survivors are a quorum in the newest of their logs. An interrupted change may have left
+// that with a group which the manifest no longer names.
+func (s *adminSession) hasLoggedQuorum(ctx context.Context, statuses []statusResult, survivors uint32) bool {
+	newest := slices.MaxFunc(replication.ListIndexes(survivors), func(a, b int) int {
+		return cmp.Compare(statuses[a].response.Version, statuses[b].response.Version)
+	})
+	results, _ := s.getCredentials(ctx)
+	logged := results[newest].response
+	group := replication.Membership{Voters: logged.GetVoterMask(), Outgoing: logged.GetOutgoingVoterMask()}
+	return group.Voters == 0 || group.HasQuorum(survivors)
 }
 
 // fetchNewestLog returns the survivors' log with the highest term and index. With isSaved, the directory keeps each.

@@ -110,11 +110,16 @@ func (m *Manifest) FindReplica(certificate *x509.Certificate) (int, bool) {
 	return index, index >= 0
 }
 
-// JoinFieldAddresses returns the replicas' field addresses in order, with commas between them.
+// JoinFieldAddresses returns the replicas' field addresses in order, with commas between them. Each is listed once.
 func (m *Manifest) JoinFieldAddresses() string {
 	var addresses []string
 	for _, member := range m.Replicas {
-		addresses = append(addresses, member.Endpoints.Field)
+		address := member.Endpoints.Field
+		isReused := func(other Member) bool { return !other.Removed && other.Endpoints.Field == address }
+		if member.Removed && (slices.Contains(addresses, address) || slices.ContainsFunc(m.Replicas, isReused)) {
+			address = fieldlink.VacantIndex
+		}
+		addresses = append(addresses, address)
 	}
 	return strings.Join(addresses, ",")
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
 )
 
 const (
@@ -59,8 +61,19 @@ func ParseName(text string) (*Name, error) {
 }
 
 // ParseNames parses a comma-separated list of distinct HOST:PORT addresses. It looks up no host name.
-func ParseNames(list string) (names []*Name, err error) {
+func ParseNames(list string) ([]*Name, error) { return parseNameList(list, false) }
+
+// ParseReplicaNames is ParseNames for a list by index. The Name of a fieldlink.VacantIndex never has an address.
+func ParseReplicaNames(list string) ([]*Name, error) { return parseNameList(list, true) }
+
+func parseNameList(list string, allowsVacant bool) (names []*Name, err error) {
 	for text := range strings.SplitSeq(list, ",") {
+		if allowsVacant && strings.TrimSpace(text) == fieldlink.VacantIndex {
+			vacant := &Name{text: fieldlink.VacantIndex}
+			vacant.addresses.Store(new([]netip.AddrPort))
+			names = append(names, vacant)
+			continue
+		}
 		name, err := ParseName(text)
 		if err != nil {
 			return nil, err

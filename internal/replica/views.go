@@ -81,8 +81,11 @@ func RefuseAsStale(index int) *fenmarkv1.Refusal {
 }
 
 // ListKeyGenerations returns, by controller address, the key generation of the newest status,
-// or 0 if there is none or it is revoked.
+// or 0 if there is none or it is revoked. The voter lists none, since it gets statuses only while it recovers.
 func (r *Replica) ListKeyGenerations() []uint32 {
+	if r.isVoteOnly(r.config.Index) {
+		return nil
+	}
 	model := r.Model()
 	generations := make([]uint32, model.GetAddressCount())
 	for sw := range grid.SwitchIndex(len(model.Switches)) {

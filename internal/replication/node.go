@@ -233,7 +233,8 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load store: %w", err)
 	}
-	hasChanged := config.FounderMask != 0 || len(contents.State.Memberships) > 0
+	hasChanged := config.FounderMask != 0 || len(contents.State.Memberships) > 0 ||
+		contents.State.Commit < config.ResumedIndex // A restore or a takeover has founded another group.
 	if storedCount := len(contents.State.WriteCounts); storedCount != 0 && storedCount != config.Count && !hasChanged {
 		return nil, fmt.Errorf("store belongs to a group of %d replicas, but the configured count is %d", storedCount, config.Count)
 	}

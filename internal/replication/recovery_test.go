@@ -315,3 +315,37 @@ func TestReplicaStaysInGroupWhileItInstallsLargeSnapshot(t *testing.T) {
 		c.waitForConvergence(500 * millisecond)
 	})
 }
+
+// The intact half has no leader any more, and is no majority.
+func TestHalfOfAnEvenGroupRecoversItsLostDisks(t *testing.T) {
+	for _, replicaCount := range []int{2, 4} {
+		for _, counter := range damageCounters {
+			runStory(t, replicaCount, func(c *cluster, order []int) {
+				damaged := map[int]*memstore.Store{}
+				for _, index := range order[replicaCount/2:] {
+					damaged[index] = createDamagedStores(c.replicas[index].store)[counter]
+				}
+				c.commitEntries(3, time.Second)
+				c.runFor(100 * millisecond)
+				for _, index := range order[replicaCount/2:] {
+					c.crashReplica(index)
+				}
+				c.runFor(3 * time.Second)
+				for _, index := range order[replicaCount/2:] {
+					c.restartOnStore(index, damaged[index])
+				}
+				c.commitEntries(3, 5*time.Second)
+				c.waitForConvergence(time.Second)
+			})
+		}
+	}
+}
+
+func TestStoreFromBeforeARestoreOfALargerGroupIsAnOldOne(t *testing.T) {
+	config := replication.Config{
+		Count: 5, ResumedIndex: 1 << 40, Store: newCluster(1, 3).replicas[0].store, Machine: new(hashMachine),
+	}
+	if node, err := replication.NewNode(config, 0); err != nil || !node.Status().Recovering {
+		t.Errorf("NewNode returned %v, expected a recovering node", err)
+	}
+}

@@ -50,6 +50,8 @@ func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.Get
 		ManifestSecured:         state.logged.IsSecured && slices.Index(manifest.ListDigests(), state.logged.Digest) == 0,
 		LoggedManifestDigest:    state.logged.Digest,
 		SecuredGroup:            state.securedGroup,
+		VoterMask:               state.group.Voters,
+		OutgoingVoterMask:       state.group.Outgoing,
 	}, nil
 }
 
@@ -68,6 +70,7 @@ type credentialState struct {
 	keyGenerations []uint32
 	logged         replica.LoggedManifest
 	securedGroup   []int32
+	group          replication.Membership
 }
 
 // readCredentialState returns the zero value, which counts no controller as heard, if the event loop does not answer.
@@ -76,7 +79,9 @@ func (s adminService) readCredentialState(ctx context.Context) credentialState {
 	defer cancel()
 	result := make(chan credentialState, 1)
 	if s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) {
-		state := credentialState{keyGenerations: core.ListKeyGenerations(), logged: core.GetLoggedManifest()}
+		state := credentialState{
+			keyGenerations: core.ListKeyGenerations(), logged: core.GetLoggedManifest(), group: core.Status().Group,
+		}
 		if status := core.Status(); status.IsGroupSecured {
 			for _, index := range replication.ListIndexes(status.Group.Voters) {
 				state.securedGroup = append(state.securedGroup, int32(index))

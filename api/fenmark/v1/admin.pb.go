@@ -83,9 +83,13 @@ type GetCredentialsResponse struct {
 	// The start of the certificate's validity period.
 	CertificateStartUnixMs int64 `protobuf:"varint,8,opt,name=certificate_start_unix_ms,json=certificateStartUnixMs,proto3" json:"certificate_start_unix_ms,omitempty"`
 	// The indexes of the replicas that vote. It is empty during a change of the group, until that change is secured.
-	SecuredGroup  []int32 `protobuf:"varint,9,rep,packed,name=secured_group,json=securedGroup,proto3" json:"secured_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SecuredGroup []int32 `protobuf:"varint,9,rep,packed,name=secured_group,json=securedGroup,proto3" json:"secured_group,omitempty"`
+	// The replicas that vote by this replica's log, secured or not, with a bit for each index. During a change, each
+	// quorum also needs a majority of outgoing_voter_mask.
+	VoterMask         uint32 `protobuf:"varint,10,opt,name=voter_mask,json=voterMask,proto3" json:"voter_mask,omitempty"`
+	OutgoingVoterMask uint32 `protobuf:"varint,11,opt,name=outgoing_voter_mask,json=outgoingVoterMask,proto3" json:"outgoing_voter_mask,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetCredentialsResponse) Reset() {
@@ -179,6 +183,20 @@ func (x *GetCredentialsResponse) GetSecuredGroup() []int32 {
 		return x.SecuredGroup
 	}
 	return nil
+}
+
+func (x *GetCredentialsResponse) GetVoterMask() uint32 {
+	if x != nil {
+		return x.VoterMask
+	}
+	return 0
+}
+
+func (x *GetCredentialsResponse) GetOutgoingVoterMask() uint32 {
+	if x != nil {
+		return x.OutgoingVoterMask
+	}
+	return 0
 }
 
 type InstallManifestRequest struct {
@@ -627,7 +645,7 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\x16fenmark/v1/admin.proto\x12\n" +
 	"fenmark.v1\"@\n" +
 	"\x15GetCredentialsRequest\x12'\n" +
-	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\xb5\x03\n" +
+	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\x84\x04\n" +
 	"\x16GetCredentialsResponse\x12)\n" +
 	"\x10manifest_version\x18\x01 \x01(\x04R\x0fmanifestVersion\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12;\n" +
@@ -637,7 +655,11 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\x10manifest_secured\x18\x06 \x01(\bR\x0fmanifestSecured\x124\n" +
 	"\x16logged_manifest_digest\x18\a \x01(\tR\x14loggedManifestDigest\x129\n" +
 	"\x19certificate_start_unix_ms\x18\b \x01(\x03R\x16certificateStartUnixMs\x12#\n" +
-	"\rsecured_group\x18\t \x03(\x05R\fsecuredGroup\"4\n" +
+	"\rsecured_group\x18\t \x03(\x05R\fsecuredGroup\x12\x1d\n" +
+	"\n" +
+	"voter_mask\x18\n" +
+	" \x01(\rR\tvoterMask\x12.\n" +
+	"\x13outgoing_voter_mask\x18\v \x01(\rR\x11outgoingVoterMask\"4\n" +
 	"\x16InstallManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x19\n" +
 	"\x17InstallManifestResponse\"7\n" +
