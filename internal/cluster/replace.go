@@ -29,10 +29,12 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints, deliverManife
 		return err
 	}
 	if endpoints != (Endpoints{}) {
-		d.Manifest.Replicas[index].Endpoints = endpoints
-		if err := d.Manifest.checkEndpoints("--address"); err != nil {
-			return err
+		for other, member := range d.Manifest.Replicas {
+			if other != index && !member.Removed && member.Endpoints.API == endpoints.API {
+				return input.Errorf("address", "%s is the address of replica %d", endpoints.API, other)
+			}
 		}
+		d.Manifest.Replicas[index].Endpoints = endpoints
 	}
 	return d.stageReplicas([]*Config{config}, deliverManifest)
 }

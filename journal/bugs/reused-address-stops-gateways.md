@@ -5,7 +5,6 @@ Found by a tester (a model) on real processes. The printed list had the address 
 **Cause.** The list keeps each removed replica's address, since its order gives the indexes.
 
 **Fix.** The list has `-` for a removed replica whose address another has, and the gateway accepts that. A refusal would not have mended existing manifests, and would delay a restore onto those machines.
-`replace-replica --address` now checks all three addresses, as `add-replica` does.
 
 **Cost.** Such a list needs a gateway of this release.
 

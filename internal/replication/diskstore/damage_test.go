@@ -1,15 +1,18 @@
 package diskstore
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -74,18 +77,24 @@ func TestDamagedDeletedEntryLosesNothing(t *testing.T) {
 	const entryCount = 100
 	directory, tablePath := createStoreWithTable(t, entryCount)
 	store := openStore(t, vfs.Default, directory)
-	flipBit(t, tablePath, 50_000, 0)
 	update := replication.Update{
 		State: replication.State{WriteCounts: []uint64{2}}, LastIndex: entryCount, Sync: true,
 		Snapshot: &replication.Snapshot{Index: entryCount - 1, Term: 1, Data: []byte("state")},
 	}
 	requireNoError(t, errors.Join(store.Save(update), store.Close()))
+	flipBit(t, tablePath, 50_000, 0)
 
 	store = openStore(t, vfs.Default, directory)
-	if err := store.database.Compact(t.Context(), nil, []byte{0xff}, false); err == nil || store.wasCorrupt {
-		t.Fatalf("the compaction returned %v and wasCorrupt is %t, expected only the former to show the damage",
-			err, store.wasCorrupt)
+	ctx, cancel := context.WithCancel(t.Context())
+	var compaction sync.WaitGroup
+	compaction.Go(func() { _ = store.database.Compact(ctx, nil, []byte{0xff}, false) }) // Pebble retries it without end.
+	for deadline := time.Now().Add(time.Minute); store.damage.Load() == nil; time.Sleep(time.Millisecond) {
+		if store.wasCorrupt || time.Now().After(deadline) {
+			t.Fatalf("wasCorrupt is %t, expected only a compaction to meet the damage", store.wasCorrupt)
+		}
 	}
+	cancel()
+	compaction.Wait()
 	expected := describeContents(t, store)
 	update.Snapshot = nil
 	requireNoError(t, errors.Join(store.Save(update), store.Close()))
