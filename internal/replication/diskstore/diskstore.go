@@ -177,7 +177,7 @@ func (s *Store) Save(update replication.Update) error {
 		return s.failure
 	} else if damage := s.damage.Load(); damage != nil {
 		if err := s.rebuildDatabase(); err != nil {
-			return fmt.Errorf("%w, after %v", err, *damage)
+			return fmt.Errorf("%w, after %w", err, *damage)
 		}
 	}
 	if update.SetAside != nil {

@@ -68,7 +68,7 @@ func (s *Store) rebuildDatabase() error {
 		s.openDatabase,
 	} {
 		if err := step(); err != nil {
-			s.failure = fmt.Errorf("replace the damaged log: %v", err) // Even ErrFull is fatal now.
+			s.failure = errors.New("replace the damaged log: " + err.Error()) // Even ErrFull is fatal now.
 			return s.failure
 		}
 	}
