@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/origin"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/zone"
@@ -206,6 +207,22 @@ func (o *Observer) holdUnexplainedOutages(sw grid.SwitchIndex) {
 	for _, segment := range slices.Clone(joined) {
 		if o.Draft.IsOutageUnexplained(segment) {
 			o.HoldSegment(segment)
+		}
+	}
+}
+
+// holdCutOffSegments follows a person's open of sw with no voltage. If one side has a path to a source, and
+// regainsSupply, only that open keeps the other side dead. So that side is held, whatever began its outage.
+func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex, regainsSupply func(grid.SegmentIndex) bool) {
+	conducts := func(other grid.SwitchIndex) bool {
+		return other != sw && (o.Draft.IsClosed(other) || o.Draft.MayReclose(other))
+	}
+	for _, side := range o.Model.Switches[sw].Segments {
+		isSupplySide := o.Model.Segments[side].Source != grid.None || o.Walker.FindSupplyPath(conducts, side) != nil
+		if isSupplySide && regainsSupply(side) {
+			behind := o.FindInterruptedWith(sw, conducts)
+			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](behind)...)
+			return
 		}
 	}
 }

@@ -39,6 +39,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.setPosition(sw, isClosed, switchio.CauseManual)
 		o.ReissueGrants(sw)
 	}
+	if !isClosed && previous.Closed && !isCandidate {
+		o.holdCutOffSegments(sw, o.MayRegainSupply)
+	}
 	o.putSighting(sw, sighting)
 	if isClosed && !isLateral {
 		o.recordExoneratedSegments(sw)

@@ -43,7 +43,7 @@ type Observer struct {
 	changed []grid.SegmentIndex
 	// loopChanges lists the segments beside which a loop may have begun or ended since the last Step.
 	loopChanges []grid.SegmentIndex
-	// droppedSegments lists the segments of the operators' plans whose switches have opened since the last Step.
+	// droppedSegments lists the segments that people's opens have cut off since the last Step.
 	droppedSegments []int32
 	// inferences holds the silent switches to examine, each at least until its time in inferUntil.
 	inferences  term.Timers[grid.SwitchIndex]

@@ -37,6 +37,7 @@ type termServices interface {
 	IsUnderWay(sw grid.SwitchIndex) bool
 	ListTestExtents(seeds []grid.SegmentIndex) (tests []*statepb.FailedTest)
 	LogLossClocks(segment grid.SegmentIndex)
+	MayRegainSupply(segment grid.SegmentIndex) bool
 	MayTestLine(sw grid.SwitchIndex) bool
 	NewEstimate() *estimate.Estimate
 	NewTimeline() *timeline.Timeline

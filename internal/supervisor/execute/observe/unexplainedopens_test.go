@@ -95,6 +95,36 @@ func TestReleaseDoesNotCoverAnOpenWhileLogTimeStoodStill(t *testing.T) {
 	f.ExpectHeld("a4")
 }
 
+func TestOpenHoldsWhatWouldRegainSupplyByItself(t *testing.T) {
+	for outageName, event := range map[string]scenario.Event{
+		"dead time":   {Type: scenario.Fault, Bus: "a1"},
+		"lost source": {Type: scenario.SourceLoss, Sources: []string{"a"}},
+	} {
+		for openName, openSwitch := range map[string]func(*leadertest.Fixture){
+			"operator": func(f *leadertest.Fixture) {
+				f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_OPEN}, "")
+				f.AdvanceTime(time.Second)
+			},
+			"by hand": func(f *leadertest.Fixture) { f.MoveByHand("a34", "open") },
+			"mark": func(f *leadertest.Fixture) {
+				f.MoveByHand("a23", "open")
+				f.SendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "a23", Mark: fenmarkv1.MarkSwitchRequest_MARK_OPEN}, "")
+			},
+		} {
+			t.Run(outageName+"/"+openName, func(t *testing.T) {
+				f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), leadertest.RemoveController("a23"))
+				endEvent := f.BeginEvent(event)
+				f.AdvanceTime(500 * time.Millisecond)
+				openSwitch(f)
+				endEvent()
+				f.AdvanceTime(2 * leadertest.SettleTime)
+				leadertest.ExpectEqual(t, "whether a4 is held", f.GetSegment("a4").Held, true)
+				leadertest.ExpectEqual(t, "whether a2 is dead", f.GetSegment("a2").Dead, false)
+			})
+		}
+	}
+}
+
 func TestProbeNeedsTheReleaseOfAHold(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddReclosing("a23"))
 	removeFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})

@@ -21,7 +21,7 @@ func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 	if !closing {
 		dropped = h.listDroppedSegments(sw)
 		for _, segment := range dropped {
-			if h.FindAwaitedLockout(segment) != grid.None { // Only this open keeps a reclose from supplying it.
+			if h.MayRegainSupply(segment) { // Only this open keeps it dead.
 				h.observer.HoldSegment(segment)
 			}
 		}

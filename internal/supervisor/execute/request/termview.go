@@ -11,7 +11,6 @@ import (
 // termServices lists the methods of term.Term that this stage may call.
 type termServices interface {
 	BoundPresentScale() float64
-	FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex
 	FindFeeder(segment grid.SegmentIndex) grid.FeederIndex
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex
 	GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex
@@ -20,6 +19,7 @@ type termServices interface {
 	IsDeadSwitch(sw grid.SwitchIndex) bool
 	IsLogged(sw grid.SwitchIndex) bool
 	IsUnderWay(sw grid.SwitchIndex) bool
+	MayRegainSupply(segment grid.SegmentIndex) bool
 	MayCloseThrough(segment grid.SegmentIndex) bool
 	NewEstimate() *estimate.Estimate
 	NewLoadView(since time.Duration) term.LoadView

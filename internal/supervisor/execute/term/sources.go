@@ -66,3 +66,15 @@ func (t *Term) ProveSourceVoltage(source grid.SourceIndex, since time.Duration) 
 	}
 	return liveAt > since
 }
+
+// MayRegainSupply reports that a reclose, or the return of a lost source, may supply the dead segment with no command.
+func (t *Term) MayRegainSupply(segment grid.SegmentIndex) bool {
+	if t.FindAwaitedLockout(segment) != grid.None {
+		return true
+	}
+	if !t.Draft.HasLostSource() {
+		return false
+	}
+	source := t.FindSource(segment)
+	return source != grid.None && t.Draft.IsSourceLost(source)
+}

@@ -1,0 +1,11 @@
+# Automation backfed what a person had cut off in a dead time or a loss of the source
+
+Found by a tester (a model). A crew opened a sectionalizer by hand in a dead time, and a tie closed onto the far side 1.4 s later. An operator's open during a source loss of 4 s did the same.
+
+**Cause.** The trip or the source began the outage, so only the switch was held. The rule that also holds what a reclose would supply existed only for an operator's command, and only for a reclose.
+
+**Fix.** `MayRegainSupply` covers a reclose and a lost source. An operator's open, an open by hand and an open mark all use it. A late report of an open by hand also holds the far side if the near side is live by then.
+
+**Cost.** An operator who opens the breaker of a lost source must release the feeder before its neighbours pick it up.
+
+**Test.** `TestOpenHoldsWhatWouldRegainSupplyByItself` in `internal/supervisor/execute/observe`.
