@@ -213,7 +213,7 @@ func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejecti
 		return &rejection{through: s.pathSwitches[0], err: err}
 	}
 	for _, c.loadLevel = range s.listLoadLevels() {
-		switch broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin); {
+		switch broken, err := s.findPathLimits(source, c); {
 		case err != nil:
 			return &rejection{through: s.pathSwitches[0], err: err}
 		case len(broken) > 0:
