@@ -10,6 +10,10 @@ import (
 // appliedLimit is how long after its last step a plan must be seen as applied.
 const appliedLimit = 5 * time.Second
 
+// promptReportTime is how soon after a move its report must be sent for its delay to count, and
+// the part of that delay which appliedLimit allows for.
+const promptReportTime = 500 * time.Millisecond
+
 // planEvidence is all that the trace says about one plan.
 type planEvidence struct {
 	id        string
@@ -25,6 +29,7 @@ type planEvidence struct {
 func checkPlans(d *runData) {
 	var plans []*planEvidence
 	byID := map[string]*planEvidence{}
+	delayedReports := map[string][]*trace.Record{}
 	getPlan := func(id string, t time.Duration) *planEvidence {
 		p := byID[id]
 		if p == nil {
@@ -39,6 +44,8 @@ func checkPlans(d *runData) {
 		case record.Type == trace.TypePlan:
 			p := getPlan(record.ID, record.T)
 			p.sightings = append(p.sightings, record)
+		case record.Type == trace.TypeReportDelayed:
+			delayedReports[record.Switch] = append(delayedReports[record.Switch], record)
 		case record.Type == trace.TypeLineTestFailed && !record.Reclose:
 			getPlan(record.Plan, record.T).failedTests[record.Switch] = record.T
 		case record.Type != trace.TypeSwitch || record.Cause != trace.CauseCommand:
@@ -52,7 +59,7 @@ func checkPlans(d *runData) {
 	for _, p := range plans {
 		p.checkMoves(d)
 		p.checkSightings(d)
-		p.checkAppliedInTime(d)
+		p.checkAppliedInTime(d, delayedReports)
 	}
 }
 
@@ -127,14 +134,15 @@ func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, se
 	return (last.Cause == trace.CauseCommand && !hasMoved || last.Cause == trace.CauseManual) && mayBeDuringPlan(last.T)
 }
 
-// checkAppliedInTime applies the 5 s rule to the plan's latest steps.
-func (p *planEvidence) checkAppliedInTime(d *runData) {
+// checkAppliedInTime applies the 5 s rule to the plan's latest steps. delayedReports lists those records by switch.
+func (p *planEvidence) checkAppliedInTime(d *runData, delayedReports map[string][]*trace.Record) {
 	sightings := slices.DeleteFunc(slices.Clone(p.sightings), func(s *trace.Record) bool { return s.State == trace.PlanLost })
 	if len(sightings) == 0 || len(sightings[len(sightings)-1].Steps) == 0 {
 		return
 	}
 	steps := sightings[len(sightings)-1].Steps
-	reachedAt, appliedAt, abandonedAt := slices.Max(p.findProvedReachTimes(d, steps)), forever, forever
+	reachTimes := p.findProvedReachTimes(d, steps)
+	reachedAt, appliedAt, abandonedAt := slices.Max(reachTimes), forever, forever
 	for i, sighting := range sightings {
 		if i > 0 && !slices.Equal(sighting.Steps, sightings[i-1].Steps) {
 			reachedAt = max(reachedAt, min(sighting.T, p.findAmendmentBound(d, sightings[i-1].Steps, sighting.Steps)))
@@ -147,6 +155,11 @@ func (p *planEvidence) checkAppliedInTime(d *runData) {
 		}
 	}
 	deadline := d.timeline.unsecured.findGapEnd(reachedAt, appliedLimit)
+	for i, step := range steps {
+		if excess := d.measureExcessDelay(delayedReports[step.Switch], reachTimes[i]); excess > 0 {
+			deadline = max(deadline, d.timeline.unsecured.findGapEnd(reachTimes[i], appliedLimit)+excess)
+		}
+	}
 	if abandonedAt < reachedAt || appliedAt <= deadline || deadline >= d.end {
 		return
 	}
@@ -157,6 +170,18 @@ func (p *planEvidence) checkAppliedInTime(d *runData) {
 	}
 	d.summary.addViolation(AppliedMeansDone, deadline, []string{p.id}, "every step of plan %s was reached at t=%.3f, but it was not seen as applied within %g s (last seen as %s)",
 		p.id, reachedAt.Seconds(), appliedLimit.Seconds(), sightings[len(sightings)-1].State)
+}
+
+// measureExcessDelay returns by how much a radio worse than the reference has delayed the report
+// of a move at movedAt beyond promptReportTime. reports are the delayed ones of its switch.
+func (d *runData) measureExcessDelay(reports []*trace.Record, movedAt time.Duration) (excess time.Duration) {
+	for _, report := range reports {
+		if report.SentT >= movedAt && report.SentT <= movedAt+promptReportTime &&
+			!d.hasReferenceRadio(d.model.SwitchByID[report.Switch]) {
+			excess = max(excess, report.Delay-promptReportTime)
+		}
+	}
+	return excess
 }
 
 // findAmendmentBound returns until when the steps that an amendment removed kept the plan from being done.

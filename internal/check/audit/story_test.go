@@ -147,6 +147,9 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		record.Type, record.Switch, record.Blocked = trace.TypeRecloseBlock, arguments[0], verb == "block"
 	case "order":
 		record.Type, record.Bus, record.State = trace.TypeOrder, arguments[0], trace.PlanState(arguments[1])
+	case "report_delayed":
+		record.Type, record.Switch = trace.TypeReportDelayed, arguments[0]
+		record.Delay = scenario.Seconds(parseNumber(arguments[1]))
 	case "lockout":
 		record.Type, record.Switch = trace.TypeLockout, arguments[0]
 	case "grant_close":

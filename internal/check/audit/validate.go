@@ -36,7 +36,7 @@ func validateRecords(model *grid.Model, s *scenario.Scenario, records []trace.Re
 				addProblem("bus %q is not in the network", record.Bus)
 			}
 		case trace.TypeSwitch, trace.TypeLineTestFailed, trace.TypeCloseRefused,
-			trace.TypeLockout, trace.TypeRecloseBlock, trace.TypeBattery:
+			trace.TypeLockout, trace.TypeRecloseBlock, trace.TypeBattery, trace.TypeReportDelayed:
 			checkSwitch(record.Switch)
 		case trace.TypeSource:
 			if _, exists := model.SourceByID[record.Source]; !exists {

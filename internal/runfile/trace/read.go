@@ -98,6 +98,7 @@ type wireRecord struct {
 	Steps    []SwitchPosition    `json:"steps"`
 	Purpose  string              `json:"purpose"`
 	Count    int                 `json:"count"`
+	DelayS   *float64            `json:"delay_s"`
 	Kind     string              `json:"kind"`
 	Reclose  bool                `json:"reclose"`
 	Source   string              `json:"source"`
@@ -136,7 +137,7 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 		Switch: w.Switch, Position: w.Position, Cause: w.Cause, Plan: string(w.Plan), CommandT: convertSeconds(w.CommandT), Probe: w.Probe,
 		Replicas: w.Replicas, SentT: convertSeconds(w.SentT), Replica: w.Replica, Refused: w.Refused, Version: w.Version,
 		Dead: w.Dead, Reason: w.Reason, ID: string(w.ID), State: w.State, Purpose: w.Purpose, Count: w.Count,
-		LiveLine: w.Kind == kindLiveLine, Reclose: w.Reclose, Source: w.Source,
+		LiveLine: w.Kind == kindLiveLine, Reclose: w.Reclose, Source: w.Source, Delay: convertSeconds(w.DelayS),
 		Live: isTrue(w.Live), Blocked: isTrue(w.Blocked), Empty: isTrue(w.Empty),
 	}
 	if w.Epoch != nil {
@@ -169,7 +170,7 @@ func convertSeconds(seconds *float64) time.Duration {
 }
 
 func (w *wireRecord) validate() error {
-	for _, seconds := range []*float64{w.T, w.CommandT, w.SentT} {
+	for _, seconds := range []*float64{w.T, w.CommandT, w.SentT, w.DelayS} {
 		if seconds != nil && math.Abs(*seconds) > maxSeconds {
 			return fmt.Errorf("time %g is beyond the limit of %g s", *seconds, maxSeconds)
 		}
@@ -186,6 +187,9 @@ func (w *wireRecord) validate() error {
 			requireField("sent_t", w.SentT != nil), requireOneOf("state", w.State, OrderOpen, OrderClosed))
 	case TypeLockout:
 		return requireField("switch", w.Switch != "")
+	case TypeReportDelayed:
+		return cmp.Or(requireField("switch", w.Switch != ""), requireField("sent_t", w.SentT != nil),
+			requireField("delay_s", w.DelayS != nil))
 	case TypeRecloseBlock:
 		return cmp.Or(requireField("switch", w.Switch != ""), requireField("blocked", w.Blocked != nil))
 	case TypeBattery:

@@ -70,6 +70,10 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		e.putSeconds("sent_t", r.SentT)
 	case TypeLockout:
 		e.putString("switch", r.Switch)
+	case TypeReportDelayed:
+		e.putString("switch", r.Switch)
+		e.putSeconds("sent_t", r.SentT)
+		e.putSeconds("delay_s", r.Delay)
 	case TypeRecloseBlock:
 		e.putString("switch", r.Switch)
 		e.putBool("blocked", r.Blocked)

@@ -77,9 +77,10 @@ type Command struct {
 
 // Report is the output of a process for the launcher.
 type Report struct {
-	Records   []trace.Record
-	TripDelay time.Duration
-	Readings  []plant.SwitchReading
+	Records     []trace.Record
+	TripDelay   time.Duration
+	Readings    []plant.SwitchReading
+	SlowReports []radio.SlowReport
 
 	Final bool
 	// Switches is set by a switch process with ReportReadings.

@@ -22,7 +22,8 @@ type radioProcess struct {
 	sender  *udpbatch.Sender
 	// controllers holds the address from which each controller last sent.
 	controllers map[fieldlink.Address]netip.AddrPort
-	hasTimeZero bool
+	// timeZero is 0 until the launcher has set it.
+	timeZero time.Duration
 }
 
 // RunRadio runs a radio process.
@@ -125,8 +126,8 @@ func (p *radioProcess) routeDatagram(to fieldlink.Address, data []byte) {
 }
 
 func (p *radioProcess) handleCommand(_ time.Duration, command *Command) {
-	if command.TimeZero != 0 && !p.hasTimeZero {
-		p.hasTimeZero = true
+	if command.TimeZero != 0 && p.timeZero == 0 {
+		p.timeZero = command.TimeZero
 		p.machine.ResetReportCount()
 	}
 	if command.BeginFailure != nil {
@@ -145,5 +146,8 @@ func (p *radioProcess) flushMachine(now time.Duration) time.Duration {
 		p.routeArrival(datagram)
 	}
 	p.sender.Flush()
+	if slow := p.machine.ListSlowReports(now, p.timeZero); len(slow) > 0 && p.timeZero != 0 {
+		p.sendReport(Report{SlowReports: slow})
+	}
 	return p.machine.NextDeadline()
 }

@@ -68,7 +68,7 @@ type Config struct {
 	Gateways [][]netip.AddrPort
 	// Token is a secret that all hosts share. One host needs none.
 	Token string
-	// OnRecord receives the plant's trace records, on any goroutine and in no fixed order.
+	// OnRecord receives the trace records of the plant and the radio, on any goroutine and in no fixed order.
 	OnRecord func(trace.Record)
 }
 

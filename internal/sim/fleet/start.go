@@ -118,6 +118,9 @@ func (f *Fleet) readReports(p *process, final *device.Report) {
 		for _, record := range report.Records {
 			f.config.OnRecord(record)
 		}
+		for _, slow := range report.SlowReports {
+			f.config.OnRecord(slow.MakeRecord(f.config.Model))
+		}
 		if report.TripDelay > MaxTripDelay {
 			f.reportFailure(fmt.Errorf("a trip in %s was %v late, expected at most %v: the host is overloaded", p.name, report.TripDelay, MaxTripDelay))
 		}

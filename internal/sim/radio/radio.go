@@ -91,6 +91,7 @@ type Radio struct {
 	delivered       []fieldlink.Datagram
 	replicaLosses   []ReplicaLoss
 	reportCount     int
+	slowReports     []SlowReport
 	counters        Counters
 }
 
@@ -110,6 +111,8 @@ type controller struct {
 	peerLinks        []peerLink // from this controller
 	failures         []Effect
 	reportedSequence uint64
+	// deliveredSequence is that of the last event report that the uplink did not lose.
+	deliveredSequence uint64
 }
 
 const controllersPerPage = 64
@@ -128,6 +131,9 @@ func (r *Radio) getController(index int) *controller {
 type packet struct {
 	from, to fieldlink.Address
 	data     []byte
+	sentAt   time.Duration
+	// sequence is the result of countReport for a datagram to a replica.
+	sequence uint64
 	// extraDelay and replayDelay come from the failures in force when it was sent.
 	extraDelay, replayDelay time.Duration
 	// arrived is false while the packet waits in its controller's queue.
@@ -187,10 +193,10 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 		r.counters.Malformed++
 		return
 	}
+	p := &packet{from: from, to: to, data: data, sentAt: now}
 	if to.IsReplica() {
-		r.countReport(r.getController(from.Index()), data)
+		p.sequence = r.countReport(r.getController(from.Index()), data)
 	}
-	p := &packet{from: from, to: to, data: data}
 	isPeerLink := classifyLink(from, to) == LinkPeers
 	if isPeerLink && (!r.getSubstation(from).HasPeers || !r.getSubstation(to).HasPeers) || !r.applyFailures(p) {
 		r.counters.Outage++
@@ -231,6 +237,7 @@ func (r *Radio) transmitPacket(now time.Duration, p *packet) {
 		r.counters.Lost++
 		return
 	}
+	r.noteDelivery(p, arrival-now)
 	p.arrived = true
 	arrival += p.extraDelay
 	r.schedulePacket(arrival, p)
@@ -280,7 +287,7 @@ func (r *Radio) PredictDatagram(skipCount int) (fieldlink.Datagram, bool) {
 
 // Flush returns the datagrams that have arrived. The slice is valid until the next Flush.
 func (r *Radio) Flush(now time.Duration) []fieldlink.Datagram {
-	r.delivered = r.delivered[:0]
+	r.delivered, r.slowReports = r.delivered[:0], r.slowReports[:0]
 	for {
 		due := r.inFlight.NextDeadline()
 		p, ok := r.inFlight.PopDue(now)

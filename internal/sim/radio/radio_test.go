@@ -170,6 +170,27 @@ func TestReportsCountOncePerEvent(t *testing.T) {
 	}
 }
 
+func TestSlowReportHasOnlyTheDrawnDelayOfItsFirstCopy(t *testing.T) {
+	endpoint, err := fieldlink.NewControllerEndpoint(first, fieldlink.NewKeyring(make([]byte, 32)).ControllerKey(first))
+	if err != nil {
+		t.Fatal(err)
+	}
+	event := &fieldlink.Report{Status: fieldlink.Status{Cabinet: 1, Boot: 1, Sequence: 2}, Flags: fieldlink.GroupState}
+	for delayMS, expectedCount := range map[float64]int{400: 0, 2000: 1} {
+		// The collector takes over 0.2 s for each datagram.
+		r := newRadio(scenario.Radio{UplinkMS: scenario.Delay{Median: delayMS, P99: delayMS}, CollectorKbitS: 2})
+		for _, report := range []*fieldlink.Report{{}, event, event} {
+			r.Send(3*time.Second, endpoint.SealReport(replica, report).Data)
+		}
+		r.Flush(4 * time.Second)
+		expected := SlowReport{SentAt: 2 * time.Second, RecordedAt: 3 * time.Second, Delay: 2 * time.Second}
+		actual := r.ListSlowReports(4*time.Second, time.Second)
+		if !slices.Equal(actual, slices.Repeat([]SlowReport{expected}, expectedCount)) {
+			t.Errorf("delay of %g ms: slow reports = %+v, expected %d of %+v", delayMS, actual, expectedCount, expected)
+		}
+	}
+}
+
 func TestSubstationHasItsOwnRadio(t *testing.T) {
 	slow := scenario.Radio{UplinkMS: scenario.Delay{Median: 500, P99: 500}, CollectorKbitS: 16}
 	for _, c := range []struct {

@@ -227,6 +227,7 @@ func (s *simulation) runStep() {
 	}
 	if radioAt <= s.now {
 		datagrams := s.radio.Flush(s.now)
+		s.recordSlowReports()
 		s.prefetchDeliveries()
 		for _, datagram := range datagrams {
 			s.logDatagram(datagram.Data)
@@ -287,6 +288,15 @@ func (s *simulation) writeRecord(record trace.Record) {
 	s.records = append(s.records, record)
 	if s.Log != nil && record.Type != trace.TypeQuery {
 		s.logger.Info("trace " + string(record.AppendJSON(nil)))
+	}
+}
+
+// recordSlowReports follows a flush of the radio.
+func (s *simulation) recordSlowReports() {
+	for _, slow := range s.radio.ListSlowReports(s.now, s.timeZero) {
+		if s.driver != nil && !s.driver.IsDone() {
+			s.writeRecord(slow.MakeRecord(s.model))
+		}
 	}
 }
 
