@@ -20,8 +20,8 @@ type positionChange struct {
 	index    grid.SwitchIndex
 	isClosed bool
 	start    time.Duration
-	// isAttested: a person has attested the real position, so it stays unproved only for a tag.
-	isAttested bool
+	// isOnlyForTags: the real position counts as proved, except for a tag, which needs its holder's attestation.
+	isOnlyForTags bool
 }
 
 // positionHistory is another history, given by its changes.
@@ -63,7 +63,7 @@ func (r *replay) hasUnmarkedStep(index grid.SwitchIndex) bool {
 }
 
 // findMissingOpen returns the change in which an open switch that is marked open has stayed closed since its
-// last closed mark. It returns false for one that protection has opened, or that a tag's holder has attested.
+// last closed mark. It returns false for one that a tag's holder has attested.
 func (r *replay) findMissingOpen(index grid.SwitchIndex) (positionChange, bool) {
 	state, closedMarkAt := &r.switches[index], -forever
 	if state.closed || !state.isMarkedOpen {
@@ -82,12 +82,25 @@ func (r *replay) findMissingOpen(index grid.SwitchIndex) (positionChange, bool) 
 	if i := slices.IndexFunc(moves, func(move *trace.Record) bool { return move.Position == trace.Open }); i >= 0 {
 		change.start = moves[i].T
 	}
-	change.isAttested = slices.ContainsFunc(marks, func(mark positionMark) bool {
+	change.isOnlyForTags = slices.ContainsFunc(marks, func(mark positionMark) bool {
 		return mark.isOpen && mark.sentAt >= closedMarkAt &&
 			(mark.isCompletion && mark.answeredAt <= r.now || mark.getAcceptanceTime() <= state.releaseSentAt)
 	})
-	hasBlown := slices.ContainsFunc(moves, func(move *trace.Record) bool { return move.Cause != trace.CauseManual })
-	return change, change.start > -forever && !hasBlown && !r.isAttestedByTag(index)
+	if slices.ContainsFunc(moves, func(move *trace.Record) bool { return move.Cause != trace.CauseManual }) {
+		return positionChange{index: index, isClosed: true, start: r.now, isOnlyForTags: true}, r.isBlownUnsensed(index)
+	}
+	return change, change.start > -forever && !r.isAttestedByTag(index)
+}
+
+// isBlownUnsensed reports an open recloser with no controller whose lateral has had no witness since it opened.
+// The readings then show only that some device has blown. A fuse needs no history, since a tag blocks its zone.
+func (r *replay) isBlownUnsensed(index grid.SwitchIndex) bool {
+	return !r.isFuse(index) && slices.ContainsFunc(r.model.Switches[index].Segments[:], func(side grid.SegmentIndex) bool {
+		return r.segments[side].parent == index &&
+			!slices.ContainsFunc(r.collectComponent(side, &variant{}), func(segment grid.SegmentIndex) bool {
+				return r.hasWitness(segment, r.switches[index].movedAt)
+			})
+	})
 }
 
 // isAttestedByTag reports an open fuse that lies above a tag in its zone, and was open when that tag was requested.

@@ -95,6 +95,23 @@ func TestPositionThatASafeCloseWouldProveExcusesNoWait(t *testing.T) {
 	})
 }
 
+func TestMarkOfABlownRecloserIsUnprovedOnlyForATag(t *testing.T) {
+	const tag = `, {"at_s": 11, "type": "tag", "bus": "x"}`
+	run := func(network []string, events, script string) story {
+		return story{
+			network: slices.Concat(addLateral("a4", manualRecloser), network), events: markLateralOpen + events,
+			script: "1 fault x\n1.1 trip fx\n" + isolation + "10.9 close cbA\n" + script,
+		}
+	}
+	const marked, tagged = "3.1 operator 0\n", "11.5 tag_confirmed x\n"
+	runPositionCases(t, "a4", []positionCase{
+		{"tag", 1, run(nil, tag, marked+tagged)},
+		{"no tag", 0, run(limitFeederB(2500), "", marked)},
+		{"no mark", 0, run(nil, tag, "3.1 operator 0 refused\n"+tagged)},
+		{"sensed", 0, run(sensorOnLateral, tag, marked+tagged)},
+	})
+}
+
 func TestOnlyTheHolderAttestsForATagBehindAnOpenMark(t *testing.T) {
 	const tag = `{"at_s": 11, "type": "tag", "bus": "x"}`
 	run := func(script string, events ...string) story {

@@ -139,7 +139,7 @@ func (s *safeSearch) findBrokenPromise(h positionHistory, closer int, closing at
 		c.AwaitsTagHolder = true
 		return c
 	}
-	if slices.ContainsFunc(h, func(change positionChange) bool { return change.isAttested }) {
+	if slices.ContainsFunc(h, func(change positionChange) bool { return change.isOnlyForTags }) {
 		return nil
 	}
 	if found := check(func(v *variant) *hazard { return s.findLoop(closing.index, v) }); found != nil {

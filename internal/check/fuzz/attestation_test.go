@@ -42,7 +42,9 @@ func makeLateralCase(t *testing.T, trunk, events string) *Case {
 	network := model.Network()
 	network.Feeders[1].RatingKVA = 4500
 	network.Buses = append(network.Buses, grid.BusRecord{ID: "x", KW: 1000})
-	network.Switches = append(network.Switches, grid.SwitchRecord{ID: "bx", From: trunk, To: "x", Remote: new(false)})
+	network.Switches = append(network.Switches, grid.SwitchRecord{
+		ID: "bx", Kind: "recloser", From: trunk, To: "x", Remote: new(false),
+	})
 	if model, err = network.Build(); err != nil {
 		t.Fatal(err)
 	}
@@ -109,7 +111,9 @@ func TestPlantConfirmsEachKindOfPositionHistory(t *testing.T) {
 		trunk, events string
 		promise       int
 	}{
-		"tag":           {"a5", pullAndMark + `, {"at_s": 7, "type": "tag", "bus": "x"}`, 1},
+		"tag": {"a5", pullAndMark + `, {"at_s": 7, "type": "tag", "bus": "x"}`, 1},
+		"blown recloser": {"a5", `{"at_s": 1, "type": "fault", "bus": "x"}, {"at_s": 7, "type": "tag", "bus": "x"},
+			{"at_s": 2, "type": "operator", "action": "mark_switch", "switches": ["bx"], "mode": "open"}`, 1},
 		"ordered close": {"b1", `{"at_s": 0, "type": "manual_switch", "switches": ["bx"], "position": "open"}, ` + order, 3},
 	} {
 		c := makeLateralCase(t, test.trunk, test.events)
