@@ -5,6 +5,8 @@ import "slices"
 // survey follows the outage of one loss through every zone that shared it.
 type survey struct {
 	hasWrongFlag bool
+	// An open switch carries no current, so its false flag counts only where two exits of one zone need explaining too.
+	hasFlagWhileOpen, hasSplit bool
 	// mayHaveTwoTrips means that a wrong flag may belong to another trip than the one that located a fault.
 	mayHaveTwoTrips bool
 	tripCount       int
@@ -14,7 +16,7 @@ type survey struct {
 func (r *reference) isContradicted(terminals []Terminal) bool {
 	var s survey
 	s.visitZone(r, terminals, 0, true, false)
-	return s.hasWrongFlag && !s.mayHaveTwoTrips && s.tripCount <= 1 && !r.isExhausted()
+	return (s.hasWrongFlag || s.hasFlagWhileOpen && s.hasSplit) && !s.mayHaveTwoTrips && s.tripCount <= 1 && !r.isExhausted()
 }
 
 // visitZone looks for a flag with no sag, and for an exit from a zone with no entry. The other parameters
@@ -30,11 +32,14 @@ func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int
 		// A supplier that kept its supply, or that lies behind a fuse, has sensed another trip or none.
 		mayHaveEntry = mayHaveEntry || own.mayBeEntry || len(own.entryAges) > 0 ||
 			own.supplierCount > 0 && (own.loss == nil || len(own.fuses) > 0)
+		s.hasSplit = s.hasSplit || hasExit && own.hasExit
 		hasExit = hasExit || own.hasExit && t.Section == r.section
 		if own.loss == nil {
 			continue
 		}
-		s.hasWrongFlag = s.hasWrongFlag || own.loss.HasFalseFlag && t.Section == r.section
+		if own.loss.HasFalseFlag && t.Section == r.section {
+			s.hasWrongFlag, s.hasFlagWhileOpen = s.hasWrongFlag || !own.wasOpen(), s.hasFlagWhileOpen || own.wasOpen()
+		}
 		s.mayHaveTwoTrips = s.mayHaveTwoTrips || len(own.loss.ListRecentFlags(r.settings)) > 1
 		if own.loss.HasTripped || len(own.tripAges) > 0 {
 			s.tripCount++
@@ -52,12 +57,20 @@ func (s *survey) visitZone(r *reference, terminals []Terminal, supplierCount int
 	s.hasWrongFlag = s.hasWrongFlag || hasExit && !mayHaveEntry
 }
 
-// isOutlastedBy reports that other has since had a supply for longer than protection usually takes.
-func (r *reference) isOutlastedBy(other history) bool {
+// isOutlastedBy reports that other has since had a supply for longer than protection usually takes. One that ended with
+// current into the zone, whose terminals are given, may have been a slow trip for the same fault.
+func (r *reference) isOutlastedBy(other history, terminals []Terminal) bool {
 	if other.settings.MaxTripTime = r.settings.UsualTripTime; r.settings.UsualTripTime == 0 {
 		return false
 	}
-	return other.Terminal == r.Terminal && r.index < other.findLastingSupply() || r.isCoveredBy(other)
+	index := other.findLastingSupply()
+	if index > 0 && index < len(other.Losses) {
+		end := newReference(other.getHistory(r.settings), index)
+		if end.sumFlows(terminals, ownSection).hasEntry {
+			return false
+		}
+	}
+	return other.Terminal == r.Terminal && r.index < index || r.isCoveredBy(other)
 }
 
 // isBypassedLater reports a later trip, sensed by other, that would have drawn current through a fault in the zone,

@@ -19,8 +19,9 @@ type crossing struct {
 	// mayBeEntry means that the current of the loss's own trip may have entered here.
 	mayBeEntry bool
 	// isUndirected means that an undirected flag counts as an entry only since the switch may have supplied.
-	isUndirected           bool
-	hasTripped, isAtSource bool
+	// awaitsDirection means that its next report may show, by its trip, that it has.
+	isUndirected, awaitsDirection bool
+	hasTripped, isAtSource        bool
 }
 
 // indications summarizes the flags of one or more terminals.

@@ -51,7 +51,7 @@ const (
 	HistoryMissing
 	// SwitchSilent: only silent switches could prove more, and no switch has flagged an entry.
 	SwitchSilent
-	// EntryBesideSilence: fault current entered, and only a silent switch could have let it leave.
+	// EntryBesideSilence: fault current entered, and only a silent switch or a new cabinet could have let it leave.
 	EntryBesideSilence
 	// ReportMissing: a switch has not reported a loss, or its report cannot be matched with the others yet.
 	ReportMissing
@@ -141,7 +141,7 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 			judgement.HasWrongFlag = judgement.Reason == Contradiction
 			isPlaced := judgement.Reason == EntryLeftOver || judgement.Reason == EntryBesideSilence
 			if isPlaced && slices.ContainsFunc(histories, func(other history) bool {
-				return loss.isOutlastedBy(other) || loss.isBypassedLater(other, z.Terminals)
+				return loss.isOutlastedBy(other, z.Terminals) || loss.isBypassedLater(other, z.Terminals)
 			}) {
 				judgement.Reason = Contradiction
 			} else if isPlaced && awaitsOwnReport && h.Segment != segment {
@@ -153,6 +153,7 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 			result.add(judgement)
 		}
 	}
+	z.reviewFlags(&result, section)
 	return result
 }
 

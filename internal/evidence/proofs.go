@@ -39,6 +39,8 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return EntryLeftOver, nil
 	case own.supplierCount > 0 && own.isBalanced(window), own.supplierCount <= 1 && r.hasLossWithoutSag(terminals):
 		return NoReason, nil
+	case own.supplierCount == 0 && isEnclosed && own.gap == ReportMissing && !own.hasExit:
+		return ReportMissing, nil // A supply that a person has added may have entered there.
 	case own.supplierCount == 0 && isEnclosed && r.isBalancedForAnySupply(terminals):
 		return NoReason, nil
 	case own.supplierCount == 0:
@@ -60,10 +62,14 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return UnseenTrip, append(trippers, outer.fuses...)
 	case outer.isBalanced(window):
 		return OuterFlagsOnly, nil
-	case outer.gap == SwitchSilent && outer.hasEntry:
+	case outer.gap == SwitchSilent && outer.hasEntry, outer.gap == HistoryMissing && outer.hasEntry && !outer.hasExit:
 		return EntryBesideSilence, nil
 	case outer.gap != NoReason:
 		return outer.gap, nil
+	case !isLoop && outer.mayHavePassedThrough() &&
+		slices.ContainsFunc(outer.crossings, func(c crossing) bool { return c.awaitsDirection }):
+		r.awaitsReport = true
+		return ReportMissing, nil
 	case outer.hasExit && outer.findUncounted() >= 0 && r.hasUnexplainedExit(terminals),
 		!isLoop && outer.mayHavePassedThrough():
 		return EntriesUncounted, nil

@@ -162,6 +162,9 @@ func (r *reference) readHistory(own *reading, h history, s scope) Reason {
 		own.lead += max(r.bound.last-h.boundLoss(index).first, 0)
 	}
 	own.readPassages(h, index, maySupply)
+	// A trip on an exit has its fault on the far side, which then loses its supply too.
+	own.isUndirected = own.isUndirected && !(own.loss.HasTripped && h.hasFarSideOutlasted(index))
+	own.awaitsDirection = own.isUndirected && h.IsProtective && !own.isFinal && !h.IsSilent
 	// Protection beyond the switch can trip so shortly before the loss that its exit seems to come with it.
 	isOnlyTrip := h.ProtectionUntil < r.since-own.lead && h.Section == r.section
 	own.hasOwnExit = own.hasExit && (isOnlyTrip || planted.IsActive(planted.LoneExitProves))
@@ -285,7 +288,7 @@ func (h history) hasFarSideOutlasted(index int) bool {
 	far := history{h.Terminal, &h.Report.Sides[1-h.Terminal.Side], h.settings}
 	lostAt, window := h.Losses[index].LostAt, h.settings.getWindow()
 	for supply := 1; supply <= len(far.Losses); supply++ {
-		if from, until, ok := far.getSupplyTimes(supply); ok && from < lostAt-2*window && until > lostAt+window {
+		if from, until, ok := far.getSupplyTimes(supply, h.Report.SampledAt); ok && from < lostAt-2*window && until > lostAt+window {
 			return true
 		}
 	}

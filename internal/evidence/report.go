@@ -120,16 +120,16 @@ func (h history) boundLoss(index int) interval {
 
 // getSupplyTimes returns the cabinet times of the supply that loss index ends. The index after the last loss
 // selects the present supply. ok is false if there is no such supply.
-func (h history) getSupplyTimes(index int) (from, until time.Duration, ok bool) {
-	if index > 0 && index < len(h.Losses) {
-		return h.Losses[index].SuppliedAt, h.Losses[index].LostAt, true
+func (s *Side) getSupplyTimes(index int, sampledAt time.Duration) (from, until time.Duration, ok bool) {
+	if index > 0 && index < len(s.Losses) {
+		return s.Losses[index].SuppliedAt, s.Losses[index].LostAt, true
 	}
-	return h.SuppliedAt, h.Report.SampledAt, index == len(h.Losses) && h.IsLive
+	return s.SuppliedAt, sampledAt, index == len(s.Losses) && s.IsLive
 }
 
 // boundSupply returns an interval throughout which the supply of getSupplyTimes lasted.
 func (h history) boundSupply(index int) interval {
-	if from, until, ok := h.getSupplyTimes(index); ok {
+	if from, until, ok := h.getSupplyTimes(index, h.Report.SampledAt); ok {
 		return h.Report.boundState(from, until, h.settings)
 	}
 	return interval{0, Never}
@@ -137,7 +137,7 @@ func (h history) boundSupply(index int) interval {
 
 // getOutageEnd returns the latest cabinet time at which the outage after loss index was sensed.
 func (h history) getOutageEnd(index int) time.Duration {
-	if until, _, hasEnded := h.getSupplyTimes(index + 1); hasEnded {
+	if until, _, hasEnded := h.getSupplyTimes(index+1, h.Report.SampledAt); hasEnded {
 		return until
 	}
 	return h.Report.SampledAt
@@ -148,19 +148,25 @@ func (h history) boundOutage(index int) interval {
 	return h.Report.boundState(h.Losses[index].LostAt, h.getOutageEnd(index), h.settings)
 }
 
-// findLastingSupply returns the index of the latest supply that outlasted a trip, or 0.
-func (h history) findLastingSupply() int {
-	// Its start and its end are sensed with separate delays, and the cabinet's clock may be fast.
-	limit := switchio.GetGroupWindow(h.settings.MaxTripTime + h.settings.SenseTime)
-	if planted.IsActive(planted.ShortSupplyProves) {
-		limit = h.settings.MaxTripTime
-	}
-	for index := len(h.Losses); index > 0 && !h.IsDetached; index-- {
-		if from, until, ok := h.getSupplyTimes(index); ok && until-from > limit {
-			return index
+// FindLastingSupply returns the index of the loss that ends the latest lasting supply of s, and the cabinet time up to
+// which that was sensed. The index is len(s.Losses) for a supply that lasts until sampledAt, and 0 if there is none.
+func (s *Side) FindLastingSupply(sampledAt time.Duration, settings Settings) (index int, until time.Duration) {
+	for index = len(s.Losses); index > 0; index-- {
+		from, until, ok := s.getSupplyTimes(index, sampledAt)
+		if ok && (switchio.HasOutlastedTrip(until-from, settings.MaxTripTime, settings.SenseTime) ||
+			planted.IsActive(planted.ShortSupplyProves) && until-from > settings.MaxTripTime) {
+			return index, until
 		}
 	}
-	return 0
+	return 0, Never
+}
+
+// findLastingSupply returns the index of the latest supply that outlasted a trip, or 0.
+func (h history) findLastingSupply() (index int) {
+	if !h.IsDetached {
+		index, _ = h.FindLastingSupply(h.Report.SampledAt, h.settings)
+	}
+	return index
 }
 
 // findFirstUnsettled returns the index of the first loss that neither the baseline nor a lasting supply settles.

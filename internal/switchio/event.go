@@ -103,3 +103,9 @@ func GetGroupWindow(senseTime time.Duration) time.Duration {
 	const driftDivisor = 500
 	return senseTime + senseTime/driftDivisor + time.Millisecond
 }
+
+// HasOutlastedTrip reports a lasting supply: one whose sensed duration shows that it reached no fault. Its start and
+// its end are sensed with separate delays, and the cabinet's clock may be fast.
+func HasOutlastedTrip(duration, maxTripTime, senseTime time.Duration) bool {
+	return duration > GetGroupWindow(maxTripTime+senseTime)
+}

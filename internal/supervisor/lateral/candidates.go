@@ -26,10 +26,11 @@ func listOtherTerminals(
 }
 
 // countExplanations counts the exits and the trips at c around the zone that conducts bounds. The current of a trip on
-// the supply side can leave through several switches, so the exits that came with a loss count at one switch only.
+// the supply side can leave through several switches, so the exits that came with a loss count at one switch only,
+// and not again if a switch inside the zone has tripped on them.
 // With isOutlasted, the entry of c had no loss, and so an exit that may belong to another of its trips does not count.
 func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool, isOutlasted bool) (count int) {
-	l, maxSharedCount := x.timeline, 0
+	l, maxSharedCount, innerTripCount := x.timeline, 0, 0
 	zone, _ := l.Walk(c.entry.GetNearSegment(), conducts)
 	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
 		if t.Sighting != nil && t.Sighting.HasTripped &&
@@ -51,10 +52,13 @@ func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) 
 				}
 			}
 		}
+		if timeline.ContainsSegment(zone, t.GetFarSegment()) {
+			innerTripCount += tripCount
+		}
 		sharedCount = min(sharedCount, max(exitCount-tripCount, 0))
 		count, maxSharedCount = count+max(tripCount, exitCount)-sharedCount, max(maxSharedCount, sharedCount)
 	}
-	return count + maxSharedCount
+	return count + max(0, maxSharedCount-innerTripCount)
 }
 
 // mayPairWithOtherEntry reports that the exit of t at index came with a loss of voltage, and may belong to a passage

@@ -29,6 +29,10 @@ type conversion struct {
 	mayGainController map[grid.SwitchIndex]bool
 	// tests replaces the failed tests of current, by id.
 	tests map[uint64]*statepb.FailedTest
+	// isRecounted marks the dead segments of base whose counts may read a switch with changed equipment.
+	// sensorVerdicts holds the least verdict that such a change leaves them.
+	isRecounted    map[grid.SegmentIndex]bool
+	sensorVerdicts map[grid.SegmentIndex]statepb.Restriction_Verdict
 }
 
 // EventReader answers from the events that a change of the model may drop. Its indexes are those of Base.
@@ -49,6 +53,7 @@ func (change *Change) Convert(current *state.State, index uint64, events EventRe
 		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest, ExpiredKeys: snapshot.ExpiredKeys,
 	}
 	c.mayGainController, c.Obstacles = map[grid.SwitchIndex]bool{}, slices.Clone(change.ambiguities)
+	c.findChangedSensors()
 	c.readEvents(events)
 	c.convertSwitches()
 	c.checkAllowances()

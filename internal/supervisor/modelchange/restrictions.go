@@ -11,9 +11,10 @@ func getVerdict(restriction *statepb.Restriction) statepb.Restriction_Verdict {
 	return max(restriction.GetCounted(), restriction.GetImposed())
 }
 
-// losesCounts reports that a segment of the base model, or one beside it, is reshaped. Its counts then mean nothing.
+// losesCounts reports that a segment of the base model, or one beside it, is reshaped, or that the equipment of a
+// switch in its dead area changes. Its counts then mean nothing.
 func (c *conversion) losesCounts(earlier grid.SegmentIndex) bool {
-	return slices.ContainsFunc(c.base.Segments[earlier].Switches, func(sw grid.SwitchIndex) bool {
+	return c.isRecounted[earlier] || slices.ContainsFunc(c.base.Segments[earlier].Switches, func(sw grid.SwitchIndex) bool {
 		return slices.ContainsFunc(c.base.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
 			return slices.ContainsFunc(c.successors[side], func(later grid.SegmentIndex) bool { return c.isReshaped[later] })
 		})
@@ -53,6 +54,10 @@ func (c *conversion) convertRestriction(segment grid.SegmentIndex, merged *state
 		record := c.current.Segment(predecessor)
 		imposed.Imposed = max(imposed.Imposed, getVerdict(record.Restriction))
 		imposed.ImposedMs = max(imposed.ImposedMs, record.Restriction.GetImposedMs(), record.Restriction.GetRaisedMs())
+		if verdict, isDoubted := c.sensorVerdicts[predecessor]; isDoubted {
+			imposed.Imposed = max(imposed.Imposed, verdict)
+			imposed.ImposedMs = max(imposed.ImposedMs, record.DeadBeforeMs, record.ProvedMs, record.RepairedMs+1)
+		}
 		merged.UntestedSupplyCount = max(merged.UntestedSupplyCount, record.UntestedSupplyCount)
 		merged.ProvedMs = max(merged.ProvedMs, record.ProvedMs)
 	}

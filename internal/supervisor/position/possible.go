@@ -115,7 +115,7 @@ func mayHaveOpenedAlone(l *timeline.Timeline, s *timeline.Switch) bool {
 			if !s.Device.Remote {
 				return mayHaveBlown(l, t.GetNearSegment())
 			}
-			return !l.IsSource(t.GetNearSegment()) && (lacksOutage(l, t) || mayIsolate(l, t))
+			return !l.IsSource(t.GetNearSegment()) && (lacksOutage(l, t) || lacksZoneOutage(l, t) || mayIsolate(l, t))
 		})
 }
 
@@ -165,6 +165,19 @@ func lacksOutage(l *timeline.Timeline, t timeline.Terminal) bool {
 	}
 	loss, isRecorded := l.ReadLoss(t, s.Phase)
 	return timeline.IsDeadPhase(s.Phase) && isRecorded && !loss.IsFinal
+}
+
+// lacksZoneOutage reports a side that is live on record, while a controller beyond manual switches has sensed an outage
+// that this record may lack.
+func lacksZoneOutage(l *timeline.Timeline, t timeline.Terminal) bool {
+	if timeline.IsDeadPhase(t.GetLastPhase()) ||
+		!slices.ContainsFunc(l.GetSegment(t.GetNearSegment()).Terminals, isManualJoint) {
+		return false
+	}
+	return slices.ContainsFunc(listControllers(l, t.GetNearSegment(), isManualJoint), func(c timeline.Terminal) bool {
+		s := l.GetSegment(c.GetNearSegment())
+		return timeline.IsDeadPhase(s.Phase) && !l.IsCompleteBeyond(t.Switch, l.DatePhase(s, s.Phase))
+	})
 }
 
 // mayHaveBlown reports whether a fuse of the zone of segment may have blown with an outage that no lasting supply has
@@ -239,11 +252,16 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 	return balance > 0
 }
 
-// lacksLaterLoss reports that the record of c, on another segment than t, may end before the latest loss of t.
+// lacksLaterLoss reports that the record of c, on another segment than t, may end before the latest loss of t,
+// or of its own far side.
 func lacksLaterLoss(l *timeline.Timeline, c, t timeline.Terminal) bool {
 	own, other := l.GetSegment(c.GetNearSegment()), l.GetSegment(t.GetNearSegment())
 	if own == other {
 		return false
+	}
+	if far := c.GetOpposite(); !l.IsSource(far.GetNearSegment()) &&
+		far.GetLastPhase() < l.GetSegment(far.GetNearSegment()).Phase {
+		return true // It may have passed another supply and its fault current, which an unmarked open kept from t.
 	}
 	lostAt := l.DatePhase(other, other.Phase)
 	return l.IsBefore(l.DatePhase(own, own.Phase), lostAt) && !l.IsCompleteBeyond(c.Switch, lostAt)

@@ -15,6 +15,9 @@ import (
 // added to the next entry.
 type Draft struct {
 	*State
+	// OnRefusedLowering, unless nil, is told of each update that LowerVerdict refuses.
+	OnRefusedLowering func(grid.SegmentIndex)
+
 	now   time.Duration
 	entry *statepb.Entry
 	// unloggedReference and unloggedStepMS are the arguments of PutWallReference and SetUnloggedClockStep.
@@ -98,12 +101,9 @@ func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) 
 	d.entry.Switches = append(d.entry.Switches, &record)
 }
 
-// UpdateSegment changes the record of segment, under the same rule as UpdateSwitch.
+// UpdateSegment changes the record of segment, under the same rule as UpdateSwitch. It lowers no verdict.
 func (d *Draft) UpdateSegment(segment grid.SegmentIndex, update func(*statepb.Segment)) {
-	record := d.segments[segment]
-	update(&record)
-	d.putSegment(&record)
-	d.entry.Segments = append(d.entry.Segments, &record)
+	d.LowerVerdict(segment, nil, update)
 }
 
 // UpdateFeeder changes the record of feeder.

@@ -196,7 +196,7 @@ func (l *Timeline) WasLiveAt(s *Segment, moment Moment) bool {
 func (l *Timeline) FindLastingSupply(s *Segment) int {
 	phase := Unmeasured
 	for _, t := range s.Terminals {
-		phase = max(phase, t.findSupplyLongerThan(l.Settings.MaxTripTime+l.Window))
+		phase = max(phase, t.findLastingSupply(&l.Settings))
 	}
 	return phase
 }
@@ -206,11 +206,12 @@ func (l *Timeline) IsSettled(s *Segment) bool {
 	return s.FirstPhase == s.Phase && !IsDeadPhase(s.Phase) || l.FindLastingSupply(s) == s.Phase
 }
 
-func (t Terminal) findSupplyLongerThan(duration time.Duration) int {
+func (t Terminal) findLastingSupply(settings *Settings) int {
 	until := t.CompleteUntil
 	for index := len(t.Events) - 1; index >= 0; index-- {
 		phase := t.GetPhase(index)
-		if IsLivePhase(phase) && until-t.Events[index].Time > duration {
+		if IsLivePhase(phase) &&
+			switchio.HasOutlastedTrip(until-t.Events[index].Time, settings.MaxTripTime, settings.SenseTime) {
 			return phase
 		}
 		if index > 0 && t.GetPhase(index-1) != phase {

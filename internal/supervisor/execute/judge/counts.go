@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -25,6 +26,9 @@ type count struct {
 	// hasSeveralEntries means that more than one terminal has flagged an entry.
 	hasSeveralEntries bool
 }
+
+// lacksEvidence reports that only a missing or an unmatched record keeps c from a higher verdict.
+func (c count) lacksEvidence() bool { return c.reason >= evidence.LossesDiffer }
 
 // applyCounts judges the outages of the restriction, and ends them if their counts balance.
 func (x *examination) applyCounts() {
@@ -63,7 +67,7 @@ func (x *examination) applyCounts() {
 	}
 	x.reason, x.awaitsStatus = result.reason, false
 	if result.verdict == cleared {
-		if x.Walker.FindSupplyPath(x.Draft.MayBeClosed, x.segment) != nil && len(x.sides) == 0 {
+		if x.addCountProof(state.BalancedCounts); x.Walker.FindSupplyPath(x.Draft.MayBeClosed, x.segment) != nil && len(x.sides) == 0 {
 			x.endOutages(0) // A later supply may already have ended, so no time is proved.
 		} else {
 			x.endOutages(x.nowMS)
@@ -73,7 +77,11 @@ func (x *examination) applyCounts() {
 	if x.awaitsStatus = len(result.awaited) > 0; x.keepsVerdict(result) {
 		return
 	}
-	x.awaited = result.awaited
+	if x.awaited = result.awaited; result.lacksEvidence() {
+		x.addCountProof(state.IncompleteCounts)
+	} else {
+		x.addCountProof(state.RefutingCounts)
+	}
 	if len(x.awaited) > 0 {
 		x.recheckAt = min(x.recheckAt, x.Now+x.Links.RoundTrip(x.awaited[0]))
 	}
@@ -121,7 +129,7 @@ func (x *examination) keepsVerdict(result count) bool {
 	isLost := slices.ContainsFunc(x.inputs, x.startsAfterOutage)
 	switch {
 	case logged >= inZone && result.verdict < logged:
-		return isLost || x.isRaised || result.verdict == pending ||
+		return isLost || x.isRaised || result.verdict == pending || result.verdict < pending && result.lacksEvidence() ||
 			logged == faulted && (result.reason != evidence.Contradiction || result.hasWrongFlag && x.mayMixTrips())
 	case x.isRaised || !isFinalVerdict(logged):
 		return false
@@ -259,7 +267,7 @@ func (x *examination) countPassages(view zoneView) (result count) {
 func (x *examination) countSection(z *evidence.Zone, section int) count {
 	judgement := z.Assess(int(x.segment), section)
 	result := count{reason: judgement.Reason, trippers: judgement.Trippers, hasWrongFlag: judgement.HasWrongFlag}
-	result.hasSeveralEntries = countFlagged(z, true) > 1
+	result.hasSeveralEntries = z.CountFlagged(true) > 1
 	if slices.Contains(result.trippers, grid.None) {
 		result.trippers = nil
 	}
@@ -273,20 +281,6 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	}
 	if result.reason == evidence.NoReason && x.hasUncountedLatch(z) {
 		return count{verdict: unproved, reason: evidence.FlagLatched}
-	}
-	// An open mark that precedes its open leaves the zone with no supplier on record.
-	if result.reason == evidence.NoReason && len(listSuppliers(z.Terminals)) == 0 && hasFlag(z, true) &&
-		!hasFlag(z, false) {
-		result.reason = evidence.EntryLeftOver
-	}
-	if result.reason == evidence.NoReason && section == 0 && hasEntryInUnmarkedLoop(z) {
-		// In an enclosed zone, another controller has passed that exit.
-		if result.reason = evidence.EntryLeftOver; z.IsEnclosed {
-			result.reason = evidence.ReportMissing
-		}
-	}
-	if result.reason == evidence.EntryLeftOver && isBalancedLoop(z, section) {
-		result.reason, result.hasWrongFlag = evidence.Contradiction, true
 	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason
@@ -389,34 +383,7 @@ func (x *examination) countPassagesSince(t *evidence.Terminal, since time.Durati
 }
 
 // hasFlag reports that a terminal of z has flagged an entry, or else a possible exit, with an unsettled loss.
-func hasFlag(z *evidence.Zone, isEntry bool) bool { return countFlagged(z, isEntry) > 0 }
-
-// countFlagged returns the number of terminals for which hasFlag holds.
-func countFlagged(z *evidence.Zone, isEntry bool) (terminalCount int) {
-	for index := range z.Terminals {
-		t := &z.Terminals[index]
-		if t.Report == nil || t.Report.Sides[t.Side].LossCount <= t.Baseline.LossCount {
-			continue
-		}
-		entry := switchio.Reverse - switchio.Direction(t.Side)
-		if slices.ContainsFunc(getLastLoss(t).ListRecentFlags(z.Settings), func(flag evidence.Passage) bool {
-			return (flag.Direction == entry) == isEntry
-		}) {
-			terminalCount++
-		}
-	}
-	return terminalCount
-}
-
-// getLastLoss returns the latest loss of t, which must have a report.
-func getLastLoss(t *evidence.Terminal) *evidence.Loss {
-	losses := t.Report.Sides[t.Side].Losses
-	return &losses[len(losses)-1]
-}
-
-func getExitDirection(t *evidence.Terminal) switchio.Direction {
-	return switchio.Forward + switchio.Direction(t.Side)
-}
+func hasFlag(z *evidence.Zone, isEntry bool) bool { return z.CountFlagged(isEntry) > 0 }
 
 // hasEveryLoss reports that each terminal of z that may have been closed holds the event of its latest loss.
 func hasEveryLoss(z *evidence.Zone) bool {
@@ -428,7 +395,7 @@ func hasEveryLoss(z *evidence.Zone) bool {
 // mayHidePassage reports that fault current may have entered z that no lateral incident accounts for yet.
 func (x *examination) mayHidePassage(z *evidence.Zone) bool {
 	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
-		sw, exit := grid.SwitchIndex(t.Switch), getExitDirection(&t)
+		sw, exit := grid.SwitchIndex(t.Switch), t.GetExitDirection()
 		isUnexamined := slices.ContainsFunc(x.Draft.Observation(sw).Events, func(event switchio.Event) bool {
 			return event.Sequence > x.Draft.Switch(sw).ExaminedSequence && event.HasSag &&
 				event.Passage != switchio.NoPassage && event.Passage != exit

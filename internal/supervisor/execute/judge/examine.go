@@ -55,6 +55,8 @@ type examination struct {
 	// hasEmptyRecord means that an input has a new cabinet with no event, and that no other input has added one.
 	hasEmptyRecord bool
 
+	// proofs lists what has been applied to next, in order.
+	proofs  []state.Proof
 	reason  evidence.Reason
 	inputs  []grid.SwitchIndex
 	awaited []grid.SwitchIndex
@@ -92,7 +94,10 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 	if x.isOpen() {
 		x.applyCounts()
 	}
-	if restriction := x.next.Restriction; !x.isOpen() && (restriction.Imposed == cleared || x.hasSilenceEnded()) {
+	if !x.isOpen() && x.next.Restriction.Imposed == cleared {
+		x.next.Restriction = nil
+	} else if !x.isOpen() && x.hasSilenceEnded() {
+		x.addCountProof(state.BalancedCounts)
 		x.next.Restriction = nil
 	} else {
 		x.watchSupply()
@@ -151,13 +156,20 @@ func (x *examination) isLossBefore(logTimeMS uint64) bool {
 	})
 }
 
+// addCountProof notes that the counts of every reported outage have been judged.
+func (x *examination) addCountProof(kind state.ProofKind) {
+	number := max(x.lastOutage, x.next.Restriction.LastOutage)
+	x.proofs = append(x.proofs, state.Proof{Kind: kind, Segment: x.segment, LogTimeMS: x.nowMS, OutageNumber: number})
+}
+
 // settleOutages applies a proof that the segment held no fault after the outage with that number.
-func (x *examination) settleOutages(number uint32) {
+func (x *examination) settleOutages(kind state.ProofKind, number uint32) {
 	restriction := x.next.Restriction
 	if number <= x.next.SettledOutage {
 		return
 	}
 	if x.next.SettledOutage = number; x.isOpen() && number >= restriction.LastOutage {
+		x.proofs = append(x.proofs, state.Proof{Kind: kind, Segment: x.segment, OutageNumber: number})
 		restriction.Counted, restriction.Trippers = pending, nil // What is left has not been judged.
 	}
 }
@@ -172,9 +184,12 @@ func (x *examination) endOutages(provedMS uint64) {
 	}
 }
 
-// applyProof applies a proof that the segment held no fault at a log time, or later.
-func (x *examination) applyProof(provedMS uint64) {
+// applyProof applies a proof, observed at witness, that the segment held no fault at a log time, or later.
+func (x *examination) applyProof(kind state.ProofKind, witness grid.SegmentIndex, provedMS uint64) {
 	restriction := x.next.Restriction
+	if x.isOpen() || restriction.Imposed != cleared {
+		x.proofs = append(x.proofs, state.Proof{Kind: kind, Segment: witness, LogTimeMS: provedMS})
+	}
 	if restriction.ImposedMs <= provedMS {
 		restriction.Imposed, restriction.ImposedMs, restriction.ImposedBySilence = cleared, 0, false
 	}
@@ -188,16 +203,16 @@ func (x *examination) applySupplies() {
 	for _, s := range x.sides {
 		if testedMS := x.next.Restriction.TestedMs; testedMS != 0 &&
 			x.boundChange(s.report, x.getSupplyEnd(s)) > x.ToLocalTime(testedMS) {
-			x.settleBefore(testedMS, 0)
-			x.applyProof(testedMS)
+			x.settleBefore(state.PassedLineTest, testedMS, 0)
+			x.applyProof(state.PassedLineTest, x.segment, testedMS)
 		}
 		if number, provedAt, isFound := x.findLastingSupply(s); isFound {
 			if number >= x.next.SettledOutage {
 				x.next.UntestedSupplyCount = 0
 			}
 			// A stop of the local clock can date a supply after the outage that ended it.
-			if x.settleOutages(number); !x.isOpen() || number >= x.next.Restriction.LastOutage {
-				x.applyProof(x.convertProofTime(provedAt))
+			if x.settleOutages(state.LastingSupply, number); !x.isOpen() || number >= x.next.Restriction.LastOutage {
+				x.applyProof(state.LastingSupply, x.segment, x.convertProofTime(provedAt))
 			}
 		}
 	}
@@ -222,8 +237,8 @@ func (x *examination) applySupplies() {
 			x.next.UntestedSupplyCount = 0
 		}
 		isLocated := x.next.Restriction.Counted >= inZone
-		if x.applyProof(x.convertProofTime(provedAt - x.Settings.GetMaxTripTime())); isLocated && !x.isOpen() &&
-			len(x.sides) > 0 {
+		x.applyProof(state.LastingSupply, sensors[0], x.convertProofTime(provedAt-x.Settings.GetMaxTripTime()))
+		if isLocated && !x.isOpen() && len(x.sides) > 0 {
 			x.next.AssumedSupplyMs = x.nowMS
 		}
 	}
@@ -298,18 +313,18 @@ func (x *examination) applyRepair() {
 			x.next.UntestedSupplyCount = 0
 		}
 		settled := x.next.SettledOutage
-		x.settleBefore(x.next.RepairedMs, x.Settings.TripTime)
+		x.settleBefore(state.RepairReport, x.next.RepairedMs, x.Settings.TripTime)
 		x.isSettledUnjudged = x.next.SettledOutage > settled && !x.next.FaultFound &&
 			x.next.Condition != statepb.Condition_CONDITION_REPAIRED
-		x.applyProof(x.next.RepairedMs)
+		x.applyProof(state.RepairReport, x.segment, x.next.RepairedMs)
 	}
 }
 
 // settleBefore settles the losses that were sensed at most margin after a log time.
-func (x *examination) settleBefore(logTimeMS uint64, margin time.Duration) {
+func (x *examination) settleBefore(kind state.ProofKind, logTimeMS uint64, margin time.Duration) {
 	for _, s := range x.sides {
 		if number, isFound := s.findLastLossBefore(boundCabinetTime(x.termView, s.sw, logTimeMS) + margin); isFound {
-			x.settleOutages(number)
+			x.settleOutages(kind, number)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func TestProofEndsOnlyWhatPrecedesIt(t *testing.T) {
 		settledOutage    uint32
 	}{{1999, faulted, unproved, 1}, {2000, cleared, unproved, 3}, {3000, cleared, cleared, 3}} {
 		x := newFaultedExamination()
-		x.applyProof(c.provedMS)
+		x.applyProof(state.RepairReport, 0, c.provedMS)
 		if r := x.next.Restriction; r.Counted != c.counted || r.Imposed != c.imposed ||
 			x.next.SettledOutage != c.settledOutage {
 			t.Errorf("the restriction is %v with outage %d settled, expected %+v", r, x.next.SettledOutage, c)
@@ -35,7 +35,7 @@ func TestProofEndsOnlyWhatPrecedesIt(t *testing.T) {
 func TestVerdictStandsUntilItsLastOutageIsSettled(t *testing.T) {
 	for number, expected := range []statepb.Restriction_Verdict{faulted, faulted, faulted, pending} {
 		x := newFaultedExamination()
-		if x.settleOutages(uint32(number)); x.next.Restriction.Counted != expected || !x.isOpen() {
+		if x.settleOutages(state.LastingSupply, uint32(number)); x.next.Restriction.Counted != expected || !x.isOpen() {
 			t.Errorf(
 				"after outage %d the restriction is %v, expected it open and %v",
 				number,

@@ -26,7 +26,7 @@ func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
 			return false
 		}
 		// An indicator can miss, so no switch up to the one that tripped may have flagged a second passage.
-		for t := &suppliers[0]; !hasTripped(t) && t.ListBeyond != nil && !x.hasStayedLiveBeyond(t, since); {
+		for t := &suppliers[0]; !t.HasTripped() && t.ListBeyond != nil && !x.hasStayedLiveBeyond(t, since); {
 			if suppliers = listSuppliers(t.ListBeyond()); len(suppliers) != 1 {
 				break
 			}
@@ -38,13 +38,13 @@ func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
 			}
 		}
 		// One that tripped with no flag counts nothing.
-		return len(suppliers) != 1 || !hasTripped(&suppliers[0]) || !suppliers[0].HasIndicator ||
+		return len(suppliers) != 1 || !suppliers[0].HasTripped() || !suppliers[0].HasIndicator ||
 			x.countPassagesSince(&suppliers[0], since) != 0
 	case evidence.EntryLeftOver, evidence.EntryBesideSilence:
 		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
 			t := &suppliers[0]
-			if hasTripped(t) || t.ListBeyond == nil {
-				return hasTripped(t) && !x.Model.Switches[t.Switch].FuseSaving
+			if t.HasTripped() || t.ListBeyond == nil {
+				return t.HasTripped() && !x.Model.Switches[t.Switch].FuseSaving
 			}
 			suppliers = listSuppliers(t.ListBeyond())
 		}
@@ -60,9 +60,6 @@ func (x *examination) isJoinedToSupplier(z *evidence.Zone) bool {
 		return !x.Model.Switches[sw].Remote && x.Draft.IsClosed(sw)
 	}, x.segment).Segments, grid.SegmentIndex(listSuppliers(z.Terminals)[0].Segment))
 }
-
-// hasTripped reports that t has tripped with the latest loss of its side.
-func hasTripped(t *evidence.Terminal) bool { return t.Report != nil && getLastLoss(t).HasTripped }
 
 // hasStayedLiveBeyond reports that the far side of t has had supply from the local time since until its report.
 func (x *examination) hasStayedLiveBeyond(t *evidence.Terminal, since time.Duration) bool {

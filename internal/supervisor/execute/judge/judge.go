@@ -293,7 +293,7 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 		!j.hasAddedEvents(earlierInputs) {
 		j.logHeartbeats(earlierInputs)
 	}
-	j.Draft.UpdateSegment(x.segment, func(record *statepb.Segment) {
+	j.Draft.LowerVerdict(x.segment, x.proofs, func(record *statepb.Segment) {
 		record.Restriction, record.SettledOutage = x.next.Restriction, x.next.SettledOutage
 		record.ProvedMs, record.UntestedSupplyCount = x.next.ProvedMs, x.next.UntestedSupplyCount
 		record.AssumedSupplyMs = x.next.AssumedSupplyMs
@@ -304,7 +304,10 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 			"settled", x.next.SettledOutage)
 	}
 	j.WakeSegment(x.segment)
-	before, after := logged.Restriction, x.next.Restriction
+	before, after := logged.Restriction, j.Draft.Segment(x.segment).Restriction
+	if before.GetCounted() < inZone && after.GetCounted() >= inZone {
+		j.withdrawCloses(x.segment)
+	}
 	return max(before.GetCounted(), before.GetImposed()) != max(after.GetCounted(), after.GetImposed())
 }
 
@@ -429,11 +432,12 @@ func (j *Judge) imposeSince(segment grid.SegmentIndex, verdict statepb.Restricti
 	if next == nil {
 		next = &statepb.Restriction{}
 	}
-	if next.ImposedMs <= j.Draft.Segment(segment).RepairedMs {
+	repair := state.Proof{Kind: state.RepairReport, Segment: segment, LogTimeMS: j.Draft.Segment(segment).RepairedMs}
+	if next.ImposedMs <= repair.LogTimeMS {
 		next.Imposed = cleared
 	}
 	next.Imposed, next.ImposedMs, next.ImposedBySilence = max(next.Imposed, verdict), max(next.ImposedMs, causeMS), false
-	j.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Restriction = next })
+	j.Draft.LowerVerdict(segment, []state.Proof{repair}, func(record *statepb.Segment) { record.Restriction = next })
 	j.NoteSegment(segment)
 	j.WakeSegment(segment)
 }

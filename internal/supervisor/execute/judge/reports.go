@@ -188,16 +188,9 @@ func (s side) findLastLossBefore(cabinetTime time.Duration) (number uint32, isFo
 // findLastingSupply returns the number of the outage before the latest supply of s that has outlasted a trip, and
 // a local time at which that supply lasted with no fault. isFound is false if there is none.
 func (r reader) findLastingSupply(s side) (number uint32, provedAt time.Duration, isFound bool) {
-	// Its start and its end are sensed with separate delays, and the cabinet's clock may be fast.
-	limit := switchio.GetGroupWindow(r.Settings.GetMaxTripTime() + r.Settings.SenseTime)
-	from, until := s.SuppliedAt, s.report.SampledAt
-	for index := len(s.Losses); index > 0; index-- {
-		if index < len(s.Losses) {
-			from, until = s.Losses[index].SuppliedAt, s.Losses[index].LostAt
-		}
-		if (index < len(s.Losses) || s.IsLive) && until-from > limit {
-			return s.getLossNumber(index - 1), r.boundChange(s.report, until), true
-		}
+	settings := evidence.Settings{SenseTime: r.Settings.SenseTime, MaxTripTime: r.Settings.GetMaxTripTime()}
+	if index, until := s.FindLastingSupply(s.report.SampledAt, settings); index > 0 {
+		return s.getLossNumber(index - 1), r.boundChange(s.report, until), true
 	}
 	return 0, state.Never, false
 }

@@ -24,7 +24,8 @@ func (j *Judge) Resume() {
 	j.Step() // This finds the inputs, before any of them gains an event.
 }
 
-// resumeSupplies spreads the latest supply that the record of sw shows. A proof that was logged after that sign stands.
+// resumeSupplies spreads the latest supply that the record of sw shows on each side, since the two sides sense one
+// supply in separate events. A proof that was logged after that sign stands.
 func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
 	logged, record, device := j.Draft.Observation(sw), j.Draft.Switch(sw), &j.Model.Switches[sw]
 	if sighting := record.Inferred; sighting != nil && record.Closed && !j.Draft.Laterals.ContainsSwitch(device) &&
@@ -33,10 +34,12 @@ func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
 			return j.hasStayedDeadSince(device.Across(side), sw, sighting.LogTimeMs)
 		}), sighting.LogTimeMs)
 	}
-	for index := len(logged.Events) - 1; index > 0; index-- {
-		if sides := j.listSuppliedSides(sw, &logged.Events[index-1], &logged.Events[index]); len(sides) > 0 {
+	var resumed []grid.SegmentIndex
+	for index := len(logged.Events) - 1; index > 0 && len(resumed) < len(device.Segments); index-- {
+		sides := slices.DeleteFunc(j.listSuppliedSides(sw, &logged.Events[index-1], &logged.Events[index]),
+			func(side grid.SegmentIndex) bool { return slices.Contains(resumed, side) })
+		if resumed = append(resumed, sides...); len(sides) > 0 {
 			j.resumeSupply(sw, sides, findLoggingTime(j.termView, sw, logged.Events[index].Time))
-			return
 		}
 	}
 }

@@ -47,6 +47,7 @@ func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) 
 			j.reopenOutages(segment, event.LossCounts[side])
 		}
 	}
+	j.noteLateEntry(sw, previous, event)
 	if command := j.Draft.Switch(sw).Pending; event.Closed && !previous.Closed && event.Epoch != 0 &&
 		event.Epoch == command.GetEpoch() && !command.Dead {
 		j.recordCommandedSupply(sw, command)
@@ -175,9 +176,26 @@ func (j *Judge) noteUnansweredCloses(segment grid.SegmentIndex) {
 	for _, sw := range j.Draft.Laterals.ListOuterSwitches(j.Model, segment) {
 		record, far := j.Draft.Switch(sw), j.Model.Switches[sw].Across(segment)
 		if record.Pending.GetClose() && !record.Closed && j.Draft.IsDead(far) && !j.hasRecordBeyond(sw, j.Now) {
-			j.spreadSupply(sw, []grid.SegmentIndex{far}, j.Now, min(j.Now, j.GetSettledTime(sw)), false)
+			j.spreadSupply(sw, j.listChainedSegments(sw, far), j.Now, min(j.Now, j.GetSettledTime(sw)), false)
 		}
 	}
+}
+
+// listChainedSegments returns first, which a close of sw energizes, and the segments whose closes wait for that supply.
+func (j *Judge) listChainedSegments(sw grid.SwitchIndex, first grid.SegmentIndex) []grid.SegmentIndex {
+	chained := []grid.SegmentIndex{first}
+	j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := j.Draft.Switch(other)
+		if other == sw || !j.Draft.IsDead(far) || j.Draft.Laterals.Contains(far) || j.hasRecordBeyond(other, j.Now) {
+			return false
+		}
+		isWaiting := !record.Closed && record.Pending.GetAwaitsSupply()
+		if isWaiting {
+			chained = append(chained, far)
+		}
+		return record.Closed || isWaiting
+	}, first)
+	return chained
 }
 
 // noteUnsensedSupply follows a close of sw, before the local time closedBy, that its own switch has not reported.

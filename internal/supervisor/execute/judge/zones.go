@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // zoneView presents the network as it may have been at some time between two local times. The logged positions cover
@@ -151,8 +152,8 @@ func (v zoneView) buildTerminal(
 		FarSegment: int(far.segment), IsAtSource: v.isSource(far.segment), IsNumbered: true,
 		Fuse: int(near.fuse), IsDetached: near.isDetached, Report: v.getReportAt(sw, v.lostBefore),
 		MayCollapse:  device.LatchedFlags,
-		HasIndicator: device.Indicator != grid.IndicatorNone && (!v.usesMarks || !v.Draft.Switch(sw).IndicatorBad),
-		IsProtective: device.IsProtective(), IsSilent: v.Contacts.IsSilent(sw),
+		HasIndicator: v.hasIndicator(sw) && (!v.usesMarks || !v.Draft.Switch(sw).IndicatorBad),
+		IsProtective: device.IsProtective() || v.hasLimitation(sw, switchio.Trips), IsSilent: v.Contacts.IsSilent(sw),
 		ClosedUntil: v.getClosedUntil(sw), SupplyUntil: evidence.Never, ProtectionUntil: evidence.Never,
 	}
 	if replaced := v.getReplacedReport(sw, v.raisedMS); replaced != nil && !v.holdsLoss(&t) {
@@ -176,6 +177,15 @@ func (v zoneView) buildTerminal(
 		}
 	}
 	return t
+}
+
+// hasLimitation reports that the device of sw has told of limitation, and that the model lacked one of its own then.
+func (r reader) hasLimitation(sw grid.SwitchIndex, limitation switchio.Limitations) bool {
+	return switchio.Limitations(r.Draft.Switch(sw).ReportedLimitations)&limitation != 0
+}
+
+func (r reader) hasIndicator(sw grid.SwitchIndex) bool {
+	return r.Model.Switches[sw].Indicator != grid.IndicatorNone && !r.hasLimitation(sw, switchio.LacksIndicator)
 }
 
 // holdsLoss reports that t.Report has a loss that may precede v.lostBefore. Its cabinet has then sensed the outage.

@@ -20,6 +20,9 @@ func (o *Observer) deriveSupply() {
 	for isDue := true; isDue; isDue = len(o.changed) > 0 {
 		o.deriveOutages()
 		for _, segment := range o.Judge.Step() {
+			if o.Draft.Segment(segment).Restriction.GetCounted() >= statepb.Restriction_VERDICT_IN_ZONE {
+				o.markLateralsUnproved(segment) // A reclose may end that verdict before a survey logs its condition.
+			}
 			if o.Draft.Laterals.Contains(segment) || o.mayChangeSupply(segment) {
 				o.changed = append(o.changed, segment)
 			}
@@ -328,7 +331,8 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Segment)) {
 	load := o.EndOutageSample(segment)
 	delete(o.sharedLosses, segment)
-	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+	supply := state.Proof{Kind: state.TrunkSupply, Segment: segment, LogTimeMS: term.RoundUpMS(o.Draft.LogTime(o.Now))}
+	o.Draft.LowerVerdict(segment, []state.Proof{supply}, func(record *statepb.Segment) {
 		state.SetLastInterruption(record, state.GetIncident(record), state.GetOutageStartMS(record), o.Draft.WallMS())
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
 		record.LostTestBeforeMs, record.LowLoad, record.Condition = 0, load, statepb.Condition_CONDITION_NONE

@@ -2,10 +2,11 @@ package release
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/zone"
 )
 
@@ -60,8 +61,10 @@ func (r *Releaser) showsLastingSupply(sensor zone.Terminal, dead grid.SegmentInd
 		link.SampledAfter < r.Times[dead].ChangedBefore+r.Settings.SenseTime {
 		return false
 	}
-	shotTime := telemetry.Lengthen(r.Settings.GetMaxTripTime() + r.Settings.SenseTime)
-	for index := len(events) - 1; index > 0 && link.Status.Time-events[index].Time <= shotTime; index-- {
+	isLasting := func(since time.Duration) bool {
+		return switchio.HasOutlastedTrip(link.Status.Time-since, r.Settings.GetMaxTripTime(), r.Settings.SenseTime)
+	}
+	for index := len(events) - 1; index > 0 && !isLasting(events[index].Time); index-- {
 		if !events[index-1].Live[sensor.Side] {
 			return false
 		}

@@ -124,7 +124,7 @@ func (r *RepairReport) hasFoundFault() bool {
 // recordFinding logs what report means for the laterals of its zones. It must precede the report's own records.
 func (h *Handler) recordFinding(report *RepairReport) {
 	for _, lateral := range h.ListUnpatrolled(report.segments, report.hasFoundFault()) {
-		h.setUnpatrolled(lateral, true)
+		h.setUnpatrolled(lateral, nil)
 	}
 	outages := map[grid.SegmentIndex]outageBound{}
 	for _, segment := range report.segments {
@@ -136,7 +136,7 @@ func (h *Handler) recordFinding(report *RepairReport) {
 			}
 		}
 		if h.followsOutage(report.arrivedMS, outages[segment]) {
-			h.setUnpatrolled(segment, false)
+			h.setUnpatrolled(segment, report.buildProofs(segment))
 		}
 		if h.Draft.Segment(segment).FaultFound && !h.isFaultFound(segment, outages[segment]) {
 			h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.FaultFound = false })
@@ -153,15 +153,20 @@ func (h *Handler) recordFinding(report *RepairReport) {
 	h.Draft.UpdateSegment(report.segments[0], func(record *statepb.Segment) { record.FaultFound = true })
 	for _, member := range members {
 		if !h.isBehindRecloser(&z, member) {
-			h.setUnpatrolled(member, false)
+			h.setUnpatrolled(member, report.buildProofs(report.segments[0]))
 		}
 	}
 }
 
-// setUnpatrolled also has the condition of segment derived again.
-func (h *Handler) setUnpatrolled(segment grid.SegmentIndex, isUnpatrolled bool) {
-	if h.Draft.Segment(segment).Unpatrolled != isUnpatrolled {
-		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Unpatrolled = isUnpatrolled })
+func (r *RepairReport) buildProofs(reported grid.SegmentIndex) []state.Proof {
+	return []state.Proof{{Kind: state.RepairReport, Segment: reported, LogTimeMS: r.arrivedMS}}
+}
+
+// setUnpatrolled makes segment a suspect if there are no proofs, and otherwise ends that. It also has the condition of
+// segment derived again.
+func (h *Handler) setUnpatrolled(segment grid.SegmentIndex, proofs []state.Proof) {
+	if isUnpatrolled := len(proofs) == 0; h.Draft.Segment(segment).Unpatrolled != isUnpatrolled {
+		h.Draft.LowerVerdict(segment, proofs, func(record *statepb.Segment) { record.Unpatrolled = isUnpatrolled })
 		h.WakeSegment(segment)
 	}
 }

@@ -159,6 +159,9 @@ type SegmentTimes struct {
 	AssignedAt time.Duration
 }
 
+// CounterRefusedLowerings names the count of the updates that Draft.LowerVerdict has refused. Each is a defect.
+const CounterRefusedLowerings = "verdict_lowering_refused"
+
 // New starts a term. config.Committed must include an entry of that term.
 func New(config Config, now time.Duration) *Term {
 	model, tables := config.Committed.Model, config.Tables
@@ -173,6 +176,10 @@ func New(config Config, now time.Duration) *Term {
 			DueAreas: NewDenseTimers[grid.SegmentIndex](tables, len(model.Segments)),
 			areas:    memory.MakeSlice[areaPace](tables, len(model.Segments)),
 		},
+	}
+	t.Draft.OnRefusedLowering = func(segment grid.SegmentIndex) {
+		t.Counters[CounterRefusedLowerings]++
+		t.Logger.Error("a verdict was kept, since no proof covers its lowering", "segment", model.SegmentID(segment))
 	}
 	t.Shots = map[grid.SwitchIndex]Shot{}
 	t.AwaitedReports = map[grid.SegmentIndex][]grid.SwitchIndex{}
