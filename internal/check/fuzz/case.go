@@ -17,6 +17,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -89,6 +90,9 @@ func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	var failures []*Failure
 	if result.LostWrite != "" {
 		failures = append(failures, &Failure{KindLostWrite, result.LostWrite})
+	}
+	if count := result.Counters["replica."+term.CounterRefusedLowerings]; count > 0 {
+		failures = append(failures, &Failure{KindUnprovedLowering, fmt.Sprintf("%d verdicts were lowered with no proof", count)})
 	}
 	summary := audit.Check(c.Model, c.Scenario, result.Records)
 	result.Counters["audit.faults"] = uint64(summary.Faults)

@@ -17,6 +17,8 @@ const (
 	KindWrongEstimate = "wrong_estimate"
 	// KindSilentOverload: a rating is exceeded at the end, and the leader has logged no overload.
 	KindSilentOverload = "silent_overload"
+	// KindUnprovedLowering: a leader tried to lower a verdict with no proof that covers it, which its draft refused.
+	KindUnprovedLowering = "unproved_lowering"
 	// KindLostWrite: a leader lacked an acknowledged write.
 	KindLostWrite = "lost_write"
 	KindRunFailed = "run_failed"

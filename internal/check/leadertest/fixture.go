@@ -22,6 +22,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -113,6 +114,11 @@ func (f *Fixture) RestartReplica() {
 		Seed: f.LastID, Settings: supervisor.DefaultSettings(), ResumedSkips: f.ResumedSkips}, f.Now)
 	f.CheckError(err)
 	f.Replica = core
+	f.T.Cleanup(func() {
+		if count := core.Counters()[term.CounterRefusedLowerings]; count > 0 {
+			f.T.Errorf("%d verdicts were lowered with no proof", count)
+		}
+	})
 }
 
 func (f *Fixture) StartController(sw grid.SwitchIndex) {
