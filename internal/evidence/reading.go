@@ -163,7 +163,7 @@ func (r *reference) readHistory(own *reading, h history, s scope) Reason {
 	}
 	own.readPassages(h, index, maySupply)
 	// A trip on an exit has its fault on the far side, which then loses its supply too.
-	own.isUndirected = own.isUndirected && !(own.loss.HasTripped && h.hasFarSideOutlasted(index))
+	own.isUndirected = own.isUndirected && (!own.loss.HasTripped || !h.hasFarSideOutlasted(index))
 	own.awaitsDirection = own.isUndirected && h.IsProtective && !own.isFinal && !h.IsSilent
 	// Protection beyond the switch can trip so shortly before the loss that its exit seems to come with it.
 	isOnlyTrip := h.ProtectionUntil < r.since-own.lead && h.Section == r.section
