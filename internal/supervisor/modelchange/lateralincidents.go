@@ -38,5 +38,8 @@ func (c *conversion) convertLateralIncident(incident *statepb.LateralIncident) {
 	for _, candidate := range incident.Candidates {
 		candidate.Switch, candidate.Segments = int32(c.switches[candidate.Switch]), c.listSuccessors(candidate.Segments)
 	}
+	if incident.EntrySwitch = int32(c.switches[incident.EntrySwitch]); incident.EntrySwitch == grid.None {
+		incident.EntrySwitch, incident.EntryCabinet = 0, 0
+	}
 	c.Entry.LateralIncidents = append(c.Entry.LateralIncidents, incident)
 }

@@ -3277,6 +3277,10 @@ type LateralIncident struct {
 	MinLoadDropKw float64 `protobuf:"fixed64,7,opt,name=min_load_drop_kw,json=minLoadDropKw,proto3" json:"minLoadDropKw,omitempty"`
 	// It comes from format 3, and may stand for several passages.
 	Uncounted bool `protobuf:"varint,8,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
+	// The event of the passage, unless entry_cabinet is 0. It is void once that switch has another cabinet.
+	EntrySwitch   int32  `protobuf:"varint,9,opt,name=entry_switch,json=entrySwitch,proto3" json:"entrySwitch,omitempty"`
+	EntryCabinet  uint32 `protobuf:"fixed32,10,opt,name=entry_cabinet,json=entryCabinet,proto3" json:"entryCabinet,omitempty"`
+	EntrySequence uint64 `protobuf:"varint,11,opt,name=entry_sequence,json=entrySequence,proto3" json:"entrySequence,omitempty"`
 }
 
 func (x *LateralIncident) Reset() {
@@ -3339,6 +3343,27 @@ func (x *LateralIncident) GetUncounted() bool {
 		return x.Uncounted
 	}
 	return false
+}
+
+func (x *LateralIncident) GetEntrySwitch() int32 {
+	if x != nil {
+		return x.EntrySwitch
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetEntryCabinet() uint32 {
+	if x != nil {
+		return x.EntryCabinet
+	}
+	return 0
+}
+
+func (x *LateralIncident) GetEntrySequence() uint64 {
+	if x != nil {
+		return x.EntrySequence
+	}
+	return 0
 }
 
 type ForecastStep struct {
@@ -4905,6 +4930,9 @@ func (m *LateralIncident) CloneVT() *LateralIncident {
 	r.Explained = m.Explained
 	r.MinLoadDropKw = m.MinLoadDropKw
 	r.Uncounted = m.Uncounted
+	r.EntrySwitch = m.EntrySwitch
+	r.EntryCabinet = m.EntryCabinet
+	r.EntrySequence = m.EntrySequence
 	r.Candidates = protobuf_go_lite.CloneVTSlice(m.Candidates)
 	r.LoadDropKw = protobuf_go_lite.ClonePtr(m.LoadDropKw)
 	if len(m.unknownFields) > 0 {
@@ -8161,6 +8189,21 @@ func (m *LateralIncident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.EntrySequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EntrySequence))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.EntryCabinet != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.EntryCabinet))
+		i--
+		dAtA[i] = 0x55
+	}
+	if m.EntrySwitch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EntrySwitch))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Uncounted {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Uncounted)
 		i--
@@ -9763,6 +9806,9 @@ func (m *LateralIncident) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Explained)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.MinLoadDropKw)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Uncounted)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EntrySwitch)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EntryCabinet)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EntrySequence)
 	n += len(m.unknownFields)
 	return n
 }
@@ -14881,6 +14927,35 @@ func (m *LateralIncident) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Uncounted = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntrySwitch", wireType)
+			}
+			m.EntrySwitch = 0
+			m.EntrySwitch, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryCabinet", wireType)
+			}
+			m.EntryCabinet = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.EntryCabinet = uint32(_v32)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntrySequence", wireType)
+			}
+			m.EntrySequence = 0
+			m.EntrySequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
