@@ -51,6 +51,8 @@ type Advisor struct {
 	joinReasons    map[grid.SegmentIndex]*Reason
 	regionReasons  map[grid.SegmentIndex]*Reason
 	closeConflicts map[grid.SourceIndex]map[grid.SwitchIndex]error
+	// utilityPickups, unless it is nil, caches listUtilityPickups.
+	utilityPickups []grid.SwitchIndex
 	sourceDigests  map[grid.SourceIndex]uint64
 	// isInLargeRegion marks segments for which findRegion has found more than plan.MaxJoinedSegments.
 	isInLargeRegion map[grid.SegmentIndex]bool

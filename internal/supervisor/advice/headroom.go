@@ -33,7 +33,7 @@ func (a *Advisor) admitManualClose(sw grid.SwitchIndex, start grid.SegmentIndex)
 			}
 		}
 	}
-	return nil
+	return a.admitOnUtility(sw)
 }
 
 // findDeadComponent returns the dead segments that a close onto start may energize.
@@ -114,7 +114,7 @@ func (a *Advisor) DigestAdmissionInputs(reason Reason) (digest uint64) {
 			digest += a.digestSource(source) + a.digestSegments(a.walker.WalkClosed(a.current.MayBeClosed, a.findDeadSide(sw)).Segments)
 		}
 	}
-	return digest
+	return digest + a.digestUtilityPickups()
 }
 
 func (a *Advisor) digestSource(source grid.SourceIndex) uint64 {
@@ -124,10 +124,11 @@ func (a *Advisor) digestSource(source grid.SourceIndex) uint64 {
 	return a.sourceDigests[source]
 }
 
-// digestSegments returns a digest of the forecast, and of the records and the numbers of failed tests of segments.
+// digestSegments returns a digest of the forecast and the allowances, and of the records and the numbers of failed tests of segments.
 func (a *Advisor) digestSegments(segments []grid.SegmentIndex) uint64 {
 	hash := fnv.New64a()
-	data, _ := (&statepb.Policy{Forecast: a.current.Policy().Forecast}).MarshalVT() // Neither type can fail to marshal.
+	policy := &statepb.Policy{Forecast: a.current.Policy().Forecast, Allowances: a.current.Policy().Allowances}
+	data, _ := policy.MarshalVT() // Neither type can fail to marshal.
 	hash.Write(data)
 	for _, segment := range segments {
 		data, _ = a.current.Segment(segment).MarshalVT()
@@ -139,10 +140,20 @@ func (a *Advisor) digestSegments(segments []grid.SegmentIndex) uint64 {
 // findCloseConflicts allots the headroom of source to the closes by hand, the longest outage first. It returns the error of each that gets none.
 func (a *Advisor) findCloseConflicts(source grid.SourceIndex) map[grid.SwitchIndex]error {
 	admitted, candidates := a.listManualPickups(source)
+	return a.allotHeadroom(admitted, a.sortByOutageStart(candidates))
+}
+
+// sortByOutageStart sorts closes by hand in place, the longest outage first.
+func (a *Advisor) sortByOutageStart(switches []grid.SwitchIndex) []grid.SwitchIndex {
 	getStartMS := func(sw grid.SwitchIndex) int64 { return a.current.Segment(a.findDeadSide(sw)).DeadSinceWallMs }
-	slices.SortFunc(candidates, func(x, y grid.SwitchIndex) int {
+	slices.SortFunc(switches, func(x, y grid.SwitchIndex) int {
 		return cmp.Or(cmp.Compare(getStartMS(x), getStartMS(y)), cmp.Compare(x, y))
 	})
+	return switches
+}
+
+// allotHeadroom checks each of candidates with admitted and the earlier ones that passed closed. It returns the errors.
+func (a *Advisor) allotHeadroom(admitted, candidates []grid.SwitchIndex) map[grid.SwitchIndex]error {
 	conflicts := map[grid.SwitchIndex]error{}
 	for _, sw := range candidates {
 		if err := a.Admission.CheckManualClose(sw, admitted, nil); err != nil {

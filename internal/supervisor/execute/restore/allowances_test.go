@@ -136,3 +136,18 @@ func TestAllowanceOfASourcePlansNoOutageElsewhere(t *testing.T) {
 	setAllowance(f, "b", 1500)
 	leadertest.ExpectEqual(t, "the number of decisions", f.GetTerm().Counters["area_decided"]-before, 0)
 }
+
+func TestAdvisedClosesShareTheUtilityAllowance(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddLateral("b1", "x"), leadertest.AddLateral("c1", "y"),
+		leadertest.RemoveController("s-x"), leadertest.RemoveController("s-y"))
+	for _, bus := range []string{"x", "y"} {
+		f.MoveByHand("s-"+bus, "open")
+		f.MarkPosition("s-"+bus, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.ReleaseHold(bus)
+	}
+	setAllowance(f, "", 6180)
+	f.ExpectMatch(f.GetNextAction("x").Text, "^Closing s-x passes")
+	f.ExpectMatch(f.GetNextAction("y").Text, "^Do NOT close s-y .*the utility would supply")
+	setAllowance(f, "", 6400)
+	f.ExpectMatch(f.GetNextAction("y").Text, "^Closing s-y passes")
+}
