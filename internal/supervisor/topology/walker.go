@@ -32,6 +32,8 @@ type Walker struct {
 	// marks holds one set for each level of nested walks, of which depth are in use.
 	marks []*visitMarks
 	depth int
+	// VisitCount is the number of segments that all walks so far have visited.
+	VisitCount int
 }
 
 // visitMarks is a set of segments that is emptied in constant time.
@@ -132,6 +134,7 @@ func (w *Walker) walk(
 			}
 		}
 	}
+	w.VisitCount += len(c.Segments)
 	return c
 }
 

@@ -27,7 +27,7 @@ type Blocker struct {
 	batteryTimers term.Timers[grid.SwitchIndex]
 	// refusals holds the switches that have refused their last command, until the next attempt.
 	refusals term.Timers[grid.SwitchIndex]
-	// verificationEnd, unless it is 0, is when awaitsVerification stops holding.
+	// verificationEnd, unless it is 0, is when every unverified switch should have been verified.
 	verificationEnd time.Duration
 }
 
@@ -77,8 +77,9 @@ func (b *Blocker) requireAllBlocks() {
 func (b *Blocker) listReclosers(
 	tag *statepb.Tag, closing grid.SwitchIndex,
 ) (switches []grid.SwitchIndex, isSupplied, isPartial bool) {
+	wait := verificationWait{Blocker: b}
 	isJoined := func(sw grid.SwitchIndex) bool {
-		if sw != closing && b.awaitsVerification(sw) {
+		if sw != closing && wait.awaitsVerification(sw) {
 			isPartial = true
 			return false
 		}
@@ -224,9 +225,10 @@ func (b *Blocker) followPaths(sw grid.SwitchIndex) {
 	if b.followLoops(sw); b.Draft.TagCount() == 0 {
 		return
 	}
+	wait := verificationWait{Blocker: b}
 	conducts := func(other grid.SwitchIndex) bool {
 		return !b.Model.Switches[other].Remote || b.Draft.IsOrdered(other) ||
-			b.Draft.MayConduct(other) && !b.awaitsVerification(other)
+			b.Draft.MayConduct(other) && !wait.awaitsVerification(other)
 	}
 	for _, segment := range b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments {
 		for _, tag := range b.Draft.ListSegmentTags(segment) {

@@ -1,6 +1,7 @@
 package blocking
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -12,7 +13,10 @@ import (
 //
 // No confirmed tag needs that: a lost entry follows it in the log, so a lost close onto it had its own blocks first.
 // Such a switch therefore counts as open until it should have been verified. Meanwhile a tag beside it is not
-// confirmed, and loses no block.
+// confirmed, and loses no block. The same holds for good beyond the nearest maxCrossedCount, since the ties of a
+// silent region would otherwise make each of its tags hold every recloser there.
+
+const maxCrossedCount = 16
 
 // verificationMargin is the time for fencing and polls, on top of that in which a lost close may still move a switch.
 const verificationMargin = 5 * time.Second
@@ -33,9 +37,23 @@ func (b *Blocker) endVerificationWait() {
 	}
 }
 
-// awaitsVerification reports that nothing but the election puts the open switch sw in doubt, which may soon end.
-func (b *Blocker) awaitsVerification(sw grid.SwitchIndex) bool {
-	record := b.Draft.Switch(sw)
-	return b.verificationEnd != 0 && record.Unverified && !b.Draft.IsClosed(sw) && !record.Pending.GetClose() &&
-		!b.Draft.MayReclose(sw) && b.Model.Switches[sw].Remote
+// verificationWait tells where one search for paths ends.
+type verificationWait struct {
+	*Blocker
+	// crossed lists the unverified switches that the search has passed.
+	crossed []grid.SwitchIndex
+}
+
+// awaitsVerification reports that nothing but the election puts the open switch sw in doubt, and that either this may
+// soon end, or the search has passed maxCrossedCount others.
+func (w *verificationWait) awaitsVerification(sw grid.SwitchIndex) bool {
+	if record := w.Draft.Switch(sw); !record.Unverified || w.Draft.IsClosed(sw) || record.Pending.GetClose() ||
+		w.Draft.MayReclose(sw) || !w.Model.Switches[sw].Remote || slices.Contains(w.crossed, sw) {
+		return false
+	}
+	if w.verificationEnd != 0 || len(w.crossed) == maxCrossedCount {
+		return true
+	}
+	w.crossed = append(w.crossed, sw)
+	return false
 }

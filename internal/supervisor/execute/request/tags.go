@@ -14,6 +14,12 @@ import (
 // It covers two heartbeats.
 const orphanDetectionTime = 8 * time.Second
 
+// A tag that waits is examined again after its wait so far over tagRetryDivisor, and at most after maxTagRetryDelay.
+const (
+	tagRetryDivisor  = 20
+	maxTagRetryDelay = 2 * time.Second
+)
+
 // PlaceTag logs a tag on a bus or on a switch; the other is grid.None. The tag
 // blocks admission from now on, and is confirmed once it is safe to rely on. Its holder attests openFuses.
 // An attestation that may precede a closed mark has no effect.
@@ -81,7 +87,7 @@ func (h *Handler) ClearRemovedAddress(address uint32, version uint64) {
 }
 
 // ConfirmTags confirms the tags that have become safe to rely on.
-func (h *Handler) ConfirmTags() { h.tagTimers.RunDue(h.Now, nil, h.confirmTag) }
+func (h *Handler) ConfirmTags() { h.tagTimers.RunDue(h.Now, h.StartWalkBudget(), h.confirmTag) }
 
 // GetTagDeadline returns when ConfirmTags is next due.
 func (h *Handler) GetTagDeadline() time.Duration { return h.tagTimers.GetDeadline() }
@@ -96,7 +102,8 @@ func (h *Handler) confirmTag(id uint64) {
 	}
 	isBlocked := h.releaser.Blocker.RequireBlocks(tag, grid.None)
 	if !isBlocked || h.Progress.SecuredIndex < tag.Version || !h.isTagEffective(tag) {
-		h.tagTimers.Schedule(id, h.Now+term.StepInterval)
+		delay := min(max((h.Now-h.tagsSeenAt[id])/tagRetryDivisor, term.StepInterval), maxTagRetryDelay)
+		h.tagTimers.Schedule(id, h.Now+delay)
 		return
 	}
 	delete(h.tagsSeenAt, id)

@@ -26,6 +26,7 @@ type termServices interface {
 	ProveSourceVoltage(source grid.SourceIndex, since time.Duration) bool
 	RefreshForecast()
 	ReissueGrants(sw grid.SwitchIndex)
+	StartWalkBudget() (hasBudget func() bool)
 	StampLogTime() time.Duration
 	ToLocalTime(logTimeMS uint64) time.Duration
 	WakeAllAreas()

@@ -25,3 +25,12 @@ func (t *Term) StartEstimateBudget() (hasBudget func() bool) {
 	limit := t.GetEstimateWork() + maxEstimateWork
 	return func() bool { return t.GetEstimateWork() < limit }
 }
+
+// maxWalkWork is the number of segments that walks visit in a few milliseconds.
+const maxWalkWork = 100_000
+
+// StartWalkBudget returns a function that reports whether the walks since this call have visited under maxWalkWork segments.
+func (t *Term) StartWalkBudget() (hasBudget func() bool) {
+	limit := t.Walker.VisitCount + maxWalkWork
+	return func() bool { return t.Walker.VisitCount < limit }
+}
