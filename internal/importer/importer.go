@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/importer/sharing"
 	"fenmark.example/fenmark/internal/util/input"
 )
 
@@ -124,19 +125,17 @@ func (c *circuit) convertBalanced(name string, text []byte, options Options) (ne
 
 // note is one kind of loss or assumption, with the elements that it affects.
 type note struct {
-	text           string
-	elements       []string
-	isListedInFull bool
+	text     string
+	elements []string
 }
 
-// addNote adds elements to the note with text, and returns it. The result is valid until the next call.
-func (c *circuit) addNote(text string, elements ...string) *note {
+// addNote adds elements to the note with text.
+func (c *circuit) addNote(text string, elements ...string) {
 	index := slices.IndexFunc(c.notes, func(n note) bool { return n.text == text })
 	if index < 0 {
 		index, c.notes = len(c.notes), append(c.notes, note{text: text})
 	}
 	c.notes[index].elements = append(c.notes[index].elements, elements...)
-	return &c.notes[index]
 }
 
 func (c *circuit) formatNotes() []string {
@@ -144,7 +143,7 @@ func (c *circuit) formatNotes() []string {
 	var lines []string
 	for _, n := range c.notes {
 		line := n.text
-		if count := len(n.elements); count > maxListedElements && !n.isListedInFull {
+		if count := len(n.elements); count > maxListedElements && n.text != sharing.Note {
 			line += fmt.Sprintf(
 				": %s and %d more",
 				strings.Join(n.elements[:maxListedElements], ", "),

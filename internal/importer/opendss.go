@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -22,11 +23,11 @@ func IsOpenDSS(name string, text []byte) bool {
 
 // convertOpenDSS returns nil after a problem. It adds no switch but the feeders' breakers.
 func (c *circuit) convertOpenDSS(path string, text []byte, options Options) *grid.Network {
-	network := opendss.Convert(path, text, c.problems, func(text string, ids ...string) { c.addNote(text, ids...) })
+	network := opendss.Convert(path, text, c.problems, c.addNote)
 	if c.problems.Err() != nil {
 		return nil
 	}
-	if network.MinVoltagePU = options.MinVoltagePU; network.MinVoltagePU == nil {
+	if network.MinVoltagePU = cmp.Or(options.MinVoltagePU, network.MinVoltagePU); network.MinVoltagePU == nil {
 		c.addNote(defaultVoltageNote)
 	}
 	if options.Remote != RemoteList {

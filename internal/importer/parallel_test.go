@@ -4,6 +4,8 @@ import (
 	"math"
 	"strings"
 	"testing"
+
+	"fenmark.example/fenmark/internal/importer/sharing"
 )
 
 func TestParallelSupplyIsRatedByItsTrueShares(t *testing.T) {
@@ -58,7 +60,7 @@ func TestParallelSupplyIsRatedByItsTrueShares(t *testing.T) {
 			n.addLoad(1, 1)
 			model, notes := n.importModel(t)
 			if actual := model.Sources[0].RatingKVA; math.Abs(actual-test.expectedKVA) > 1 ||
-				strings.Contains(notes, sharedRatingNote) {
+				strings.Contains(notes, sharing.Note) {
 				t.Errorf("rating_kva is %g and the notes are %q, expected %g and no shared rating", actual, notes, test.expectedKVA)
 			}
 		})

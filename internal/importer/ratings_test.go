@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/importer/sharing"
 	"fenmark.example/fenmark/internal/powerflow"
 )
 
@@ -179,7 +180,7 @@ func TestTightestRatingInSeriesApplies(t *testing.T) {
 			test.build(n)
 			model, notes := n.importModel(t)
 			requireValues(t, map[string][2]float64{"the tightest rating": {findTightestRatingA(t, model, "1"), 100}})
-			if strings.Contains(notes, sharedRatingNote) {
+			if strings.Contains(notes, sharing.Note) {
 				t.Errorf("notes are %q, expected no shared rating", notes)
 			}
 		})

@@ -4,45 +4,9 @@ import (
 	"fmt"
 	"math/cmplx"
 	"slices"
+
+	"fenmark.example/fenmark/internal/importer/sharing"
 )
-
-// A network has no limit on the sum of several sources or feeders. An element that they share is therefore divided
-// among them, so that it keeps its rating while each of them keeps its own.
-
-const (
-	sharedRatingNote = "assumed: sources or feeders that share a rating have fixed parts of it, by their loads and own ratings"
-	// minRatingKVA replaces a rating that nothing is left of, since 0 is unlimited.
-	minRatingKVA = 1
-)
-
-// claim is one user of a shared rating. The shared element carries share times its flow.
-type claim struct {
-	share, loadKVA, ratingKVA float64
-}
-
-// divideRating lowers the ratings of claims until they fit capacityKVA together, and reports whether any fell. Each
-// keeps its load and the same fraction of its headroom. If the loads alone do not fit, those are scaled down.
-func divideRating(capacityKVA float64, claims []claim) (isLowered bool) {
-	const roundingError = 1e-5
-	loadKVA, ratingKVA := 0.0, 0.0
-	for i := range claims {
-		c := &claims[i]
-		c.loadKVA = min(c.loadKVA, c.ratingKVA)
-		loadKVA, ratingKVA = loadKVA+c.share*c.loadKVA, ratingKVA+c.share*c.ratingKVA
-	}
-	if capacityKVA = max(capacityKVA, 0); ratingKVA <= capacityKVA*(1+roundingError) {
-		return false
-	}
-	for i := range claims {
-		if c := &claims[i]; loadKVA > capacityKVA {
-			c.ratingKVA = c.loadKVA * capacityKVA / loadKVA
-		} else {
-			c.ratingKVA = c.loadKVA + (c.ratingKVA-c.loadKVA)*(capacityKVA-loadKVA)/(ratingKVA-loadKVA)
-		}
-		claims[i].ratingKVA = max(claims[i].ratingKVA, minRatingKVA)
-	}
-	return true
-}
 
 // sumSuppliedLoads returns, by bus, its gross load and that of all the buses that it supplies in the normal state.
 func (c *circuit) sumSuppliedLoads() []complex128 {
@@ -98,20 +62,22 @@ func (c *circuit) divideCouplerRatings() {
 	}
 	for _, coupler := range c.sharedCouplers {
 		feeders := slices.DeleteFunc(coupler.feeders, func(b *branch) bool { return !isKept[b] })
-		claims := make([]claim, len(feeders))
+		claims := make([]sharing.Claim, len(feeders))
 		for i, b := range feeders {
 			// A feeder with no rating claims more than the whole.
 			unlimitedKVA := 2 * coupler.ratingKVA / coupler.share
-			claims[i] = claim{share: coupler.share, ratingKVA: selectTighterRating(c.getSeriesRatingKVA(b), unlimitedKVA)}
+			claims[i] = sharing.Claim{
+				Share: coupler.share, RatingKVA: selectTighterRating(c.getSeriesRatingKVA(b), unlimitedKVA),
+			}
 			for _, end := range b.ends {
 				if c.buses[end].parent == b {
-					claims[i].loadKVA = cmplx.Abs(loads[end])
+					claims[i].LoadKVA = cmplx.Abs(loads[end])
 				}
 			}
 		}
-		if divideRating(coupler.ratingKVA-coupler.share*cmplx.Abs(coupler.busLoad), claims) {
+		if sharing.DivideRating(coupler.ratingKVA-coupler.share*cmplx.Abs(coupler.busLoad), claims) {
 			for i, b := range feeders {
-				c.limitBranch(b, claims[i].ratingKVA)
+				c.limitBranch(b, claims[i].RatingKVA)
 			}
 			c.noteSharedRating(coupler.id, coupler.ratingKVA)
 		}
@@ -119,5 +85,5 @@ func (c *circuit) divideCouplerRatings() {
 }
 
 func (c *circuit) noteSharedRating(id string, ratingKVA float64) {
-	c.addNote(sharedRatingNote, fmt.Sprintf("%s (%.0f kVA)", id, ratingKVA)).isListedInFull = true
+	c.addNote(sharing.Note, fmt.Sprintf("%s (%.0f kVA)", id, ratingKVA))
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/cmplx"
 	"slices"
+
+	"fenmark.example/fenmark/internal/importer/sharing"
 )
 
 // reduceUpstream gives each source below a transformer the Thevenin impedance of the
@@ -93,16 +95,16 @@ func (f *circuitFlow) divideUpstreamRatings(upstream []*branch, uses []upstreamU
 	loads := f.sumSuppliedLoads()
 	for i, b := range upstream {
 		use, ratingKVA := &uses[i], f.getSeriesRatingKVA(b)
-		claims := make([]claim, len(use.sources))
+		claims := make([]sharing.Claim, len(use.sources))
 		for j, s := range use.sources {
-			claims[j] = claim{use.shares[j], cmplx.Abs(loads[s.bus]), s.ratingKVA}
+			claims[j] = sharing.Claim{Share: use.shares[j], LoadKVA: cmplx.Abs(loads[s.bus]), RatingKVA: s.ratingKVA}
 		}
 		foreignKVA := 1000 * cmplx.Abs(f.getSeriesCurrent(b, f.voltages)-use.current)
-		if !divideRating(ratingKVA-foreignKVA, claims) {
+		if !sharing.DivideRating(ratingKVA-foreignKVA, claims) {
 			continue
 		}
 		for j, s := range use.sources {
-			s.ratingKVA = claims[j].ratingKVA
+			s.ratingKVA = claims[j].RatingKVA
 		}
 		if len(claims) > 1 {
 			f.noteSharedRating(b.id, ratingKVA)

@@ -45,6 +45,9 @@ func (o *Object) String() string { return o.Class + "." + o.Name }
 // OpenProperty is the name of the Property that stands for an Open or Close command. Its value is yes or no.
 const OpenProperty = "(open)"
 
+// NormalPercentProperty is the name of the Property that `Set %Normal` adds to each line that exists.
+const NormalPercentProperty = "%normal"
+
 // SolveOption is the name of the option that stands for a Solve command.
 const SolveOption = "(solve)"
 
@@ -170,7 +173,8 @@ func (r *interpreter) runCommand(command string, parameters []parameter) {
 
 // options is in the order that abbreviations rely on. Any other option is kept under its own spelling.
 var options = strings.Fields("mode frequency loadmodel loadmult voltagebases controlmode genmult " +
-	"defaultbasefrequency basefrequency earthmodel cktmodel allocationfactors cfactors datapath kvll kvln year")
+	"defaultbasefrequency basefrequency earthmodel cktmodel allocationfactors cfactors datapath kvll kvln year " +
+	"normvminpu emergvminpu %normal")
 
 func (r *interpreter) addOptions(command string, parameters []parameter) {
 	for _, p := range parameters {
@@ -185,6 +189,11 @@ func (r *interpreter) addOptions(command string, parameters []parameter) {
 		}
 		if p.name == "datapath" {
 			r.directory = r.resolvePath(p.value)
+		}
+		for _, object := range r.Objects {
+			if p.name == "%normal" && object.Class == "line" {
+				r.addProperty(object, NormalPercentProperty, p.value)
+			}
 		}
 		r.Options = append(r.Options, Property{p.name, p.value, r.location, r.commandCount})
 	}

@@ -169,9 +169,7 @@ func (e *emitter) mergeLine(u *bundle, b *branch) {
 	if u.phases |= phases; b.line.ratingA > 0 {
 		u.ratingA = min(u.ratingA, b.line.ratingA)
 	}
-	if b.line.hasDefaultRating {
-		e.addNote("assumed: lines and switches without normamps have OpenDSS's default of 400 A", b.Name)
-	}
+	e.noteLineRating(b)
 }
 
 func invertPhases(m *phase.Matrix, set phase.Set) *phase.Matrix {

@@ -30,6 +30,9 @@ type circuit struct {
 	shuntByObject  map[*dss.Object]*shunt
 	lineCodes      map[referenceKey]*conductors
 
+	// voltageLimits holds the lower limits that options and loads state.
+	voltageLimits []value
+
 	// supplied lists the energized buses in breadth-first order.
 	supplied []*bus
 	voltages []complex128
@@ -108,7 +111,9 @@ func Convert(path string, text []byte, problems *input.Error, addNote func(strin
 
 func (c *circuit) readOptions() {
 	c.settings = settings{frequencyHz: 60, loadFactor: 1, generationFactor: 1}
-	for _, v := range c.listValues(&dss.Object{Class: "set", Name: "option", Properties: c.script.Options}) {
+	values := c.listValues(&dss.Object{Class: "set", Name: "option", Properties: c.script.Options})
+	c.keepVoltageLimits(values, "normvminpu", "emergvminpu")
+	for _, v := range values {
 		switch v.Name {
 		case "defaultbasefrequency", "basefrequency":
 			c.frequencyHz = v.parsePositive()

@@ -24,7 +24,7 @@ type emitter struct {
 func (c *circuit) emitNetwork() *grid.Network {
 	e := &emitter{
 		circuit:    c,
-		network:    &grid.Network{Format: grid.Format},
+		network:    &grid.Network{Format: grid.Format, MinVoltagePU: c.selectVoltageLimit()},
 		indexByBus: map[*bus]int{},
 		usedIDs:    map[string]bool{},
 	}

@@ -51,8 +51,9 @@ func (c *circuit) readEarth(object *dss.Object) earth {
 
 // wire is one conductor of a geometry, in metres and ohms per metre.
 type wire struct {
-	x, height                                        float64
-	acResistance, dcResistance, gmr, radius, ratingA float64
+	x, height                               float64
+	acResistance, dcResistance, gmr, radius float64
+	ampacity
 	// neutral is the concentric neutral of a cable as one conductor, or nil. Its radius is that of its strands' circle.
 	neutral               *wire
 	strandCount           float64
@@ -88,8 +89,9 @@ func (c *circuit) readWire(reference value, class string) wire {
 		dcResistance: cmp.Or(numbers["rdc"], numbers["rac"]/acResistanceRatio) / resistanceUnit,
 		gmr:          cmp.Or(numbers["gmrac"]*gmrUnit, numbers["radius"]*unit*roundGMRRatio),
 		radius:       cmp.Or(numbers["radius"]*unit, numbers["gmrac"]*gmrUnit/roundGMRRatio),
-		ratingA:      cmp.Or(numbers["normamps"], numbers["emergamps"]/emergencyRatio),
 	}
+	normalA, emergencyA := max(0, numbers["normamps"]), max(0, numbers["emergamps"])
+	w.ampacity = ampacity{cmp.Or(normalA, emergencyA/emergencyRatio), cmp.Or(emergencyA, normalA*emergencyRatio)}
 	if class == "cndata" {
 		count, radius := numbers["k"], (numbers["diacable"]-numbers["diastrand"])*unit/2
 		strandGMR := cmp.Or(numbers["gmrstrand"]*gmrUnit, numbers["diastrand"]*unit*roundGMRRatio/2)
@@ -106,7 +108,7 @@ func (c *circuit) readWire(reference value, class string) wire {
 // readGeometry returns the conductors of a LineGeometry, for one metre.
 func (c *circuit) readGeometry(reference value, e earth) conductors {
 	values, _ := reference.findReference("linegeometry")
-	k := c.newConductors()
+	k, stated := c.newConductors(), ampacity{}
 	wires, positions := make([]wire, 3), make([][3]float64, 3) // x, height and their unit
 	active, phaseCount, unitMetres, isReduced := 0, 3, 0.3048, false
 	for _, v := range values {
@@ -129,9 +131,10 @@ func (c *circuit) readGeometry(reference value, e earth) conductors {
 		case "reduce":
 			isReduced = v.parseBool()
 		default:
-			v.assignNumber(
-				map[string]*float64{"x": &positions[active][0], "h": &positions[active][1], "normamps": &k.ratingA},
-			)
+			v.assignNumber(map[string]*float64{
+				"x": &positions[active][0], "h": &positions[active][1],
+				"normamps": &stated.ratingA, "emergamps": &stated.emergencyA,
+			})
 			v.refuseAny("spacing", "wires", "cncables", "tscable", "tscables")
 		}
 	}
@@ -145,7 +148,16 @@ func (c *circuit) readGeometry(reference value, e earth) conductors {
 	}
 	k.setImpedance(e.computeImpedance(wires).reduceTo(kept))
 	k.capacitanceNF = computeCapacitance(wires).selectIndexes(kept).scaleBy(1e9)
-	k.unitMetres, k.ratingA = 1, cmp.Or(k.ratingA, wires[0].ratingA)
+	// OpenDSS takes the first wire's ratings, which would overload a thinner wire on another phase.
+	for _, w := range wires[:min(phaseCount, len(wires))] {
+		if w.ratingA > 0 && (k.ratingA == 0 || w.ratingA < k.ratingA) {
+			k.ampacity = w.ampacity
+		}
+	}
+	k.unitMetres, k.ratingA = 1, cmp.Or(max(0, stated.ratingA), k.ratingA)
+	if stated.emergencyA > 0 {
+		k.setEmergencyRating(stated.emergencyA)
+	}
 	if total := k.resistance[0][0] + k.capacitanceNF[0][0]; len(values) > 0 &&
 		(cmplx.IsNaN(total) || cmplx.IsInf(total)) {
 		reference.reportProblem(

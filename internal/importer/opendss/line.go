@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	defaultRatingA = 400
 	// minImpedanceOhm is added to each conductor, so that an ideal switch has an admittance.
 	minImpedanceOhm = 1e-7
 )
@@ -36,7 +35,8 @@ type conductors struct {
 	// resistance, reactance and capacitanceNF are nil while the sequence values apply.
 	resistance, reactance, capacitanceNF dense
 	// unitMetres is 0 if the values are in the unit of the line's length.
-	unitMetres, ratingA, frequencyHz float64
+	unitMetres, frequencyHz float64
+	ampacity
 }
 
 func (c *circuit) newConductors() conductors {
@@ -77,7 +77,7 @@ func (k *conductors) fillMatrices(isLine bool) {
 
 // applyValue reports whether v replaces an impedance or a capacitance.
 func (k *conductors) applyValue(v value, isLine bool) bool {
-	switch v.Name {
+	switch k.applyRating(v); v.Name {
 	case "phases", "nphases":
 		if count := v.parseCount(maxConductorCount); count != k.count {
 			if k.resistance != nil && isLine {
@@ -85,8 +85,6 @@ func (k *conductors) applyValue(v value, isLine bool) bool {
 			}
 			k.count, k.resistance = count, nil
 		}
-	case "normamps":
-		k.ratingA = v.parseNumber()
 	case "basefreq":
 		k.frequencyHz = v.parsePositive()
 	case "rmatrix", "xmatrix", "cmatrix":
@@ -219,6 +217,7 @@ func (l *line) buildAdmittance() dense {
 
 func (c *circuit) readReactor(object *dss.Object) {
 	connection, l := newConnection(), &line{}
+	var rating ampacity
 	kvar, r, x, secondBus := 100.0, 0.0, math.NaN(), ""
 	for _, v := range c.listValues(object) {
 		switch connection.applyValue(v); v.Name {
@@ -232,7 +231,8 @@ func (c *circuit) readReactor(object *dss.Object) {
 		case "lmh":
 			x = v.parseNumber() * 2 * math.Pi * c.frequencyHz / 1000
 		default:
-			v.assignNumber(map[string]*float64{"r": &r, "x": &x, "normamps": &l.ratingA})
+			v.assignNumber(map[string]*float64{"r": &r, "x": &x})
+			rating.applyRating(v)
 			v.refuseAny("rmatrix", "xmatrix", "parallel", "rp", "z1", "z2", "z0")
 		}
 	}
@@ -241,6 +241,7 @@ func (c *circuit) readReactor(object *dss.Object) {
 	}
 	if z := complex(r, x); !isGround(secondBus) {
 		l.impedance, l.charging = newSequenceMatrix(connection.phaseCount, z, z), newDense(connection.phaseCount)
+		l.ratingA = cmp.Or(rating.ratingA, rating.emergencyA)
 		c.addLine(object, l, [2]string{connection.busText, secondBus})
 	} else {
 		c.addShunt(object, connection).admittance = 1 / complex(max(cmplx.Abs(z), minImpedanceOhm), 0) *

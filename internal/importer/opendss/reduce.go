@@ -46,6 +46,7 @@ func (e *emitter) emitSources() {
 		}
 	}
 	upstream := matrix.FactorMatrix()
+	var sourceBuses []*bus
 	for _, b := range e.supplied {
 		if b.role == roleSource && b.getPhases() != phase.All {
 			e.reportObject(
@@ -56,8 +57,10 @@ func (e *emitter) emitSources() {
 			)
 		} else if b.role == roleSource {
 			e.emitSource(b, upstream)
+			sourceBuses = append(sourceBuses, b)
 		}
 	}
+	e.rateSources(sourceBuses, upstream)
 	for _, b := range e.branches {
 		for _, t := range b.terminals {
 			if b.isUpstream() && b.isEnergized() && t.bus.role != roleSource && t.bus.role != roleUpstream {
@@ -92,7 +95,7 @@ func computeSourceImpedance(b *bus, upstream sparse.Factorization) (impedance ph
 // emitSource chooses the voltages behind the impedance that give the bus its solved voltages.
 func (e *emitter) emitSource(b *bus, upstream sparse.Factorization) {
 	record := grid.SourceRecord{ID: e.reserveID("source", b.parent.Name), Bus: b.name, KV: roundNumber(b.kv)}
-	e.rateSource(b, &record)
+	e.describeSubstation(b, &record)
 	impedance, currents := computeSourceImpedance(b, upstream), e.sumPhaseCurrents(b, (*branch).isUpstream)
 	var voltages phase.Vector
 	for p := range phase.Count {
@@ -113,102 +116,16 @@ func (e *emitter) emitSource(b *bus, upstream sparse.Factorization) {
 	e.network.Sources = append(e.network.Sources, record)
 }
 
-// rateSource sets the rating to the total power that fills the first of the bus's substation transformers.
-func (e *emitter) rateSource(at *bus, record *grid.SourceRecord) {
-	totalKVA, highestLoading, nameplateKVA := 0.0, 0.0, 0.0
+// describeSubstation sets the no-load loss of the transformers at a source's bus, and notes their fixed taps.
+func (e *emitter) describeSubstation(at *bus, record *grid.SourceRecord) {
 	for _, b := range at.branches {
 		t := b.transformer
 		if t == nil || !b.isUpstream() || !b.isEnergized() {
 			continue
 		}
-		index := slices.IndexFunc(b.terminals, func(t terminal) bool { return t.bus == at })
-		kva, ratingKVA := cmplx.Abs(
-			e.computePower(b, index),
-		), t.getRatingKVA()*min(
-			1,
-			t.windings[index].kva/t.windings[0].kva,
-		)
-		totalKVA, highestLoading, nameplateKVA = totalKVA+kva, max(
-			highestLoading,
-			kva/ratingKVA,
-		), nameplateKVA+ratingKVA
 		record.NoLoadKW += roundNumber(t.noLoadLoss / 100 * t.windings[0].kva)
 		if slices.ContainsFunc(t.windings, func(w winding) bool { return w.control != nil }) {
 			e.addNote("assumed: substation transformers keep their taps of the normal state", b.Name)
 		}
-	}
-	const minLoading = 0.01
-	if record.RatingKVA = nameplateKVA; highestLoading > minLoading {
-		record.RatingKVA = roundNumber(totalKVA / highestLoading)
-	} else if nameplateKVA == 0 {
-		e.addNote("assumed: sources without a rating are unlimited", record.ID)
-	}
-}
-
-// foldSecondaries replaces each service transformer, and all below it, with the power that it draws in the solution.
-func (e *emitter) foldSecondaries() {
-	isVisited := map[*bus]bool{}
-	for _, first := range e.supplied {
-		if first.role != roleSecondary || isVisited[first] {
-			continue
-		}
-		primary, members, isService := first.getSupplyingBus(), []*bus{first}, map[*branch]bool{}
-		var generation complex128
-		isVisited[first] = true
-		for next := 0; next < len(members); next++ {
-			for _, s := range members[next].shunts {
-				_, own := s.splitPower()
-				generation += own
-				e.getRecord(primary).Customers += s.customers
-			}
-			for _, b := range members[next].branches {
-				for _, t := range b.terminals {
-					switch {
-					case !b.isEnergized() || isVisited[t.bus]:
-					case t.bus.role == roleSecondary:
-						isVisited[t.bus], members = true, append(members, t.bus)
-					case t.bus == primary:
-						isService[b] = true
-					default:
-						e.reportObject(
-							b.Object,
-							"joins buses %s and %s through a secondary network, which is not supported",
-							primary.name,
-							t.bus.name,
-						)
-					}
-				}
-			}
-		}
-		e.addServiceLoad(primary, e.sumPhaseCurrents(primary, func(b *branch) bool { return isService[b] }), generation)
-		e.addNote("assumed: service transformers and all below them are constant loads, with their losses, "+
-			"and have no limits of their own", first.parent.Name)
-	}
-}
-
-// addServiceLoad adds loads that draw currents, net of generation. They lie between phases if no current returns.
-func (e *emitter) addServiceLoad(b *bus, currents phase.Vector, generation complex128) {
-	const maxDeltaResidual = 1e-3
-	var phases []int
-	largest := 0.0
-	for p, current := range currents {
-		if current != 0 {
-			phases, largest = append(phases, p), max(largest, cmplx.Abs(current))
-		}
-	}
-	isDelta := len(phases) > 1 && cmplx.Abs(currents[0]+currents[1]+currents[2]) < maxDeltaResidual*largest
-	count := len(phases)
-	if isDelta && count == 2 {
-		count = 1
-	}
-	for index, p := range phases[:count] {
-		pair, current, share := [2]int{p + 1}, currents[p], generation/complex(float64(count), 0)
-		if q := phases[(index+1)%len(phases)]; isDelta {
-			pair[1], current = q+1, (currents[p]-currents[q])/complex(float64(len(phases)), 0)
-		}
-		load := e.getVolts(b, pair)*cmplx.Conj(current)/1000 + share
-		// Generation that is unequal among the phases must not leave a negative load.
-		surplus := complex(max(0, -real(load)), 0)
-		e.addLoad(b, pair, load+surplus, share+surplus)
 	}
 }

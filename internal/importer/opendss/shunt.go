@@ -140,6 +140,7 @@ func (c *circuit) readLoad(object *dss.Object) {
 	case "kwh":
 		kw = numbers["kwh"] / (24 * numbers["kwhdays"]) * numbers["cfactor"]
 	}
+	c.keepVoltageLimits(c.listValues(object), "vminnorm", "vminemerg")
 	s := c.addShunt(object, k)
 	if s.power, s.customers = complex(kw, computeKVAR(kw, powerFactor)), int(numbers["numcust"]); form == "kvar" {
 		s.power = complex(kw, numbers["kvar"])

@@ -92,13 +92,13 @@ func (c *circuit) buildMatrix(isSelected func(*branch) bool) sparse.Matrix {
 	return matrix
 }
 
-// factorCircuit factors the admittances of all branches, capacitors and reactors.
-func (c *circuit) factorCircuit() sparse.Factorization {
+// buildCircuitMatrix returns the admittances of all branches, capacitors and reactors.
+func (c *circuit) buildCircuitMatrix() sparse.Matrix {
 	matrix := c.buildMatrix(func(*branch) bool { return true })
 	for _, s := range c.shunts {
 		s.addToMatrix(matrix)
 	}
-	return matrix.FactorMatrix()
+	return matrix
 }
 
 func (s *shunt) addToMatrix(matrix sparse.Matrix) {
@@ -125,9 +125,9 @@ func (c *circuit) drawCurrent(injections []complex128, s *shunt, power complex12
 	}
 }
 
-// iterateVoltages iterates on current injections from the present voltages, and reports whether they converge.
-func (c *circuit) iterateVoltages(admittances sparse.Factorization) bool {
-	sources, next := make([]complex128, len(c.voltages)), make([]complex128, len(c.voltages))
+// listSourceCurrents returns the Norton current of the voltage sources into each node.
+func (c *circuit) listSourceCurrents() []complex128 {
+	sources := make([]complex128, len(c.voltages))
 	for _, b := range c.branches {
 		for conductor, current := range b.injected {
 			if index := b.listIndexes()[conductor]; index != ground && !b.isOpen {
@@ -135,6 +135,16 @@ func (c *circuit) iterateVoltages(admittances sparse.Factorization) bool {
 			}
 		}
 	}
+	return sources
+}
+
+// iterateVoltages iterates on current injections from the present voltages, and reports whether they converge.
+func (c *circuit) iterateVoltages(admittances sparse.Factorization) bool {
+	return c.iterateFromSources(admittances, c.listSourceCurrents())
+}
+
+func (c *circuit) iterateFromSources(admittances sparse.Factorization, sources []complex128) bool {
+	next := make([]complex128, len(c.voltages))
 	for range maxIterationCount {
 		copy(next, sources)
 		for _, s := range c.shunts {
@@ -200,7 +210,7 @@ func (c *circuit) holdSetpoints(admittances sparse.Factorization) bool {
 func (c *circuit) solveControls() {
 	const maxRoundCount = 100
 	for round := 0; ; round++ {
-		if !c.holdSetpoints(c.factorCircuit()) {
+		if !c.holdSetpoints(c.buildCircuitMatrix().FactorMatrix()) {
 			c.problems.Addf("the circuit's load flow has no solution at constant power; " +
 				"check the units of its loads and impedances")
 			return

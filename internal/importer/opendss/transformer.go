@@ -108,6 +108,10 @@ func (t *transformer) applyValue(v value) {
 	case "%loadloss":
 		t.windings[0].resistance = v.parseNumber() / 2
 		t.windings[1].resistance = t.windings[0].resistance
+	case "emerghkva":
+		if kva := v.parseNumber(); kva > 0 && kva < t.getRatingKVA() {
+			t.limit = kva
+		}
 	case "leadlag":
 		t.isLowSideLeading = v.parseKeyword("lag", "ansi", "lead", "euro") >= 2
 	case "%noloadloss", "%imag", "ppm_antifloat", "normhkva":
@@ -146,7 +150,7 @@ func (c *circuit) readTransformer(object *dss.Object) {
 }
 
 // getRatingKVA returns `normhkva`, or else the nameplate rating.
-func (t *transformer) getRatingKVA() float64 { return cmp.Or(t.limit, t.windings[0].kva) }
+func (t *transformer) getRatingKVA() float64 { return cmp.Or(max(0, t.limit), t.windings[0].kva) }
 
 // getRatedVolts returns the voltage of one coil of a winding at tap 1.
 func (t *transformer) getRatedVolts(index int) float64 {

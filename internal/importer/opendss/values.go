@@ -186,3 +186,12 @@ func (c *circuit) parseTerminal(object *dss.Object, text string, phaseCount, con
 	}
 	return t
 }
+
+func findLastValue(values []value, name string) (last value, isSet bool) {
+	for _, v := range slices.Backward(values) {
+		if v.Name == name {
+			return v, true
+		}
+	}
+	return last, false
+}
