@@ -24,7 +24,8 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.ReleaseHoldRequest:
 		segment := model.GetSegmentOfBus(r.GetBus())
 		segments, switches := w.leader.ListReleased(segment)
-		return w.advisor.PredictHoldRelease(segment, segments, switches)
+		return append(w.advisor.PredictHoldRelease(segment, segments, switches),
+			w.advisor.PredictMarkAttestation(w.leader.ListAttested(segment))...)
 	case *fenmarkv1.OperateSwitchRequest:
 		return w.advisor.PredictMove(model.SwitchByID[r.GetSwitch()], r.GetPosition() == fenmarkv1.Position_POSITION_CLOSED)
 	case *fenmarkv1.DecidePlanRequest:

@@ -161,7 +161,7 @@ func (w writer) completeOrder(r *fenmarkv1.CompleteOrderRequest) (action, *fenma
 		return nil, refusal
 	}
 	moves, refusal := w.listFinalMoves(order, r)
-	return withoutID(func() { w.leader.EndOrder(order, moves) }), refusal
+	return withoutID(func() { w.leader.CompleteOrder(order, moves) }), refusal
 }
 
 func (w writer) cancelOrder(r *fenmarkv1.CancelOrderRequest) (action, *fenmarkv1.Refusal) {

@@ -20,6 +20,7 @@ import (
 type View interface {
 	limits.State
 	Orders
+	OpenMarks
 	Allowances
 	IsDead(grid.SegmentIndex) bool
 	// CheckEnergize returns why closing the switch must not energize these
@@ -127,7 +128,14 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 	if err := c.checkAllowances(loaded, c.model.Feeders[feeder].Source, dead.Segments); err != nil {
 		return nil, err
 	}
-	return c.checkOrders(view, sw, dead.Segments, peakScale)
+	energized, err := c.checkOrders(view, sw, dead.Segments, peakScale)
+	if err == nil {
+		err = c.checkOpenMarks(view, sw, energized, peakScale)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return energized, nil
 }
 
 // CheckDeadClose returns the segments that a dead close of sw joins, or the reason why it is unsafe.

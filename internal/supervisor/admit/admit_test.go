@@ -59,6 +59,7 @@ func drawModel(t *testing.T, random *rand.Rand) *grid.Model {
 // testView implements View, and judges single states independently of the Checker.
 type testView struct {
 	limits.ExactForecast
+	OpenMarks
 	model                        *grid.Model
 	closed, inDoubt, closingDead []grid.SwitchIndex
 	tagged, cold                 grid.SegmentIndex
@@ -100,6 +101,8 @@ func (v *testView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) 
 }
 
 func (v *testView) IsOpenMarkContradicted(grid.SwitchIndex) bool { return false }
+
+func (v *testView) HasUnprovedOpens() bool { return false }
 
 func (v *testView) MayBeClosingDead(sw grid.SwitchIndex) bool {
 	return slices.Contains(v.closingDead, sw)

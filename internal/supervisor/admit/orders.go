@@ -23,8 +23,8 @@ const maxOrderStates = 64
 var (
 	errOrderedLoop = errors.New("a manual switch of an open switching order may be closed, and would make a loop " +
 		"or join two supplies; record its position first")
-	errOrderStates = fmt.Errorf("open switching orders allow more than %d arrangements of the feeder; "+
-		"record their finished steps first", maxOrderStates)
+	errOrderStates = fmt.Errorf("the feeder has more than %d possible arrangements; "+
+		"record the finished moves first", maxOrderStates)
 )
 
 // orderedView is the state after the close of sw, with some ordered switches moved.
@@ -55,7 +55,7 @@ func (c *Checker) checkOrders(
 		return energized, nil
 	}
 	reach := c.walker.WalkClosed(func(other grid.SwitchIndex) bool {
-		return other != sw && (view.IsClosed(other) || !c.model.Switches[other].Remote && view.IsOrdered(other))
+		return other != sw && c.mayConduct(view, other)
 	}, energized[0])
 	if reach.IsSupplied() || reach.HasLoop {
 		return nil, errOrderedLoop
@@ -68,14 +68,21 @@ func (c *Checker) checkOrders(
 			return nil, fmt.Errorf("a manual switch of an open switching order may be closed: %w", err)
 		}
 	}
-	if err := c.checkReservations(orderedView{withClosed: withClosed{view, sw}}, energized[0], peakScale); err != nil {
-		return nil, err
+	if err := c.checkReservations(orderedView{withClosed: withClosed{view, sw}}, reach.Segments, peakScale); err != nil {
+		return nil, fmt.Errorf("with the load that is reserved for an open switching order, %w", err)
 	}
 	return reach.Segments, nil
 }
 
-// checkReservations checks the limits of each feeder that may carry segment, with all that the orders may add to it.
-func (c *Checker) checkReservations(view orderedView, segment grid.SegmentIndex, peakScale float64) error {
+// mayConduct reports a closed switch, or an ordered one whose close no controller would report.
+func (c *Checker) mayConduct(view View, sw grid.SwitchIndex) bool {
+	return view.IsClosed(sw) || !c.model.Switches[sw].Remote && view.IsOrdered(sw)
+}
+
+// checkReservations checks the limits and the allowances of each feeder that may carry the first of energized, with
+// all that the ordered switches may add to it.
+func (c *Checker) checkReservations(view orderedView, energized []grid.SegmentIndex, peakScale float64) error {
+	segment := energized[0]
 	network := reservation.Network{Model: c.model, Walker: c.walker, IsClosed: view.IsClosed, IsOrdered: view.IsOrdered}
 	mayConduct := func(sw grid.SwitchIndex) bool { return view.IsClosed(sw) || view.IsOrdered(sw) }
 	for _, breaker := range c.walker.WalkClosed(mayConduct, segment).Breakers {
@@ -94,7 +101,10 @@ func (c *Checker) checkReservations(view orderedView, segment grid.SegmentIndex,
 				}
 				if carrier := c.model.Switches[path[len(path)-1]].Heads; c.model.Feeders[carrier].Source == source {
 					if violation := c.limits.Check(moved, carrier, peakScale); violation != nil {
-						return fmt.Errorf("with the load that is reserved for an open switching order, %s", violation)
+						return errors.New(violation.String())
+					}
+					if err := c.checkAllowances(moved, source, energized); err != nil {
+						return err
 					}
 				}
 			}

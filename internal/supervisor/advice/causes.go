@@ -109,7 +109,9 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 	}
 	reason := Reason{Cause: answer.Cause, Detail: answer.Detail, RejectedTies: slices.Clone(logged.RejectedTies)}
 	reason.NextAction = Advise("%s", cmp.Or(leaderAdvice[answer.Cause], leaderAdvice[CauseRestoring]))
-	if NeedsLineTest(answer.Cause) {
+	if sw, exists := a.model.SwitchByID[answer.MarkedSwitch]; exists && answer.Cause == CauseOpenMark {
+		reason.NextAction = a.AdviseOnOpenMark(sw)
+	} else if NeedsLineTest(answer.Cause) {
 		reason.Detail, reason.NextAction = a.explainUntested(segment, answer.Detail)
 	} else if answer.Cause == CausePositionUnknown {
 		reason.NextAction = a.adviseInspection(segment)

@@ -39,18 +39,17 @@ func (a *Advisor) IsLive(segment grid.SegmentIndex) bool {
 	return a.Supply.GetSupply(segment).Supply == supply.Live
 }
 
-// MayGainSupply reports a segment that switches which are closed, in doubt or under an order join to a source.
+// MayGainSupply reports a segment that the possible positions join to a source.
 func (a *Advisor) MayGainSupply(segment grid.SegmentIndex) bool {
-	return a.findPossibleSupplyPath(segment) != nil
-}
-
-func (a *Advisor) findPossibleSupplyPath(segment grid.SegmentIndex) []grid.SwitchIndex {
-	return a.walker.FindSupplyPath(a.current.MayConduct, segment)
+	return a.walker.FindSupplyPath(a.current.MayConduct, segment) != nil
 }
 
 // findSupplyingOrder returns an open order whose steps may have given supply to a segment that counts as dead, or nil.
 func (a *Advisor) findSupplyingOrder(segment grid.SegmentIndex) *statepb.Order {
-	for _, sw := range a.findPossibleSupplyPath(segment) {
+	if a.current.CountOrders() == 0 {
+		return nil
+	}
+	for _, sw := range a.walker.ListPossibleSupplyPaths(a.current.MayConduct, segment) {
 		if a.current.IsUnsettled(sw) && !a.current.IsClosed(sw) {
 			return a.current.FindSwitchOrder(sw)
 		}

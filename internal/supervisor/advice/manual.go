@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/util/wording"
@@ -89,6 +90,11 @@ func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex
 		if refusal, isRefusal := errors.AsType[*estimate.Refusal](err); isRefusal && refusal.Verdict.AllowsLineTest() {
 			action = a.adviseReport([]grid.SegmentIndex{refusal.Segment})
 			action.Text = fmt.Sprintf("Do NOT close %s by hand: %v. Have a crew patrol %s, then report it repaired.", id, err, action.Bus)
+			return action, false
+		}
+		if refusal, isRefusal := errors.AsType[*admit.OpenMarkError](err); isRefusal {
+			action = a.AdviseOnOpenMark(refusal.Switch)
+			action.Text = fmt.Sprintf("Do NOT close %s by hand yet: %v. %s", id, err, action.Text)
 			return action, false
 		}
 		if opens := a.findOpensWithinLimits(sw, start); opens != nil {

@@ -15,7 +15,7 @@ func (a *Advisor) ListUnknownSupplies(feeders ...grid.FeederIndex) (dangers []Da
 		return a.model.Segments[segment].Source == grid.None && !a.current.IsDead(segment) &&
 			slices.ContainsFunc(a.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 				return !a.model.Switches[sw].NormallyOpen && !a.current.MayBeClosed(sw)
-			}) && !a.MayGainSupply(segment)
+			}) && a.walker.FindSupplyPath(a.current.MayBeClosed, segment) == nil && a.findSupplyingOrder(segment) == nil
 	}
 	for _, side := range a.SelectSegments(isCutOff, feeders...) {
 		section := a.walker.WalkClosed(a.current.MayBeClosed, side).Segments

@@ -16,6 +16,7 @@ func TestRenamedOpenSwitchKeepsTheOutageOfItsLateral(t *testing.T) {
 	f.MoveByHand("s-x", scenario.PositionOpen)
 	f.MarkPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.ReportRepair("a2")
+	f.ReleaseHold("a2")
 	f.AdvanceTime(leadertest.CompactionTime)
 	f.ExpectOutages("x:faulted")
 	f.RequestModelEdit(leadertest.ChangeSwitch("s-x",

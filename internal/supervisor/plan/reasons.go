@@ -35,6 +35,8 @@ type Reason struct {
 	// RejectedTies has one "switch: why" entry for each switch that could have
 	// supplied the segment, directly or through other dead segments.
 	RejectedTies []string
+	// MarkedSwitch is the id of a switch whose unproved open mark is the cause, or "". The planner sets none.
+	MarkedSwitch string
 }
 
 // explainUnrestored returns a Reason for each outage segment that is dead in the final state.

@@ -95,7 +95,15 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 	return s
 }
 
-func (s *State) putSwitch(record *statepb.Switch) { s.switches[record.Index] = *record }
+func (s *State) putSwitch(record *statepb.Switch) {
+	sw := grid.SwitchIndex(record.Index)
+	if s.IsOpenUnproved(sw) {
+		s.unprovedOpenCount--
+	}
+	if s.switches[sw] = *record; s.IsOpenUnproved(sw) {
+		s.unprovedOpenCount++
+	}
+}
 
 func (s *State) putSegment(record *statepb.Segment) {
 	s.countLostSources(record)

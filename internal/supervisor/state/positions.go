@@ -9,7 +9,7 @@ import (
 // hand. Every safety check reads this. It omits the opens by protection and by grants, which position.Get adds.
 func (s *State) GetPositions(sw grid.SwitchIndex) position.Set {
 	switch {
-	case s.IsUnsettled(sw) || s.IsInDoubt(sw):
+	case s.IsUnsettled(sw) || s.IsOpenUnproved(sw) || s.IsInDoubt(sw):
 		return position.Unknown
 	case s.IsClosed(sw):
 		return position.Closed
@@ -22,3 +22,15 @@ func (s *State) MayConduct(sw grid.SwitchIndex) bool { return s.GetPositions(sw)
 
 // MustConduct reports that GetPositions excludes the open position.
 func (s *State) MustConduct(sw grid.SwitchIndex) bool { return s.GetPositions(sw) == position.Closed }
+
+// MayBeClosedByHand reports a switch with no controller for which MayConduct holds.
+func (s *State) MayBeClosedByHand(sw grid.SwitchIndex) bool {
+	return !s.Model.Switches[sw].Remote && s.MayConduct(sw)
+}
+
+// IsUnmovedJoint reports a closed switch that can neither report nor trip, and that has no mark. A closed mark may
+// precede its close.
+func (s *State) IsUnmovedJoint(sw grid.SwitchIndex) bool {
+	device := &s.Model.Switches[sw]
+	return !device.Remote && !device.IsProtective() && s.MustConduct(sw) && s.switches[sw].Inferred == nil
+}

@@ -71,6 +71,7 @@ type State struct {
 	// Indexes derived from the records above.
 	maxFeederGrantVersion uint64
 	lostSourceCount       int
+	unprovedOpenCount     int
 	restrictedFeederCount int // with an own mode other than Automatic
 	deadSegments          segmentSet
 	planBySwitch          []uint64

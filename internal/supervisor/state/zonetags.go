@@ -23,8 +23,7 @@ func (s *State) isOpenByMark(sw grid.SwitchIndex) bool {
 	if s.IsClosed(sw) {
 		return false
 	}
-	return device.Kind == grid.Fuse || !device.Remote && s.switches[sw].Inferred.GetByPerson() &&
-		!s.hasCandidate(sw, func(candidate *Candidate) bool { return candidate.State == CandidateOpened })
+	return device.Kind == grid.Fuse || s.IsOpenUnproved(sw) || !device.Remote && s.switches[sw].Inferred.GetByPerson()
 }
 
 // MayReachTag reports whether a supply on one side of sw counts as reaching the other, for tag.

@@ -29,8 +29,22 @@ func (b *Blocker) FindCloseExposure(
 		return Exposure{}
 	}
 	exposure := b.FindSupplyExposure(b.Walker, isClosed, sw, b.Model.Switches[sw].Across(target))
-	exposure.Required = append(exposure.Required, b.selectUntested(b.listSwitchesBeyond(isClosed, sw, target))...)
+	others := slices.Concat(b.listSwitchesBeyond(isClosed, sw, target), b.listOtherSupplies(sw, b.Model.Switches[sw].Across(target)))
+	exposure.Required = append(exposure.Required, b.selectUntested(others)...)
 	return exposure
+}
+
+// listOtherSupplies returns the switches that join side to a source, apart from sw, if announced moves by hand may have
+// changed that path. It omits those of the recorded path.
+func (b *Blocker) listOtherSupplies(sw grid.SwitchIndex, side grid.SegmentIndex) []grid.SwitchIndex {
+	if b.Draft.CountOrders() == 0 && !b.Draft.HasUnprovedOpens() {
+		return nil
+	}
+	isClosed := func(other grid.SwitchIndex) bool { return other != sw && b.Draft.IsClosed(other) }
+	recorded := b.Walker.FindSupplyPath(isClosed, side)
+	return slices.DeleteFunc(b.Walker.ListPossibleSupplyPaths(func(other grid.SwitchIndex) bool {
+		return isClosed(other) || b.Draft.MayBeClosedByHand(other)
+	}, side), func(other grid.SwitchIndex) bool { return slices.Contains(recorded, other) })
 }
 
 // FindSupplyExposure returns the part of FindCloseExposure that lies between supply, a side of sw, and its source.
@@ -64,18 +78,22 @@ func (b *Blocker) FindOpenExposure(sw grid.SwitchIndex) Exposure {
 		return Exposure{}
 	}
 	inSeries := b.ListPossibleSupplySwitches(device.Segments[grid.From])
+	for _, side := range device.Segments {
+		inSeries = append(inSeries, b.listOtherSupplies(sw, side)...)
+	}
 	if interrupted := b.FindInterrupted(sw); len(interrupted) > 0 {
 		inSeries = append(inSeries, b.listSwitchesBeyond(b.Draft.MayBeClosed, sw, interrupted[0])...)
 	}
 	return Exposure{Required: b.selectUntested(inSeries)}
 }
 
-// listSwitchesBeyond returns the closed switches that join other segments to side, apart from sw.
+// listSwitchesBeyond returns the switches that may join other segments to side, apart from sw.
 func (b *Blocker) listSwitchesBeyond(
 	isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, side grid.SegmentIndex,
 ) []grid.SwitchIndex {
-	conducts := func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }
-	return slices.Clone(b.Walker.WalkClosed(conducts, side).Parents[1:])
+	return b.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return other != sw && (isClosed(other) || b.Draft.MayBeClosedByHand(other) && b.Draft.IsDead(far))
+	}, side).Parents[1:]
 }
 
 // selectUntested deletes from switches all but those that reclose with no line test.

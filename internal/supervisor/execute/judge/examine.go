@@ -296,8 +296,8 @@ func (x *examination) isUnsensed() bool {
 // listJoinedSensors returns the nearest other segments with a record that unmoved joints connect to the segment.
 func (x *examination) listJoinedSensors() (sensors []grid.SegmentIndex) {
 	x.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		if !x.isUnmovedJoint(sw) || x.isSource(far) || len(x.listSides(far)) == 0 {
-			return x.isUnmovedJoint(sw)
+		if !x.Draft.IsUnmovedJoint(sw) || x.isSource(far) || len(x.listSides(far)) == 0 {
+			return x.Draft.IsUnmovedJoint(sw)
 		}
 		sensors = append(sensors, far)
 		return false

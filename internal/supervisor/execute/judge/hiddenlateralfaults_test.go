@@ -13,7 +13,7 @@ import (
 func TestClosedMarkKeepsAFaultBesideASilentSensor(t *testing.T) {
 	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a3-b1:tie | false | wait - 1s")
 	p.CutRadio("a3-b1")
-	p.CheckError(p.PlaySteps("fault a3", "open a2-a3", "repair a2"))
+	p.CheckError(p.PlaySteps("fault a3", "open a2-a3", "repair a2", "release a2"))
 	p.AdvanceTime(3 * time.Second)
 	p.ExpectOutages("a3:faulted")
 	p.MarkPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)

@@ -10,7 +10,9 @@ import (
 
 func TestEarlyMarkKeepsAFaultWhileItsOnlySensorIsSilent(t *testing.T) {
 	for name, findFault := range map[string]func(*leadertest.CrewPlayer){
-		"trip": func(p *leadertest.CrewPlayer) { p.CheckError(p.PlaySteps("fault a3", "open a2-a3", "repair a2")) },
+		"trip": func(p *leadertest.CrewPlayer) {
+			p.CheckError(p.PlaySteps("fault a3", "open a2-a3", "repair a2", "release a2"))
+		},
 		"line test": func(p *leadertest.CrewPlayer) {
 			p.OpenSwitch("a1-a2")
 			p.PlayFault("a3")

@@ -103,18 +103,11 @@ func (v zoneView) listMembers(start member) []member {
 					far.fuse = sw
 				}
 			}
-			far.isDetached = far.isDetached || !v.isUnmovedJoint(sw)
+			far.isDetached = far.isDetached || !v.Draft.IsUnmovedJoint(sw)
 			members = append(members, far)
 		}
 	}
 	return members
-}
-
-// isUnmovedJoint reports a closed switch that can neither report nor trip, and that has no mark. A closed mark may
-// precede its close.
-func (r reader) isUnmovedJoint(sw grid.SwitchIndex) bool {
-	device, record := &r.Model.Switches[sw], r.Draft.Switch(sw)
-	return !device.Remote && !device.IsProtective() && r.Draft.MustConduct(sw) && record.Inferred == nil
 }
 
 func (r reader) isSource(segment grid.SegmentIndex) bool {

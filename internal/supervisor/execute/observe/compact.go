@@ -103,6 +103,9 @@ func (o *Observer) postponeCompaction(sw grid.SwitchIndex, changedBefore time.Du
 }
 
 func (o *Observer) dropSighting(sw grid.SwitchIndex) {
+	if o.Draft.IsOpenUnproved(sw) { // The mark of an earlier format has only its sighting.
+		o.setOpenMark(sw, statepb.Switch_OPEN_MARK_UNPROVED)
+	}
 	nowMS := term.RoundUpMS(o.StampLogTime())
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred, record.SightingDroppedMs = nil, nowMS })
 }

@@ -208,6 +208,9 @@ func (o *Observer) putIncident(incident *statepb.LateralIncident) {
 	for _, candidate := range slices.Concat(incident.Candidates, o.Draft.GetLateralIncident(incident.Id).GetCandidates()) {
 		o.changed = append(o.changed, state.ConvertIndexes[grid.SegmentIndex](candidate.Segments)...)
 		o.WakeSwitch(grid.SwitchIndex(candidate.Switch))
+		if candidate.State == state.CandidateOpened { // Its mark may have preceded the incident's record.
+			o.ProveOpen(grid.SwitchIndex(candidate.Switch))
+		}
 	}
 	incident.Candidates = slices.DeleteFunc(incident.Candidates, func(candidate *state.Candidate) bool {
 		return candidate.State == state.CandidateClosed && incident.Explained

@@ -43,6 +43,15 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.holdCutOffSegments(sw, o.MayRegainSupply)
 	}
 	o.putSighting(sw, sighting)
+	switch {
+	case isClosed:
+		o.setOpenMark(sw, statepb.Switch_OPEN_MARK_UNSPECIFIED)
+	case isCandidate: // The mark reports a trip, and so precedes no move.
+		o.setOpenMark(sw, statepb.Switch_OPEN_MARK_PROVED)
+	default:
+		o.setOpenMark(sw, statepb.Switch_OPEN_MARK_UNPROVED)
+		o.openMarks.Schedule(sw, o.Now)
+	}
 	if isClosed && !isLateral {
 		o.recordExoneratedSegments(sw)
 	}

@@ -55,6 +55,8 @@ type Observer struct {
 	eventsRequestedAt map[grid.SwitchIndex]time.Duration
 	// lockoutsSeenAt holds the cabinet time of the first status that showed a lockout which settleLockout has yet to judge.
 	lockoutsSeenAt map[grid.SwitchIndex]time.Duration
+	// openMarks holds the switches whose open mark the readings may prove.
+	openMarks term.Timers[grid.SwitchIndex]
 	// passages holds the switches that fault current has passed and left live.
 	passages    term.Timers[grid.SwitchIndex]
 	unconfirmed unconfirmedSupplies
@@ -107,6 +109,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 	}
 	o.noteSourceStatus(sw)
 	o.Judge.NoteStatus(sw)
+	o.watchOpenMarks(sw)
 	for _, side := range o.Model.Switches[sw].Segments {
 		if len(o.Draft.ListIncidentsOfSegment(side)) > 0 {
 			o.changed = append(o.changed, side)
@@ -135,6 +138,7 @@ func (o *Observer) Step() []Outcome {
 	o.compactOverflows()
 	o.deriveSupply()
 	o.reviewLoops()
+	o.openMarks.RunDue(o.Now, nil, o.examineOpenMark)
 	outcomes := o.outcomes
 	o.outcomes = nil
 	return outcomes
@@ -146,7 +150,7 @@ func (o *Observer) NextDeadline() time.Duration {
 		return o.Now
 	}
 	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(),
-		o.unconfirmed.rechecks.GetDeadline(),
+		o.unconfirmed.rechecks.GetDeadline(), o.openMarks.GetDeadline(),
 		o.dueSources.GetDeadline(), o.sags.GetDeadline(), o.Judge.NextDeadline())
 }
 

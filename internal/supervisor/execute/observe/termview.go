@@ -33,6 +33,7 @@ type termServices interface {
 	IsDebugging() bool
 	IsLogProvedComplete() bool
 	IsLogged(sw grid.SwitchIndex) bool
+	IsStatusDated(sw grid.SwitchIndex) bool
 	IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.SwitchIndex) bool) bool
 	IsUnderWay(sw grid.SwitchIndex) bool
 	ListTestExtents(seeds []grid.SegmentIndex) (tests []*statepb.FailedTest)

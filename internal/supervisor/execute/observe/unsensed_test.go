@@ -123,6 +123,7 @@ func TestEarlierFuseTripDoesNotClearAnUnsensedFault(t *testing.T) {
 	f.ReportRepair("b1")
 	f.MoveByHand("s-w", scenario.PositionOpen)
 	f.MarkPosition("s-w", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.ReleaseHold("b1")
 	for _, delay := range []time.Duration{4 * time.Second, leadertest.CompactionTime} {
 		f.AdvanceTime(delay)
 		f.CheckError(f.CheckLoggedLive("b1"))

@@ -56,20 +56,23 @@ func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	v.estimate = cmp.Or(v.term.FindSharedEstimate(segments), v.estimate)
-	isProbe := (v.authority == Probe || v.authority == AutomaticProbe) && v.Links.HasLineTest(sw)
 	if err := v.checkObstacles(segments); err != nil {
 		return err
 	}
 	for _, segment := range segments {
-		isProbe = isProbe && !v.Draft.Segment(segment).Probed
 		if v.Draft.IsDead(segment) {
 			v.term.SetLossTime(segment, v.term.BoundLossTime(v.estimate, segment))
 		}
 	}
-	if isProbe {
+	if v.isProbe(sw, segments) {
 		return v.checkProbe(sw, segments)
 	}
 	return cmp.Or(v.estimate.CheckEnergize(sw, segments), checkSegmentModes(v.Draft, segments, v.authority))
+}
+
+func (v admissionView) isProbe(sw grid.SwitchIndex, segments []grid.SegmentIndex) bool {
+	return (v.authority == Probe || v.authority == AutomaticProbe) && v.Links.HasLineTest(sw) &&
+		!slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool { return v.Draft.Segment(segment).Probed })
 }
 
 // CheckSupply refuses a lost source and a tag. Only an operator's own close, whose effects warn of it, may pass a tag.

@@ -9,9 +9,7 @@ import (
 // ListReleased returns what ReleaseHold hands back to automation: segment, the held segments that closed switches
 // join to it, and the held switches on their boundary, except one whose far segment stays held. It changes nothing.
 func (h *Handler) ListReleased(segment grid.SegmentIndex) (segments []grid.SegmentIndex, switches []grid.SwitchIndex) {
-	covered := h.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return h.Draft.IsClosed(sw) && h.Draft.NeedsRelease(far)
-	}, segment).Segments
+	covered := h.listCovered(segment)
 	for _, member := range covered {
 		if h.Draft.NeedsRelease(member) {
 			segments = append(segments, member)
@@ -26,8 +24,22 @@ func (h *Handler) ListReleased(segment grid.SegmentIndex) (segments []grid.Segme
 	return segments, switches
 }
 
-// ReleaseHold ends the holds that ListReleased returns for segment.
+func (h *Handler) listCovered(segment grid.SegmentIndex) []grid.SegmentIndex {
+	return h.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return h.Draft.IsClosed(sw) && h.Draft.NeedsRelease(far)
+	}, segment).Segments
+}
+
+// ListAttested returns the unproved open marks on the boundary of what a release of segment covers.
+func (h *Handler) ListAttested(segment grid.SegmentIndex) []grid.SwitchIndex {
+	return h.Draft.ListUnprovedOpens(h.listCovered(segment))
+}
+
+// ReleaseHold ends the holds that ListReleased returns for segment, and attests the marks that ListAttested does.
 func (h *Handler) ReleaseHold(segment grid.SegmentIndex) {
+	for _, sw := range h.ListAttested(segment) {
+		h.observer.ProveOpen(sw)
+	}
 	segments, switches := h.ListReleased(segment)
 	for _, member := range segments {
 		h.observer.ReleaseSegment(member)

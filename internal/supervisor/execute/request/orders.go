@@ -18,9 +18,7 @@ func (h *Handler) BuildOrder(
 	for _, step := range steps {
 		seeds = append(seeds, h.Model.Switches[step.Switch].Segments[:]...)
 	}
-	segments := h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
-		return !h.Model.Switches[sw].Remote && h.Draft.MayConduct(sw)
-	}, seeds...).Segments
+	segments := h.Walker.WalkClosed(h.Draft.MayBeClosedByHand, seeds...).Segments
 	slices.Sort(segments)
 	return &statepb.Order{
 		Steps: steps, Segments: state.ConvertIndexes[int32](segments), DurationMs: uint64(duration.Milliseconds()),
@@ -83,6 +81,14 @@ func (h *Handler) EndOrder(order *statepb.Order, moves []*statepb.OrderStep) {
 	}
 	h.Draft.Remove(order.Id)
 	h.noteOrderChange(order)
+}
+
+// CompleteOrder is EndOrder, and attests the open marks of the switches of order.
+func (h *Handler) CompleteOrder(order *statepb.Order, moves []*statepb.OrderStep) {
+	h.EndOrder(order, moves)
+	for _, step := range order.Steps {
+		h.observer.ProveOpen(grid.SwitchIndex(step.Switch))
+	}
 }
 
 // markOrderStep notes a person's mark of sw, if that is the position of its next step in an open order.

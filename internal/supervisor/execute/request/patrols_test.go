@@ -103,6 +103,10 @@ func TestOpenFusesFreeTheTrunkOfSuspectLaterals(t *testing.T) {
 		f.MoveByHand(id, scenario.PositionOpen)
 		f.MarkPosition(id, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	}
+	for range 2 {
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ReleaseHold(f.GetNextAction("a2").Bus)
+	}
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectOutages("x:faulted y:faulted")
 }

@@ -35,6 +35,7 @@ func (h *Handler) PlaceTag(
 			continue
 		}
 		h.observer.MarkPosition(fuse, false)
+		h.observer.ProveOpen(fuse)
 		tag.OpenFuses, tag.AttestedMs = append(tag.OpenFuses, int32(fuse)), term.RoundUpMS(h.StampLogTime())
 	}
 	h.Draft.PutTag(tag)

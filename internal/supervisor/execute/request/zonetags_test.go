@@ -120,6 +120,7 @@ func TestTagBlocksItsZoneAcrossAnOpenMarkUnlessItIsAttested(t *testing.T) {
 		f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 		id := f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a3", OpenFuses: attested})
 		f.ReportRepair("a2")
+		f.ReleaseHold("a2")
 		f.AdvanceTime(leadertest.SettleTime)
 		leadertest.ExpectEqual(t, "whether a2 is dead", f.GetSegment("a2").Dead, attested == nil)
 		removeFault()

@@ -16,9 +16,11 @@ func (v *planView) buildConditions() *plan.Conditions {
 	settings := &v.Settings
 	conditions := &plan.Conditions{
 		OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime, SupplyDelay: settings.SenseTime / 2,
-		RoundTrip:           v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
-		HasLineTest:         v.countsLineTest,
-		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
+		RoundTrip:   v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
+		HasLineTest: v.countsLineTest,
+		NeedsLineTest: func(segment grid.SegmentIndex) bool {
+			return v.getSegment(segment).needsLineTest || v.findMarkBefore(segment, needsLineTest) != grid.None
+		},
 		HasOneSupplyLeft:    v.estimate.HasOneSupplyLeft,
 		GetFaultProbability: v.getFaultProbability,
 		GetRemainingTime:    v.getRemainingTime,

@@ -16,10 +16,10 @@ type doubtView struct{ *planView }
 func (v *planView) selectPlannerView() plan.View {
 	for _, segment := range v.area {
 		if slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return v.releaser.GetRefusal(sw) != nil }) {
-			return v.reserveOrderedLoad(doubtView{v})
+			return v.reserveOrderedLoad(v.joinRefusingMarks(doubtView{v}))
 		}
 	}
-	return v.reserveOrderedLoad(v)
+	return v.reserveOrderedLoad(v.joinRefusingMarks(v))
 }
 
 func (v doubtView) IsClosed(sw grid.SwitchIndex) bool {

@@ -35,6 +35,7 @@ const (
 	causeReclosing      = "reclosing"
 	causeApproval       = "awaiting_approval"
 	causeOrder          = "switching_order"
+	causeOpenMark       = "open_mark"
 )
 
 var obstacleCauses = map[error]string{release.ErrTagged: causeTagged, release.ErrTaggedZone: causeTagged,
@@ -83,6 +84,7 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 		reasons[reason.Segment] = reason
 	}
 	v.blameReservations(reasons)
+	blamed := v.blameMarks(reasons)
 	for index, member := range v.area {
 		reason, isUnrestored := reasons[member]
 		if cause, sw := v.findCause(member, isUnrestored || !v.CanEnergize(member)); cause != "" {
@@ -93,6 +95,9 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 		if refusal := v.findRefusal(member); refusal != "" && (isUnrestored || reason.Cause == causeRestoring) &&
 			!v.segments[index].isExcluded {
 			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal
+		}
+		if marked, isBlamed := blamed[member]; isBlamed && reason.Cause != causeStopped {
+			reason = marked
 		}
 		r.explanations[member] = explanation{reason, r.Now + term.TransferInterval}
 	}

@@ -22,9 +22,11 @@ func (v orderView) IsClosed(sw grid.SwitchIndex) bool {
 	return v.View.IsClosed(sw)
 }
 
-// reserveOrderedLoad returns view with the reservations of the open orders. The area itself keeps its positions.
+// reserveOrderedLoad returns view with the reservations of the open orders and the unproved open marks. The area
+// itself keeps its positions.
 func (v *planView) reserveOrderedLoad(view plan.View) plan.View {
-	if v.Draft.CountOrders() == 0 || v.ignoresOrders {
+	hasOrders, hasMarks := v.Draft.CountOrders() > 0 && !v.ignoresOrders, v.Draft.HasUnprovedOpens() && !v.ignoresMarks
+	if !hasOrders && !hasMarks {
 		return view
 	}
 	breakers := v.listBackupBreakers(view)
@@ -32,7 +34,8 @@ func (v *planView) reserveOrderedLoad(view plan.View) plan.View {
 		return view
 	}
 	isOrdered := func(sw grid.SwitchIndex) bool {
-		return v.Draft.IsOrdered(sw) && !slices.ContainsFunc(v.Model.Switches[sw].Segments[:], v.contains)
+		return (hasOrders && v.Draft.IsOrdered(sw) || hasMarks && v.Draft.IsOpenUnproved(sw)) &&
+			!slices.ContainsFunc(v.Model.Switches[sw].Segments[:], v.contains)
 	}
 	network := reservation.Network{Model: v.Model, Walker: v.Walker, IsClosed: view.IsClosed, IsOrdered: isOrdered}
 	for positions := range network.IterateStates(breakers) {
@@ -79,7 +82,7 @@ func (v *planView) blameReservations(reasons map[grid.SegmentIndex]plan.Reason) 
 	v.ignoresOrders = false
 	for segment, reason := range reasons {
 		isSame := func(other plan.Reason) bool { return other.Segment == segment }
-		if reason.Cause == plan.CauseLimit && !slices.ContainsFunc(unrestored, isSame) {
+		if (reason.Cause == plan.CauseLimit || reason.Cause == plan.CauseAllowance) && !slices.ContainsFunc(unrestored, isSame) {
 			reason.Cause = causeOrder
 			reason.Detail = "with the load that is reserved for an open switching order, " + reason.Detail
 			reasons[segment] = reason

@@ -51,6 +51,8 @@ type planView struct {
 	avoidsStuck bool
 	// ignoresOrders omits the load that open switching orders reserve.
 	ignoresOrders bool
+	// ignoresMarks takes every open mark as proved.
+	ignoresMarks bool
 	// avoidsTies permits only closes that restore the normal supply.
 	avoidsTies bool
 	// keepsCuts permits no open that is not logged already.
@@ -343,7 +345,8 @@ func (v *planView) CanEnergize(segment grid.SegmentIndex) bool {
 	}
 	s := v.getSegment(segment)
 	return !s.isExcluded && !s.holdsFault && s.verdict.AllowsLineTest() && (mode == state.Automatic || mode == state.Advisory && !v.isAutomaticOnly) &&
-		!v.awaitsLockout(segment) && v.releaser.FindObstacle(segment, release.Automatic) == nil
+		!v.awaitsLockout(segment) && v.releaser.FindObstacle(segment, release.Automatic) == nil &&
+		v.findMarkBefore(segment, forbidsLineTest) == grid.None
 }
 
 // addSteps decides steps. A close of a switch that an earlier step opens is left

@@ -28,12 +28,12 @@ func (t *Term) RefreshUtilityLoad(maxAge time.Duration) {
 		if !t.Draft.IsDead(segment) {
 			load.KW += view.GetKW(segment)
 		} else if slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			return t.Draft.MayBeClosed(sw) && !t.Draft.IsDead(t.Model.Switches[sw].Across(segment))
+			return t.Draft.MayConduct(sw) && !t.Draft.IsDead(t.Model.Switches[sw].Across(segment))
 		}) {
 			joined = append(joined, segment)
 		}
 	}
-	load.KW += view.SumKW(t.ListJoinedDead(t.Draft.MayBeClosed, joined))
+	load.KW += view.SumKW(t.ListJoinedDead(t.Draft.MayConduct, joined))
 	t.UtilityLoad = load
 }
 

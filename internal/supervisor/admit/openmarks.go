@@ -1,0 +1,90 @@
+package admit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// OpenMarks is the part of a View that describes the open marks which may precede their moves.
+type OpenMarks interface {
+	HasUnprovedOpens() bool
+	IsOpenUnproved(grid.SwitchIndex) bool
+	// LacksVoltage is IsDead, but also holds for the segment of a lost source.
+	LacksVoltage(grid.SegmentIndex) bool
+	// CheckFaults is the part of CheckEnergize that concerns faults and failed line tests.
+	CheckFaults(grid.SwitchIndex, []grid.SegmentIndex) error
+}
+
+// OpenMarkError refuses a close that is unsafe only if Switch, which is marked open, is still closed.
+type OpenMarkError struct {
+	Switch grid.SwitchIndex
+	id     string
+	cause  error
+}
+
+func (e *OpenMarkError) Error() string {
+	return fmt.Sprintf("no reading and no person has confirmed the open mark of %s, and if it is still closed: %v", e.id, e.cause)
+}
+
+var errMarkedLoop = errors.New("the close makes a loop or joins two supplies")
+
+// markedView lets each switch for which isUnproved holds be in either position, like one of an order.
+type markedView struct {
+	View
+	isUnproved func(grid.SwitchIndex) bool
+}
+
+func (v markedView) IsOrdered(sw grid.SwitchIndex) bool {
+	return v.View.IsOrdered(sw) || v.isUnproved(sw)
+}
+
+// checkOpenMarks extends the check of a close, which may energize those segments if every open mark is true, to the
+// states in which some are not. Its error names the first mark that is needed for the refusal.
+func (c *Checker) checkOpenMarks(view View, sw grid.SwitchIndex, energized []grid.SegmentIndex, peakScale float64) error {
+	if !view.HasUnprovedOpens() {
+		return nil
+	}
+	var marks []grid.SwitchIndex
+	err := c.checkMarkedStates(markedView{view, func(other grid.SwitchIndex) bool {
+		isUnproved := other != sw && view.IsOpenUnproved(other)
+		if isUnproved && !slices.Contains(marks, other) {
+			marks = append(marks, other)
+		}
+		return isUnproved
+	}}, sw, energized, peakScale)
+	if err == nil || len(marks) == 0 {
+		return err
+	}
+	checkFirst := func(count int) error {
+		isUnproved := func(other grid.SwitchIndex) bool { return slices.Contains(marks[:count], other) }
+		return c.checkMarkedStates(markedView{view, isUnproved}, sw, energized, peakScale)
+	}
+	index := sort.Search(len(marks)-1, func(index int) bool { return checkFirst(index+1) != nil })
+	if index < len(marks)-1 {
+		err = checkFirst(index + 1)
+	}
+	return &OpenMarkError{marks[index], c.model.Switches[marks[index]].ID, err}
+}
+
+// checkMarkedStates ignores a hold beyond a mark. If the switch is still closed, no person has de-energized that side.
+// A live side beside the dead segments shows that the switch is open.
+func (c *Checker) checkMarkedStates(
+	view markedView, sw grid.SwitchIndex, energized []grid.SegmentIndex, peakScale float64,
+) error {
+	reach := c.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return other != sw && (c.mayConduct(view.View, other) || view.LacksVoltage(far) && view.isUnproved(other))
+	}, energized[0])
+	if reach.IsSupplied() || reach.HasLoop {
+		return errMarkedLoop
+	}
+	if len(reach.Segments) > len(energized) {
+		if err := view.CheckFaults(sw, reach.Segments); err != nil {
+			return err
+		}
+	}
+	return c.checkReservations(orderedView{withClosed: withClosed{view, sw}}, reach.Segments, peakScale)
+}

@@ -1,0 +1,93 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// ProveOpen logs that a reading has proved the open mark of sw, or that a person has attested it.
+func (o *Observer) ProveOpen(sw grid.SwitchIndex) {
+	if o.Draft.IsOpenUnproved(sw) {
+		o.setOpenMark(sw, statepb.Switch_OPEN_MARK_PROVED)
+		o.noteFreedCapacity(sw)
+		for _, segment := range o.Walker.WalkClosed(o.Draft.MayBeClosedByHand, o.Model.Switches[sw].Segments[:]...).Segments {
+			o.WakeSegment(segment)
+		}
+		o.WakeSwitch(sw)
+	}
+}
+
+func (o *Observer) setOpenMark(sw grid.SwitchIndex, mark statepb.Switch_OpenMark) {
+	if o.Draft.Switch(sw).OpenMark != mark {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.OpenMark = mark })
+	}
+}
+
+// listSameVoltage returns starts, and the segments that certainly share their voltages.
+func (o *Observer) listSameVoltage(starts ...grid.SegmentIndex) []grid.SegmentIndex {
+	return o.Walker.WalkClosed(o.Draft.IsUnmovedJoint, starts...).Segments
+}
+
+// watchOpenMarks has the unproved opens examined whose sides sw senses.
+func (o *Observer) watchOpenMarks(sw grid.SwitchIndex) {
+	if o.Draft.HasUnprovedOpens() {
+		for _, marked := range o.Draft.ListUnprovedOpens(o.listSameVoltage(o.Model.Switches[sw].Segments[:]...)) {
+			o.openMarks.Schedule(marked, o.Now)
+		}
+	}
+}
+
+// sideReading is the voltage that a controller in contact senses on one side of a marked switch.
+type sideReading struct {
+	sensor grid.SwitchIndex
+	isLive bool
+	// changedBefore is a local time since which the sensor has logged no change.
+	changedBefore time.Duration
+}
+
+func (o *Observer) listSideReadings(side grid.SegmentIndex) (readings []sideReading) {
+	for _, segment := range o.listSameVoltage(side) {
+		for _, sw := range o.Draft.Laterals.ListOuterSwitches(o.Model, segment) {
+			if device := &o.Model.Switches[sw]; device.Remote && !o.Contacts.IsSilent(sw) && o.IsLogged(sw) {
+				isLive := o.Links.Link(sw).Status.Live[device.SideOf(segment)]
+				readings = append(readings, sideReading{sw, isLive, max(o.Since, o.Times[segment].ChangedBefore)})
+			}
+		}
+	}
+	return readings
+}
+
+// examineOpenMark proves the open of sw if one of its sides was live while the other was dead. The reports of one
+// loss arrive in any order, so each of the two sensors must have kept its reading beyond the last change of both.
+func (o *Observer) examineOpenMark(sw grid.SwitchIndex) {
+	if !o.Draft.IsOpenUnproved(sw) || o.Draft.IsUnsettled(sw) {
+		return
+	}
+	sides := o.Model.Switches[sw].Segments
+	others := o.listSideReadings(sides[grid.To])
+	for _, first := range o.listSideReadings(sides[grid.From]) {
+		for _, second := range others {
+			if first.isLive == second.isLive {
+				continue
+			}
+			// A report that follows the mark also covers each close by hand that a later mark has recorded.
+			markedAt := o.ToLocalTime(o.Draft.Switch(sw).Inferred.GetLogTimeMs())
+			sensedAt := max(first.changedBefore, second.changedBefore, markedAt) + o.Settings.SenseTime
+			awaited := slices.DeleteFunc([]grid.SwitchIndex{first.sensor, second.sensor}, func(sensor grid.SwitchIndex) bool {
+				return o.IsStatusDated(sensor) && o.Links.Link(sensor).SampledAfter > sensedAt
+			})
+			if len(awaited) == 0 {
+				o.ProveOpen(sw)
+				return
+			}
+			for _, sensor := range awaited {
+				o.Contacts.RequestStatus(sensor, max(0, sensedAt-o.Now), false)
+			}
+			o.openMarks.Schedule(sw, o.Now+term.StepInterval)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package request_test
+
+import (
+	"testing"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+func markOpen(f *leadertest.Fixture, id string) {
+	f.MarkPosition(id, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.AdvanceTime(leadertest.SettleTime)
+}
+
+func isOpenUnproved(f *leadertest.Fixture, id string) bool {
+	return f.GetTerm().Draft.IsOpenUnproved(f.Model.SwitchByID[id])
+}
+
+// attestAsAdvised has the crew open the marked switch id, and carries out the next action for bus.
+func attestAsAdvised(f *leadertest.Fixture, bus, id string) {
+	f.T.Helper()
+	action := f.GetNextAction(bus)
+	leadertest.ExpectEqual(f.T, "the kind of the next action", action.Kind, fenmarkv1.NextAction_KIND_RELEASE_HOLD)
+	leadertest.ExpectEqual(f.T, "its switch", action.Switch, id)
+	f.MoveByHand(id, scenario.PositionOpen)
+	f.ExpectEffects(&fenmarkv1.ReleaseHoldRequest{Bus: action.Bus}, "attests that a crew has seen "+id+" OPEN")
+	f.ReleaseHold(action.Bus)
+	f.AdvanceTime(leadertest.SettleTime)
+}
+
+func TestEarlyOpenMarkExposesNoFault(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"), leadertest.RemoveLineTests)
+	f.PlayFault("a3")
+	f.ReportRepair("a2")
+	markOpen(f, "a23")
+	f.RestartReplica()
+	f.AdvanceTime(2 * leadertest.CompactionTime)
+	f.ExpectOutages("a2:open_mark a3:faulted")
+	f.CloseSwitch("a12", "the open mark of a23")
+	attestAsAdvised(f, "a2", "a23")
+	f.ExpectOutages("a3:faulted")
+	f.ExpectTripsAndFailedTests(1, 0)
+}
+
+// The lateral x draws 1,000 kW, with which feeder b has no room for a4.
+func TestLoadBehindAnUnprovedOpenMarkCounts(t *testing.T) {
+	for _, parent := range []string{"b1", "a4"} {
+		t.Run(parent, func(t *testing.T) {
+			f := leadertest.StartFixture(t, leadertest.RateBackup(2600), leadertest.AddLateral(parent, "x"),
+				leadertest.RemoveController("s-x"), func(network *grid.Network) { network.Buses[len(network.Buses)-1].KW = 1000 })
+			f.MoveByHand("s-x", scenario.PositionOpen)
+			markOpen(f, "s-x")
+			f.PlayFault("a3")
+			f.AdvanceTime(leadertest.CompactionTime)
+			f.ExpectDead("a3 a4 x")
+			attestAsAdvised(f, "a4", "s-x")
+			f.ExpectDead("a3 x")
+		})
+	}
+}
+
+func TestReadingsProveAnOpenMarkOnlyAfterItsMove(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"))
+	markOpen(f, "a23")
+	f.AdvanceTime(2 * leadertest.CompactionTime)
+	f.CycleByHand("a12", 3)
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether the open is unproved before the move", isOpenUnproved(f, "a23"), true)
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether the open is unproved after the move", isOpenUnproved(f, "a23"), false)
+}
+
+func TestOnlyTheCompletionOfAnOrderAttestsItsMarks(t *testing.T) {
+	for _, isCompleted := range []bool{false, true} {
+		f := leadertest.StartFixture(t, leadertest.AddLateral("a4", "x"), leadertest.RemoveController("s-x"))
+		id := f.OpenOrder("open s-x")
+		markOpen(f, "s-x")
+		if isCompleted {
+			f.CompleteOrder(id)
+		} else {
+			f.SendWrite(&fenmarkv1.CancelOrderRequest{Id: id}, "")
+		}
+		leadertest.ExpectEqual(t, "whether the open is unproved", isOpenUnproved(f, "s-x"), !isCompleted)
+	}
+}
+
+func TestOrderCoversTheZoneBehindAnUnprovedOpenMark(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"))
+	markOpen(f, "a23")
+	f.SendWrite(&fenmarkv1.OpenOrderRequest{Buses: []string{"a2"}}, "")
+	leadertest.ExpectEqual(t, "the number of covered segments", len(listOrders(f)[0].Segments), 2)
+}
+
+func TestUntestedCloseBlocksEachSupplyThatAnOrderAllows(t *testing.T) {
+	f := startWithManualTransfer(t, leadertest.AddLateral("a4", "x"), leadertest.AddReclosing("a-cb", "b-cb"),
+		leadertest.RemoveLineTests)
+	f.OpenSwitch("s-x")
+	f.PlayFault("x")
+	transferUnderOrder(f)
+	f.CloseAndSettle("s-x", "")
+	leadertest.ExpectEqual(t, "the number of trips", f.CountCause(trace.CauseProtection), 1)
+}
+
+func TestAllowanceCountsTheLoadBehindTheSwitchOfAnOrder(t *testing.T) {
+	for source, allowedKW := range map[string]float64{"a": 3500, "": 5500} {
+		f := leadertest.StartFixture(t, leadertest.RemoveController("a34"))
+		f.MoveByHand("a34", scenario.PositionOpen)
+		markOpen(f, "a34")
+		f.OpenSwitch("a23")
+		f.SendWrite(&fenmarkv1.SetAllowanceRequest{Source: source, Kw: &allowedKW}, "")
+		f.OpenOrder("close a34")
+		f.CloseSwitch("a23", "above its allowance")
+	}
+}

@@ -1,0 +1,45 @@
+# One answer for the positions of a switch
+
+## Problem
+
+Admission knew that a switch under an order may be in either position. Reclose blocks, fault location, lateral
+incidents, repair reports and allowances each read the recorded position. An open mark counted as a fact, and each
+consumer had its own exception for an early one. Testers (models) showed six ways to energize a tag or a fault, none of
+which needed a failure. Each earlier fix had changed one consumer.
+
+## Design
+
+`State.GetPositions` gives the possible positions: both under an order, with a close in doubt, and with an unproved open
+mark. `MayConduct` and `MustConduct` read it. `State.ListReachedTags` is the walk from a supply to the tags, and
+`Walker.ListPossibleSupplyPaths` the walk from a segment to every source.
+
+The state of a mark is a field of the switch's record. Its sighting could not hold it: compaction drops a sighting
+once both sides are live, which is exactly the state after an early mark, so a timer would have settled it.
+
+A reading proves an open if two controllers keep different voltages on its sides beyond the last change of both. One
+pair of reports is not enough, since those of one trip arrive in any order.
+
+Admission treats an unproved mark like an order's switch, with three differences:
+
+- A live far side is no hazard, since the dead near side then shows the open.
+- A hold beyond the mark is none either. If the switch is closed, no person has de-energized that side. Otherwise every
+  pulled fuse would keep its trunk dead after the next trip.
+- The close does not list the far side as energized. Approvals and the count of untested supplies read that list.
+
+A refusal names the first mark that it needs, found by bisection. The planner then counts that switch as closed for the
+rest of the outage, and so tries other ties and smaller pickups. The cause `open_mark` is given to what a second plan,
+with every mark proved, would restore.
+
+## Options that were not taken
+
+These were rejected by reading, and not built.
+
+| Option | Why not |
+| --- | --- |
+| Add orders and marks to `MayBeClosed` | About 70 callers use it for the working assumption, such as which segments an open interrupts. |
+| Let the planner see every unproved mark as closed | The hold behind a mark would exclude its whole section. |
+| Take a repeated mark as the attestation | A client's retry looks the same. |
+| Block the reclosers beyond every tie for a live-line tag | Every neighbouring feeder would lose its reclosing. A tie with a controller reports its close at once. |
+
+`IsOpenMarkContradicted` stays in admission. It covers a false attestation and a close with no mark, which no
+announced position does.
