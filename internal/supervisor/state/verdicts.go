@@ -11,10 +11,14 @@ import (
 // ProofKind is why a segment may need less caution.
 type ProofKind uint8
 
-// The kinds of proof. Only the last four can end an imposed verdict.
+// The kinds of proof. The first two end only a hold, and only the last four can end an imposed verdict.
 const (
+	// HoldRelease: a person has released the segment, or has reported the fault that blew its fuse.
+	HoldRelease ProofKind = iota
+	// HoldSupply: the segment has had a supply, which only a person can give a held one.
+	HoldSupply
 	// IncompleteCounts: a report that would decide is missing, and none is awaited. It ends only the wait.
-	IncompleteCounts ProofKind = iota
+	IncompleteCounts
 	// RefutingCounts: the reports show that the indications need not place a fault in the segment.
 	RefutingCounts
 	// BalancedCounts: no fault current ended in the segment.
@@ -62,19 +66,23 @@ func getCaution(verdict statepb.Restriction_Verdict) caution {
 	return needsRepair
 }
 
-// LowerVerdict is UpdateSegment for an update that may lower the restriction of segment, or end Segment.Unpatrolled.
-// Nothing else does either. Unless proofs allow that, in their order, the segment keeps its verdict and its earlier
-// proofs, the rest of the update applies, and Draft.OnRefusedLowering is called.
+// LowerVerdict is UpdateSegment for an update that may lower the restriction of segment, or end its hold or
+// Segment.Unpatrolled. Nothing else does. Unless proofs allow that, in their order, the segment keeps its verdict and
+// its earlier proofs, or its hold, the rest of the update applies, and Draft.OnRefusedLowering is called.
 func (d *Draft) LowerVerdict(segment grid.SegmentIndex, proofs []Proof, update func(*statepb.Segment)) {
 	before := &d.segments[segment]
 	record := *before
 	update(&record)
+	isRefused := false
 	if (before.Restriction != record.Restriction || before.Unpatrolled) && !d.isLoweringProved(before, &record, proofs) {
-		record.Restriction, record.Unpatrolled = before.Restriction, before.Unpatrolled
+		record.Restriction, record.Unpatrolled, isRefused = before.Restriction, before.Unpatrolled, true
 		record.SettledOutage, record.ProvedMs = before.SettledOutage, before.ProvedMs
-		if d.OnRefusedLowering != nil {
-			d.OnRefusedLowering(segment)
-		}
+	}
+	if !isHoldEndProved(before, &record, proofs) {
+		record.Held, record.HeldMs, record.Origin, isRefused = before.Held, before.HeldMs, before.Origin, true
+	}
+	if isRefused && d.OnRefusedLowering != nil {
+		d.OnRefusedLowering(segment)
 	}
 	d.putSegment(&record)
 	d.entry.Segments = append(d.entry.Segments, &record)

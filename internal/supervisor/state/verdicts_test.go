@@ -19,11 +19,18 @@ func TestOnlyAProofThatCoversTheSegmentAndItsOutageLowersAVerdict(t *testing.T) 
 	}
 	imposed := statepb.Segment{Restriction: &statepb.Restriction{Imposed: faulted, ImposedMs: 200}}
 	unpatrolled, free := statepb.Segment{Unpatrolled: true, DeadBeforeMs: 200}, statepb.Segment{}
+	held := statepb.Segment{Held: true, HeldMs: 200}
 	for name, c := range map[string]struct {
 		before, after statepb.Segment
 		proofs        []Proof
 		isAccepted    bool
 	}{
+		"hold with no proof":       {held, free, nil, false},
+		"hold and a report":        {held, free, []Proof{{RepairReport, own, 300, 0}}, false},
+		"release":                  {held, free, []Proof{{HoldRelease, own, 200, 0}}, true},
+		"release of another":       {held, free, []Proof{{HoldRelease, other, 300, 0}}, false},
+		"supply before hold":       {held, free, []Proof{{HoldSupply, own, 199, 0}}, false},
+		"release of a fault":       {count(faulted), free, []Proof{{HoldRelease, own, 300, 3}}, false},
 		"raise":                    {count(unproved), count(faulted), nil, true},
 		"no proof":                 {count(unproved), free, nil, false},
 		"later report":             {count(faulted), free, []Proof{{RepairReport, own, 200, 0}}, true},
@@ -51,12 +58,14 @@ func TestOnlyAProofThatCoversTheSegmentAndItsOutageLowersAVerdict(t *testing.T) 
 		draft.UpdateSegment(own, func(record *statepb.Segment) { *record = c.before })
 		draft.LowerVerdict(own, c.proofs, func(record *statepb.Segment) {
 			record.Restriction, record.Unpatrolled, record.Probed = c.after.Restriction, c.after.Unpatrolled, true
+			record.Held = c.after.Held
 		})
 		expected, actual := c.before, draft.Segment(own)
 		if c.isAccepted {
 			expected = c.after
 		}
 		if actual.Restriction != expected.Restriction || actual.Unpatrolled != expected.Unpatrolled || !actual.Probed ||
+			actual.Held != expected.Held ||
 			(refusalCount == 0) != c.isAccepted {
 			t.Errorf("%s: the record is %+v after %d refusals, expected isAccepted=%t", name, actual, refusalCount, c.isAccepted)
 		}

@@ -24,6 +24,8 @@ type originChange struct {
 	isHeld  bool
 	// incident, unless it is 0, replaces that of the segment.
 	incident uint64
+	// proofs holds what ends the hold of the segment, if it has one.
+	proofs []state.Proof
 }
 
 // listOriginChanges compares the log with the estimate for dead segments. Those in renewed have had supply since they were logged as dead. It changes nothing.
@@ -50,6 +52,8 @@ func listOriginChanges(t *termView, finder *origin.Finder, dead, renewed []grid.
 			slices.Contains(renewed, segment)
 		if !isNewOutage {
 			change.origin = record.Origin
+		} else if isOriginSettled(record) {
+			change.proofs = []state.Proof{{Kind: state.HoldSupply, Segment: segment, LogTimeMS: record.HeldMs}}
 		}
 		isExplained := !isNewOutage && record.Origin != statepb.Origin_ORIGIN_UNEXPLAINED
 		switch {
@@ -168,7 +172,7 @@ func (o *Observer) putOrigin(change originChange) {
 	if !o.Draft.IsDead(change.segment) || change.isHeld && o.isConnectedLateral(change.segment) {
 		return
 	}
-	o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) {
+	o.Draft.LowerVerdict(change.segment, change.proofs, func(record *statepb.Segment) {
 		record.Incident = cmp.Or(change.incident, record.Incident)
 		if record.Origin, record.Held, record.HeldMs = change.origin, change.isHeld, 0; isOriginSettled(record) ||
 			record.Origin == statepb.Origin_ORIGIN_UNEXPLAINED {
@@ -239,7 +243,13 @@ func (o *Observer) holdDroppedSegments() {
 
 // ReleaseSegment hands the present outage of segment to automation, whatever began it.
 func (o *Observer) ReleaseSegment(segment grid.SegmentIndex) {
-	o.putOrigin(originChange{segment: segment, origin: statepb.Origin_ORIGIN_RELEASED})
+	o.putOrigin(originChange{segment: segment, origin: statepb.Origin_ORIGIN_RELEASED,
+		proofs: []state.Proof{o.buildPresentProof(state.HoldRelease, segment)}})
+}
+
+// buildPresentProof returns a proof for segment that is dated now.
+func (o *Observer) buildPresentProof(kind state.ProofKind, segment grid.SegmentIndex) state.Proof {
+	return state.Proof{Kind: kind, Segment: segment, LogTimeMS: term.RoundUpMS(o.Draft.LogTime(o.Now))}
 }
 
 // ReleaseSwitch lets automation close sw.
@@ -288,10 +298,8 @@ func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex
 // endSuspendedHold follows the return of supply to a held segment, which only a person can cause. A switch that an operator
 // opened under load becomes an ordinary open point once both sides are live. One that was opened by hand stays held, since a crew may be at it.
 func (o *Observer) endSuspendedHold(segment grid.SegmentIndex) {
-	o.Draft.UpdateSegment(
-		segment,
-		func(record *statepb.Segment) { record.Origin, record.HeldMs = statepb.Origin_ORIGIN_UNSPECIFIED, 0 },
-	)
+	o.Draft.LowerVerdict(segment, []state.Proof{o.buildPresentProof(state.HoldSupply, segment)},
+		func(record *statepb.Segment) { record.Origin, record.HeldMs = statepb.Origin_ORIGIN_UNSPECIFIED, 0 })
 	for _, sw := range o.Model.Segments[segment].Switches {
 		if o.isReleasedBySupply(sw, segment) {
 			o.ReleaseSwitch(sw)

@@ -331,8 +331,11 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Segment)) {
 	load := o.EndOutageSample(segment)
 	delete(o.sharedLosses, segment)
-	supply := state.Proof{Kind: state.TrunkSupply, Segment: segment, LogTimeMS: term.RoundUpMS(o.Draft.LogTime(o.Now))}
-	o.Draft.LowerVerdict(segment, []state.Proof{supply}, func(record *statepb.Segment) {
+	proofs := []state.Proof{o.buildPresentProof(state.TrunkSupply, segment)}
+	if o.Draft.Laterals.Contains(segment) { // No sensor can confirm its supply later.
+		proofs = append(proofs, o.buildPresentProof(state.HoldSupply, segment))
+	}
+	o.Draft.LowerVerdict(segment, proofs, func(record *statepb.Segment) {
 		state.SetLastInterruption(record, state.GetIncident(record), state.GetOutageStartMS(record), o.Draft.WallMS())
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
 		record.LostTestBeforeMs, record.LowLoad, record.Condition = 0, load, statepb.Condition_CONDITION_NONE

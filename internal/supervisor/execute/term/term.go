@@ -179,7 +179,7 @@ func New(config Config, now time.Duration) *Term {
 	}
 	t.Draft.OnRefusedLowering = func(segment grid.SegmentIndex) {
 		t.Counters[CounterRefusedLowerings]++
-		t.Logger.Error("a verdict was kept, since no proof covers its lowering", "segment", model.SegmentID(segment))
+		t.Logger.Error("a verdict or a hold was kept, since no proof covers its end", "segment", model.SegmentID(segment))
 	}
 	t.Shots = map[grid.SwitchIndex]Shot{}
 	t.AwaitedReports = map[grid.SegmentIndex][]grid.SwitchIndex{}
