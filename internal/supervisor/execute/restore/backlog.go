@@ -42,6 +42,18 @@ func (r *Restorer) rankDueAreas() {
 	})
 }
 
+// maxResumedCount is too few segments to make a backlog, which would defer their searches again.
+const maxResumedCount = backlogSeedCount / 8
+
+// resumeDeferredSearches has some of the areas planned again whose search an overload deferred, once that has ended.
+func (r *Restorer) resumeDeferredSearches() {
+	if !r.isBacklogged() && !r.hasBacklog() {
+		r.deferredSearches.RunDue(r.Now, term.NewCountBudget(maxResumedCount), func(segment grid.SegmentIndex) {
+			r.DueAreas.Schedule(segment, r.Now)
+		})
+	}
+}
+
 func (r *Restorer) hasBacklog() bool { return r.backlog.GetDeadline() != term.NoDeadline }
 
 // isBacklogged reports that areas have lately waited for their planning. Separate outages are then planned separately, which is faster.

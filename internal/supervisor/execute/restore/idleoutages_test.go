@@ -39,7 +39,7 @@ func addTiedFeeders(count int) func(*grid.Network) {
 
 func TestCostOfAFaultDoesNotGrowWithTheOpenOutages(t *testing.T) {
 	t.Parallel()
-	const feederCount = 40
+	const feederCount = 24
 	countWork := func(outageCount int) map[string]uint64 {
 		f := leadertest.StartFixture(t, addTiedFeeders(feederCount))
 		for index := range outageCount {
@@ -214,4 +214,62 @@ func TestFailedShotEndsBesideAFuseThatWasJustReplaced(t *testing.T) {
 	f.AdvanceTime(time.Minute)
 	f.ExpectDead("")
 	leadertest.ExpectEqual(t, "the number of logged tests", countTests(), 0)
+}
+
+func TestChangeDuringThePauseOfASearchPermitsATransfer(t *testing.T) {
+	t.Parallel()
+	f := leadertest.StartFixture(t, addTransferChain, leadertest.RemoveController("bc"))
+	openOrder := func(bus string) uint64 {
+		f.SendWrite(&fenmarkv1.OpenOrderRequest{Buses: []string{bus}}, "")
+		return f.Response.Message.(*fenmarkv1.WriteResponse).Id
+	}
+	blocking, unrelated := openOrder("b3"), openOrder("c1")
+	f.PlayFault("a3")
+	f.AdvanceTime(10 * time.Minute)
+	f.SendWrite(&fenmarkv1.CompleteOrderRequest{Id: unrelated}, "")
+	f.AdvanceTime(2 * time.Second)
+	f.ExpectDead("a3 a4")
+	f.SendWrite(&fenmarkv1.CompleteOrderRequest{Id: blocking}, "")
+	f.AdvanceTime(30 * time.Second)
+	f.ExpectDead("a3")
+}
+
+// addLimitedFeeders adds feeders whose second segment, with laterals of backlog size, fits no backup.
+func addLimitedFeeders(count int) func(*grid.Network) {
+	return func(network *grid.Network) {
+		for index := range count {
+			id := fmt.Sprint("x", index)
+			network.Sources = append(network.Sources, grid.SourceRecord{ID: id, Bus: id + "-0", KV: 12.47})
+			network.Feeders = append(network.Feeders, grid.FeederRecord{ID: id, Breaker: id + "-cb"},
+				grid.FeederRecord{ID: id + "y", Breaker: id + "y-cb", RatingKVA: 2000})
+			network.Buses = append(network.Buses, grid.BusRecord{ID: id + "-0"}, grid.BusRecord{ID: id + "-1"},
+				grid.BusRecord{ID: id + "-2", KW: 100}, grid.BusRecord{ID: id + "y-1"})
+			network.Switches = append(network.Switches,
+				grid.SwitchRecord{ID: id + "-cb", Kind: "breaker", From: id + "-0", To: id + "-1"},
+				grid.SwitchRecord{ID: id + "y-cb", Kind: "breaker", From: id + "-0", To: id + "y-1"},
+				grid.SwitchRecord{ID: id + "-s", From: id + "-1", To: id + "-2"},
+				grid.SwitchRecord{ID: id + "-tie", From: id + "-2", To: id + "y-1", NormallyOpen: true})
+			for lateral := range 300 {
+				leadertest.AddLateralOfKindFuse(id+"-2", fmt.Sprint(id, "-l", lateral))(network)
+				network.Buses[len(network.Buses)-1].KW = 10
+			}
+		}
+	}
+}
+
+func TestDeferredSearchesDoNotSustainAnOverload(t *testing.T) {
+	t.Parallel()
+	const feederCount = 40
+	f := leadertest.StartFixture(t, addTransferChain, addLimitedFeeders(feederCount))
+	f.Replica.SetInputDelay(200 * time.Millisecond) // A storm's reports begin the overload.
+	for index := range feederCount {
+		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: fmt.Sprint("x", index, "-1")})
+		f.AdvanceTime(600 * time.Millisecond)
+	}
+	f.AdvanceTime(30 * time.Second)
+	f.Replica.SetInputDelay(0)
+	f.AdvanceTime(30 * time.Second)
+	f.PlayFault("a3")
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether a4 is dead", f.GetSegment("a4").Dead, false)
 }

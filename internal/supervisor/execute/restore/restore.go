@@ -41,6 +41,8 @@ type Restorer struct {
 	// backlog holds the due areas by rank, which is a past time.
 	backlog                          term.Timers[grid.SegmentIndex]
 	backloggedSince, backloggedUntil time.Duration
+	// deferredSearches holds the segments whose search for a transfer waits for the end of the backlog.
+	deferredSearches term.Timers[grid.SegmentIndex]
 	// reviews plans areas again in which nothing has happened. Under a backlog, the due areas come first.
 	// It holds one queue for each level.
 	reviews    [lastReviewLevel][]review
@@ -83,6 +85,7 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 func (r *Restorer) Step() {
 	r.wakeCompetitors()
 	r.pauseFailedTransfers()
+	r.resumeDeferredSearches()
 	r.workInStep = 0
 	for hasBudget := r.StartEstimateBudget(); r.workInStep < maxWorkPerStep && hasBudget() && r.getAreaDeadline() <= r.Now; {
 		r.reconcileAreas(r.collectAreas())
@@ -144,7 +147,7 @@ func (r *Restorer) NextDeadline() time.Duration {
 	if len(r.FreedSources) > 0 || len(r.RetaggedSegments) > 0 {
 		return r.Now
 	}
-	return r.getAreaDeadline()
+	return min(r.getAreaDeadline(), max(r.deferredSearches.GetDeadline(), r.backloggedUntil))
 }
 
 func (r *Restorer) getAreaDeadline() time.Duration {
@@ -182,6 +185,11 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.SetLossTime(segment, d.segments[index].lostAfter)
 		delete(r.explanations, segment)
 		r.marks[segment].isLimited = d.isLimited
+		if d.isSearchDeferred {
+			r.deferredSearches.Schedule(segment, r.Now)
+		} else {
+			r.deferredSearches.Cancel(segment)
+		}
 		if !d.awaitsLockout(segment) && !r.Draft.Laterals.Contains(segment) {
 			r.faultRate.observeIncident(r.termView, r.Draft.Segment(segment))
 		}

@@ -63,6 +63,8 @@ type preparation struct {
 	// answersDueAt is when the first of the answers to polls is due that wake no area, or term.NoDeadline.
 	answersDueAt time.Duration
 	transfer     *transferChoice
+	// isSearchDeferred means that an overload has kept the search for a transfer from being made.
+	isSearchDeferred bool
 }
 
 // decideAreas returns the decisions of a round, in the order of its areas.

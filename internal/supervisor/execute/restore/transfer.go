@@ -81,14 +81,17 @@ func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
 		return nil
 	}
 	if r.isOverloaded() {
-		d.wakeAt = min(d.wakeAt, r.Now+term.TransferInterval)
+		d.isSearchDeferred = true
 		return nil
 	}
 	transferCount := 0
 	for _, segment := range d.area {
 		pace := findPace(r.termView, selectTransfers, segment)
-		isPaused := r.Now < max(pace.notBefore, r.marks[segment].transferSearchAt)
-		if d.isUnsettled(segment) || isPaused || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
+		if pauseEnd := max(pace.notBefore, r.marks[segment].transferSearchAt); r.Now < pauseEnd {
+			d.wakeAt = min(d.wakeAt, pauseEnd) // Whatever caused this decision may permit a transfer.
+			return nil
+		}
+		if d.isUnsettled(segment) || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
 			return !r.releaser.IsStalled(r.Draft.ActivePlan(id))
 		}) {
 			return nil
