@@ -58,6 +58,7 @@ func (c *Checker) isExceptedAt(e exception, scale float64) bool {
 
 // assessScope checks the limits that feeder's load affects over the range of the forecast, and below each exception that measured load does not confirm.
 func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) Assessment {
+	s = c.addRecloseLoad(s, in)
 	scales, peak := s.ForecastScales(), loadLevel{peakScale, 1, peakScale}
 	if len(scales) > 0 {
 		peak.lowestScale = scales[len(scales)-1]

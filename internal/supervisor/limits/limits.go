@@ -38,6 +38,9 @@ type State interface {
 	GetPresentScale() float64
 	// GetNearScale bounds the forecast until the cold load of a close that is released now has ended.
 	GetNearScale() float64
+	// GetRecloseFactor returns the cold load for which the segments behind a reclosing switch need room, or 1.
+	// For grid.None it returns an upper bound of all.
+	GetRecloseFactor(grid.SwitchIndex) float64
 }
 
 // ExactForecast is embedded by a State whose WarmScale is taken to be the true load, and whose positions are certain.
@@ -57,6 +60,9 @@ func (ExactForecast) GetPresentScale() float64 { return math.Inf(1) }
 
 // GetNearScale implements State.
 func (ExactForecast) GetNearScale() float64 { return math.Inf(1) }
+
+// GetRecloseFactor implements State.
+func (ExactForecast) GetRecloseFactor(grid.SwitchIndex) float64 { return 1 }
 
 // CoarseError bounds the relative error of the figures of an Assessment.
 const CoarseError = 2 * coarsePrecision
@@ -108,6 +114,8 @@ type Checker struct {
 	possibleHighVoltage Violation
 	// phases is nil for a balanced model.
 	phases *phaseFlow
+	// reclosed is the result of addRecloseLoad.
+	reclosed recloseState
 }
 
 // NewChecker returns a Checker for model.
@@ -116,6 +124,7 @@ func NewChecker(model *grid.Model) *Checker {
 	if model.Phases != nil {
 		c.phases = &phaseFlow{model: model, solver: powerflow.NewSolver(model), drops: listPhaseDrops(model)}
 	}
+	c.reclosed.factors = map[grid.SegmentIndex]float64{}
 	return c
 }
 

@@ -31,6 +31,7 @@ func (s *testState) MayBeOpen(index grid.SwitchIndex) bool {
 func (s *testState) ForecastScales() []float64                    { return []float64{0.2 * s.warm, 0.7 * s.warm, s.warm} }
 func (s *testState) GetSegmentFraction(grid.SegmentIndex) float64 { return 1 }
 func (s *testState) GetMeasuredScale(grid.SegmentIndex) float64   { return 0 }
+func (s *testState) GetRecloseFactor(grid.SwitchIndex) float64    { return 1 }
 func (s *testState) GetNearScale() float64                        { return limits.ExactForecast{}.GetNearScale() }
 func (s *testState) GetPresentScale() float64                     { return limits.ExactForecast{}.GetPresentScale() }
 func (s *testState) LoadScale(grid.SegmentIndex) float64          { return s.warm * s.coldFactor }

@@ -311,3 +311,8 @@ func (n *network) GetPresentScale() float64 { return n.view.GetPresentScale() }
 
 // GetNearScale implements limits.State.
 func (n *network) GetNearScale() float64 { return n.view.GetNearScale() }
+
+// GetRecloseFactor implements limits.State.
+func (n *network) GetRecloseFactor(index grid.SwitchIndex) float64 {
+	return n.view.GetRecloseFactor(index)
+}

@@ -49,10 +49,12 @@ func (v admissionView) IsDead(segment grid.SegmentIndex) bool {
 
 func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 	if slices.Contains(v.interrupted, segment) {
-		return max(v.InterruptedScale(segment), v.GetReservedScale(segment))
+		return max(v.InterruptedScale(segment), v.LoadView.LoadScale(segment))
 	}
-	return v.GetReservedScale(segment)
+	return v.LoadView.LoadScale(segment)
 }
+
+func (v admissionView) GetRecloseFactor(sw grid.SwitchIndex) float64 { return v.GetReservedFactor(sw) }
 
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	v.estimate = cmp.Or(v.term.FindSharedEstimate(segments), v.estimate)

@@ -292,13 +292,8 @@ func (v *planView) isOpening(sw grid.SwitchIndex) bool {
 	return pending != nil && !pending.Close && slices.Contains(v.ownPlans, pending.Plan) && v.releaser.IsOperable(sw) && !v.Draft.Switch(sw).Stuck
 }
 
-// LoadScale implements plan.View.
-func (v *planView) LoadScale(segment grid.SegmentIndex) float64 { return v.GetReservedScale(segment) }
-
-// InterruptedScale implements plan.View.
-func (v *planView) InterruptedScale(segment grid.SegmentIndex) float64 {
-	return max(v.LoadView.InterruptedScale(segment), v.GetReservedScale(segment))
-}
+// GetRecloseFactor implements plan.View.
+func (v *planView) GetRecloseFactor(sw grid.SwitchIndex) float64 { return v.GetReservedFactor(sw) }
 
 // CanOpen implements plan.View.
 func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
