@@ -65,7 +65,7 @@ var actionRules = map[string]eventRule{
 	ActionProbeSegment:   {required: []string{"bus"}},
 	ActionReleaseHold:    {required: []string{"bus"}},
 	ActionReportRepair:   {required: []string{"bus"}},
-	ActionReturnToNormal: {optional: []string{"bus", "feeder"}},
+	ActionReturnToNormal: {required: []string{"bus|feeder"}},
 	ActionSetForecast:    {optional: []string{"factor"}},
 	ActionSetAllowance:   {optional: []string{"sources", "kw"}},
 	ActionSetProbing:     {[]string{"mode"}, []string{"feeder"}, map[string][]string{"mode": {ModeOn, ModeOff}}},

@@ -122,10 +122,11 @@ func TestParsePartialReplicaFailures(t *testing.T) {
 		}
 	}
 	for fields, expected := range map[string]string{
-		`"type": "replica_field_down", "loss": 80`:        "loss is 80, expected 0 to 1",
-		`"type": "replica_field_down", "direction": "up"`: "expected one of: both, out, in",
-		`"type": "replica_disk_slow"`:                     "sync_ms is missing",
-		`"type": "replica_delay", "sync_ms": 5`:           `field "sync_ms" does not apply`,
+		`"type": "replica_field_down", "loss": 80`:         "loss is 80, expected 0 to 1",
+		`"type": "replica_field_down", "direction": "up"`:  "expected one of: both, out, in",
+		`"type": "operator", "action": "return_to_normal"`: "bus or feeder is missing",
+		`"type": "replica_disk_slow"`:                      "sync_ms is missing",
+		`"type": "replica_delay", "sync_ms": 5`:            `field "sync_ms" does not apply`,
 	} {
 		if _, err := parseEvent(fields); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("with %s: error is %v, expected it to contain %s", fields, err, expected)
