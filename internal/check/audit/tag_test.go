@@ -141,6 +141,25 @@ func TestPlanMayTakeOverTheBlockOfATag(t *testing.T) {
 	})
 }
 
+func TestCloseThatAStuckSwitchIgnoresMayTakeOverTheBlockOfATag(t *testing.T) {
+	run := func(script string) story {
+		return story{
+			network: slices.Concat(reclosingA, equip("tieB", `"line_test": false`)), events: failSwitch("switch_stuck", "tieB"),
+			script: "1 block cbA\n2 tag_confirmed a3 live_line\n4 tag_released a3 live_line\n" + script,
+		}
+	}
+	const stuck, late = "1 failure_start 0\n", `"cbA" was still blocked`
+	const attempt = "12 plan p running tieB=closed\n13 plan p failed tieB=closed\n"
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"ignored close", "", run(stuck + attempt + "22 unblock cbA")},
+		{"block outlasts that plan", late, run(stuck + attempt + "23.1 unblock cbA")},
+		{"the plan runs on", late, run(stuck + "12 plan p running tieB=closed\n25 unblock cbA")},
+		{"plan after the limit", late, run(stuck + "15 plan p running tieB=closed\n22 unblock cbA")},
+		{"the switch is not stuck", late, run(attempt + "22 unblock cbA")},
+		{"no plan", late, run(stuck + "22 unblock cbA")},
+	})
+}
+
 func TestCloseThatLostItsSupplyNeedsRecloseBlocks(t *testing.T) {
 	network := slices.Concat(equip("tieB", `"interlock": "start", "line_test": false`),
 		equip("cbB", `"reclose_s": [15]`))

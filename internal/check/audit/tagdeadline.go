@@ -138,18 +138,45 @@ func checkBlocksEnd(d *runData) {
 }
 
 // listMovesNeedingBlocks returns, in order, the commanded moves of switches for which a plan may take over the block
-// of a tag: closes with no line test, and opens with a start interlock.
+// of a tag: closes with no line test, and opens with a start interlock. It includes those that a stuck switch ignored.
 func (d *runData) listMovesNeedingBlocks(switches []grid.SwitchIndex) (moves []*trace.Record) {
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(switches))) {
 		device := &d.model.Switches[index]
-		for _, move := range d.history.moves[index] {
+		for _, move := range slices.Concat(d.history.moves[index], d.listIgnoredMoves(index)) {
 			if move.Cause == trace.CauseCommand && (move.Position == trace.Closed && !device.LineTest ||
 				move.Position == trace.Open && device.Interlock == grid.InterlockStart) {
 				moves = append(moves, move)
 			}
 		}
 	}
-	slices.SortFunc(moves, func(a, b *trace.Record) int { return cmp.Compare(a.T, b.T) })
+	slices.SortFunc(moves, func(a, b *trace.Record) int {
+		return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.CommandT, b.CommandT))
+	})
+	return moves
+}
+
+// listIgnoredMoves returns a record for each step of a running plan that was first seen while its switch was stuck in
+// the other position. The plant has none. It ends with the plan, or when a command sent at that sighting would have.
+func (d *runData) listIgnoredMoves(index grid.SwitchIndex) (moves []*trace.Record) {
+	stuck, id := unite(d.timeline.switches[index].stuck), d.model.Switches[index].ID
+	if len(stuck) == 0 {
+		return nil
+	}
+	for _, sightings := range d.timeline.operations.sightings {
+		position := trace.PositionOf(!d.history.isClosedAt(index, sightings[0].T))
+		first := slices.IndexFunc(sightings, func(s *trace.Record) bool {
+			return s.State == trace.PlanRunning && slices.Contains(s.Steps, trace.SwitchPosition{Switch: id, Position: position})
+		})
+		if first < 0 || !stuck.contains(sightings[first].T) {
+			continue
+		}
+		move := &trace.Record{Position: position, Cause: trace.CauseCommand, CommandT: sightings[first].T}
+		move.T = move.CommandT + d.getCommandLifetime(index) + d.getCloseTime(index)
+		if last := sightings[len(sightings)-1]; last.State != trace.PlanRunning {
+			move.T = min(move.T, last.T)
+		}
+		moves = append(moves, move)
+	}
 	return moves
 }
 

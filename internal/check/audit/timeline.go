@@ -44,6 +44,7 @@ type switchConditions struct {
 	indicatorMiss    intervalSet
 	indicatorFalse   intervalSet
 	protectionFailed intervalSet
+	stuck            []interval
 	batteryEmpty     intervalSet
 	// grantLosses are the periods at whose end the controller has no grant yet.
 	grantLosses []interval
@@ -236,7 +237,10 @@ func (c *switchConditions) addFailure(f failure) {
 		if f.event.DelayS >= inoperableDelayS {
 			c.addUplinkLoss(f.interval)
 		}
-	case scenario.SwitchStuck, scenario.SwitchLocal:
+	case scenario.SwitchStuck:
+		c.stuck = append(c.stuck, f.interval)
+		fallthrough
+	case scenario.SwitchLocal:
 		c.failed = append(c.failed, f.interval)
 		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
 	case scenario.ProtectionFail:
