@@ -160,6 +160,24 @@ func TestCloseThatAStuckSwitchIgnoresMayTakeOverTheBlockOfATag(t *testing.T) {
 	})
 }
 
+func TestBlockMayOutlastItsTagOnlyWhileItsDeviceIsOnItsBattery(t *testing.T) {
+	run := func(fields, script string) story {
+		return story{
+			network: equip("sA3", `"kind": "recloser", "reclose_s": [1], `+fields),
+			script:  "1 block sA3\n2 tag_confirmed a1 live_line\n4 tag_released a1 live_line\n" + script,
+		}
+	}
+	const battery, late = `"battery_s": 900, "line_test": false`, `"sA3" was still blocked`
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"dead to the end", "", run(battery, "3 open sA2")},
+		{"ends after the supply", "", run(battery, "3 open sA2\n50 close sA2\n59 unblock sA3")},
+		{"outlasts the supply", late, run(battery, "3 open sA2\n50 close sA2\n61 unblock sA3")},
+		{"live", late, run(battery, "")},
+		{"unlimited battery", late, run(`"line_test": false`, "3 open sA2")},
+		{"it tests its shots", late, run(`"battery_s": 900`, "3 open sA2")},
+	})
+}
+
 func TestCloseThatLostItsSupplyNeedsRecloseBlocks(t *testing.T) {
 	network := slices.Concat(equip("tieB", `"interlock": "start", "line_test": false`),
 		equip("cbB", `"reclose_s": [15]`))

@@ -96,8 +96,13 @@ func (d *runData) measureRestOfSequence(g *tag, deadline time.Duration) (longest
 }
 
 // checkBlocksEnd checks that each reclose block ends within tagLimit of the release of the last tag near its device.
-// The limit runs while the device is operable, with a majority. A move that needs the block restarts it.
-func checkBlocksEnd(d *runData) {
+// The limit runs while the device is operable, with a majority, and not on its battery. A move that needs the block
+// restarts it.
+func checkBlocksEnd(d *runData, outages []*outage) {
+	deadPeriods := map[grid.SegmentIndex][]interval{}
+	for _, o := range outages {
+		deadPeriods[o.segment] = append(deadPeriods[o.segment], interval{o.start, o.end})
+	}
 	blocks := d.collectPeriods(trace.TypeRecloseBlock, func(record *trace.Record) bool { return record.Blocked })
 	tagged, nearby := map[grid.SwitchIndex][]interval{}, map[grid.SwitchIndex][]grid.SwitchIndex{}
 	for _, g := range d.timeline.tags {
@@ -119,6 +124,11 @@ func checkBlocksEnd(d *runData) {
 		}
 		periods := unite(tagged[index])
 		unavailable := unite(d.timeline.switches[index].inoperable, d.timeline.majority.unreachable)
+		if device := &d.model.Switches[index]; device.BatteryS > 0 && !device.LineTest {
+			// Its battery may empty, and then only a block that is already set lets a close supply it.
+			dead := unite(deadPeriods[device.Segments[grid.From]]).intersect(unite(deadPeriods[device.Segments[grid.To]]))
+			unavailable = unite(unavailable, dead)
+		}
 		for _, period := range periods {
 			deadline := unavailable.findGapEnd(period.end, tagLimit)
 			for _, move := range d.listMovesNeedingBlocks(nearby[index]) {
