@@ -169,12 +169,12 @@ func TestBlockMayOutlastItsTagOnlyWhileItsDeviceIsOnItsBattery(t *testing.T) {
 	}
 	const battery, late = `"battery_s": 900, "line_test": false`, `"sA3" was still blocked`
 	runPromiseCases(t, TimeLimit, []promiseCase{
-		{"dead to the end", "", run(battery, "3 open sA2")},
-		{"ends after the supply", "", run(battery, "3 open sA2\n50 close sA2\n59 unblock sA3")},
-		{"outlasts the supply", late, run(battery, "3 open sA2\n50 close sA2\n61 unblock sA3")},
+		{"dead to the end", "", run(battery, "3 manual sA2 open")},
+		{"ends after the supply", "", run(battery, "3 manual sA2 open\n50 manual sA2 closed\n59 unblock sA3")},
+		{"outlasts the supply", late, run(battery, "3 manual sA2 open\n50 manual sA2 closed\n61 unblock sA3")},
 		{"live", late, run(battery, "")},
-		{"unlimited battery", late, run(`"line_test": false`, "3 open sA2")},
-		{"it tests its shots", late, run(`"battery_s": 900`, "3 open sA2")},
+		{"unlimited battery", late, run(`"line_test": false`, "3 manual sA2 open")},
+		{"it tests its shots", late, run(`"battery_s": 900`, "3 manual sA2 open")},
 	})
 }
 
