@@ -286,6 +286,20 @@ func TestDeadRecloserIsBlockedBeforeItsBatteryIsEmpty(t *testing.T) {
 	f.ExpectBlocked("")
 }
 
+func TestDeadRecloserIsBlockedLongBeforeItsRadioFails(t *testing.T) {
+	addBattery := leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.BatteryS = 8 * 3600 })
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddReclosing("a34"), addBattery)
+	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_OPEN}, "")
+	f.AdvanceTime(25 * time.Second)
+	f.ExpectBlocked("")
+	f.AdvanceTime(15 * time.Second)
+	f.CutRadio("a34")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_CLOSED}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("")
+}
+
 func TestUntestedClosesOntoOneBackupOverlapAfterASequence(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddLateral("a1", "x"), leadertest.AddReclosing("a-cb"),
 		leadertest.RemoveLineTests,
