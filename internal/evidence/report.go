@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/switchio"
@@ -31,6 +32,23 @@ type Report struct {
 	FlagResetAt time.Duration
 	// SampledAfter and ReceivedAt bound the sampling on the caller's clock. SampledAfter is Never without a proof.
 	SampledAfter, ReceivedAt time.Duration
+}
+
+// DropFlags returns a copy of r that holds the switch's own trips, and no flag of its indicator.
+func (r *Report) DropFlags() *Report {
+	keepTrips := func(passages []Passage) []Passage {
+		return slices.DeleteFunc(slices.Clone(passages), func(p Passage) bool { return p.Direction != switchio.NoPassage })
+	}
+	result := *r
+	result.RecentPassages = keepTrips(r.RecentPassages)
+	for side := range result.Sides {
+		losses := slices.Clone(r.Sides[side].Losses)
+		for index := range losses {
+			losses[index].Passages, losses[index].HasFalseFlag = keepTrips(losses[index].Passages), false
+		}
+		result.Sides[side].Losses = losses
+	}
+	return &result
 }
 
 // interval is a closed range on the caller's clock. It is empty if first exceeds last.

@@ -84,7 +84,8 @@ func TestLongOutageListIsDescribedInPartsAndFollowsChanges(t *testing.T) {
 	}
 	query.CompleteResponse()
 	expected, _ := s.ListOutages(0, query.Request)
-	if rowCount := len(query.Response.Segments); callCount < 50 || rowCount != 8*feederCount-1 ||
+	if rowCount := len(query.Response.Segments); callCount < 50 || rowCount != 8*feederCount ||
+		query.Response.Segments[rowCount-1].Id != "b0-0" || // No controller has been heard, so it may still be dead.
 		!proto.Equal(query.Response, expected) {
 		t.Errorf("%d calls gave %d rows, expected over 50 calls, and the %d rows of one call", callCount, rowCount,
 			len(expected.Segments))

@@ -12,6 +12,8 @@ import (
 
 func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
 	advisor := advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
+	// Silence counts from this replica's start, and a controller that it has never heard has shown it no voltage.
+	advisor.SetUnheard(func(sw grid.SwitchIndex) bool { return !s.Links.Link(sw).IsHeard() })
 	advisor.IsRevoked = s.config.IsRevoked
 	advisor.HasEmptyBattery = func(sw grid.SwitchIndex) bool {
 		remaining, isKnown := s.Links.Link(sw).GetBatteryRemaining(now)

@@ -44,6 +44,7 @@ type Advisor struct {
 	// Admission is nil except at the leader.
 	Admission Admission
 	Supply    *supply.View
+	isUnheard func(grid.SwitchIndex) bool
 
 	// These caches keep the cost of explaining every dead segment linear.
 	restoringPlans map[grid.SegmentIndex]*statepb.Plan
@@ -75,7 +76,15 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 func (a *Advisor) MarkSilent(sw grid.SwitchIndex) {
 	isSilent := a.isSilent
 	a.isSilent = func(other grid.SwitchIndex) bool { return other == sw || isSilent(other) }
-	a.Supply = supply.NewView(a.current, a.walker, a.isSilent)
+	a.SetUnheard(a.isUnheard)
+}
+
+// SetUnheard has Supply rest on no controller for which isUnheard, unless nil, holds.
+func (a *Advisor) SetUnheard(isUnheard func(grid.SwitchIndex) bool) {
+	a.isUnheard = isUnheard
+	a.Supply = supply.NewView(a.current, a.walker, func(sw grid.SwitchIndex) bool {
+		return a.isSilent(sw) || isUnheard != nil && isUnheard(sw)
+	})
 }
 
 // Reason says why a segment is dead, or why a switch cannot be used.

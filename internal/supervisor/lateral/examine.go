@@ -40,8 +40,11 @@ type Passage struct {
 // Examination is the result of ExaminePassages.
 type Examination struct {
 	Passages []Passage
-	// ExaminedSequence is the new value of that field of the switch's record, or 0 if no incident can depend on it.
+	// ExaminedSequence is the new value of that field of the switch's record, or 0 if it stays. Each passage is
+	// examined once, since the events that explain it may be dropped before it is.
 	ExaminedSequence uint64
+	// WasAwaited means that a verdict or a close may have waited for the examination.
+	WasAwaited bool
 	// IsIncomplete means that a passage cannot be examined yet, and Awaited lists the controllers whose reports it lacks.
 	IsIncomplete bool
 	Awaited      []grid.SwitchIndex
@@ -68,14 +71,17 @@ const maxBurstGap = 500 * time.Millisecond
 func (x Examiner) ExaminePassages(sw grid.SwitchIndex, reportTime time.Duration) (result Examination) {
 	s := x.timeline.GetSwitch(sw)
 	var outlasted [2]examinedEntries
-	for _, burst := range listUnexaminedBursts(s) {
+	bursts := listBursts(s, s.ExaminedSequence)
+	for burstIndex, burst := range bursts {
 		last := burst[len(burst)-1]
 		if age := s.CompleteUntil - s.Events[last].Time; age <= x.timeline.Window {
 			result.Awaited = []grid.SwitchIndex{sw}
 		} else if s.HasAge && age+s.Age < reportTime {
 			result.Awaited = x.listUnreportedControllers(s, last)
 		}
-		if result.IsIncomplete = len(result.Awaited) > 0; result.IsIncomplete {
+		isLastBurst := burstIndex == len(bursts)-1
+		result.IsIncomplete = len(result.Awaited) > 0 || reportTime > 0 && isLastBurst && x.awaitsReclose(s, last)
+		if result.IsIncomplete {
 			break
 		}
 		for _, entry := range []timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}} {
@@ -86,12 +92,31 @@ func (x Examiner) ExaminePassages(sw grid.SwitchIndex, reportTime time.Duration)
 			found := x.examineBurst(entry, entries)
 			added := x.recountEntries(entry, entries, found, &outlasted[entry.Side])
 			result.Passages = slices.Concat(result.Passages, found, added)
-			if len(result.Passages) > 0 || x.hasUnindicatedSwitch(entry.GetNearSegment()) {
-				result.ExaminedSequence = s.Events[last].Sequence
-			}
+			result.WasAwaited = result.WasAwaited || len(result.Passages) > 0 || x.hasUnindicatedSwitch(entry.GetNearSegment())
 		}
+		result.ExaminedSequence = s.Events[last].Sequence
 	}
 	return result
+}
+
+// IsPassageExplained reports that sw still holds the passage with a sequence number, and that the records now make no
+// incident of it.
+func (x Examiner) IsPassageExplained(sw grid.SwitchIndex, sequence uint64) bool {
+	s := x.timeline.GetSwitch(sw)
+	for _, burst := range listBursts(s, 0) {
+		if !slices.ContainsFunc(burst, func(index int) bool { return s.Events[index].Sequence == sequence }) {
+			continue
+		}
+		for _, entry := range []timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}} {
+			entries := slices.DeleteFunc(slices.Clone(burst), func(index int) bool { return !x.isEntry(entry, index) })
+			if len(entries) > 0 && !x.timeline.IsSource(entry.GetNearSegment()) &&
+				slices.ContainsFunc(x.examineBurst(entry, entries), func(p Passage) bool { return p.Sequence == sequence }) {
+				return false
+			}
+		}
+		return true
+	}
+	return false
 }
 
 // examinedEntries holds the event indexes of the passages that cost one side of a switch no supply, and the sequence
@@ -133,9 +158,17 @@ func (x Examiner) isEntry(t timeline.Terminal, index int) bool {
 	moment := x.timeline.DateEvent(t.Switch, index)
 	_, isFedFromFar := x.timeline.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
 		return other.Switch != t.Switch &&
-			(position.MayBeClosedAt(x.timeline, other.Switch, moment) || x.mayBeUnmarkedSupply(other.Switch, moment))
+			(x.mayHaveBeenClosed(other.Switch, moment) || x.mayBeUnmarkedSupply(other.Switch, moment))
 	})
 	return isFedFromFar
+}
+
+// mayHaveBeenClosed is position.MayBeClosedAt for a moment that may precede the record of s. The log holds the last
+// time at which a controller's switch was closed, and after a downtime the clocks may order nothing.
+func (x Examiner) mayHaveBeenClosed(s *timeline.Switch, moment timeline.Moment) bool {
+	isOpenSince := s.Device.Remote && s.Device.NormallyOpen && !s.MayBeClosed() && !s.WasEverClosed() && s.Sighting == nil &&
+		(s.ClosedUntil == 0 || x.timeline.IsBefore(timeline.NewLogInstant(s.ClosedUntil), moment))
+	return !isOpenSince && position.MayBeClosedAt(x.timeline, s, moment)
 }
 
 // isExit reports fault current that certainly left the segment of t.
@@ -171,11 +204,12 @@ func isUnexaminedPassage(s *timeline.Switch, index int) bool {
 	return index > 0 && s.Events[index].Sequence > s.ExaminedSequence && s.IsPassage(index)
 }
 
-// listUnexaminedBursts returns the indexes of the unexamined passages, in groups that maxBurstGap divides.
-func listUnexaminedBursts(s *timeline.Switch) (bursts [][]int) {
+// listBursts returns the indexes of the passages after the event with a sequence number, in groups that maxBurstGap
+// divides.
+func listBursts(s *timeline.Switch, sequence uint64) (bursts [][]int) {
 	var previousTime time.Duration
 	for index := range s.Events {
-		if !isUnexaminedPassage(s, index) {
+		if index == 0 || s.Events[index].Sequence <= sequence || !s.IsPassage(index) {
 			continue
 		}
 		if len(bursts) == 0 || s.Events[index].Time-previousTime > maxBurstGap {
@@ -204,7 +238,8 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 	l := x.timeline
 	cleared := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
 		return !l.HasOutlastedEvent(entry, index) && !isSuperseded(entry, index, indexes) &&
-			!x.isPassageAtOpen(entry, index) && !x.hasNoTripUpstream(entry, index)
+			!x.isPassageAtOpen(entry, index) && !x.hasNoTripUpstream(entry, index, false) &&
+			(!x.hasLastingSupplyAfter(entry, index) || !x.hasNoTripUpstream(entry, index, true))
 	})
 	if len(cleared) == 0 {
 		return nil
@@ -214,10 +249,13 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 	isOutlasted := !slices.ContainsFunc(indexes, func(index int) bool { return !l.HasOutlastedEvent(entry, index) })
 	for _, extent := range []searchExtent{indicatedZone, beyondMissedIndicator, beyondUnmarkedClose} {
 		conducts := func(t timeline.Terminal) bool {
+			if t.Device.Remote && !x.mayHaveBeenClosed(t.Switch, c.moment) {
+				return false // A later close has joined nothing to that current.
+			}
 			return t.Switch != entry.Switch && (extent == beyondMissedIndicator || !x.hasIndicated(t, c)) &&
 				(t.MayBeClosed() || t.IsUnsettled || x.mayBeMarkedAfter(t, c) ||
 					!t.Device.Remote && extent == beyondUnmarkedClose ||
-					t.Device.Remote && position.MayBeClosedAt(l, t.Switch, first) || x.mayBeUnmarkedSupply(t.Switch, first))
+					t.Device.Remote && x.mayHaveBeenClosed(t.Switch, first) || x.mayBeUnmarkedSupply(t.Switch, first))
 		}
 		// A trip beyond a switch that may have been open all along explains nothing.
 		hasConducted := func(t timeline.Terminal) bool {
@@ -248,8 +286,9 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 }
 
 // hasNoTripUpstream reports that the records show no trip at event index, neither at t nor on its supply side. A loss
-// of voltage with that passage then had another cause, such as a lost source.
-func (x Examiner) hasNoTripUpstream(t timeline.Terminal, index int) bool {
+// of voltage with that passage then had another cause, such as a lost source. With isNearestOnly, the search ends at
+// the nearest protection. Unless that has failed, a trip further up then belongs to another fault.
+func (x Examiner) hasNoTripUpstream(t timeline.Terminal, index int, isNearestOnly bool) bool {
 	l, moment := x.timeline, x.timeline.DateEvent(t.Switch, index)
 	mayHaveTripped := func(s *timeline.Switch) bool {
 		if !s.Device.IsProtective() {
@@ -265,13 +304,38 @@ func (x Examiner) hasNoTripUpstream(t timeline.Terminal, index int) bool {
 	if t.HasBadIndicator || mayHaveTripped(t.Switch) {
 		return false
 	}
-	hasTrip := false
+	if isNearestOnly && t.Device.IsProtective() {
+		return true
+	}
+	hasTrip, hasProtection := false, false
 	_, hasSource := l.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
 		conducts := !hasTrip && other.Switch != t.Switch && (other.MayBeClosed() || other.WasEverClosed())
 		hasTrip = hasTrip || conducts && mayHaveTripped(other.Switch)
-		return conducts
+		endsSearch := conducts && isNearestOnly && other.Device.IsProtective()
+		hasProtection = hasProtection || endsSearch
+		return conducts && !endsSearch
 	})
-	return hasSource && !hasTrip
+	return (hasSource || hasProtection) && !hasTrip
+}
+
+// maxRecloseWait is how long a passage that its nearest protection has ignored waits for a lasting supply. Without one,
+// its zone stays located, and the report for the trunk decides about the fuses.
+const maxRecloseWait = 30 * time.Second
+
+// awaitsReclose reports such a passage of s, at index.
+func (x Examiner) awaitsReclose(s *timeline.Switch, index int) bool {
+	return s.CompleteUntil+s.ExpectedAge-s.Events[index].Time < maxRecloseWait && !s.IsSilent &&
+		slices.ContainsFunc([]timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}},
+			func(t timeline.Terminal) bool {
+				return x.isEntry(t, index) && !x.timeline.HasOutlastedEvent(t, index) && !x.hasLastingSupplyAfter(t, index) &&
+					x.hasNoTripUpstream(t, index, true) && !x.hasNoTripUpstream(t, index, false)
+			})
+}
+
+// hasLastingSupplyAfter reports that the outage which followed event index has ended in a lasting supply.
+func (x Examiner) hasLastingSupplyAfter(t timeline.Terminal, index int) bool {
+	l := x.timeline
+	return !l.IsSource(t.GetNearSegment()) && l.FindLastingSupply(l.GetSegment(t.GetNearSegment())) > t.GetPhase(index)
 }
 
 // isSuperseded reports that the passage at index is not the last of indexes before a loss of voltage. Only one caused

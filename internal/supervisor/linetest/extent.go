@@ -43,13 +43,17 @@ func (x *Sets) getPositionInTest(
 	set *FailedSet, t timeline.Terminal, entries map[grid.SegmentIndex]timeline.Terminal,
 ) position.Set {
 	l, near, far := x.timeline, t.GetNearSegment(), t.GetFarSegment()
+	mayHaveMovedUnderOrder := t.IsUnsettled && !l.IsBefore(set.moment, timeline.NewLogInstant(t.OrderedAt))
 	switch {
 	case l.IsSource(far) || l.WasLiveAt(l.GetSegment(far), set.moment):
 		return position.Open
 	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, near):
+		if t.Device.Remote && position.GetAt(l, t.Switch, set.moment) == position.Open {
+			return position.Open // It has reported an open by hand after the extent was logged.
+		}
 		return position.Closed
 	case !slices.Contains(set.Segments, far) && slices.Contains(set.Segments, near) && !t.WasClosedByHand() &&
-		!t.IsUnsettled:
+		!mayHaveMovedUnderOrder:
 		return position.Open
 	}
 	positions := position.GetAt(l, t.Switch, set.moment)

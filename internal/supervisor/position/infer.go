@@ -78,14 +78,12 @@ func listSensors(l *timeline.Timeline, from, to timeline.Terminal) (sensors []gr
 // span is a time during which a segment had one voltage.
 type span struct{ start, end timeline.Moment }
 
-// listSpans returns the present supply of segment, or else its present outage, if the records show it.
+// listSpans returns the present supply of segment, or else its present outage, by each record that shows it. A new
+// cabinet may give a later supply or outage the number of an earlier one, so no span joins two records.
 func listSpans(l *timeline.Timeline, segment grid.SegmentIndex, isPhase func(int) bool) (spans []span) {
 	s := l.GetSegment(segment)
-	if isPhase(s.Phase) {
-		return []span{{l.DatePhase(s, s.Phase), l.DatePhase(s, s.Phase+1)}}
-	}
 	for _, t := range s.Terminals { // Each breaker of a source has its own phase numbers.
-		if phase := t.GetLastPhase(); l.IsSource(segment) && len(t.Events) > 0 && isPhase(phase&1) {
+		if phase := t.GetLastPhase(); len(t.Events) > 0 && (phase == s.Phase || l.IsSource(segment)) && isPhase(phase&1) {
 			spans = append(spans, span{l.DatePhaseAt(t, phase), l.DateRecordEnd(t.Switch)})
 		}
 	}

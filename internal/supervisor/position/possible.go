@@ -241,6 +241,8 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 			return true
 		case c.MayBeClosed() && lacksLaterLoss(l, c, t):
 			return true
+		case c.Device.Indicator == grid.IndicatorNone && hasLaterFarLoss(l, c):
+			return true // The grant's zone continues beyond it.
 		case c.Device.Indicator != grid.IndicatorDirectional && loss.HasSag:
 			return true // The controllers derive its direction from the others'.
 		case loss.HasTripped && loss.EntryCount == 0:
@@ -250,6 +252,15 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 		}
 	}
 	return balance > 0
+}
+
+// hasLaterFarLoss reports that the far side of c, whose own side is dead, has lost voltage since.
+func hasLaterFarLoss(l *timeline.Timeline, c timeline.Terminal) bool {
+	if l.IsSource(c.GetFarSegment()) {
+		return false
+	}
+	near, far := l.GetSegment(c.GetNearSegment()), l.GetSegment(c.GetFarSegment())
+	return timeline.IsDeadPhase(far.Phase) && l.IsBefore(l.DatePhase(near, near.Phase), l.DatePhase(far, far.Phase))
 }
 
 // lacksLaterLoss reports that the record of c, on another segment than t, may end before the latest loss of t,

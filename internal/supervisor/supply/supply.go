@@ -33,7 +33,7 @@ const (
 	BehindOrder
 	// Contradicted: it counts as live, and the recorded positions join it to a segment that is sensed dead.
 	Contradicted
-	// Unobserved: every controller of its zone is silent.
+	// Unobserved: every controller of its zone is silent, or one that joins it to a dead segment.
 	Unobserved
 	// JoinedToSource: it counts as dead, and the recorded positions join it to a source. No
 	// controller of its own reports, or that source is lost and may return at any time.
@@ -118,6 +118,7 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 		v.answers[segment] = answer
 	}
 	v.markContradicted(sensed)
+	v.markBesideSilentOutage(&z, sensed)
 	v.markBehindDoubtfulSwitches(&z)
 	for _, segment := range z.Segments {
 		answer := v.answers[segment]
@@ -150,6 +151,25 @@ func (v *View) markContradicted(sensed []grid.SegmentIndex) {
 				answer.Doubt = Contradicted
 			}
 			v.answers[segment] = answer
+		}
+	}
+}
+
+// markBesideSilentOutage marks the unsensed segments that a silent, closed switch joins to a dead one. That switch may
+// have opened, or one on their own supply path.
+func (v *View) markBesideSilentOutage(z *zone.Zone, sensed []grid.SegmentIndex) {
+	for _, terminal := range z.Boundary {
+		near := z.GetSegment(terminal)
+		if slices.Contains(sensed, near) || !v.current.IsClosed(terminal.Switch) ||
+			!v.current.IsDead(v.model.Switches[terminal.Switch].Across(near)) {
+			continue
+		}
+		for _, segment := range v.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return v.isJoint(sw) && !slices.Contains(sensed, far)
+		}, near).Segments {
+			if answer := v.answers[segment]; answer.Doubt == NoDoubt && !v.current.IsDead(segment) {
+				v.answers[segment] = Answer{Doubt: Unobserved, Switch: grid.None}
+			}
 		}
 	}
 }

@@ -64,6 +64,8 @@ type SwitchRecord struct {
 	// ClosedSince, unless 0, is a time from which the record of an earlier cabinet showed the switch closed.
 	// No command has closed it between the two records.
 	ClosedSince time.Duration
+	// ClosedUntil, unless 0, follows the last time at which it may have been closed before its present position.
+	ClosedUntil time.Duration
 	// IsUnsettled means that a crew may have moved it with no report, under a switching order opened at OrderedAt.
 	IsUnsettled bool
 	OrderedAt   time.Duration

@@ -181,14 +181,17 @@ func (l *Timeline) IsKnownBeyond(s *Segment, moment Moment) bool {
 	return s.Phase != Unmeasured && l.IsBefore(moment, l.DatePhase(s, s.Phase+1))
 }
 
-// WasLiveAt reports that the records show one supply of s from before moment until after it.
+// WasLiveAt reports that one record shows one supply of s from before moment until after it. A new cabinet may give a
+// later supply the number of an earlier one.
 func (l *Timeline) WasLiveAt(s *Segment, moment Moment) bool {
-	for phase := s.Phase &^ 1; phase >= max(0, s.FirstPhase); phase -= 2 {
-		if l.IsBefore(l.DatePhase(s, phase), moment) {
-			return l.IsBefore(moment, l.DatePhase(s, phase+1))
+	return slices.ContainsFunc(s.Terminals, func(t Terminal) bool {
+		for phase := t.GetLastPhase() &^ 1; len(t.Events) > 0 && phase >= t.GetPhase(0); phase -= 2 {
+			if l.IsBefore(l.DatePhaseAt(t, phase), moment) {
+				return l.IsBefore(moment, l.DatePhaseAt(t, phase+1))
+			}
 		}
-	}
-	return false
+		return false
+	})
 }
 
 // FindLastingSupply returns the latest phase in which a terminal of s was live for longer than a trip takes, or

@@ -32,3 +32,13 @@ func TestLateralWithBadIndicatorStaysDeadIfCurrentEndedInItsZone(t *testing.T) {
 	f.ExpectDead("x")
 	f.ExpectTripsAndFailedTests(1, 0)
 }
+
+func TestFalseFlagOfABadIndicatorClearsNothing(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests)
+	f.BeginEvent(scenario.Event{Type: scenario.IndicatorFail, Switches: []string{"a12"}, Mode: scenario.ModeFalse})
+	f.SendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "a12", Mark: fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.PlayFault("a1")
+	f.ExpectDead("a1 a2")
+	f.ExpectTripsAndFailedTests(1, 0)
+}

@@ -58,6 +58,8 @@ func (x *examination) applyCounts() {
 			result = marked
 		} else if marked.verdict != cleared && logged == doubtful {
 			return // Evidence has been lost.
+		} else if result.verdict == cleared && marked.reason != evidence.EntriesUncounted {
+			result = marked
 		}
 	}
 	restriction := x.next.Restriction
@@ -135,6 +137,8 @@ func (x *examination) keepsVerdict(result count) bool {
 		return false
 	case logged == doubtful:
 		return isLost || result.verdict == pending
+	case len(x.next.Restriction.Trippers) > 0 && !x.hasAddedEvents && result.verdict == unproved && result.lacksEvidence():
+		return true // Only the time bounds have widened.
 	}
 	return isLost && result.verdict <= doubtful && len(x.next.Restriction.Trippers) == 0
 }
@@ -154,6 +158,9 @@ func (x *examination) startsAfterOutage(sw grid.SwitchIndex) bool {
 func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 	z.Settings = evidence.Settings{SenseTime: x.Settings.SenseTime, MaxTripTime: x.Settings.GetMaxTripTime()}
 	z.UsualTripTime, z.MatchesByTime = x.Settings.GetUsualTripTime(), view.matchesByTime
+	if view.usesMarks { // The flags clear the segment too, so a supply need only outlast a usual trip.
+		z.MaxTripTime = z.UsualTripTime
+	}
 	if z.EnergizedBy = x.energizedBy; x.endsLive() {
 		z.EnergizedBy = x.Now // A switch that is still dead has yet to report that supply.
 	}

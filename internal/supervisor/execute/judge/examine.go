@@ -54,6 +54,8 @@ type examination struct {
 	hasNewEvents, hasNewMarks bool
 	// hasEmptyRecord means that an input has a new cabinet with no event, and that no other input has added one.
 	hasEmptyRecord bool
+	// hasAddedEvents means that an input has added an event in this step.
+	hasAddedEvents bool
 
 	// proofs lists what has been applied to next, in order.
 	proofs  []state.Proof
@@ -73,7 +75,8 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
 		awaitsStatus: j.awaitsStatus[segment], hasNewMarks: j.hasNewMarks[segment],
 	}
-	x.hasEmptyRecord = j.hasEmptyRecords[segment] && !j.hasAddedEvents(j.inputs[segment])
+	x.hasAddedEvents = j.hasAddedEvents(j.inputs[segment])
+	x.hasEmptyRecord = j.hasEmptyRecords[segment] && !x.hasAddedEvents
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {
 		x.energizedBy = energizedBy
@@ -219,6 +222,9 @@ func (x *examination) applySupplies() {
 	if len(x.sides) > 0 && !x.isUnsensed() {
 		return
 	}
+	if x.next.UntestedSupplyCount > 0 && x.hasZoneOutlastedTrip() {
+		x.next.UntestedSupplyCount = 0
+	}
 	// A supply of every sensor that unmoved joints connect to the segment is its own, unless an open awaits its mark.
 	provedAt, sensors := x.Now, x.listJoinedSensors()
 	for _, sensor := range sensors {
@@ -233,15 +239,26 @@ func (x *examination) applySupplies() {
 		provedAt = min(provedAt, latest)
 	}
 	if len(sensors) > 0 && provedAt != state.Never {
-		if x.convertProofTime(provedAt) > x.next.ProvedMs {
-			x.next.UntestedSupplyCount = 0
-		}
 		isLocated := x.next.Restriction.Counted >= inZone
 		x.applyProof(state.LastingSupply, sensors[0], x.convertProofTime(provedAt-x.Settings.GetMaxTripTime()))
 		if isLocated && !x.isOpen() && len(x.sides) > 0 {
 			x.next.AssumedSupplyMs = x.nowMS
 		}
 	}
+}
+
+// hasZoneOutlastedTrip reports a lasting supply in the zone of the segment since its last proof. Behind a fuse or a mark,
+// that proves nothing but that the supplies so far have not all ended in a trip.
+func (x *examination) hasZoneOutlastedTrip() bool {
+	members := x.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return !x.Model.Switches[sw].Remote && x.Draft.IsClosed(sw) && !x.Draft.Laterals.Contains(far)
+	}, x.segment).Segments
+	return slices.ContainsFunc(members, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(x.listSides(member), func(s side) bool {
+			_, provedAt, isFound := x.findLastingSupply(s)
+			return isFound && x.convertProofTime(provedAt) > x.next.ProvedMs
+		})
+	})
 }
 
 // reinstateFault imposes a fault that an assumed supply has ended, if a switch of the segment was dead throughout.

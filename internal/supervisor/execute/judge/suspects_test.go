@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -96,4 +97,19 @@ func TestPickupPrefersALineTest(t *testing.T) {
 		leadertest.ExpectEqual(t, "the number of trips with a line test at "+tester,
 			f.CountMovesOf("b-cb")+f.CountMovesOf("c-cb"), 0)
 	}
+}
+
+func TestLastingSuppliesOfATiedLateralCountAsNoTrips(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddLateralOfKindFuse("a2", "x"),
+		func(network *grid.Network) {
+			network.Switches = append(network.Switches,
+				grid.SwitchRecord{ID: "xb", From: "x", To: "b1", NormallyOpen: true, Remote: new(false)})
+		})
+	for range 4 {
+		f.OpenSwitch("a12")
+		f.CloseAndSettle("a12", "")
+		f.AdvanceTime(leadertest.CompactionTime)
+	}
+	f.PlayFault("a1")
+	f.ExpectDead("a1")
 }

@@ -152,6 +152,9 @@ func (v zoneView) buildTerminal(
 	if replaced := v.getReplacedReport(sw, v.raisedMS); replaced != nil && !v.holdsLoss(&t) {
 		t.Report = replaced
 	}
+	if t.Report != nil && v.usesMarks && v.Draft.Switch(sw).IndicatorBad {
+		t.Report = t.Report.DropFlags()
+	}
 	if v.wasClosed(sw) {
 		v.assignRoles(&t, sw, far.segment)
 	}

@@ -18,7 +18,7 @@ func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 	record, status := o.Draft.Switch(sw), &link.Status
 	// A new leader may hold a status from before the trip, and has yet to find the controller silent.
 	precedesIncident := func(incident *statepb.LateralIncident) bool {
-		return link.SampledAfter < o.ToLocalTime(incident.BeforeMs)
+		return link.SampledAfter < o.ToLocalTime(incident.BeforeMs)+o.Settings.SenseTime
 	}
 	if incidents := o.Draft.ListIncidentsOfSwitch(sw); len(incidents) > 0 && !o.Contacts.IsSilent(sw) &&
 		(!status.Closed || !slices.ContainsFunc(incidents, precedesIncident)) {

@@ -87,7 +87,7 @@ func (o *Observer) reviewRecord(c *compaction, sw grid.SwitchIndex) {
 		o.startRecord(sw)
 		c.estimate = o.NewEstimate()
 	case !hasDeadSide && eventCount > 1 || eventCount > lossLead+lossTail+recentEventCount/2:
-		if o.Judge.IsInput(sw) {
+		if o.Judge.IsInput(sw) || o.holdsRevisablePassage(sw) {
 			o.postponeCompaction(sw, changedBefore)
 		} else {
 			c.settled = append(c.settled, sw)
@@ -147,9 +147,13 @@ func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bo
 	return dependent == nil || hasSuspect && !slices.ContainsFunc(dependent, e.IsSensedLive)
 }
 
-// dropEvents calls shortenRecord for each of switches, and logs the extents of the failed tests around them.
+// dropEvents calls shortenRecord for each of switches, after it has logged the extents of the failed tests around them,
+// and examined the passages that their events may explain.
 func (o *Observer) dropEvents(switches []grid.SwitchIndex, keptCount int) {
 	o.putChangedTests(o.ListTestExtents(o.listSides(switches)))
+	for _, sw := range switches {
+		o.examineNeighbourPassages(sw)
+	}
 	for _, sw := range switches {
 		o.shortenRecord(sw, keptCount)
 	}

@@ -71,6 +71,12 @@ func (o *Observer) examinePassages(sw grid.SwitchIndex) {
 // examineLastPassages precedes the replacement of the record of sw, which drops its passages, and the exits with which
 // it explains those of its neighbours. Its own wait for no report, so their candidates extend beyond a late controller.
 func (o *Observer) examineLastPassages(sw grid.SwitchIndex) {
+	o.examineNeighbourPassages(sw)
+	o.examinePassagesWithin(sw, 0)
+}
+
+// examineNeighbourPassages examines the waiting passages of the other controllers of the two zones of sw.
+func (o *Observer) examineNeighbourPassages(sw grid.SwitchIndex) {
 	var neighbours []grid.SwitchIndex
 	o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		if other != sw && o.passages.IsScheduled(other) {
@@ -81,7 +87,6 @@ func (o *Observer) examineLastPassages(sw grid.SwitchIndex) {
 	for _, other := range neighbours {
 		o.examinePassages(other)
 	}
-	o.examinePassagesWithin(sw, 0)
 }
 
 // examinePassagesWithin is examinePassages if the other controllers have reportTime to explain a passage.
@@ -95,6 +100,8 @@ func (o *Observer) examinePassagesWithin(sw grid.SwitchIndex, reportTime time.Du
 	}
 	if result.ExaminedSequence != 0 {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ExaminedSequence = result.ExaminedSequence })
+	}
+	if result.WasAwaited {
 		o.WakeSwitch(sw)
 		o.Judge.NoteReview(sw)
 	}
@@ -106,6 +113,7 @@ func (o *Observer) examinePassagesWithin(sw grid.SwitchIndex, reportTime time.Du
 func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPassage, drop telemetry.CurrentDrop) {
 	incident := &statepb.LateralIncident{
 		BeforeMs: o.boundPassageTime(sw, passage), WallMs: o.Draft.WallMS() - passage.Age.Milliseconds(),
+		EntrySwitch: int32(sw), EntryCabinet: o.Draft.Switch(sw).Cabinet, EntrySequence: passage.Sequence,
 	}
 	if incident.Id = o.findSavingIncident(passage.Entry, incident.WallMs); incident.Id == 0 ||
 		o.Draft.GetLateralIncident(incident.Id) != nil {
@@ -116,13 +124,7 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 		incident.MinLoadDropKw, _ = o.measureLoadDrop(sw, passage, drop, o.Draft.MayHaveTripped)
 	}
 	for _, found := range passage.Candidates {
-		candidate := &state.Candidate{
-			Switch:   int32(found.Switch),
-			Segments: state.ConvertIndexes[int32](found.Segments),
-		}
-		candidate.Kw = o.sumNominalKW(o.Draft.ListSegmentsBehind(o.Walker, candidate,
-			func(grid.SwitchIndex) bool { return true }))
-		incident.Candidates = append(incident.Candidates, candidate)
+		incident.Candidates = append(incident.Candidates, o.buildCandidate(found.Switch, found.Segments))
 	}
 	rankCandidates(incident)
 	o.absorbConvertedTrips(incident)
@@ -148,6 +150,12 @@ func (o *Observer) openIncident(sw grid.SwitchIndex, passage estimate.LateralPas
 		}
 	}
 	o.putIncident(incident)
+}
+
+func (o *Observer) buildCandidate(sw grid.SwitchIndex, protected []grid.SegmentIndex) *state.Candidate {
+	candidate := &state.Candidate{Switch: int32(sw), Segments: state.ConvertIndexes[int32](protected)}
+	candidate.Kw = o.sumNominalKW(o.Draft.ListSegmentsBehind(o.Walker, candidate, func(grid.SwitchIndex) bool { return true }))
+	return candidate
 }
 
 // boundPassageTime returns a log time after passage, so that a repair report which preceded its examination, or its
@@ -334,7 +342,7 @@ func (o *Observer) listClearedWith(e *estimate.Estimate, segment grid.SegmentInd
 
 // removeCandidate follows a report or a proof of the position of sw, which has a controller. If sw has opened, the
 // events decide. They may no longer lead to its unmeasured suspects, since marks have changed the positions, so those
-// stay unproved.
+// stay unproved. The other candidates go too, if its events explain the passage.
 func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 	for _, logged := range o.Draft.ListIncidentsOfSwitch(sw) {
 		incident := logged.CloneVT()
@@ -345,8 +353,10 @@ func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 				o.markUnsensedUnproved(segment)
 			}
 		}
-		incident.Candidates = slices.DeleteFunc(incident.Candidates,
-			func(other *state.Candidate) bool { return other == candidate })
+		isExplained := o.IsLogged(sw) && o.isExplainedByLateReport(incident)
+		incident.Candidates = slices.DeleteFunc(incident.Candidates, func(other *state.Candidate) bool {
+			return other == candidate || isExplained && other.State != state.CandidateOpened
+		})
 		o.putIncident(incident)
 	}
 }

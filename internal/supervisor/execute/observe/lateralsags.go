@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/phase"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -44,8 +45,8 @@ const (
 	minDropShare = 0.5
 )
 
-// examineSag opens an incident if the current of breaker has dropped with its sag, and no event on its feeder explains
-// that.
+// examineSag opens an incident if the current of breaker has dropped with its sag, or need not have, and no event
+// explains that sag.
 func (o *Observer) examineSag(breaker grid.SwitchIndex) {
 	last, entry := o.lastSags[breaker], o.Model.Feeders[o.Model.Switches[breaker].Heads].Segments[0]
 	drop := telemetry.CurrentDrop{
@@ -55,9 +56,9 @@ func (o *Observer) examineSag(breaker grid.SwitchIndex) {
 		func(sw grid.SwitchIndex) bool { return sw != breaker && o.Draft.IsClosed(sw) },
 		entry,
 	)
-	if drop.AfterA+minDropA > drop.BeforeA || slices.ContainsFunc(supplied.Segments, func(s grid.SegmentIndex) bool {
-		return o.Times[s].ChangedBefore >= last.before.SampledAfter
-	}) {
+	hasChanged := func(s grid.SegmentIndex) bool { return o.Times[s].ChangedBefore >= last.before.SampledAfter }
+	hasDropped := drop.AfterA+minDropA <= drop.BeforeA
+	if !hasDropped && o.Model.Phases == nil || slices.ContainsFunc(supplied.Segments, hasChanged) {
 		return
 	}
 	e := o.NewEstimate()
@@ -65,11 +66,30 @@ func (o *Observer) examineSag(breaker grid.SwitchIndex) {
 	passage.Candidates = e.ListUnindicatedCandidates(e.Timeline.GetTerminal(breaker, entry),
 		o.Draft.LogTime(last.before.SampledAfter), o.Draft.LogTime(last.reportedAt))
 	dropKW, _ := o.measureLoadDrop(breaker, passage, drop, o.Draft.HasBlown)
-	if slices.ContainsFunc(passage.Candidates, func(c estimate.Candidate) bool {
+	if hasDropped && slices.ContainsFunc(passage.Candidates, func(c estimate.Candidate) bool {
 		return dropKW >= minDropShare*o.sumNominalKW(c.Segments)
 	}) {
 		o.openIncident(breaker, passage, drop)
+		return
 	}
+	// The current is that of the highest phase, which a lateral on the others need not lower.
+	passage.Candidates = slices.DeleteFunc(passage.Candidates, func(c estimate.Candidate) bool {
+		return o.Model.Phases == nil || o.Model.Phases.Buses[o.Model.Segments[c.Segments[0]].Buses[0]].Phases == phase.All
+	})
+	if len(passage.Candidates) > 0 && !o.mayShareSag(breaker, hasChanged) {
+		o.openIncident(breaker, passage, telemetry.CurrentDrop{})
+	}
+}
+
+// mayShareSag reports that another feeder of the source of breaker shows a fault that explains its sag.
+func (o *Observer) mayShareSag(breaker grid.SwitchIndex, hasChanged func(grid.SegmentIndex) bool) bool {
+	own, since := o.Model.Switches[breaker].Heads, o.lastSags[breaker].before.SampledAfter
+	return slices.ContainsFunc(o.Model.Sources[o.Model.Feeders[own].Source].Feeders, func(feeder grid.FeederIndex) bool {
+		other := &o.Model.Feeders[feeder]
+		sag, currentA := o.lastSags[other.Breaker], o.Links.Link(other.Breaker).Status.CurrentA
+		return feeder != own && (slices.ContainsFunc(other.Segments, hasChanged) ||
+			sag.reportedAt > since && currentA+minDropA <= sag.before.CurrentA)
+	})
 }
 
 // suspectUnindicatedLateral follows the mark of sw, a switch of an ordinary lateral whose fault current no indicator

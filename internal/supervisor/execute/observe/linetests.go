@@ -142,12 +142,37 @@ func (o *Observer) mayFailShotsUnreported(sw grid.SwitchIndex) bool {
 // mayHaveFailedShot holds for one of its sides.
 func (o *Observer) assumeFailedShots(sw grid.SwitchIndex) {
 	device := &o.Model.Switches[sw]
-	if !o.mayFailShotsUnreported(sw) || slices.ContainsFunc(o.listTestsBy(sw), (*statepb.FailedTest).GetAssumed) {
+	if !o.mayFailShotsUnreported(sw) {
+		return
+	}
+	if slices.ContainsFunc(o.listTestsBy(sw), func(test *statepb.FailedTest) bool {
+		return test.Assumed && !o.precedesOutage(test)
+	}) {
 		return
 	}
 	for _, target := range device.Segments {
 		if o.mayHaveFailedShot(sw, target) {
 			o.assumeShots(sw, target, o.Settings.GetSequenceTime(device))
+		}
+	}
+}
+
+// precedesOutage reports a test that was assumed for the recloses of an earlier outage than its target's present one.
+func (o *Observer) precedesOutage(test *statepb.FailedTest) bool {
+	return test.Assumed && test.Epoch == 0 && test.SettledMs < o.Draft.Segment(grid.SegmentIndex(test.Segments[0])).DeadBeforeMs
+}
+
+// removeCoveredShots removes the tests of earlier outages whose suspects all belong to later, which sw may have failed
+// since.
+func (o *Observer) removeCoveredShots(sw grid.SwitchIndex, later *statepb.FailedTest) {
+	isUncovered := func(suspect grid.SegmentIndex) bool { return !slices.Contains(later.Segments, int32(suspect)) }
+	for _, test := range o.listTestsBy(sw) {
+		isCovered := func(set *estimate.FailedSet) bool {
+			return set.ID == test.Id && !slices.ContainsFunc(set.Suspects, isUncovered)
+		}
+		if o.precedesOutage(test) &&
+			slices.ContainsFunc(o.NewEstimate().ListFailedSets(grid.SegmentIndex(test.Segments[0])), isCovered) {
+			o.removeTest(test)
 		}
 	}
 }
@@ -181,6 +206,7 @@ func (o *Observer) assumeShots(sw grid.SwitchIndex, target grid.SegmentIndex, re
 	}
 	test.Assumed = true
 	test.Command = &statepb.Command{Cabinet: o.Draft.Switch(sw).Cabinet, TimeMs: uint64(recordEnd.Milliseconds())}
+	o.removeCoveredShots(sw, test)
 	o.putTest(test)
 }
 

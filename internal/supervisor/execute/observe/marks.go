@@ -35,6 +35,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	if isClosed && !previous.Closed && !isLateral {
 		o.extendRestrictions(sw)
 	}
+	if isClosed && !previous.Closed && !isCandidate {
+		o.extendIncidents(sw)
+	}
 	if isClosed != previous.Closed || !isClosed && previous.Inferred != nil {
 		o.setPosition(sw, isClosed, switchio.CauseManual)
 		o.ReissueGrants(sw)

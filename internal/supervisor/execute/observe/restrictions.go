@@ -80,14 +80,18 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 	hasOnlyMarkedSupply := func(segment grid.SegmentIndex) bool {
 		return slices.Contains(joined, segment) && !o.Walker.WalkClosed(o.mayBeClosedWithoutMark, segment).IsSupplied()
 	}
-	beside := o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments
+	// A supply that went on through a controller in contact was measured there.
+	beside := o.Walker.WalkClosed(func(other grid.SwitchIndex) bool {
+		return o.Draft.MayBeClosed(other) && o.Contacts.IsSilent(other)
+	}, o.Model.Switches[sw].Segments[:]...).Segments
 	if o.Draft.Laterals.ContainsSwitch(&o.Model.Switches[sw]) { // No other supply can have passed it.
 		beside = o.listPossiblySupplied(sw)
 	}
 	for _, segment := range slices.Clone(beside) {
 		record := o.Draft.Segment(segment)
 		if record.AssumedSupplyMs > record.RepairedMs && (record.Dead || hasOnlyMarkedSupply(segment)) &&
-			o.StampLogTime() < term.FromMS(record.AssumedSupplyMs)+maxMarkDelay {
+			o.StampLogTime() < term.FromMS(record.AssumedSupplyMs)+maxMarkDelay &&
+			!o.hasPassedMeasuredSupply(sw, joined, record.AssumedSupplyMs) {
 			o.markInZone(segment)
 		}
 	}
@@ -103,6 +107,17 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 			}
 		}
 	}
+}
+
+// hasPassedMeasuredSupply reports that one of segments has measured a lasting supply since the log time sinceMS, and
+// that this supply can only have passed sw.
+func (o *Observer) hasPassedMeasuredSupply(sw grid.SwitchIndex, segments []grid.SegmentIndex, sinceMS uint64) bool {
+	e := o.NewEstimate()
+	return slices.ContainsFunc(segments, func(sensor grid.SegmentIndex) bool {
+		return !o.Draft.Laterals.Contains(sensor) && e.IsMeasured(sensor) &&
+			e.HasLastingSupplySince(sensor, term.FromMS(sinceMS)) &&
+			!o.mayBypass(e, sensor, func(other grid.SwitchIndex, _ grid.SegmentIndex) bool { return other == sw })
+	})
 }
 
 // mayBeClosedWithoutMark reports that sw may be closed, and that this position does not rest on a closed mark, which may precede its close.

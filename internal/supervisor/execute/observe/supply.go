@@ -285,18 +285,26 @@ func (o *Observer) recordAssumedSupply(segment grid.SegmentIndex) {
 }
 
 // recordUnsensedSupply is recordAssumedSupply, unless a controller has measured a lasting supply that can only have
-// passed segment. No later mark refutes that one. A switch with no controller counts as closed, whatever its record.
+// passed segment. No later mark refutes that one.
 func (o *Observer) recordUnsensedSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
-	bypasses := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return far != segment && (!o.Model.Switches[sw].Remote || e.Timeline.MayHaveJoined(e.Timeline.GetSwitch(sw)))
-	}
+	entersSegment := func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return far == segment }
 	if slices.ContainsFunc(zone.Find(o.Model, o.Draft.IsClosed, segment).Segments, func(sensor grid.SegmentIndex) bool {
-		return e.IsSensedLive(sensor) && e.IsSettled(sensor) && !o.Walker.WalkToSource(bypasses, sensor).IsSupplied()
+		return e.IsSensedLive(sensor) && e.IsSettled(sensor) && !o.mayBypass(e, sensor, entersSegment)
 	}) {
 		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.AssumedSupplyMs = 0 })
 	} else {
 		o.recordAssumedSupply(segment)
 	}
+}
+
+// mayBypass reports that sensor may have had a supply by a path with no step for which isAvoided holds. A switch with
+// no controller counts as closed, whatever its record.
+func (o *Observer) mayBypass(
+	e *estimate.Estimate, sensor grid.SegmentIndex, isAvoided func(grid.SwitchIndex, grid.SegmentIndex) bool,
+) bool {
+	return o.Walker.WalkToSource(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return !isAvoided(sw, far) && (!o.Model.Switches[sw].Remote || e.Timeline.MayHaveJoined(e.Timeline.GetSwitch(sw)))
+	}, sensor).IsSupplied()
 }
 
 // markLive ends the outage of segment.

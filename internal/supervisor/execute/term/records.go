@@ -23,7 +23,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
-	record.ExaminedSequence = logged.ExaminedSequence
+	record.ExaminedSequence, record.ClosedUntil = logged.ExaminedSequence, FromMS(logged.ClosedUntilMs)
 	if record.IsUnsettled = r.Draft.IsUnsettled(sw); record.IsUnsettled {
 		record.OrderedAt = FromMS(r.Draft.FindSwitchOrder(sw).OpenedMs)
 	}

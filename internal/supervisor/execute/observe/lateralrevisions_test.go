@@ -1,0 +1,129 @@
+package observe_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+func playTemporaryFault(f *leadertest.Fixture, bus string, duration time.Duration) {
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: bus, ClearsAfter: 1})
+	f.AdvanceTime(duration)
+}
+
+func addRecloser(id string) func(*grid.Network) {
+	return leadertest.ChangeSwitch(id, func(record *grid.SwitchRecord) {
+		record.Kind, record.RecloseS, record.ResetS = "recloser", []float64{0.5}, 3
+	})
+}
+
+func TestRepeatedTemporaryFaultsOpenNoIncident(t *testing.T) {
+	for _, interval := range []time.Duration{5 * time.Second, 11 * time.Second} {
+		f := leadertest.StartFixture(t, leadertest.AddThreeLaterals, addRecloser("a12"))
+		for range 12 {
+			playTemporaryFault(f, "a4", interval)
+		}
+		f.AdvanceTime(leadertest.CompactionTime)
+		expectIncidents(f, "")
+		f.ExpectOutages("")
+	}
+}
+
+func TestLateReportOfATripEndsOnlyTheIncidentThatItExplains(t *testing.T) {
+	for blownBus, expected := range map[string]string{"": "", "y": "y:faulted"} {
+		f := leadertest.StartFixture(t, leadertest.AddFusedLateral("a2", "y"), addRecloser("a23"))
+		restoreRadio := f.CutRadio("a23")
+		playTemporaryFault(f, "a3", 5*time.Second)
+		if blownBus != "" {
+			f.PlayFault(blownBus)
+		}
+		f.AdvanceTime(leadertest.CompactionTime)
+		restoreRadio()
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ExpectOutages(expected)
+	}
+}
+
+func TestClosedMarkAddsTheFusesBehindItToAnEarlierIncident(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.RemoveController("a23"),
+		leadertest.AddFusedLateral("a2", "x"), leadertest.AddFusedLateral("a2", "z"), leadertest.AddFusedLateral("a3", "y"),
+		leadertest.ConvertToFuses)
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.PlayFault("y")
+	f.MoveByHand("a23", scenario.PositionClosed)
+	f.AdvanceTime(leadertest.CompactionTime)
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectOutages("x:possible_trip z:possible_trip y:possible_trip")
+}
+
+func TestBlownFuseOfALighterPhaseIsListed(t *testing.T) {
+	addLaterals := func(network *grid.Network) {
+		for _, lateral := range []struct {
+			phases string
+			kw     float64
+		}{{"a", 300}, {"b", 200}} {
+			bus := "l" + lateral.phases
+			leadertest.AddLateralOfKindFuse("a1", bus)(network)
+			record := &network.Buses[len(network.Buses)-1]
+			record.KW, record.Phases = lateral.kw, lateral.phases
+			network.Switches[len(network.Switches)-1].Phases = lateral.phases
+		}
+	}
+	for bus, expected := range map[string]string{"lb": "la:possible_trip lb:possible_trip", "b1": "b1:faulted"} {
+		f := leadertest.StartFixture(t, leadertest.ShareSource, addLaterals, removeIndicator("a-cb"))
+		f.PlayFault(bus)
+		f.AdvanceTime(leadertest.CompactionTime)
+		f.ExpectOutages(expected)
+	}
+}
+
+func TestOpenMarkReinstatesNoFaultThatAMeasuredSupplyHasEnded(t *testing.T) {
+	for _, id := range []string{"a12", "a34"} {
+		f := leadertest.StartFixture(t, leadertest.RemoveController("a12"), addRecloser("a23"),
+			leadertest.RemoveController("a34"), leadertest.AddLateralOfKindFuse("a4", "x"))
+		playTemporaryFault(f, "a3", leadertest.CompactionTime)
+		f.MoveByHand(id, scenario.PositionOpen)
+		f.MarkPosition(id, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ReplaceFuse(id)
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ExpectOutages("")
+	}
+}
+
+func TestRestartKeepsAnUnheardZoneListed(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.CutRadio("a34", "ab", "ac")
+	f.AdvanceTime(leadertest.CompactionTime)
+	f.ExpectOutages("a4:unobserved")
+	f.RestartReplica()
+	f.AdvanceTime(4 * time.Second)
+	f.ExpectOutages("a4:unobserved")
+}
+
+func TestDowntimeGivesAnUndirectedFlagOneDirection(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a1", "x"), leadertest.AddLateralOfKindFuse("a2", "y"),
+		func(network *grid.Network) {
+			for index := range network.Switches {
+				if record := &network.Switches[index]; record.Kind != "fuse" {
+					record.Indicator = "undirected"
+				}
+			}
+		})
+	restoreRadio := f.CutRadio(append([]string{"ab", "ac", "b-cb", "c-cb"}, leadertest.FeederASwitches...)...)
+	f.IsReplicaBusy = true
+	f.PlayFault("y")
+	f.AdvanceTime(time.Minute)
+	f.IsReplicaBusy = false
+	f.RestartReplica()
+	f.AdvanceTime(3 * time.Second)
+	restoreRadio()
+	f.AdvanceTime(leadertest.CompactionTime)
+	f.ExpectOutages("y:faulted")
+}
