@@ -48,7 +48,7 @@ func CheckHistory(
 	checkSequencesEnd(run)
 	checkPlans(run)
 	checkTagConfirmations(run)
-	checkBlocksEnd(run, r.outages)
+	r.checkBlocksEnd()
 	checkQueries(run)
 	slices.SortStableFunc(summary.Violations, func(a, b Violation) int { return cmp.Compare(a.T, b.T) })
 	return summary

@@ -178,6 +178,28 @@ func TestBlockMayOutlastItsTagOnlyWhileItsDeviceIsOnItsBattery(t *testing.T) {
 	})
 }
 
+func TestBlockMayOutlastItsTagOnlyOnAPossibleLoop(t *testing.T) {
+	run := func(device, script string, events ...string) story {
+		return story{
+			network: slices.Concat(equip(device, `"reclose_s": [1]`), equip("tieB", `"remote": false`)),
+			events:  strings.Join(events, ", "),
+			script:  "1 block " + device + "\n2 tag_confirmed a1 live_line\n4 tag_released a1 live_line\n" + script,
+		}
+	}
+	const loop, late = "5 manual tieB closed\n", `"cbA" was still blocked`
+	markClosed := makeOperation(5, `"mark_switch", "switches": ["tieB"], "mode": "closed"`)
+	markOpen := makeOperation(30, `"mark_switch", "switches": ["tieB"], "mode": "open"`)
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"loop", "", run("cbA", loop)},
+		{"ends with the loop", "", run("cbA", loop+"30 manual tieB open\n39 unblock cbA")},
+		{"outlasts the loop", late, run("cbA", loop+"30 manual tieB open\n41 unblock cbA")},
+		{"the loop comes too late", late, run("cbA", "15 manual tieB closed")},
+		{"a loop of other feeders", late, run("cbA", "3 manual sA3 open\n3 manual tieC closed\n"+loop)},
+		{"marked", "", run("cbA", "5.1 operator 0", markClosed)},
+		{"marked open again", late, run("cbA", "5.1 operator 0\n30.1 operator 1\n41 unblock cbA", markClosed, markOpen)},
+	})
+}
+
 func TestCloseThatLostItsSupplyNeedsRecloseBlocks(t *testing.T) {
 	network := slices.Concat(equip("tieB", `"interlock": "start", "line_test": false`),
 		equip("cbB", `"reclose_s": [15]`))

@@ -96,11 +96,12 @@ func (d *runData) measureRestOfSequence(g *tag, deadline time.Duration) (longest
 }
 
 // checkBlocksEnd checks that each reclose block ends within tagLimit of the release of the last tag near its device.
-// The limit runs while the device is operable, with a majority, and not on its battery. A move that needs the block
-// restarts it.
-func checkBlocksEnd(d *runData, outages []*outage) {
+// The limit runs while the device is operable, with a majority, and neither on its battery nor on a loop. A move
+// that needs the block restarts it.
+func (r *replay) checkBlocksEnd() {
+	d := r.runData
 	deadPeriods := map[grid.SegmentIndex][]interval{}
-	for _, o := range outages {
+	for _, o := range r.outages {
 		deadPeriods[o.segment] = append(deadPeriods[o.segment], interval{o.start, o.end})
 	}
 	blocks := d.collectPeriods(trace.TypeRecloseBlock, func(record *trace.Record) bool { return record.Blocked })
@@ -131,9 +132,12 @@ func checkBlocksEnd(d *runData, outages []*outage) {
 		}
 		for _, period := range periods {
 			deadline := unavailable.findGapEnd(period.end, tagLimit)
+			if blocks[index].contains(deadline) {
+				deadline = r.findLoopFreeEnd(index, unavailable, period.end)
+			}
 			for _, move := range d.listMovesNeedingBlocks(nearby[index]) {
 				if move.T > period.end && move.CommandT <= deadline {
-					deadline = unavailable.findGapEnd(move.T, tagLimit)
+					deadline = max(deadline, unavailable.findGapEnd(move.T, tagLimit))
 				}
 			}
 			if deadline < d.end && !periods.overlaps(period.end, deadline) && blocks[index].contains(deadline) &&
