@@ -68,6 +68,7 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		Epoch: c.durable.epoch, Result: c.actuator.result, GrantVersion: c.inhibit.effectiveVersion, GrantConflict: c.getGrantConflict(),
 		Clock: echo.clock, Stamp: echo.stamp, ContactTime: echo.receivedAt.Truncate(time.Millisecond) + time.Millisecond,
 		WitnessTerm: c.durable.witnessTerm, WitnessIndex: c.durable.witnessIndex,
+		WitnessHistory: c.durable.witnessHistory, KnowsHistories: c.durable.witnessTerm >= minSkippedTerm,
 		Equipment:  c.sampleEquipment(c.mayStartOpen(now)),
 		MayIsolate: c.durable.grant.GetReportsIsolation() && c.isIsolationGranted() && !c.isInhibited(),
 	}

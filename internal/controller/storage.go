@@ -22,11 +22,12 @@ type Store interface {
 
 // The record is stateMagic, a version byte, five big-endian 64-bit fields (the cabinet and the address,
 // then the others of durableState), a count byte and that many 64-bit fingerprints of the
-// controller's key, the encoded grant, and a CRC-32 of all that.
+// controller's key, the 64-bit history id, the encoded grant, and a CRC-32 of all that.
+// Versions 1 to 3 have no history id.
 // Versions 1 and 2 have no count and no fingerprints. Version 1 has cabinet 0, so its third field matches no event.
 const (
 	stateMagic       = "FMCS"
-	stateVersion     = 3
+	stateVersion     = 4
 	stateHeaderBytes = len(stateMagic) + 1 + 5*8
 	// maxFingerprintCount bounds the size of a record. The newest key generations are kept.
 	maxFingerprintCount = 32
@@ -49,6 +50,7 @@ type durableState struct {
 	grant           *fieldpb.Grant
 	// keyFingerprints names the cluster that issued the other fields. It is empty in a record of version 1 or 2.
 	keyFingerprints []uint64
+	witnessHistory  uint64
 }
 
 type storage struct {
@@ -64,7 +66,7 @@ func encodeState(address fieldlink.Address, state *durableState) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	record := append(make([]byte, 0, stateHeaderBytes+1+8*len(state.keyFingerprints)+len(grant)+crc32.Size), stateMagic...)
+	record := append(make([]byte, 0, stateHeaderBytes+9+8*len(state.keyFingerprints)+len(grant)+crc32.Size), stateMagic...)
 	record = append(record, stateVersion)
 	for _, field := range []uint64{uint64(state.commandCabinet)<<32 | uint64(address), state.epoch, state.commandSequence, state.witnessTerm, state.witnessIndex} {
 		record = binary.BigEndian.AppendUint64(record, field)
@@ -73,7 +75,7 @@ func encodeState(address fieldlink.Address, state *durableState) ([]byte, error)
 	for _, fingerprint := range state.keyFingerprints {
 		record = binary.BigEndian.AppendUint64(record, fingerprint)
 	}
-	record = append(record, grant...)
+	record = append(binary.BigEndian.AppendUint64(record, state.witnessHistory), grant...)
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record)), nil
 }
 
@@ -94,7 +96,7 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 	if owner := fieldlink.Address(getField(0)); owner != address {
 		return durableState{}, fmt.Errorf("state record belongs to %v", owner)
 	}
-	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4), &fieldpb.Grant{}, nil}
+	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4), &fieldpb.Grant{}, nil, 0}
 	rest := record[stateHeaderBytes:end]
 	if version >= 3 {
 		if len(rest) == 0 || len(rest) < 1+8*int(rest[0]) {
@@ -104,6 +106,12 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 			state.keyFingerprints = append(state.keyFingerprints, binary.BigEndian.Uint64(rest[1+8*index:]))
 		}
 		rest = rest[1+8*int(rest[0]):]
+	}
+	if version >= 4 {
+		if len(rest) < 8 {
+			return durableState{}, errCorruptState
+		}
+		state.witnessHistory, rest = binary.BigEndian.Uint64(rest), rest[8:]
 	}
 	if err := state.grant.UnmarshalVT(rest); err != nil {
 		return durableState{}, errCorruptState

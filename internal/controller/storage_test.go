@@ -51,8 +51,8 @@ func TestStateRecordOfVersion2Opens(t *testing.T) {
 	for range 2 { // The second boot reads the converted record.
 		f.rebootController()
 		d, side := &f.durable, &f.isolation.sides[toSide]
-		if d.epoch != 10 || d.witnessTerm != 2 || d.witnessIndex != 40 || !side.mayIsolate || len(side.peers) != 1 || f.store.record[len(stateMagic)] != 3 {
-			t.Fatalf("the state is %+v, expected epoch 10, the witness (2, 40), and a grant to isolate with one peer, saved as version 3", d)
+		if d.epoch != 10 || d.witnessTerm != 2 || d.witnessIndex != 40 || !side.mayIsolate || len(side.peers) != 1 || f.store.record[len(stateMagic)] != 4 {
+			t.Fatalf("the state is %+v, expected epoch 10, the witness (2, 40), and a grant to isolate with one peer, saved as version 4", d)
 		}
 	}
 	// The stored grant had version 1 too, perhaps in another cluster.
@@ -94,5 +94,17 @@ func TestOlderKeyGenerationOnlyPolls(t *testing.T) {
 		if c.durable.epoch != expectedEpoch || c.durable.witnessIndex != expectedEpoch {
 			t.Fatalf("the state is %+v, expected %d as the epoch and the witness's index", c.durable, expectedEpoch)
 		}
+	}
+}
+
+func TestStateRecordOfVersion3Opens(t *testing.T) {
+	f := createFixture(t, 0, true)
+	var err error
+	if f.store.record, err = os.ReadFile("testdata/version3.state"); err != nil {
+		t.Fatal(err)
+	}
+	f.rebootController()
+	if d := &f.durable; d.epoch != 10 || d.witnessTerm != 2 || d.witnessHistory != 0 || d.grant.GetVersion() != 1 {
+		t.Errorf("the state is %+v, expected epoch 10, the witness term 2 with no history, and grant 1", d)
 	}
 }

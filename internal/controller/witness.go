@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -12,9 +13,16 @@ import (
 // writes were acknowledged since. So a term replaces another only by a compare-and-swap: its leader must have read it.
 // A leader that reads a position which its log lacks needs a majority to commit the loss, before it sends its own.
 
-// isUninformedSkip reports that m has a later term than the witness, and that its leader has read another one.
+// minSkippedTerm is the lowest term that can follow a skip. An earlier one has no history id.
+const minSkippedTerm = 1 << 18
+
+// isUninformedSkip reports that m has a later term than the witness, and that its leader has read another one, or
+// that m has the same term in another history.
 func (c *Controller) isUninformedSkip(m *fieldlink.Downlink) bool {
-	term := c.durable.witnessTerm
+	term, history := c.durable.witnessTerm, c.durable.witnessHistory
+	if m.WitnessTerm == term {
+		return history != 0 && m.WitnessHistory != 0 && m.WitnessHistory != history
+	}
 	return term != 0 && m.WitnessTerm > term && m.SkippedTermCount != fieldlink.CountSkippedTerms(term, m.WitnessTerm)
 }
 
@@ -45,8 +53,12 @@ func (c *Controller) refuseOldTerm(now time.Duration, replica int, m *fieldlink.
 // durable before the reply, since a tag's confirmation may rest on that reply.
 func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {
 	d := &c.durable
-	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex {
-		d.witnessTerm, d.witnessIndex = m.WitnessTerm, m.WitnessIndex
+	if m.WitnessTerm > d.witnessTerm {
+		d.witnessIndex, d.witnessHistory = 0, 0
+	}
+	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex || d.witnessHistory == 0 && m.WitnessHistory != 0 {
+		d.witnessTerm, d.witnessIndex = m.WitnessTerm, max(d.witnessIndex, m.WitnessIndex)
+		d.witnessHistory = cmp.Or(d.witnessHistory, m.WitnessHistory)
 		if c.storage.saveAt == Never {
 			c.storage.saveAt = now + c.drawDelay(c.storage.witnessDelay/2, c.storage.witnessDelay)
 		}

@@ -86,3 +86,20 @@ func TestRemovedControllerTakesAnEmptyGrantAcrossASkip(t *testing.T) {
 		t.Errorf("the repeated grant got the reply %+v, expected none", f.statuses[count-1])
 	}
 }
+
+func TestWitnessKeepsItsHistoryWithinATerm(t *testing.T) {
+	const history, otherHistory = 0x1111_2222_3333_4445, 0x5555_6666_7777_8889
+	f, _ := createSkippedFixture(t)
+	f.sendInTerm(laterTerm, laterTerm, &fieldlink.Downlink{Poll: true, WitnessHistory: history})
+	f.rebootController()
+	f.sendInTerm(firstTerm, laterTerm, &fieldlink.Downlink{
+		Poll: true, WitnessHistory: otherHistory, Grant: &fieldpb.Grant{Version: 7, ReportsIsolation: true},
+	})
+	if f.stored.WitnessHistory != history || !f.stored.KnowsHistories || f.durable.grant.GetVersion() != 0 {
+		t.Fatalf("the status is %+v, expected history %x and no grant", f.stored, uint64(history))
+	}
+	f.sendInTerm(laterTerm, laterTerm+1, &fieldlink.Downlink{Poll: true, WitnessHistory: otherHistory})
+	if f.stored.WitnessHistory != otherHistory {
+		t.Errorf("the history is %x in the next term, expected %x", f.stored.WitnessHistory, uint64(otherHistory))
+	}
+}

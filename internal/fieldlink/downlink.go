@@ -1,6 +1,7 @@
 package fieldlink
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -30,6 +31,9 @@ const commandFlagCount = 9
 // detourCountBits is the width of Schedule.DetourCount on the wire. Downlink.SkippedTermCount follows it in the same
 // varint, where a controller that does not know that field ignores it.
 const detourCountBits = 8
+
+// historyMarker precedes Downlink.WitnessHistory. No encoded grant starts with it.
+const historyMarker = 0
 
 // CountSkippedTerms returns Downlink.SkippedTermCount for the leader of term, which has read a witness of readTerm.
 func CountSkippedTerms(readTerm, term uint64) uint64 { return term - min(readTerm+1, term) }
@@ -80,6 +84,9 @@ type Downlink struct {
 	// WitnessTerm and WitnessIndex are the leader's last committed entry. With WitnessTerm 0 the
 	// message is a poll that any replica may send: it gets a full reply, and changes nothing.
 	WitnessTerm, WitnessIndex uint64
+	// WitnessHistory, unless it is 0, is the id of the history of that entry. The leader omits it once the controller
+	// reports it, and for one without Status.KnowsHistories, which would refuse the message.
+	WitnessHistory uint64
 	// SkippedTermCount is the number of terms between the witness that the leader has read and WitnessTerm.
 	SkippedTermCount uint64
 	// Backlog is the leader's estimate of how long a report now waits in the collector's queue.
@@ -119,6 +126,9 @@ func (m *Downlink) Append(data []byte) []byte {
 		data = appendUvarints(appendUint32s(data, c.Boot), c.Epoch, c.Plan, ToMilliseconds(c.Time),
 			packBits(c.Close, c.OnlyIfDead, c.DeadClose, c.AwaitSupply, c.Probe, c.Cancel, c.SupplySide != 0,
 				c.WritesBlock, c.Blocks)|ToMilliseconds(c.LifetimeExtension)<<commandFlagCount)
+	}
+	if m.WitnessHistory != 0 {
+		data = binary.LittleEndian.AppendUint64(append(data, historyMarker), m.WitnessHistory)
 	}
 	if m.Grant != nil {
 		grant, err := m.Grant.MarshalVT()
@@ -170,6 +180,10 @@ func (m *Downlink) Decode(payload []byte) error {
 		d.checkLimit(extensionMS, ToMilliseconds(MaxCommandLifetime-DefaultCommandLifetime))
 		c.SupplySide, c.LifetimeExtension = uint8(packBits(isSuppliedAtTo)), FromMilliseconds(extensionMS)
 		d.checkLimit(c.Epoch, 1<<(64-resultBits)-1)
+	}
+	if !m.IsProbe && len(d.data) > 0 && d.data[0] == historyMarker {
+		d.readFixed(1)
+		m.WitnessHistory = d.readUint64()
 	}
 	if hasGrant {
 		m.Grant = &fieldpb.Grant{}

@@ -14,25 +14,27 @@ type Flags uint32
 
 // The flags. The first seven fit in one byte on the wire.
 const (
-	FlagReply         Flags = 1 << iota // the report answers a poll or a command
-	FlagNeedsAnswer                     // the controller expects an acknowledgement
-	FlagUrgent                          // a restoration may be waiting for the report
-	GroupWitness                        // WitnessIndex
-	GroupState                          // Sequence, the switch's state, and the events
-	GroupCommand                        // Epoch and Result
-	GroupCurrent                        // CurrentA
-	GroupIdentity                       // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
-	GroupLeader                         // Clock, WitnessTerm, and all bits of Stamp
-	GroupGrant                          // GrantVersion, GrantConflict, MayIsolate and AttachTime
-	FlagWitnessSaved                    // the witness is on disk
-	FlagSag                             // the voltage has sagged since the previous report
-	FlagProbeGap                        // the report carries ProbeGap
-	FlagDetour                          // this copy goes through a peer
-	flagGrantConflict                   // on the wire only: GroupGrant carries a nonzero GrantConflict
-	flagMayIsolate                      // on the wire only: GroupGrant carries a true MayIsolate
-	flagAttachTime                      // on the wire only: GroupGrant carries a nonzero AttachTime
-	flagEquipment                       // on the wire only: GroupState carries a nonzero Equipment
-	flagRoute                           // on the wire only: the report carries a Route
+	FlagReply          Flags = 1 << iota // the report answers a poll or a command
+	FlagNeedsAnswer                      // the controller expects an acknowledgement
+	FlagUrgent                           // a restoration may be waiting for the report
+	GroupWitness                         // WitnessIndex
+	GroupState                           // Sequence, the switch's state, and the events
+	GroupCommand                         // Epoch and Result
+	GroupCurrent                         // CurrentA
+	GroupIdentity                        // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
+	GroupLeader                          // Clock, WitnessTerm, and all bits of Stamp
+	GroupGrant                           // GrantVersion, GrantConflict, MayIsolate and AttachTime
+	FlagWitnessSaved                     // the witness is on disk
+	FlagSag                              // the voltage has sagged since the previous report
+	FlagProbeGap                         // the report carries ProbeGap
+	FlagDetour                           // this copy goes through a peer
+	flagGrantConflict                    // on the wire only: GroupGrant carries a nonzero GrantConflict
+	flagMayIsolate                       // on the wire only: GroupGrant carries a true MayIsolate
+	flagAttachTime                       // on the wire only: GroupGrant carries a nonzero AttachTime
+	flagEquipment                        // on the wire only: GroupState carries a nonzero Equipment
+	flagRoute                            // on the wire only: the report carries a Route
+	flagKnowsHistories                   // on the wire only: GroupLeader carries a true KnowsHistories
+	flagHistory                          // on the wire only: GroupLeader carries a nonzero WitnessHistory
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -81,6 +83,8 @@ func (r *Report) Append(data []byte) []byte {
 	hasAttachTime := r.Flags.Has(GroupGrant) && r.AttachTime != 0
 	flags := r.Flags | flagGrantConflict.If(hasConflict) | flagAttachTime.If(hasAttachTime) | flagMayIsolate.If(r.Flags.Has(GroupGrant) && r.MayIsolate)
 	flags |= flagEquipment.If(r.Flags.Has(GroupState) && r.Equipment != Equipment{}) | flagRoute.If(r.Route.IsSet())
+	flags |= flagKnowsHistories.If(r.Flags.Has(GroupLeader) && r.KnowsHistories) |
+		flagHistory.If(r.Flags.Has(GroupLeader) && r.WitnessHistory != 0)
 	data = appendUint32s(appendUvarints(data, uint64(flags)), uint32(timeMS), r.computeDigest())
 	if r.Flags.Has(GroupIdentity) {
 		data = appendUint32s(data, r.Cabinet, r.Boot, r.LossCounts[0], r.LossCounts[1])
@@ -91,6 +95,9 @@ func (r *Report) Append(data []byte) []byte {
 		data = appendUvarints(appendUint32s(data, r.Clock), ToMilliseconds(r.Stamp), r.WitnessTerm)
 	} else {
 		data = binary.LittleEndian.AppendUint16(data, uint16(ToMilliseconds(r.Stamp)))
+	}
+	if flags.Has(flagHistory) {
+		data = binary.LittleEndian.AppendUint64(data, r.WitnessHistory)
 	}
 	if r.Flags.Has(FlagProbeGap) {
 		data = appendUvarints(data, uint64(r.ProbeGap.Microseconds()))
@@ -148,6 +155,10 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 	r.ContactTime = r.Time + time.Millisecond - d.readDuration()
 	if r.Flags.Has(GroupLeader) {
 		r.Clock, r.Stamp, r.WitnessTerm = d.readFixed(4), d.readDuration(), d.readUvarint()
+		r.KnowsHistories, r.Flags = r.Flags.Has(flagKnowsHistories), r.Flags&^flagKnowsHistories
+		if r.WitnessHistory = 0; r.Flags.Has(flagHistory) {
+			r.Flags, r.WitnessHistory = r.Flags&^flagHistory, d.readUint64()
+		}
 	} else {
 		expected := base.Stamp + r.ContactTime - base.ContactTime
 		r.Stamp = expected + time.Duration(int16(int64(d.readFixed(2))-expected.Milliseconds()))*time.Millisecond
@@ -267,3 +278,5 @@ func (r *Report) decodeEvents(d *decoder) {
 		r.Events[i], later = event, event
 	}
 }
+
+func (d *decoder) readUint64() uint64 { return uint64(d.readFixed(4)) | uint64(d.readFixed(4))<<32 }

@@ -77,6 +77,11 @@ type Status struct {
 	Stamp, ContactTime time.Duration
 	// WitnessTerm and WitnessIndex are the newest committed log position that a leader has announced.
 	WitnessTerm, WitnessIndex uint64
+	// WitnessHistory is the id of the history of that position, or 0 if no leader has announced one.
+	WitnessHistory uint64
+	// KnowsHistories is false for a controller of an earlier release, and until WitnessTerm has skipped. It changes only
+	// with that term or the boot. It is not in the digest, so replicas of an earlier release accept it.
+	KnowsHistories bool
 }
 
 // GrantConflict holds what keeps a controller from following its grant.
@@ -105,7 +110,8 @@ func (s *Status) FindChanges(other *Status) Flags {
 		GroupCommand.If(s.Epoch != other.Epoch || s.Result != other.Result) |
 		GroupCurrent.If(s.CurrentA != other.CurrentA) |
 		GroupIdentity.If(s.Cabinet != other.Cabinet || s.Boot != other.Boot || s.HasLineTest != other.HasLineTest) |
-		GroupLeader.If(s.Clock != other.Clock || s.WitnessTerm != other.WitnessTerm) |
+		GroupLeader.If(s.Clock != other.Clock || s.WitnessTerm != other.WitnessTerm ||
+			s.WitnessHistory != other.WitnessHistory) |
 		GroupGrant.If(s.GrantVersion != other.GrantVersion || s.GrantConflict != other.GrantConflict || s.MayIsolate != other.MayIsolate || s.AttachTime != other.AttachTime)
 }
 
@@ -131,9 +137,9 @@ func (s *Status) computeDigest() uint32 {
 	for i, word := range words {
 		binary.LittleEndian.PutUint64(data[8*i:], word)
 	}
-	digest := uint32(0)
+	digest := uint32(s.WitnessHistory ^ s.WitnessHistory>>32) // That id is random.
 	if s.Equipment != (Equipment{}) {
-		digest = uint32(xxhash.Sum64(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), s.Equipment.packFields())))
+		digest ^= uint32(xxhash.Sum64(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), s.Equipment.packFields())))
 	}
 	if s.GrantConflict == (GrantConflict{}) { // The digest then equals that of a build without this field.
 		return digest ^ uint32(xxhash.Sum64(data[:len(data)-16]))

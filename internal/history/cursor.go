@@ -28,7 +28,7 @@ func (c *Cursor) GetLogIdentity() string {
 	var identity strings.Builder
 	identity.WriteString(logIdentityPrefix)
 	for _, skip := range c.skips {
-		fmt.Fprintf(&identity, "-%x.%x", skip.LastIndex, skip.NextTerm)
+		fmt.Fprintf(&identity, "-%x.%x.%x", skip.LastIndex, skip.NextTerm, skip.History)
 	}
 	return identity.String()
 }
@@ -42,7 +42,8 @@ func (r *Recorder) OpenCursor(version uint64, logIdentity string) (*Cursor, erro
 	}
 	for _, field := range strings.SplitN(logIdentity, "-", replication.MaxSkipCount+1)[1:] {
 		var skip replication.Skip
-		_, _ = fmt.Sscanf(field, "%x.%x", &skip.LastIndex, &skip.NextTerm) // The comparison below covers any failure.
+		// The comparison below covers any failure.
+		_, _ = fmt.Sscanf(field, "%x.%x.%x", &skip.LastIndex, &skip.NextTerm, &skip.History)
 		cursor.skips = append(cursor.skips, skip)
 	}
 	if cursor.GetLogIdentity() != logIdentity {
@@ -70,8 +71,7 @@ func (r *Recorder) RewindCursor(cursor *Cursor) error {
 	_, appliedTerm := r.getTerms()
 	skips := r.listStoredSkips()
 	if len(cursor.skips) > 0 {
-		term := cursor.skips[len(cursor.skips)-1].NextTerm
-		if appliedTerm < term && !slices.ContainsFunc(skips, func(s replication.Skip) bool { return s.NextTerm == term }) {
+		if last := cursor.skips[len(cursor.skips)-1]; appliedTerm < last.NextTerm && !slices.ContainsFunc(skips, last.IsSameAs) {
 			return ErrBehindCursor
 		}
 	}

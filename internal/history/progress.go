@@ -52,7 +52,7 @@ func dropLostEntries(batches []Batch, earlier, current replica.Progress) (kept [
 // isCut is false if current has no new skip, as in a log that is only shorter.
 func findLastKept(earlier, current []replication.Skip) (lastKept uint64, isCut bool) {
 	for i, skip := range slices.Backward(current) {
-		if j := slices.IndexFunc(earlier, func(other replication.Skip) bool { return other.NextTerm == skip.NextTerm }); j >= 0 {
+		if j := slices.IndexFunc(earlier, skip.IsSameAs); j >= 0 {
 			earlier, current = earlier[j+1:], current[i+1:]
 			break
 		}

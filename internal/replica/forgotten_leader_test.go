@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/witnessset"
 )
 
 // electUnheardLeader restarts replicas 0 and 1 as a bare majority, and suspends their leader before a witness hears it.
@@ -56,5 +57,28 @@ func TestTagSurvivesAForgottenLeaderAndASecondOldDisk(t *testing.T) {
 	}
 	if higherCount == 0 {
 		t.Error("no seed acknowledged the tag below the forgotten term")
+	}
+}
+
+func TestWitnessesOfAnAcknowledgedWriteNameItsHistory(t *testing.T) {
+	t.Parallel()
+	g := startModelGroup(t, 0)
+	g.startField()
+	g.isolated = 2
+	g.restartReplica(0)
+	g.restartReplica(1)
+	g.advanceTime(5 * time.Second)
+	written := g.acknowledgeWrite(stopRequest)
+	leader := g.replicas[g.requireLeader()]
+	links, history, namingCount := leader.GetActiveLeader().GetTerm().Links, leader.Status().History, 0
+	witnesses := witnessset.ChooseInitial(g.initial)
+	for _, address := range witnesses {
+		status := links.Link(g.initial.FindSwitchAt(int(address))).Status
+		if status.WitnessIndex >= written.Version && status.WitnessHistory == history {
+			namingCount++
+		}
+	}
+	if history == 0 || namingCount <= len(witnesses)/2 {
+		t.Errorf("%d of %d witnesses name the history %x, expected a majority", namingCount, len(witnesses), history)
 	}
 }

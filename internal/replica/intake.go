@@ -205,7 +205,7 @@ func (r *Replica) observeStatus(shard *intakeShard, sw grid.SwitchIndex) {
 	if record := r.supervisor.Committed.Switch(sw); len(link.Events) > 0 && record.Cabinet == status.Cabinet {
 		r.supervisor.Links.DiscardEvents(sw, record.Sequence)
 	}
-	if r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex) {
+	if r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex, status.WitnessHistory) {
 		shard.witnesses = append(shard.witnesses, r.getWitness(sw))
 	}
 }

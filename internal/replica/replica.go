@@ -249,7 +249,7 @@ func (r *Replica) flushNode() error {
 		r.output.Messages = append(r.output.Messages, message)
 	}
 	r.status = r.node.Status()
-	r.supervisor.SecuredVersion = r.status.SecuredIndex
+	r.supervisor.SecuredVersion, r.supervisor.History = r.status.SecuredIndex, r.status.History
 	r.supervisor.ObserveLeader(r.now, r.status.Leader >= 0)
 	r.checkClock()
 	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {

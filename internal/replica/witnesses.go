@@ -32,7 +32,7 @@ func (r *Replica) getWitness(sw grid.SwitchIndex) replication.Witness {
 	link := r.supervisor.Links.Link(sw)
 	return replication.Witness{
 		Address: uint32(r.Model().GetAddress(sw)), Term: link.Status.WitnessTerm, Index: link.Status.WitnessIndex,
-		SampledAfter: link.SampledAfter, KeyGeneration: link.KeyGeneration,
+		History: link.Status.WitnessHistory, SampledAfter: link.SampledAfter, KeyGeneration: link.KeyGeneration,
 	}
 }
 
@@ -59,7 +59,7 @@ func (r *Replica) hasUnloggedConflict() bool {
 func (r *Replica) checkStoredWitnesses() {
 	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
 		status := &r.supervisor.Links.Link(sw).Status
-		return r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex)
+		return r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex, status.WitnessHistory)
 	}) {
 		r.node.CheckWitness(r.getWitness(sw))
 	}

@@ -68,9 +68,14 @@ func ResumeFromSnapshot(store Store, replicaCount int, resumed Snapshot, skips [
 }
 
 // ExtendSkips returns the skips of a log that ended with backup, and that has resumed. A witness of any later entry
-// of the earlier group, which may still run, then shows a loss.
+// of the earlier group, which may still run, then shows a loss. The result has no history id, since a manifest holds
+// it, whose signature earlier releases must verify.
 func ExtendSkips(skips []Skip, backup, resumed Snapshot) []Skip {
-	return skipList(skips).appendEntry(position{backup.Term, backup.Index}, resumed.Term)
+	skips = slices.Clone(skips)
+	for index := range skips {
+		skips[index].History = 0
+	}
+	return skipList(skips).appendEntry(position{backup.Term, backup.Index}, resumed.Term, skipList(nil).findHistory)
 }
 
 // SelectKeptLog returns contents up to the backup of ExtendSkips, whose result is skips, or false if they lack that

@@ -113,6 +113,10 @@ type cluster struct {
 	hasWitnesses, areControllersDown bool
 	witness                          [2]uint64
 	witnessAddresses                 []uint32
+	// witnessHistories has the history id that came with each value of witness.
+	witnessHistories map[[2]uint64]uint64
+	// isTermGapFixed makes the terms of forked histories collide. It applies from each replica's next start.
+	isTermGapFixed bool
 	// revokedGeneration, unless it is 0, is the revoked generation of their keys.
 	revokedGeneration uint32
 	// History.
@@ -129,8 +133,8 @@ type cluster struct {
 func newCluster(seed uint64, replicaCount int) *cluster {
 	c := &cluster{
 		random: rand.New(rand.NewPCG(seed, 0)), maxDelay: millisecond, snapshotEntries: 20, hasWitnesses: true,
-		witnessAddresses: []uint32{0},
-		hashes:           map[uint64]uint64{}, leaders: map[uint64]int{}, counters: map[string]uint64{},
+		witnessAddresses: []uint32{0}, witnessHistories: map[[2]uint64]uint64{},
+		hashes: map[uint64]uint64{}, leaders: map[uint64]int{}, counters: map[string]uint64{},
 	}
 	for index := range replicaCount {
 		c.replicas = append(c.replicas, &replica{store: memstore.New()})
@@ -185,6 +189,9 @@ func (c *cluster) startReplica(index int) {
 	if err != nil {
 		failf("start replica %d: %v", index, err)
 	}
+	if c.isTermGapFixed {
+		r.node.FixTermGap()
+	}
 }
 
 // crashReplica stops a replica and drops its unsynced writes.
@@ -225,12 +232,22 @@ func (c *cluster) enqueuePacket(p packet) {
 	c.packets = slices.Insert(c.packets, position, p)
 }
 
+func (c *cluster) getWitness() replication.Witness {
+	return replication.Witness{Term: c.witness[0], Index: c.witness[1], History: c.witnessHistories[c.witness]}
+}
+
+func (c *cluster) setWitness(status replication.Status) {
+	c.witness = [2]uint64{status.AppliedTerm, status.Applied}
+	c.witnessHistories[c.witness] = status.History
+}
+
 func (c *cluster) flushReplica(index int) {
 	r := c.replicas[index]
 	if !c.areControllersDown && r.node.Status().NeedsWitnesses {
 		for _, address := range c.witnessAddresses {
-			r.node.ObserveWitness(c.now-r.bootedAt,
-				replication.Witness{Address: address, Term: c.witness[0], Index: c.witness[1], SampledAfter: c.now - r.bootedAt})
+			witness := c.getWitness()
+			witness.Address, witness.SampledAfter = address, c.now-r.bootedAt
+			r.node.ObserveWitness(c.now-r.bootedAt, witness)
 		}
 	}
 	if update := r.update; update != nil && r.savedAt <= c.now {
@@ -284,7 +301,7 @@ func (c *cluster) checkStatus(index int) {
 	}
 	c.leaders[status.Term] = index
 	if c.hasWitnesses && status.Applied > c.witness[1] {
-		c.witness = [2]uint64{status.AppliedTerm, status.Applied}
+		c.setWitness(status)
 	}
 	if c.hasWitnesses && status.IndexToWitness != 0 {
 		r.node.ObserveWitnessedIndex(status.Applied)

@@ -114,8 +114,9 @@ func (n *Node) buildUpdate() Update {
 		State: State{
 			Term: n.log.term, Vote: n.log.vote, Commit: n.log.commit,
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
-			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips, Irreplaceable: &StoredPosition{n.log.irreplaceable.term, n.log.irreplaceable.index},
-			LostEntries: n.divergence.lostEntries, ReplacedBy: n.recovery.replacedBy,
+			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips,
+			Irreplaceable: &StoredPosition{Term: n.log.irreplaceable.term, Index: n.log.irreplaceable.index},
+			LostEntries:   n.divergence.lostEntries, ReplacedBy: n.recovery.replacedBy,
 			WrittenFormat: n.upgrade.writtenFormat, Memberships: n.log.memberships,
 		},
 		SetAside:         n.disk.setAside,

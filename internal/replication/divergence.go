@@ -33,7 +33,7 @@ type divergenceState struct {
 	// lostEntries is State.LostEntries.
 	lostEntries []StoredPosition
 	// witnesses holds the answers that were sampled after followedAt, when this replica last led or followed a leader.
-	witnesses  map[uint32]position
+	witnesses  map[uint32]entryID
 	followedAt time.Duration
 }
 
@@ -41,6 +41,9 @@ type divergenceState struct {
 // Raft assumes so, and would otherwise diverge silently or panic.
 func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *replicationpb.Envelope) bool {
 	d, skips, end := &n.divergence, decodeSkips(envelope.Skips), position{message.GetLogTerm(), message.GetIndex()}
+	if n.leaveSharedTerm(message.GetTerm(), skips) {
+		return false
+	}
 	if message.GetType() == raftpb.MsgHeartbeat {
 		if n.hasCommittedSkipExcludedBy(skips) {
 			message.Context = nil // The answer must not prove that leader's view.
@@ -55,12 +58,12 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 	}
 	isContradicted := message.GetType() == raftpb.MsgApp && n.log.contradictsCommitted(end)
 	isKnown := n.isDiverged() && d.leaderTerm == message.GetTerm()
-	if !isKnown && !isContradicted && !skips.excludes(n.log.getPosition(n.log.commit)) {
+	if !isKnown && !isContradicted && !skips.excludesEntry(n.log.getCommittedID()) && !n.log.sharesTermsWith(skips) {
 		return true
 	}
-	last := n.log.irreplaceable
+	last := n.log.skips.identify(n.log.irreplaceable)
 	if !isKnown {
-		d.request = &replicationpb.Divergence{Term: last.term, Index: last.index, Commit: n.log.commit}
+		d.request = &replicationpb.Divergence{Term: last.term, Index: last.index, History: last.history, Commit: n.log.commit}
 		d.leaderTerm, d.isIrreplaceableLost, d.replacement = message.GetTerm(), false, nil
 		n.counters["log_diverged"]++
 		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)
@@ -94,7 +97,7 @@ func (n *Node) handleDivergence(from int, divergence *replicationpb.Divergence) 
 	if n.election.role != raft.StateLeader {
 		return
 	}
-	if last := (position{divergence.Term, divergence.Index}); n.contradictsLog(last) {
+	if last := (entryID{position{divergence.Term, divergence.Index}, divergence.History}); n.contradictsLog(last) {
 		n.reportHistoryConflict("follower", last) // The transfer of the log may take long.
 	}
 	n.status.DivergedIndex = max(n.status.DivergedIndex, divergence.Commit)
@@ -130,7 +133,7 @@ func (n *Node) installReplacement() error {
 	if d.replacement = nil; !n.isDiverged() || message.GetTerm() < n.log.term {
 		return nil
 	}
-	irreplaceable := n.log.irreplaceable
+	irreplaceable := n.log.skips.identify(n.log.irreplaceable)
 	n.status.DiscardedIndex = max(n.status.DiscardedIndex, n.log.getLast().index)
 	if message.GetTerm() > n.log.term {
 		n.log.term, n.log.vote = message.GetTerm(), 0
@@ -139,10 +142,10 @@ func (n *Node) installReplacement() error {
 	if err := n.installSnapshot(message.GetSnapshot(), d.replacementSkips); err != nil {
 		return err
 	}
-	n.log.appendEntries(message.GetEntries())
+	n.log.appendEntries(message.GetEntries(), d.replacementSkips.findHistory)
 	n.status.ProvedAt, n.status.SecuredIndex = -1, min(n.status.SecuredIndex, n.log.commit)
 	if d.isIrreplaceableLost || n.log.lacks(irreplaceable) {
-		lost := StoredPosition{irreplaceable.term, irreplaceable.index}
+		lost := StoredPosition{irreplaceable.term, irreplaceable.index, irreplaceable.history}
 		n.disk.setAside = &lost
 		d.lostEntries = slices.Concat(d.lostEntries[max(len(d.lostEntries)+1-maxLostEntries, 0):],
 			[]StoredPosition{lost})

@@ -69,7 +69,8 @@ func newLog(contents Contents, machine Machine) (*memoryLog, error) {
 	}
 	l.memberships = contents.State.Memberships
 	for _, entry := range contents.Entries {
-		l.appendEntries([]*raftpb.Entry{membershipList(contents.State.Memberships).decodeEntry(entry)})
+		l.appendEntries([]*raftpb.Entry{membershipList(contents.State.Memberships).decodeEntry(entry)},
+			skipList(contents.State.Skips).findHistory)
 	}
 	return l, nil
 }
@@ -94,15 +95,19 @@ func (l *memoryLog) contradictsCommitted(p position) bool {
 	return p.index <= l.commit && l.getPosition(p.index) != p
 }
 
-// lacks reports whether p is provably no entry of the log, committed or not.
-func (l *memoryLog) lacks(p position) bool {
-	if p.index < l.base.index {
-		return l.contradictsCommitted(p)
+// lacks reports whether e is provably no entry of the log, committed or not.
+func (l *memoryLog) lacks(e entryID) bool {
+	switch {
+	case l.skips.hasOtherHistoryAt(e):
+		return true
+	case e.index < l.base.index:
+		return l.contradictsCommitted(e.position)
 	}
-	return p.index > l.getLast().index || l.getPosition(p.index) != p
+	return e.index > l.getLast().index || l.getPosition(e.index) != e.position
 }
 
-func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
+// appendEntries calls findHistory for each skip among entries.
+func (l *memoryLog) appendEntries(entries []*raftpb.Entry, findHistory func(nextTerm uint64) uint64) {
 	if len(entries) == 0 {
 		return
 	}
@@ -115,7 +120,7 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 		if isMembershipEntry(entry) {
 			l.memberships = append(slices.Clip(l.memberships), decodeMembershipEntry(entry))
 		}
-		l.skips = l.skips.appendEntry(l.getLast(), entry.GetTerm())
+		l.skips = l.skips.appendEntry(l.getLast(), entry.GetTerm(), findHistory)
 		l.entries = append(l.entries, entry)
 	}
 }

@@ -153,6 +153,8 @@ type Status struct {
 	// SkipIndex is the index of the first applied entry after the latest skip of terms, or 0.
 	// Until that entry is secured, a later recovery may choose a lower term.
 	SkipIndex uint64
+	// History is Skip.History of that skip, or 0.
+	History uint64
 	// NeedsWitnesses asks the caller to poll the controllers and call ObserveWitness.
 	NeedsWitnesses bool
 	// CommitLatency is, while Leading, the longest recent time from a proposal to its commit.
@@ -178,29 +180,32 @@ type Status struct {
 
 // Node is one replica of the group. It is not safe for concurrent use.
 type Node struct {
-	config      Config
-	logger      *slog.Logger
-	random      *rand.Rand
-	now         time.Duration
-	raft        *raft.RawNode
-	log         *memoryLog
-	peers       []peer // has MaxReplicas elements, and includes this replica
-	election    election
-	recovery    recovery
-	disk        diskState
-	latency     latencyTracker
-	proofs      proofState
-	clockGap    clockGap
-	securing    securingState
-	divergence  divergenceState
-	upgrade     upgradeState
-	restoreSign *restoreSign
-	raftGroup   raftGroup
-	change      groupChange
+	config Config
+	logger *slog.Logger
+	random *rand.Rand
+	// termGapRange is the number of gaps from which drawTermAfter chooses. Tests narrow it, to make terms collide.
+	termGapRange uint64
+	now          time.Duration
+	raft         *raft.RawNode
+	log          *memoryLog
+	peers        []peer // has MaxReplicas elements, and includes this replica
+	election     election
+	recovery     recovery
+	disk         diskState
+	latency      latencyTracker
+	proofs       proofState
+	clockGap     clockGap
+	securing     securingState
+	divergence   divergenceState
+	upgrade      upgradeState
+	restoreSign  *restoreSign
+	raftGroup    raftGroup
+	change       groupChange
 	// proposedGroupIndex is that of the last membership which this RawNode has proposed, or 0.
 	proposedGroupIndex uint64
 	// conflicts has, for each term, the highest position that contradicted the log.
-	conflicts []position
+	conflicts []entryID
+	source    entrySource
 	// snapshotSkips accompanied the last snapshot that Raft accepted.
 	snapshotSkips skipList
 	nextIndex     uint64
@@ -239,15 +244,16 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 		return nil, fmt.Errorf("store belongs to a group of %d replicas, but the configured count is %d", storedCount, config.Count)
 	}
 	n := &Node{
-		config:   config,
-		logger:   config.Logger,
-		random:   rand.New(rand.NewPCG(config.Seed, uint64(config.Index))),
-		now:      now,
-		peers:    make([]peer, MaxReplicas),
-		disk:     diskState{firstUnsaved: allSaved, commitDueAt: never},
-		hasInput: true,
-		status:   Status{Leader: -1, ProvedAt: -1, DiscardedIndex: contents.State.DiscardedIndex},
-		counters: map[string]uint64{},
+		config:       config,
+		logger:       config.Logger,
+		random:       rand.New(rand.NewPCG(config.Seed, uint64(config.Index))),
+		termGapRange: maxUnprovedTermGap - minUnprovedTermGap,
+		now:          now,
+		peers:        make([]peer, MaxReplicas),
+		disk:         diskState{firstUnsaved: allSaved, commitDueAt: never},
+		hasInput:     true,
+		status:       Status{Leader: -1, ProvedAt: -1, DiscardedIndex: contents.State.DiscardedIndex},
+		counters:     map[string]uint64{},
 	}
 	if n.log, err = newLog(contents, config.Machine); err != nil {
 		return nil, err
@@ -260,7 +266,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	n.divergence = divergenceState{contradictedAt: longAgo, followedAt: longAgo,
 		lostEntries: contents.State.LostEntries}
 	for _, lost := range contents.State.LostEntries {
-		n.reportHistoryConflict("store", position{lost.Term, lost.Index})
+		n.reportHistoryConflict("store", entryID{position{lost.Term, lost.Index}, lost.History})
 	}
 	n.upgrade.writtenFormat = contents.State.WrittenFormat
 	n.chooseIncarnation(0)
@@ -422,9 +428,9 @@ func (n *Node) updateStatus() {
 	}
 	s.NeedsWitnesses = n.recovery.witnessPhase == witnessesCollecting || n.now < n.recovery.pollUntil
 	if skips := n.log.skips.selectThrough(s.Applied); len(skips) > 0 {
-		s.SkipIndex = skips[len(skips)-1].LastIndex + 1
+		s.SkipIndex, s.History = skips[len(skips)-1].LastIndex+1, skips[len(skips)-1].History
 	} else {
-		s.SkipIndex = 0
+		s.SkipIndex, s.History = 0, 0
 	}
 	s.Group = n.getGroup()
 	s.IsGroupSecured = !s.Group.IsJoint() && n.log.getMembership().Index <= s.SecuredIndex

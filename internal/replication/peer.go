@@ -83,7 +83,7 @@ func (n *Node) chooseIncarnation(above uint64) {
 func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
 	n.status.DiscardedIndex = max(n.status.DiscardedIndex, envelope.DiscardedIndex)
 	for _, lost := range envelope.LostEntries {
-		n.reportHistoryConflict("replica", position{lost.GetTerm(), lost.GetIndex()})
+		n.reportHistoryConflict("replica", entryID{position{lost.GetTerm(), lost.GetIndex()}, lost.GetHistory()})
 	}
 	for replica := range min(n.config.Count, len(envelope.Incarnations)) {
 		p := &n.peers[replica]

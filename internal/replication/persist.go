@@ -43,6 +43,7 @@ func (n *Node) drainReady() error {
 			n.distributeProofs(state)
 		}
 	}
+	n.source = entrySource{}
 	return nil
 }
 
@@ -77,7 +78,7 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		n.raftGroup = raftGroup{}
 	}
 	if len(ready.Entries) > 0 {
-		n.log.appendEntries(ready.Entries)
+		n.log.appendEntries(ready.Entries, n.findHistory)
 		n.disk.firstUnsaved = min(n.disk.firstUnsaved, ready.Entries[0].GetIndex())
 		n.nextIndex = n.log.getLast().index + 1
 	}

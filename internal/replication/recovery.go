@@ -53,7 +53,7 @@ type recovery struct {
 	// reportedFloor is the longest log reported by the join, or by bindByLateReports. reportedCommits holds the commit
 	// position of each report then.
 	reportedFloor   position
-	reportedCommits []position
+	reportedCommits []entryID
 	// hasSkippedTerms means that this recovery has skipped terms.
 	hasSkippedTerms bool
 	// floor is the longest log reported. It may end in uncommitted entries.
@@ -74,7 +74,7 @@ type recovery struct {
 	witnessPhase    witnessPhase
 	witnessDeadline time.Duration
 	// witnesses holds, by address, the last position of each controller that has answered since this boot. The first came at firstWitnessAt.
-	witnesses      map[uint32]position
+	witnesses      map[uint32]entryID
 	firstWitnessAt time.Duration
 	highestWitness Witness
 	// pollUntil extends the polling, for a candidate whose witnesses are unheard.
@@ -320,13 +320,13 @@ func (n *Node) summarizeReports() (term uint64, longest, committed position) {
 const (
 	// minUnprovedTermGap exceeds the number of entries that the group may have forgotten, so the sum of term and index still rises.
 	minUnprovedTermGap = 1 << 19
-	// The randomness keeps the group from reusing a forgotten term. A controller's witness of it would pass for one of the new history.
+	// The randomness makes it rare that the group reuses a forgotten term. The history id then tells the entries apart.
 	maxUnprovedTermGap = 1 << 20
 )
 
 // drawTermAfter returns the term to which an unproved replica skips, having heard of heardTerm.
 func (n *Node) drawTermAfter(heardTerm uint64) uint64 {
-	return max(heardTerm, n.log.term) + minUnprovedTermGap + n.random.Uint64N(maxUnprovedTermGap-minUnprovedTermGap)
+	return max(heardTerm, n.log.term) + minUnprovedTermGap + n.random.Uint64N(n.termGapRange)
 }
 
 // joinGroup adopts the bounds that the reports and witnesses give.
@@ -361,7 +361,8 @@ func (n *Node) saveReportedBounds() {
 	r.reportedCommits = nil
 	for replica := range n.peers {
 		if report := n.peers[replica].report; report != nil {
-			r.reportedCommits = append(r.reportedCommits, position{report.CommitTerm, report.CommitIndex})
+			r.reportedCommits = append(r.reportedCommits,
+				n.peers[replica].reportSkips.identify(position{report.CommitTerm, report.CommitIndex}))
 		}
 	}
 }

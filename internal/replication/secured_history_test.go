@@ -34,9 +34,13 @@ func (c *cluster) updateWitness(index int) {
 	if !c.hasWitnesses || status.Term < c.witness[0] {
 		return
 	}
+	if witness := c.getWitness(); status.Term == witness.Term && witness.History != 0 && witness.History != status.History {
+		node.CheckWitness(witness) // The controller refuses this leader, and answers with its witness.
+		return
+	}
 	if status.Term > c.witness[0] && reading.readTerm != c.witness[0] {
 		reading.readTerm = c.witness[0]
-		if node.IsWitnessRelevant(c.witness[0], c.witness[1]) {
+		if node.IsWitnessRelevant(c.witness[0], c.witness[1], c.getWitness().History) {
 			reading.conflictIndex = node.NextIndex()
 			_, _ = node.Propose([]byte{1})
 		}
@@ -44,7 +48,7 @@ func (c *cluster) updateWitness(index int) {
 	if status.Applied < reading.conflictIndex {
 		return
 	}
-	c.witness = [2]uint64{status.AppliedTerm, status.Applied}
+	c.setWitness(status)
 	node.ObserveWitnessedIndex(status.Applied)
 }
 
@@ -276,10 +280,11 @@ func (f *forkInjector) forkHistory() {
 }
 
 // runHiddenRollbacks checks safety alone: two histories that each follow an unproved election may need an operator.
-func runHiddenRollbacks(seed uint64) *cluster {
+func runHiddenRollbacks(seed uint64, isTermGapFixed bool) *cluster {
 	count := []int{3, 3, 5}[seed%3]
 	c, order := newSettledCluster(seed, count)
 	c.startLedger()
+	c.isTermGapFixed = isTermGapFixed
 	f := forkInjector{faultInjector{cluster: c, copies: make([]*memstore.Store, count)}, []int{8000, 900}[seed%2]}
 	f.isDamaged = make([]bool, count)
 	copies := make([][]*memstore.Store, count)
@@ -316,11 +321,16 @@ func runHiddenRollbacks(seed uint64) *cluster {
 	return c
 }
 
-func TestHiddenRollbacksLoseNoSecuredEntry(t *testing.T) {
+func TestHiddenRollbacksLoseNoSecuredEntry(t *testing.T) { sweepHiddenRollbacks(t, false) }
+
+func TestHiddenRollbacksWithEqualTermsLoseNoSecuredEntry(t *testing.T) { sweepHiddenRollbacks(t, true) }
+
+func sweepHiddenRollbacks(t *testing.T, isTermGapFixed bool) {
+	t.Parallel()
 	totals := map[string]uint64{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
 		failure := catchViolation(func() {
-			for name, count := range runHiddenRollbacks(seed).counters {
+			for name, count := range runHiddenRollbacks(seed, isTermGapFixed).counters {
 				totals[name] += count
 			}
 		})

@@ -21,6 +21,8 @@ type Skip struct {
 	LastTerm  uint64 `json:"last_term"`
 	LastIndex uint64 `json:"last_index"`
 	NextTerm  uint64 `json:"next_term"`
+	// History identifies the entries up to the next skip. It is 0 after a takeover, and in the log of an earlier release.
+	History uint64 `json:"history,omitempty"`
 }
 
 // skipList is ascending. Its elements are never modified, so copies share them.
@@ -44,7 +46,11 @@ func (s skipList) excludes(p position) bool {
 // hasSkipExcludedBy reports that the logs with s and other have each begun with an unproved election since they parted.
 // Either election may be the later one, whatever its term, so either log may hold secured entries that the other lacks.
 func (s skipList) hasSkipExcludedBy(other skipList) bool {
-	return len(s) > 0 && other.excludes(position{s[len(s)-1].NextTerm, s[len(s)-1].LastIndex + 1})
+	if len(s) == 0 {
+		return false
+	}
+	last := s[len(s)-1]
+	return other.excludesEntry(entryID{position{last.NextTerm, last.LastIndex + 1}, last.History})
 }
 
 // selectThrough returns the skips among the entries up to lastIndex.
@@ -56,11 +62,11 @@ func (s skipList) selectThrough(lastIndex uint64) skipList {
 }
 
 // appendEntry adds a skip if there is one between the entry at previous and the next, which has nextTerm.
-func (s skipList) appendEntry(previous position, nextTerm uint64) skipList {
+func (s skipList) appendEntry(previous position, nextTerm uint64, findHistory func(nextTerm uint64) uint64) skipList {
 	if nextTerm < previous.term+minSkippedTerms {
 		return s
 	}
-	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm}); len(s) <= MaxSkipCount {
+	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm, findHistory(nextTerm)}); len(s) <= MaxSkipCount {
 		return s
 	}
 	// The skip that follows the fewest entries goes, so a crash loop does not displace the recovery that preceded it.
@@ -75,14 +81,16 @@ func (s skipList) appendEntry(previous position, nextTerm uint64) skipList {
 
 func (s skipList) encodeSkips() (encoded []*replicationpb.Skip) {
 	for _, skip := range s {
-		encoded = append(encoded, &replicationpb.Skip{LastTerm: skip.LastTerm, LastIndex: skip.LastIndex, NextTerm: skip.NextTerm})
+		encoded = append(encoded, &replicationpb.Skip{
+			LastTerm: skip.LastTerm, LastIndex: skip.LastIndex, NextTerm: skip.NextTerm, History: skip.History,
+		})
 	}
 	return encoded
 }
 
 func decodeSkips(encoded []*replicationpb.Skip) (s skipList) {
 	for _, skip := range encoded {
-		s = append(s, Skip{skip.GetLastTerm(), skip.GetLastIndex(), skip.GetNextTerm()})
+		s = append(s, Skip{skip.GetLastTerm(), skip.GetLastIndex(), skip.GetNextTerm(), skip.GetHistory()})
 	}
 	return s
 }

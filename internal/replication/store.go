@@ -56,6 +56,8 @@ type State struct {
 type StoredPosition struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
+	// History is Skip.History of the last skip before a lost entry, or 0.
+	History uint64 `json:"history,omitempty"`
 }
 
 // Entry is one log entry.

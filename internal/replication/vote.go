@@ -11,13 +11,14 @@ type candidate struct {
 	witnesses []uint32
 }
 
-// holdsCommitted reports whether the candidate's log has the committed entry at p. A higher last term is not enough, since it may follow a loss.
-func (c candidate) holdsCommitted(p position) bool {
-	return !c.last.isBehind(p) && p.index <= c.last.index && !c.skips.excludes(p)
+// holdsCommitted reports whether the candidate's log has the committed entry e. A higher last term is not enough, since
+// it may follow a loss.
+func (c candidate) holdsCommitted(e entryID) bool {
+	return !c.last.isBehind(e.position) && e.index <= c.last.index && !c.skips.excludesEntry(e)
 }
 
 // isWitnessedBy reports that a recovery quorum of answers shows no position that the candidate's log lacks.
-func (c candidate) isWitnessedBy(answers map[uint32]position) bool {
+func (c candidate) isWitnessedBy(answers map[uint32]entryID) bool {
 	return countWitnesses(answers, c.witnesses, c.last, c.holdsCommitted) >= GetRecoveryQuorum(len(c.witnesses))
 }
 
@@ -29,14 +30,14 @@ func (n *Node) mayCampaign() bool {
 // mayVoteFor reports whether c may get this replica's vote. If that depends on more witnesses, it has them polled.
 func (n *Node) mayVoteFor(c candidate) bool {
 	r := &n.recovery
-	commit := n.log.getPosition(n.log.commit)
-	if c.skips.excludes(commit) {
+	commit := n.log.getCommittedID()
+	if c.skips.excludesEntry(commit) {
 		n.divergence.contradictedAt = n.now
 	}
 	switch {
 	case r.isLost && !r.isVoteNeeded, c.last.isBehind(r.floor), c.last.isBehind(r.committed):
 		return false
-	case c.skips.excludes(commit):
+	case c.skips.excludesEntry(commit):
 		return n.mayAbandonLogFor(c)
 	case !c.holdsCommitted(commit):
 		return false
@@ -44,7 +45,8 @@ func (n *Node) mayVoteFor(c candidate) bool {
 		return n.mayAbandonLogFor(c)
 	case r.isTrusted:
 		return true
-	case r.isBoundByPeers && !c.last.isBehind(r.reportedFloor) && !slices.ContainsFunc(r.reportedCommits, func(p position) bool { return !c.holdsCommitted(p) }):
+	case r.isBoundByPeers && !c.last.isBehind(r.reportedFloor) &&
+		!slices.ContainsFunc(r.reportedCommits, func(e entryID) bool { return !c.holdsCommitted(e) }):
 		return true
 	case c.isWitnessedBy(r.witnesses):
 		return true

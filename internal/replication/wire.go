@@ -93,7 +93,8 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	switch kind := message.GetType(); kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= n.log.term {
-			if !n.checkLeaderHistory(from, message, envelope) {
+			if !n.checkLeaderHistory(from, message, envelope) ||
+				kind != raftpb.MsgHeartbeat && !n.source.switchSource(decodeSkips(envelope.Skips)) {
 				return
 			}
 			n.observeLeaderMessage(from)
@@ -131,6 +132,9 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 			return
 		}
 	case raftpb.MsgVoteResp:
+		if n.raft.BasicStatus().RaftState == raft.StateCandidate { // This vote may add the first entry of its term.
+			n.source = entrySource{isPending: true}
+		}
 		if !message.GetReject() && message.GetTerm() >= sender.vote.term {
 			sender.vote = grantedVote{term: message.GetTerm(), isProved: !envelope.Unproved}
 		}
@@ -249,7 +253,8 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 	envelope.Format, envelope.WrittenFormat = n.config.Format, n.upgrade.writtenFormat
 	envelope.LostEntries = nil // A broadcast reuses its envelope.
 	for _, lost := range n.divergence.lostEntries {
-		envelope.LostEntries = append(envelope.LostEntries, &replicationpb.Position{Term: lost.Term, Index: lost.Index})
+		envelope.LostEntries = append(envelope.LostEntries,
+			&replicationpb.Position{Term: lost.Term, Index: lost.Index, History: lost.History})
 	}
 	size := 1 + envelope.SizeVT()
 	data := make([]byte, size, size+1) // The caller appends a byte.

@@ -29,9 +29,13 @@ type Witness struct {
 	KeyGeneration uint32 `json:"key_generation"`
 	Term          uint64 `json:"term"`
 	Index         uint64 `json:"index"`
+	// History is Skip.History of the last skip before that position, or 0 if the controller has not been told it.
+	History uint64 `json:"-"`
 	// SampledAfter is a local time before the controller sampled its status.
 	SampledAfter time.Duration `json:"-"`
 }
+
+func (w Witness) getID() entryID { return entryID{position{w.Term, w.Index}, w.History} }
 
 // GetWriteQuorum returns how many of memberCount witnesses must save a position to secure it.
 func GetWriteQuorum(memberCount int) int { return memberCount/2 + 1 }
@@ -47,13 +51,13 @@ func (n *Node) ObserveWitness(now time.Duration, witness Witness) {
 	n.now = now
 	if r := &n.recovery; r.acceptsWitnesses() {
 		if r.witnesses == nil {
-			r.witnesses, r.firstWitnessAt = map[uint32]position{}, now
+			r.witnesses, r.firstWitnessAt = map[uint32]entryID{}, now
 		}
 		recordAnswer(r.witnesses, witness)
 	}
 	if d := &n.divergence; now < n.recovery.pollUntil && witness.SampledAfter > d.followedAt {
 		if d.witnesses == nil {
-			d.witnesses = map[uint32]position{}
+			d.witnesses = map[uint32]entryID{}
 		}
 		recordAnswer(d.witnesses, witness)
 	}
@@ -62,42 +66,46 @@ func (n *Node) ObserveWitness(now time.Duration, witness Witness) {
 
 // recordAnswer keeps an answer valid if the controller loses its disk afterwards,
 // as it is if the controller falls silent.
-func recordAnswer(answers map[uint32]position, witness Witness) {
+func recordAnswer(answers map[uint32]entryID, witness Witness) {
 	if _, isHeard := answers[witness.Address]; !isHeard || witness.Index != 0 {
-		answers[witness.Address] = position{witness.Term, witness.Index}
+		answers[witness.Address] = witness.getID()
 	}
 }
 
 // CheckWitness takes the witness in a status of any age. It proves that
 // the entry was committed, but does not count as a controller's answer.
 func (n *Node) CheckWitness(witness Witness) {
-	witnessed := position{witness.Term, witness.Index}
-	if r := &n.recovery; r.acceptsWitnesses() && r.committed.isBehind(witnessed) {
-		r.committed, r.highestWitness = witnessed, witness
+	witnessed := witness.getID()
+	if r := &n.recovery; r.acceptsWitnesses() && r.committed.isBehind(witnessed.position) {
+		r.committed, r.highestWitness = witnessed.position, witness
 	}
 	if n.observeRestoreSign(witness); !n.contradictsLog(witnessed) {
 		return
 	}
 	n.reportHistoryConflict("controller", witnessed)
-	if n.status.Leading && witness.Term > n.log.term && witness.Term < maxWitnessedTerm {
-		// The controller ignores leaders below the forgotten term, so the next election must pass it.
+	isTermTaken := witness.Term > n.log.term || witness.Term == n.log.term && n.log.skips.hasOtherHistoryAt(witnessed)
+	if n.status.Leading && isTermTaken && witness.Term < maxWitnessedTerm {
+		// The controller ignores other leaders up to the forgotten term, so the next election must pass it.
 		n.log.term, n.log.vote, n.disk.isDirty = witness.Term, toRaftID(n.config.Index), true
 		n.restartRaft()
 	}
 }
 
 // IsWitnessRelevant reports whether ObserveWitness or CheckWitness would change anything. Concurrent calls of it are safe.
-func (n *Node) IsWitnessRelevant(term, index uint64) bool {
-	r, witnessed := &n.recovery, position{term, index}
-	return r.acceptsWitnesses() || n.now < r.pollUntil || n.contradictsLog(witnessed) || n.mayFollowRestore(witnessed)
+func (n *Node) IsWitnessRelevant(term, index, history uint64) bool {
+	r, witnessed := &n.recovery, entryID{position{term, index}, history}
+	return r.acceptsWitnesses() || n.now < r.pollUntil || n.contradictsLog(witnessed) ||
+		n.mayFollowRestore(witnessed.position)
 }
 
 func (r *recovery) acceptsWitnesses() bool { return !r.isTrusted && r.provedFrom == never }
 
-func (n *Node) contradictsLog(witness position) bool {
+func (n *Node) contradictsLog(witness entryID) bool {
 	// A leader's log holds every entry committed in its own or an earlier term.
 	isMissing := n.status.Leading && witness.term <= n.log.term && witness.index > n.log.commit
-	return isMissing || n.log.contradictsCommitted(witness) || skipList(n.config.ResumedSkips).excludes(witness)
+	return isMissing || n.log.contradictsCommitted(witness.position) ||
+		n.log.skips.selectThrough(n.log.commit).hasOtherHistoryAt(witness) ||
+		skipList(n.config.ResumedSkips).excludesEntry(witness)
 }
 
 func (n *Node) openWitnessWindow() {
@@ -126,13 +134,13 @@ func (n *Node) listWitnesses() []uint32 {
 
 // countAnswers returns how many of members count toward a recovery quorum, whatever positions they have witnessed.
 func (n *Node) countAnswers(members []uint32) int {
-	return countWitnesses(n.recovery.witnesses, members, n.log.getLast(), func(position) bool { return true })
+	return countWitnesses(n.recovery.witnesses, members, n.log.getLast(), func(entryID) bool { return true })
 }
 
 // countWitnesses counts the answers of members for a log that ends at last. Unless that log is empty, a controller
 // that has heard no leader may have lost its disk, and a quorum allows for only one of those.
 func countWitnesses(
-	answers map[uint32]position, members []uint32, last position, isCounted func(position) bool,
+	answers map[uint32]entryID, members []uint32, last position, isCounted func(entryID) bool,
 ) (count int) {
 	blankCount := 0
 	for _, address := range members {
@@ -160,19 +168,20 @@ type Conflict struct {
 func (n *Node) ListConflicts() (conflicts []Conflict) {
 	for _, lost := range n.conflicts {
 		if n.contradictsLog(lost) {
-			skip, _ := slices.Concat(skipList(n.config.ResumedSkips), n.log.skips).findExcluding(lost)
+			skip, _ := slices.Concat(skipList(n.config.ResumedSkips), n.log.skips).findExcluding(lost.position)
 			conflicts = append(conflicts, Conflict{
 				Term: lost.term, Index: lost.index, FirstIndex: skip.LastIndex + 1,
-				FollowsBackup: skipList(n.config.ResumedSkips).excludes(lost) && !n.log.skips.excludes(lost),
+				FollowsBackup: skipList(n.config.ResumedSkips).excludesEntry(lost) && !n.log.skips.excludesEntry(lost),
 			})
 		}
 	}
 	return conflicts
 }
 
-func (n *Node) reportHistoryConflict(source string, conflict position) {
-	if index := slices.IndexFunc(n.conflicts, func(known position) bool { return known.term == conflict.term }); index >= 0 {
-		n.conflicts[index].advanceTo(conflict)
+func (n *Node) reportHistoryConflict(source string, conflict entryID) {
+	isSameTerm := func(known entryID) bool { return known.term == conflict.term && known.history == conflict.history }
+	if index := slices.IndexFunc(n.conflicts, isSameTerm); index >= 0 {
+		n.conflicts[index].advanceTo(conflict.position)
 		return
 	}
 	n.conflicts, n.status.HistoryConflict = append(n.conflicts, conflict), true

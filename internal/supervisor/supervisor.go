@@ -95,6 +95,8 @@ type Supervisor struct {
 	ClockCheckedSince time.Duration
 	// SecuredVersion is the highest index that no loss of a minority of the replicas' disks can remove from the log.
 	SecuredVersion uint64
+	// History is the id of the history of the last applied entry, or 0.
+	History uint64
 	// Counters counts rare events by name.
 	Counters map[string]uint64
 }
@@ -187,7 +189,7 @@ func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool)
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Workers: s.config.Workers, WorkerTools: s.tools, Field: s.config.Field,
 		Counters: s.Counters, Logger: s.config.Logger, Number: term, UnprovedElection: unprovedElection,
 		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime, InitialWitnesses: s.initialWitnesses,
-		Tables: s.termTables,
+		Tables: s.termTables, History: s.History,
 	}, now)
 }
 

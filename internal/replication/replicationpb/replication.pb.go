@@ -296,6 +296,8 @@ type Position struct {
 	unknownFields []byte
 	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Skip.history of the last skip before the entry.
+	History uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 }
 
 func (x *Position) Reset() {
@@ -318,12 +320,21 @@ func (x *Position) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Position) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // Skip states that the entry with last_term and last_index is followed by one of next_term.
 type Skip struct {
 	unknownFields []byte
 	LastTerm      uint64 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"lastTerm,omitempty"`
 	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"lastIndex,omitempty"`
 	NextTerm      uint64 `protobuf:"varint,3,opt,name=next_term,json=nextTerm,proto3" json:"nextTerm,omitempty"`
+	// Identifies the entries from here to the next skip, or is 0 if that is unknown.
+	History uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 }
 
 func (x *Skip) Reset() {
@@ -353,13 +364,21 @@ func (x *Skip) GetNextTerm() uint64 {
 	return 0
 }
 
+func (x *Skip) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // Divergence names the last entry of the sender's log that must not be lost.
 type Divergence struct {
 	unknownFields []byte
 	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The sender's commit index, past which the leader fills its log.
-	Commit uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit  uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	History uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 }
 
 func (x *Divergence) Reset() {
@@ -385,6 +404,13 @@ func (x *Divergence) GetIndex() uint64 {
 func (x *Divergence) GetCommit() uint64 {
 	if x != nil {
 		return x.Commit
+	}
+	return 0
+}
+
+func (x *Divergence) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -586,6 +612,7 @@ func (m *Position) CloneVT() *Position {
 	r := new(Position)
 	r.Term = m.Term
 	r.Index = m.Index
+	r.History = m.History
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -604,6 +631,7 @@ func (m *Skip) CloneVT() *Skip {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.NextTerm = m.NextTerm
+	r.History = m.History
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -622,6 +650,7 @@ func (m *Divergence) CloneVT() *Divergence {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.Commit = m.Commit
+	r.History = m.History
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -970,6 +999,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.History != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.History))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Index != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -1011,6 +1045,11 @@ func (m *Skip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.History != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.History))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.NextTerm != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.NextTerm))
@@ -1058,6 +1097,11 @@ func (m *Divergence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.History != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.History))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Commit != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Commit))
@@ -1281,6 +1325,7 @@ func (m *Position) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.History)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1294,6 +1339,7 @@ func (m *Skip) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastTerm)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastIndex)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.NextTerm)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.History)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1307,6 +1353,7 @@ func (m *Divergence) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Commit)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.History)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1873,6 +1920,17 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.History = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1942,6 +2000,17 @@ func (m *Skip) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.History = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2011,6 +2080,17 @@ func (m *Divergence) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.History = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -39,7 +39,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	m.observeBackhaul(sw)
 	m.observeStatusGap(sw)
 	m.observeUplink(sw, flags)
-	if link.Flags.Has(fieldlink.FlagWitnessSaved) && link.Status.WitnessTerm == m.Term {
+	if link.Flags.Has(fieldlink.FlagWitnessSaved) && link.Status.WitnessTerm == m.Term && !m.lacksHistory(sw) {
 		c.savedWitness = link.Status.WitnessIndex
 	}
 	if flags.Has(fieldlink.FlagUrgent) && hasChanged {

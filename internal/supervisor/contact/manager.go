@@ -56,9 +56,10 @@ type Config struct {
 	// Counters counts rare events by name.
 	Counters map[string]uint64
 	Logger   *slog.Logger
-	Term     uint64
-	Workers  workers.Pool
-	Tables   *memory.Recycler
+	// History is the id of the history to which Term belongs, or 0.
+	Term, History uint64
+	Workers       workers.Pool
+	Tables        *memory.Recycler
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
 }

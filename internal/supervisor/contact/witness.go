@@ -13,8 +13,15 @@ import (
 // IsWitnessRenewed reports that a leader has replaced the controller's witness since the last
 // unproved election. It has then checked the earlier one, and committed any stop that it caused.
 func (m *Manager) IsWitnessRenewed(sw grid.SwitchIndex) bool {
-	term := m.Links.Link(sw).Status.WitnessTerm
-	return term >= m.Draft.Policy().UnprovedTerm && term <= m.Term
+	status := &m.Links.Link(sw).Status
+	return status.WitnessTerm >= m.Draft.Policy().UnprovedTerm && status.WitnessTerm <= m.Term &&
+		(status.WitnessHistory == 0 || status.WitnessHistory == m.History)
+}
+
+// lacksHistory reports that the controller of sw can store the history id of this term, and has not reported it.
+func (m *Manager) lacksHistory(sw grid.SwitchIndex) bool {
+	status := &m.Links.Link(sw).Status
+	return status.KnowsHistories && m.History != 0 && (status.WitnessTerm != m.Term || status.WitnessHistory != m.History)
 }
 
 // IsWitnessChecked reports that a leader has compared the controller's witness with
@@ -75,6 +82,9 @@ func (m *Manager) addWitness(sw grid.SwitchIndex, message *fieldlink.Downlink) {
 		return
 	}
 	message.WitnessTerm, message.WitnessIndex = m.Term, m.Committed.Version
+	if m.lacksHistory(sw) {
+		message.WitnessHistory = m.History
+	}
 	message.SkippedTermCount = fieldlink.CountSkippedTerms(m.Links.Link(sw).Status.WitnessTerm, m.Term)
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	UnprovedElection bool
 	// InitialWitnesses is the set of witnesses of the model with which the log began.
 	InitialWitnesses []uint32
+	// History is the id of the history to which this term belongs, or 0.
+	History uint64
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
 	// LastChangeIndex is a lower bound on the index of the last inherited entry that holds records.
@@ -190,6 +192,7 @@ func New(config Config, now time.Duration) *Term {
 		Model: model, Committed: config.Committed, Draft: t.Draft.State, Links: config.Links, Field: config.Field,
 		Settings: t.combineSettings(), Tables: tables,
 		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime, Workers: config.Workers,
+		History: config.History,
 	}, now)
 	t.RefreshForecast()
 	return t
