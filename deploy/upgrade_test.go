@@ -1,6 +1,7 @@
 package deploy_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -22,6 +23,8 @@ type release struct {
 	finishedPlans []string
 	// These are the ids of the tag on e-1, and of the plans of feeders f and g.
 	switchTag, proposedPlan, runningPlan string
+	// secondOpenPlan is the id of the open of e-2, unless that is 2.
+	secondOpenPlan string
 	// backupVersion is that of storm.backup, whose history has eventCount events.
 	backupVersion uint64
 	eventCount    int
@@ -55,6 +58,13 @@ func runForEachRelease(t *testing.T, test func(upgrade)) {
 			finishedPlans: []string{" 5=STATE_APPLIED", " 7=STATE_FAILED", " 1799531881650=STATE_FAILED"},
 			switchTag:     "1799531881647", proposedPlan: "1799531881651", runningPlan: "1799531881657",
 			backupVersion: 1888808350579854, eventCount: 100, storesCabinets: true, hasFuses: true,
+		},
+		{
+			name:          "fourth-release",
+			finishedPlans: []string{" 4=STATE_APPLIED", " 6=STATE_FAILED", " 1799588360403=STATE_FAILED"},
+			switchTag:     "1799588360400", proposedPlan: "1799588360404", runningPlan: "1799588360411",
+			secondOpenPlan: "3",
+			backupVersion:  1888867596793881, eventCount: 100, storesCabinets: true, hasFuses: true,
 		},
 	} {
 		t.Run(earlier.name, func(t *testing.T) {
@@ -122,7 +132,7 @@ func (d upgrade) expectStoredState() {
 	d.waitForOutput(`fenmark tags --json | jq -c '[.tags[] | [.id, .bus + .switch, .holder, .reason, .confirmed]]'`,
 		`[["10","e3","ana","crew 7 on the line",true],["`+d.switchTag+`","e-1","admin","cracked insulator",true]]`)
 	d.run(`fenmark plans --json | jq -r '.plans[] | " \(.id)=\(.state)"'`,
-		append([]string{" 1=STATE_APPLIED", " 2=STATE_APPLIED"}, d.finishedPlans...)...)
+		append([]string{" 1=STATE_APPLIED", " " + cmp.Or(d.secondOpenPlan, "2") + "=STATE_APPLIED"}, d.finishedPlans...)...)
 	d.waitForOutput(`fenmark plans --json | jq -r '.plans[] | select(.id == "`+d.runningPlan+`").state'`, "STATE_APPLIED")
 	d.run("fenmark mode | tr -s ' '; fenmark forecast", "f advisory", "h disabled", "0.8")
 	d.run("fenmark switches --switch h-1", "bad indicator")
