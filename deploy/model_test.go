@@ -97,3 +97,20 @@ func (f *field) restoreBackup(name string) {
 	f.installReplicas(0, 1, 2)
 	f.run("fenmark status --wait replicas")
 }
+
+func TestConfigurationNamesASubstationOfALaterModel(t *testing.T) {
+	f := startField(t)
+	f.run(`jq '.sources[0].substation = "renamed"' network.json >next.json`)
+	setLifetime := func(id string) {
+		f.run(`for path in {machine-0,cluster}/config.json; do
+			jq '.settings.substation_command_lifetime_s = {` + id + `: 4}' $path >next; mv next $path; done`)
+	}
+	setLifetime("renamed")
+	f.expect("fenmark-replica --dir machine-0 --check", 2, `no substation "renamed"`)
+	f.run("fenmark admin model apply next.json")
+	f.waitForOutput("fenmark-replica --dir machine-0 --check", "is valid")
+	f.killReplicas(2)
+	f.run("fenmark admin replace-replica 2; fenmark-replica --dir cluster/replica-2 --check", "is valid")
+	setLifetime("misspelled")
+	f.expect("fenmark-replica --dir machine-0 --check", 2, `no substation "misspelled"`)
+}

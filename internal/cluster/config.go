@@ -116,10 +116,15 @@ func (d *Directory) LoadConfig() (*Config, error) {
 }
 
 func (d *Directory) loadConfigForModel(model *grid.Model) (*Config, error) {
-	return loadConfig(filepath.Join(d.Path, configFile), model, len(d.Manifest.Replicas))
+	latest, err := d.LoadModel()
+	if err != nil {
+		return nil, err
+	}
+	return loadConfig(filepath.Join(d.Path, configFile), model, appendSubstationIDs(nil, latest), len(d.Manifest.Replicas))
 }
 
-func loadConfig(path string, model *grid.Model, replicaCount int) (*Config, error) {
+// loadConfig takes the first model, and the ids of the substations of later ones.
+func loadConfig(path string, model *grid.Model, laterIDs []string, replicaCount int) (*Config, error) {
 	data, err := input.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -127,12 +132,13 @@ func loadConfig(path string, model *grid.Model, replicaCount int) (*Config, erro
 	config := &Config{Settings: DefaultSettings()}
 	problems := &input.Error{File: path}
 	if problems.DecodeJSON(data, config) {
-		config.check(problems, model, replicaCount)
+		config.check(problems, model, replicaCount, laterIDs...)
 	}
 	return config, problems.Err()
 }
 
-func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount int) {
+func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount int, laterIDs ...string) {
+	substationIDs := appendSubstationIDs(slices.Clip(laterIDs), model)
 	if c.Format != ConfigFormat {
 		problems.Addf("format is %q, expected %q", c.Format, ConfigFormat)
 	}
@@ -148,7 +154,7 @@ func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount in
 	}
 	checkGateways(problems, "gateway", c.Gateway)
 	for _, id := range slices.Sorted(maps.Keys(c.Gateways)) {
-		if _, ok := model.SubstationByID[id]; !ok {
+		if !slices.Contains(substationIDs, id) {
 			problems.Addf("gateways: the network has no substation %q", id)
 		}
 		checkGateways(problems, fmt.Sprintf("gateways[%q]", id), c.Gateways[id])
@@ -162,10 +168,10 @@ func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount in
 		problems.Addf("history_days is %d, expected 0 to %d", c.HistoryDays, maxHistoryDays)
 	}
 	c.Settings.check(problems)
-	c.Settings.checkCommandLifetimes(problems, model)
+	c.Settings.checkCommandLifetimes(problems, substationIDs)
 }
 
-func (s *Settings) checkCommandLifetimes(problems *input.Error, model *grid.Model) {
+func (s *Settings) checkCommandLifetimes(problems *input.Error, substationIDs []string) {
 	minimum, maximum := fieldlink.DefaultCommandLifetime.Seconds(), fieldlink.MaxCommandLifetime.Seconds()
 	checkLifetime := func(field string, seconds float64) {
 		if !(seconds >= minimum && seconds <= maximum) {
@@ -174,7 +180,7 @@ func (s *Settings) checkCommandLifetimes(problems *input.Error, model *grid.Mode
 	}
 	checkLifetime("command_lifetime_s", cmp.Or(s.CommandLifetimeS, minimum))
 	for _, id := range slices.Sorted(maps.Keys(s.SubstationCommandLifetimeS)) {
-		if _, exists := model.SubstationByID[id]; !exists {
+		if !slices.Contains(substationIDs, id) {
 			problems.Addf("settings.substation_command_lifetime_s: the network has no substation %q", id)
 		}
 		checkLifetime(fmt.Sprintf("substation_command_lifetime_s[%q]", id), s.SubstationCommandLifetimeS[id])

@@ -273,6 +273,11 @@ func (d *Directory) createReplicas(configs []*Config) error {
 	if err != nil {
 		return err
 	}
+	latest, err := d.LoadModel()
+	if err != nil {
+		return err
+	}
+	substations := encodeJSON(storedSubstations{appendSubstationIDs(nil, latest)})
 	identities := make([][]byte, len(configs))
 	for i, config := range configs {
 		d.Manifest.Replicas[config.Index].Certificates = nil
@@ -288,6 +293,7 @@ func (d *Directory) createReplicas(configs []*Config) error {
 			certificateFile: d.encodeAuthorities(),
 			manifestFile:    d.Manifest.Marshal(),
 			networkFile:     network,
+			substationsFile: substations,
 			configFile:      encodeJSON(config),
 			identityFile:    identities[i],
 		} {

@@ -27,6 +27,8 @@ type Replica struct {
 	Model  *grid.Model
 
 	installMutex sync.Mutex
+	// substationIDs are those of every model that the directory knows.
+	substationIDs []string
 	// unstored is set while the installed manifest is not on disk.
 	unstored    bool
 	authorities atomic.Pointer[authoritySet]
@@ -53,7 +55,12 @@ func LoadReplica(path string) (*Replica, error) {
 	if r.Model, err = grid.Load(filepath.Join(path, networkFile)); err != nil {
 		return nil, err
 	}
-	if r.Config, err = loadConfig(filepath.Join(path, configFile), r.Model, len(manifest.Replicas)); err != nil {
+	if r.substationIDs, err = loadSubstationIDs(path); err != nil {
+		return nil, err
+	}
+	r.substationIDs = appendSubstationIDs(r.substationIDs, r.Model)
+	r.Config, err = loadConfig(filepath.Join(path, configFile), r.Model, r.substationIDs, len(manifest.Replicas))
+	if err != nil {
 		return nil, err
 	}
 	if err := r.loadPepper(); err != nil {

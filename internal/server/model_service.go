@@ -105,5 +105,13 @@ func (s *Server) followModel() {
 		if err := s.field.SetModel(version.Model, version.Record.GetGateways()); err != nil {
 			s.logger.Error("a substation has no usable gateway, so its controllers cannot be reached", "error", err)
 		}
+		if absent := s.directory.Config.ListAbsentSubstations(version.Model); len(absent) > 0 {
+			s.logger.Warn("config.json has settings for substations that this model lacks", "substations", absent)
+		}
+		go func() { // The loop must not wait for the disk.
+			if err := s.directory.RecordSubstations(version.Model); err != nil {
+				s.logger.Error("config.json cannot yet name the new substations", "error", err)
+			}
+		}()
 	}
 }
