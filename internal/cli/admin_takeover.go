@@ -75,6 +75,8 @@ func (s *adminSession) findSurvivors(ctx context.Context) (survivors []int, err 
 		case result.err != nil:
 		case isServing(result):
 			return nil, fmt.Errorf("no takeover: replica %d is in contact with a majority", index)
+		case index < len(result.response.Replicas) && result.response.Replicas[index].DiskFull:
+			return nil, fmt.Errorf("no takeover: the disk of replica %d is full; free space there, or stop it", index)
 		case held[index] == nil || !s.Manifest.Includes(held[index]):
 			return nil, fmt.Errorf("no takeover: this directory's manifest does not include that of replica %d; "+
 				"repeat the command, or replace its manifest.json with that replica's", index)

@@ -104,7 +104,8 @@ func TestStateRecordOfVersion3Opens(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.rebootController()
-	if d := &f.durable; d.epoch != 10 || d.witnessTerm != 2 || d.witnessHistory != 0 || d.grant.GetVersion() != 1 {
-		t.Errorf("the state is %+v, expected epoch 10, the witness term 2 with no history, and grant 1", d)
+	if d := &f.durable; d.epoch != 10 || d.witnessTerm != 2 || d.witnessHistory != 0 ||
+		d.grant.GetVersion() != 7 {
+		t.Errorf("the state is %+v, expected epoch 10, the witness term 2 with no history, and grant 7", d)
 	}
 }

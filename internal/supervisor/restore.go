@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"cmp"
+	"strings"
 	"time"
 
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -9,6 +11,11 @@ import (
 
 // restoredIDGap keeps the ids given out after a restore apart from those that the backup missed, even if the wall clock is behind.
 const restoredIDGap = 1_000_000
+
+const (
+	restoreStopReason = "restored from a backup; check the tags, holds, modes and manual switches before resuming"
+	earlierStopInfix  = "; closing was ALREADY stopped: "
+)
 
 // PrepareRestore returns the snapshot of a backup as a restored cluster must start from it. Any entry after committedIndex may be lost,
 // so closing is stopped, and the first leader verifies every open switch and confirms every tag anew.
@@ -24,13 +31,25 @@ func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([
 	if !policy.EntriesLost || committedIndex < policy.LostFrom {
 		policy.LostFrom = committedIndex + 1
 	}
+	// A resume ends every stop, so the operator must still see an earlier one.
+	if earlier := policy.StopReason; !policy.ClosingStopped {
+		policy.StopReason = restoreStopReason
+	} else if _, kept, isNested := strings.Cut(earlier, earlierStopInfix); isNested {
+		policy.StopReason = restoreStopReason + earlierStopInfix + kept
+	} else {
+		policy.StopReason = restoreStopReason + earlierStopInfix + cmp.Or(earlier, "no reason was given")
+	}
 	policy.ClosingStopped, policy.EntriesLost, policy.Restored = true, true, true
 	policy.ManifestDigest, policy.ManifestIndex = "", 0 // The restore checks the backup's manifest itself, and may be told to do without it.
-	policy.StopReason = "restored from a backup; check the tags, holds, modes and manual switches before resuming"
 	// An earlier restore of the same backup has given out fewer ids than milliseconds have passed since.
 	snapshot.LastId = max(snapshot.LastId+restoredIDGap, uint64(max(restoredAt.UnixMilli(), 0)))
 	for _, tag := range snapshot.Tags {
 		tag.Confirmed = false
+	}
+	for _, record := range snapshot.Switches {
+		if block := record.RecloseBlock; block != nil { // A lost command may have ended it.
+			block.Confirmed = false
+		}
 	}
 	for _, plan := range snapshot.Plans {
 		if plan.State >= statepb.PlanState_PLAN_STATE_APPLIED {

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -18,7 +19,8 @@ func PrepareFencing(data []byte, model *grid.Model, stopReason string) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	snapshot.Policy.StopReason = cmp.Or(stopReason, snapshot.Policy.StopReason)
+	snapshot.Policy.StopReason = strings.Replace(
+		snapshot.Policy.StopReason, restoreStopReason, cmp.Or(stopReason, restoreStopReason), 1)
 	AddOmittedSwitches(snapshot, model)
 	for _, record := range snapshot.Switches {
 		if model.Switches[record.Index].Remote {

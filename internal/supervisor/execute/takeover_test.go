@@ -20,6 +20,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 var splitSeedCount = flag.Int("split-seeds", 60, "number of seeds of the test with two clusters")
@@ -226,5 +227,80 @@ func TestTwoClustersWithSplitFieldsCloseOntoNoFaultAndKeepTheRatings(t *testing.
 	}
 	if t.Logf("closes: %d and %d", earlierCloseCount, laterCloseCount); min(earlierCloseCount, laterCloseCount) == 0 {
 		t.Error("a cluster has closed no switch, expected closes by both")
+	}
+}
+
+func TestFinishedTakeoverConfirmsATagBehindASilentClosedSwitch(t *testing.T) {
+	s := takeOver(leadertest.StartFixture(t), "a12")
+	s.SendWrite(leadertest.BuildLiveLineTag("a3"), "")
+	id := s.Response.Message.(*fenmarkv1.WriteResponse).Id
+	s.RunBothClusters(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the confirmation before the finish", s.GetTerm().Committed.Tag(id).Confirmed, false)
+	s.EarlierIDs, s.Fence.IsEarlierClusterStopped = nil, true
+	s.Replica.SetManifest(replica.InstalledManifest{Fence: s.Fence})
+	s.WaitUntil(func() bool { return s.GetTerm().Committed.Tag(id).Confirmed })
+}
+
+// The earlier cluster lacks the tag, so it would close the tie after a trip.
+func TestLiveLineTagAwaitsTheFencingOfAnOpenTie(t *testing.T) {
+	s := takeOver(leadertest.StartFixture(t, leadertest.AddLateral("a4", "x")), "ab")
+	s.SendWrite(leadertest.BuildLiveLineTag("x"), "")
+	id := s.Response.Message.(*fenmarkv1.WriteResponse).Id
+	s.RunBothClusters(time.Minute)
+	leadertest.ExpectEqual(t, "the confirmation", s.GetTerm().Committed.Tag(id).Confirmed, false)
+	s.EarlierIDs, s.HiddenIDs = nil, nil
+	s.AdvanceTime(leadertest.SettleTime)
+	s.WaitUntil(func() bool { return s.GetTerm().Committed.Tag(id).Confirmed })
+}
+
+func TestRestoreTrustsNoBlockOfASilentRecloser(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"))
+	id := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a2"))
+	backup := f.TakeBackup()
+	f.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectBlocked("")
+	restoreRadio := f.CutRadio("a-cb")
+	f.RestoreBackup(backup)
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the confirmation", f.GetTerm().Committed.Tag(id).Confirmed, false)
+	restoreRadio()
+	f.AdvanceTime(leadertest.SettleTime)
+	f.WaitUntil(func() bool { return f.GetTerm().Committed.Tag(id).Confirmed })
+	f.ExpectBlocked("a-cb")
+}
+
+func TestTakeoverKeepsTheReasonOfAnEarlierStop(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true, Options: &fenmarkv1.WriteOptions{Reason: "flood"}}, "")
+	data := f.TakeBackup().Data
+	for range 2 {
+		var err error
+		data, err = supervisor.PrepareRestore(data, 0, time.Unix(1.8e9, 0))
+		f.CheckError(err)
+		data, err = supervisor.PrepareFencing(data, f.Model, supervisor.TakeoverStopReason)
+		f.CheckError(err)
+		snapshot, err := state.Decode(data)
+		f.CheckError(err)
+		f.ExpectMatch(snapshot.Policy.StopReason, "^a minority has taken over; [^;]*; closing was ALREADY stopped: flood$")
+	}
+}
+
+func TestCompleteRecordsRefuteALostLineTestBesideSwitchesWithNoController(t *testing.T) {
+	for _, kind := range []string{"fuse", "sectionalizer"} {
+		f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddLateral("a4", "x"),
+			leadertest.MakeManual("s-x", kind))
+		f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
+		backup := f.TakeBackup()
+		f.PlayFault("a2")
+		restoreRadio := f.CutRadio("a34")
+		f.RestoreBackup(backup)
+		f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ExpectDead("a1 a2 a3 a4 x")
+		restoreRadio()
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ExpectDead("a2")
+		f.ExpectTripsAndFailedTests(1, 0)
 	}
 }

@@ -110,20 +110,42 @@ func (x *Sets) findPhaseStartWindow(t timeline.Terminal, phase int) (before, aft
 }
 
 // IsLostTestRefuted reports that no line test can have failed on segment between its last lasting supply and the log
-// time lostBefore. Every switch that may have made or conducted such a test must have a gap-free record of that time,
-// with no failed test.
+// time lostBefore. A segment with no controller shares the outages of those to which closed switches join it.
 func IsLostTestRefuted(l *timeline.Timeline, segment grid.SegmentIndex, lostBefore time.Duration) bool {
-	s := l.GetSegment(segment)
+	hasController := func(s *timeline.Segment) bool {
+		return slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool { return t.Device.Remote })
+	}
+	sensed := []*timeline.Segment{l.GetSegment(segment)}
+	if !hasController(sensed[0]) {
+		isJoint := func(t timeline.Terminal) bool { return !t.Device.Remote && isRecordedClosed(t) }
+		sensed = l.WalkWithLaterals(segment, isJoint)
+		sensed = slices.DeleteFunc(slices.Clone(sensed), func(s *timeline.Segment) bool { return !hasController(s) })
+	}
+	return len(sensed) > 0 &&
+		!slices.ContainsFunc(sensed, func(s *timeline.Segment) bool { return !isRecordedUntested(l, s, lostBefore) })
+}
+
+func isRecordedClosed(t timeline.Terminal) bool {
+	if t.Sighting != nil {
+		return t.Sighting.IsClosed
+	}
+	return t.IsClosed
+}
+
+// isRecordedUntested is IsLostTestRefuted for a segment with a controller. Every controller that may have made or
+// conducted such a test must have a gap-free record of that time, with no failed test. A switch with no controller
+// makes none, but may have conducted one whatever its record shows, since its marks may be lost too.
+func isRecordedUntested(l *timeline.Timeline, s *timeline.Segment, lostBefore time.Duration) bool {
 	lasting := l.FindLastingSupply(s)
 	if lasting == timeline.Unmeasured {
 		return false
 	}
-	reached, _ := l.Walk(segment, timeline.Terminal.WasEverClosed)
+	reached, _ := l.Walk(s.Index, func(t timeline.Terminal) bool { return !t.Device.Remote || t.WasEverClosed() })
 	doubt := timeline.NewMomentBetween(l.DatePhase(s, lasting+1), timeline.NewLogInstant(lostBefore))
 	return !slices.ContainsFunc(reached, func(member *timeline.Segment) bool {
 		return slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
-			return !l.IsRecordedAround(t.Switch, doubt) ||
-				slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return event.TestFailed })
+			return t.Device.Remote && (!l.IsRecordedAround(t.Switch, doubt) ||
+				slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return event.TestFailed }))
 		})
 	})
 }

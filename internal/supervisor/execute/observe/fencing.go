@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -37,4 +39,13 @@ func (o *Observer) ReviewFence(fence Fence) {
 		o.RecordStatus(sw)
 		o.WakeSwitch(sw)
 	}
+}
+
+// isClosedInLiveLine reports that sw is logged as closed between live segments, with no command of this log pending.
+// Once no earlier cluster can move it, it is like any other silent switch: it already counts as closed, and no line
+// test by it can have failed in a present outage.
+func (o *Observer) isClosedInLiveLine(sw grid.SwitchIndex) bool {
+	record := o.Draft.Switch(sw)
+	return record.Closed && record.Pending == nil && state.HasReported(record) &&
+		!slices.ContainsFunc(o.Model.Switches[sw].Segments[:], o.Draft.IsDead)
 }

@@ -63,6 +63,8 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex, mayInfer func() bool) {
 		if isSilent && o.Now >= settledAt && o.IsLogProvedComplete() {
 			o.Counters["open_proved_by_log"]++
 			o.markVerified(sw)
+		} else if isSilent && o.Now >= settledAt && o.isClosedInLiveLine(sw) {
+			o.markVerified(sw)
 		}
 	}
 	isUrgent := o.Now < settledAt+inferenceWindow

@@ -81,6 +81,11 @@ func (s Surveyor) SurveyArea(e *estimate.Estimate, area []grid.SegmentIndex) (su
 		if e.IsLostTestRefuted(segment) {
 			survey.untested = append(survey.untested, segment)
 		}
+		for _, lateral := range t.Draft.Laterals.ListSegments(segment) {
+			if t.Draft.Segment(lateral).LostTestBeforeMs != 0 && e.IsLostTestRefuted(lateral) {
+				survey.untested = append(survey.untested, lateral)
+			}
+		}
 		for _, sw := range t.Draft.Laterals.ListOuterSwitches(t.Model, segment) {
 			switch {
 			case t.Contacts.IsSilent(sw) && t.Draft.MayBeClosed(sw):

@@ -138,6 +138,9 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 	if !tag.LiveLine && h.mayHaveLostSource(tag, segment) {
 		return false
 	}
+	if h.mayBeSuppliedByEarlierCluster(tag, segment) {
+		return false
+	}
 	return !h.mayBeEnergizedUnseen(tag, segment) && !h.MayCloseThrough(segment) && !h.mayBeReclosedUnblocked(segment) &&
 		(h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
 }
