@@ -32,6 +32,8 @@ type release struct {
 	storesCabinets bool
 	// hasFuses is true if the network has feeders j to l.
 	hasFuses bool
+	// holdsMarkedLateral is true if the release held k4 at the mark of its blown fuse.
+	holdsMarkedLateral bool
 }
 
 // upgrade is a deployment with the fixture of a release.
@@ -58,6 +60,7 @@ func runForEachRelease(t *testing.T, test func(upgrade)) {
 			finishedPlans: []string{" 5=STATE_APPLIED", " 7=STATE_FAILED", " 1799531881650=STATE_FAILED"},
 			switchTag:     "1799531881647", proposedPlan: "1799531881651", runningPlan: "1799531881657",
 			backupVersion: 1888808350579854, eventCount: 100, storesCabinets: true, hasFuses: true,
+			holdsMarkedLateral: true,
 		},
 		{
 			name:          "fourth-release",
@@ -156,7 +159,7 @@ func (d upgrade) expectBlownFuses() {
 	d.waitForOutput(`fenmark outages --json | jq -c '[.segments[] | select(.id > "j") | .id] | sort'`,
 		`["j4","j5","k4","l4","l5"]`)
 	d.run(`fenmark outages --json | jq -c '.segments[] | [.id, .cause, .held]'`,
-		`["k4","faulted",true]`, `["l4","faulted",`)
+		fmt.Sprintf(`["k4","faulted",%t]`, d.holdsMarkedLateral), `["l4","faulted",`)
 	d.run(`fenmark switches --switch k-fuse --json | jq -c '.switches[] | [.lastKnownPosition, .held]'`,
 		`["POSITION_OPEN",true]`)
 }
