@@ -64,8 +64,12 @@ func TestForkedPeersProveNoRecovery(t *testing.T) {
 	})
 }
 
-// The forked peer reaches only the empty replica, and stops. The three others have a leader throughout.
-func TestReportOfAStoppedForkedPeerBlocksNoRecovery(t *testing.T) {
+func TestReportOfAStoppedForkedPeerBlocksNoRecovery(t *testing.T) { recoverBesideForkedPeer(t, true) }
+
+func TestReportOfARunningForkedPeerBlocksNoRecovery(t *testing.T) { recoverBesideForkedPeer(t, false) }
+
+// The forked peer reaches only the empty replica. The three others have a leader throughout.
+func recoverBesideForkedPeer(t *testing.T, isStopped bool) {
 	runStory(t, 5, func(c *cluster, order []int) {
 		c.startLedger()
 		c.crashAll()
@@ -97,8 +101,12 @@ func TestReportOfAStoppedForkedPeerBlocksNoRecovery(t *testing.T) {
 		c.startReplica(forked)
 		c.restartOnStore(empty, memstore.New())
 		c.runFor(300 * millisecond)
-		c.crashReplica(forked)
-		c.healLinks()
+		if c.healLinks(); isStopped {
+			c.crashReplica(forked)
+		} else {
+			c.blockLinks(forked, true, true)
+			c.isBlocked[empty][forked], c.isBlocked[forked][empty] = false, false
+		}
 		c.waitUntil("a proved view at the empty replica", 5*time.Second, func() bool {
 			return c.getStatus(empty).ProvedAt >= 0
 		})

@@ -209,6 +209,22 @@ func (n *Node) expireForkedReports() {
 			p.report = nil
 		}
 	}
+	n.discardOutvotedReports()
+}
+
+// discardOutvotedReports keeps only the reports of one history, if those are a proof by themselves.
+func (n *Node) discardOutvotedReports() {
+	reports, group := n.selectReporters(), n.getReportedGroup()
+	for _, replica := range ListIndexes(reports.trusted) {
+		skips := n.peers[replica].reportSkips
+		agreeing := n.selectPeers(func(p *peer) bool { return slices.Equal(p.reportSkips, skips) })
+		if group.intersectsEveryMajority(agreeing & reports.trusted) {
+			for _, other := range ListIndexes(reports.all &^ agreeing) {
+				n.peers[other].report = nil
+			}
+			return
+		}
+	}
 }
 
 // hasEveryReport reports that every peer has reported, with no fork, and that a majority with this replica knows of no
