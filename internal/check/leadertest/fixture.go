@@ -61,18 +61,30 @@ type cabinet struct {
 	// lastSequence is that of the latest event, and firstSequence that of the first which the present cabinet retains.
 	firstSequence, lastSequence uint64
 	// ClockStart is the time at which the cabinet clock read 0.
-	ClockStart  time.Duration
-	Limitations switchio.Limitations
+	ClockStart time.Duration
+	// hidesFirstCause drops the cause of the position with which the present cabinet starts.
+	hidesFirstCause bool
+	Limitations     switchio.Limitations
 }
 
-type emptyStore struct{ hasFailed bool }
+// emptyStore is empty at each boot, unless isKept.
+type emptyStore struct {
+	hasFailed, isKept bool
+	record            []byte
+}
 
-func (*emptyStore) Load() ([]byte, error) { return nil, nil }
+func (s *emptyStore) Load() ([]byte, error) {
+	if !s.isKept {
+		return nil, nil
+	}
+	return s.record, nil
+}
 
-func (s *emptyStore) Save([]byte) error {
+func (s *emptyStore) Save(record []byte) error {
 	if s.hasFailed {
 		return errors.New("the disk has failed")
 	}
+	s.record = record
 	return nil
 }
 
@@ -146,6 +158,16 @@ func (f *Fixture) ReplaceCabinets(ids ...string) {
 	}
 }
 
+// ReplaceSwitchElectronics is ReplaceCabinets for switches whose controllers keep their disks, and whose new
+// electronics do not know the cause of the last move.
+func (f *Fixture) ReplaceSwitchElectronics(ids ...string) {
+	for _, id := range ids {
+		c := &f.Cabinets[f.Model.SwitchByID[id]]
+		c.store.isKept, c.hidesFirstCause = true, true
+	}
+	f.ReplaceCabinets(ids...)
+}
+
 func (f *Fixture) RunTick() {
 	f.Now += 5 * time.Millisecond
 	sensed := f.Plant.Flush(f.Now)
@@ -159,6 +181,9 @@ func (f *Fixture) RunTick() {
 			reading.Event.LossCounts[grid.From] += c.replacementCount
 			reading.Event.LossCounts[grid.To] += c.replacementCount
 			reading.Event.Time = max(0, reading.Event.Time-c.ClockStart)
+			if c.hidesFirstCause && reading.Event.Sequence == 0 {
+				reading.Event.Cause, reading.Event.Epoch = switchio.CauseNone, 0
+			}
 			c.HandleReading(f.Now-c.ClockStart, reading)
 		}
 	}

@@ -1,8 +1,11 @@
 package observe
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // needsLostOpenHold reports that an open of sw by the command with epoch may have been an operator's that the log
@@ -39,4 +42,34 @@ func (o *Observer) holdLostOpen(sw grid.SwitchIndex, epoch uint64) {
 		record.MovedByAutomation, record.Returning, record.SuppliedFeeder = false, false, ""
 	})
 	o.MovedSwitches = append(o.MovedSwitches, sw)
+}
+
+// hasUnrecordedLostMove reports that sw is open, that a new cabinet has erased the events since the log's, and that
+// its controller has taken a command which a restore or a takeover has lost. That command, or a crew after it, may
+// have opened sw, even if the log has it open too. The call must precede the replacement of the record by start.
+func (o *Observer) hasUnrecordedLostMove(sw grid.SwitchIndex, start *switchio.Event) bool {
+	record, status := o.Draft.Switch(sw), &o.Links.Link(sw).Status
+	if start.Closed || record.Cabinet == 0 || record.Cabinet == status.Cabinet || !record.Unverified ||
+		start.Cause != switchio.CauseNone || !o.Draft.PrecedesRestore(status.Epoch) {
+		return false
+	}
+	loggedEpoch := record.Pending.GetEpoch()
+	for _, event := range o.Draft.Observation(sw).Events {
+		loggedEpoch = max(loggedEpoch, event.Epoch)
+	}
+	return status.Epoch > loggedEpoch
+}
+
+// holdUnrecordedLostMove also holds the dead segments that sw cuts off, since their logged outage may have ended.
+func (o *Observer) holdUnrecordedLostMove(sw grid.SwitchIndex) {
+	o.holdLostOpen(sw, o.Links.Link(sw).Status.Epoch)
+	dead := slices.DeleteFunc(slices.Clone(o.Model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool {
+		return !o.Draft.IsDead(side)
+	})
+	isJoined := func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return o.Draft.IsClosed(other) && o.Draft.IsDead(far)
+	}
+	for _, segment := range o.Walker.Walk(isJoined, dead...).Segments {
+		o.HoldSegment(segment)
+	}
 }

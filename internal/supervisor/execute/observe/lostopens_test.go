@@ -7,6 +7,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
@@ -95,4 +96,32 @@ func TestLoggedOpenAfterARestoreHoldsNothing(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("a2")
 	leadertest.ExpectEqual(t, "the hold of a12 or a23", f.GetSwitch("a12").Held || f.GetSwitch("a23").Held, false)
+}
+
+// The backup and the new cabinet both show a23 open. Only its controller's epoch shows that it has moved in between.
+func TestLostCloseBeforeAnUnrecordedOpenHoldsTheSwitch(t *testing.T) {
+	for name, openAgain := range map[string]func(*leadertest.Fixture){
+		"by an operator": func(f *leadertest.Fixture) { f.OpenSwitch("a23") },
+		"by hand":        func(f *leadertest.Fixture) { f.MoveByHand("a23", scenario.PositionOpen) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := leadertest.StartFixture(t)
+			f.OpenSwitch("a23")
+			f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
+			f.ReleaseHold("a3")
+			backup := f.TakeBackup()
+			resumeClosing(f)
+			leadertest.ExpectEqual(t, "whether a23 has closed", f.GetSwitch("a23").Closed, true)
+			openAgain(f)
+			f.AdvanceTime(leadertest.SettleTime)
+			f.ReplaceSwitchElectronics(leadertest.FeederASwitches...)
+			f.RestoreBackup(backup)
+			f.Records = nil
+			resumeClosing(f)
+			expectNoClose(f)
+			f.ExpectHeld("a3 a4")
+			f.ReleaseHold("a3")
+			f.ExpectDead("")
+		})
+	}
 }

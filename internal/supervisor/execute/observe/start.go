@@ -60,6 +60,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	if mayBeSectionalizingOpen(record, start) {
 		start.Cause = switchio.CauseNone
 	}
+	hasLostMove := o.hasUnrecordedLostMove(sw, &start)
 	o.holdInferredOpen(sw, &start)
 	start.LossCounts[grid.From] += offsets[grid.From]
 	start.LossCounts[grid.To] += offsets[grid.To]
@@ -82,6 +83,9 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	hasMoved := start.Closed != o.Draft.IsClosed(sw)
 	if hasMoved {
 		o.recordMove(sw, &start)
+	}
+	if hasLostMove {
+		o.holdUnrecordedLostMove(sw)
 	}
 	if hasMoved || start.Live != [2]bool{true, true} || slices.ContainsFunc(sides[:], o.Draft.IsDead) {
 		o.noteChange(sw)
