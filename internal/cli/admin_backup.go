@@ -130,8 +130,8 @@ const fencingNotice = "The earlier replicas may still command each switch until 
 // printLoss states what a cluster that resumes from backup lacks.
 func printLoss(console *Console, backup *cluster.Backup) error {
 	_, err := fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. "+
-		"Tags, holds, modes, marks, forecasts and model changes made after %s are LOST, as is any later revocation "+
-		"that this directory lacks: make them again, tag each known fault that `fenmark outages` no longer lists, "+
+		"Tags, holds, modes, marks, switching orders, allowances, forecasts and model changes made after %s are LOST, "+
+		"as is any later revocation that this directory lacks: make them again, tag each known fault that `fenmark outages` no longer lists, "+
 		"then run `fenmark closing resume`, unless `fenmark mode` shows an earlier stop that must last.\n", backup.Created.Local().Format(time.DateTime))
 	return err
 }
