@@ -238,3 +238,24 @@ func TestEarlierReleaseLogIsBackedUpOffline(t *testing.T) {
 		d.expectInterruptedPlanFinished(utility)
 	})
 }
+
+// The present release would derive other events from the earlier entries.
+func TestNewReplicaCopiesTheEventsOfAnEarlierRelease(t *testing.T) {
+	d := extractRelease(t, "third-release")
+	d.setBootID("another")
+	utility := d.resumeUtility()
+	d.run("fenmark status --wait replicas; fenmark closing stop; fenmark status --wait replicas")
+	d.waitForOutput("fenmark status --json | jq '[.. | .snapshot_saved? | select(.)] | length'", "3")
+	check(t, utility.Process.Signal(os.Interrupt))
+	check(t, utility.Wait())
+	d.run("rm -r up/cluster/replica-2/{data,history}")
+	d.resumeUtility()
+	d.run("fenmark status --wait replicas")
+	d.run(`for index in 0 2; do
+			jq ".replicas |= [to_entries[] | if .key == $index then .value else \"\" end]" $FENMARK_PROFILE >one.json
+			fenmark history --json --limit 10000 --profile one.json \
+				--before "$(jq -r '.events[0].version' history.json)" | jq .events >events-$index.json
+		done
+		test "$(jq length events-0.json)" -gt 50
+		diff events-0.json events-2.json`)
+}

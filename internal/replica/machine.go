@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // machine connects the supervisor to the log.
@@ -16,7 +18,30 @@ func (m machine) Apply(index, term uint64, data []byte) {
 	if m.failure == nil && m.config.Observer != nil {
 		m.config.Observer.ObserveEntry(m.Model(), index, data)
 	}
+	if len(data) > 0 {
+		m.formats.noteEntry(index, state.PeekFormat(data))
+	}
 	m.answerCommitted(index)
+}
+
+// formatChange follows the formats of the applied entries. Another release derives other events from an entry, so a
+// replica that is new after an upgrade must get a snapshot, and copy the earlier events from its peers.
+type formatChange struct {
+	// earlierIndex is that of the last entry of an earlier format, and presentIndex that of the last of this release's.
+	earlierIndex, presentIndex uint64
+}
+
+func (c *formatChange) noteEntry(index uint64, format uint32) {
+	if format < state.Format {
+		c.earlierIndex = index
+	} else {
+		c.presentIndex = index
+	}
+}
+
+// needsSnapshot waits for an entry of the present format, since replicas of the earlier release may run until then.
+func (m machine) needsSnapshot(snapshotIndex uint64) bool {
+	return m.formats.earlierIndex > snapshotIndex && m.formats.presentIndex > m.formats.earlierIndex
 }
 
 func (m machine) Snapshot() []byte {

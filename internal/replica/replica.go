@@ -63,6 +63,7 @@ type Output struct {
 
 // Replica is one member of the supervisor group. It is not safe for concurrent use.
 type Replica struct {
+	formats      formatChange
 	config       Config
 	now          time.Duration
 	random       *rand.Rand
@@ -113,7 +114,8 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.health = newHealthExchange(r)
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
-		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
+		NeedsSnapshot: machine{r}.needsSnapshot,
+		Seed:          random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
 		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
 		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask, Format: state.Format,

@@ -172,10 +172,13 @@ func (l *memoryLog) takeSnapshot() Snapshot {
 	return Snapshot{Index: l.applied.index, Term: l.applied.term, Data: data}
 }
 
-// compactEntries records a snapshot at the applied index. It retains the
+// compactEntries records a snapshot at the applied index. Unless isWhole, it retains the
 // last quarter of the entries since the previous one, for slow followers.
-func (l *memoryLog) compactEntries() {
-	base := l.getPosition(l.applied.index - (l.applied.index-l.snapshotIndex)/4)
+func (l *memoryLog) compactEntries(isWhole bool) {
+	base := l.applied
+	if !isWhole {
+		base = l.getPosition(l.applied.index - (l.applied.index-l.snapshotIndex)/4)
+	}
 	l.entries = slices.Clone(l.entries[base.index-l.base.index:])
 	l.base, l.snapshotIndex, l.bytesSinceSnapshot = base, l.applied.index, 0
 }

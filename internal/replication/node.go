@@ -85,6 +85,9 @@ type Config struct {
 	// PrepareSnapshot, if not nil, does a bounded part of the work of the next Machine.Snapshot, and
 	// reports whether little is left. Each Flush calls it once while a snapshot is needed.
 	PrepareSnapshot func() bool
+	// NeedsSnapshot, if not nil, reports that no further replica should apply some entry above snapshotIndex.
+	// The log is then compacted whole.
+	NeedsSnapshot func(snapshotIndex uint64) bool
 	// IsReplaceable reports that the Machine could do without the entry that it has just applied, if the
 	// group lost it, because it can derive the content again. nil means that no entry is.
 	IsReplaceable func() bool

@@ -114,7 +114,8 @@ func (n *Node) isCompactionDue() bool {
 }
 
 func (n *Node) compactIfDue() {
-	isDue := n.isCompactionDue()
+	isWhole := n.config.NeedsSnapshot != nil && n.config.NeedsSnapshot(n.log.snapshotIndex)
+	isDue := isWhole || n.isCompactionDue()
 	if (isDue || n.log.isPreparing) && !n.log.advanceSnapshot() {
 		n.hasInput = true
 	}
@@ -122,6 +123,6 @@ func (n *Node) compactIfDue() {
 		return
 	}
 	n.disk.snapshot, n.disk.isDirty = new(n.log.takeSnapshot()), true
-	n.log.compactEntries()
+	n.log.compactEntries(isWhole)
 	n.counters["snapshot_saved"]++
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,12 @@ import (
 
 // Format is the version of the entry and snapshot encoding.
 const Format = 6
+
+// PeekFormat returns the format in which a valid entry was written. That is its first field.
+func PeekFormat(data []byte) uint32 {
+	format, _ := binary.Uvarint(data[1:])
+	return uint32(format)
+}
 
 // Decode parses a log entry or a snapshot.
 func Decode(data []byte) (*statepb.Entry, error) {
