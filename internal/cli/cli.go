@@ -10,6 +10,7 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -80,6 +81,9 @@ func executeCommand(ctx context.Context, arguments []string, console *Console) e
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(console),
 	}
+	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
+		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)))
+	}
 	compareNames := func(a, b registration) int { return strings.Compare(a.name, b.name) }
 	for _, r := range slices.SortedFunc(slices.Values(registrations), compareNames) {
 		options = append(options, kong.DynamicCommand(r.name, r.help, "", reflect.New(r.commandType).Interface()))
@@ -104,6 +108,28 @@ func executeCommand(ctx context.Context, arguments []string, console *Console) e
 		return usageError("%w (see --help)", err)
 	}
 	return parsed.Run()
+}
+
+// decodeDecimal parses an integer in base 10. Kong's own decoder takes a leading zero for octal.
+func decodeDecimal(decoding *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoding.Scan.PopValue("integer")
+	if err != nil {
+		return err
+	}
+	text, bitCount := token.String(), target.Type().Bits()
+	if target.CanInt() {
+		var value int64
+		value, err = strconv.ParseInt(text, 10, bitCount)
+		target.SetInt(value)
+	} else {
+		var value uint64
+		value, err = strconv.ParseUint(text, 10, bitCount)
+		target.SetUint(value)
+	}
+	if err != nil {
+		return fmt.Errorf("expected a decimal integer of type %v, but got %q", target.Kind(), text)
+	}
+	return nil
 }
 
 // printJSON writes value to the console's output as one line.
