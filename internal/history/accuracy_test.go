@@ -142,3 +142,18 @@ func TestDelayedReportsDoNotShiftAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestReportKeepsAFaultWhoseRepairTakesLong(t *testing.T) {
+	network := strings.Replace(networkText, `"id": "cb",`, `"id": "cb", "reclose_s": [5, 5], "line_test": false,`, 1)
+	model, err := grid.Parse("network", []byte(network))
+	check(t, err)
+	played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 930, "events": [
+		{"at_s": 1, "type": "fault", "bus": "b"}, {"at_s": 900, "type": "repair", "bus": "b"}]}`), model)
+	check(t, err)
+	f, actual, expected := playScenario(t, model, played, 1)
+	expectSameInterruptions(t, actual, expected, time.Second)
+	if len(actual.Incidents) != 1 || !slices.Equal(actual.Incidents[0].FaultedSegments, []string{"b"}) {
+		t.Errorf("the incidents are %+v, expected one with the faulted segment b", actual.Incidents)
+	}
+	check(t, f.checkTextAbsent("did not have its last outage"))
+}

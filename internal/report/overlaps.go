@@ -16,7 +16,9 @@ func (r *Report) joinOverlaps(sorted []Interruption) []Interruption {
 			last.End, last.IsOpen, last.Rest = next.End, next.IsOpen, next.Rest
 		default:
 			joined = append(joined, next)
+			continue
 		}
+		last.HeldFault = last.HeldFault || next.HeldFault && next.Incident == last.Incident
 	}
 	return joined
 }

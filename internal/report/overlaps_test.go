@@ -18,3 +18,13 @@ func TestOutageOfTheTrunkAddsNoInterruptionBehindABlownFuse(t *testing.T) {
 		}
 	}
 }
+
+func TestOverlapWithAShotKeepsTheFault(t *testing.T) {
+	built := Build(Input{CustomerCount: 1, Duration: time.Hour, Interruptions: []Interruption{
+		{Incident: 1, Segment: "a", Customers: 1, Start: time.Second, End: 5 * time.Second},
+		{Incident: 1, Segment: "a", Customers: 1, Start: 2 * time.Second, End: 30 * time.Minute, HeldFault: true},
+	}})
+	if len(built.Rows) != 1 || !built.Rows[0].HeldFault {
+		t.Errorf("the rows are %+v, expected one with HeldFault", built.Rows)
+	}
+}

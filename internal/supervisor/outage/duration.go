@@ -15,6 +15,8 @@ type Outage struct {
 	// MaxDuration bounds its length, if IsBounded is set.
 	MaxDuration time.Duration
 	IsBounded   bool
+	// Drift is the part of MaxDuration that only allows for the clocks' rates.
+	Drift time.Duration
 	// MinAge is a lower bound on the time since the supply returned.
 	MinAge time.Duration
 	// Age is the best estimate of that time, which includes the delay of the reports.
@@ -35,12 +37,14 @@ func (v *View) ListOutages(segment grid.SegmentIndex, after uint32) (outages []O
 			outage.MinAge = max(outage.MinAge, age-fieldlink.GetMaxDrift(age))
 			if lost := t.FindPhaseStart(phase); lost >= 0 {
 				elapsed := t.Events[returned].Time - t.Events[lost].Time
-				outage.MaxDuration, outage.IsBounded = elapsed+fieldlink.GetMaxDrift(elapsed)+l.Window, true
+				outage.Drift = fieldlink.GetMaxDrift(elapsed)
+				outage.MaxDuration, outage.IsBounded = elapsed+outage.Drift+l.Window, true
 			}
 		}
 		if !outage.IsBounded {
 			maxAge, isBounded := l.BoundAge(l.DatePhase(s, phase))
 			outage.MaxDuration, outage.IsBounded = maxAge-outage.MinAge, isBounded
+			outage.Drift = fieldlink.GetMaxDrift(maxAge) + fieldlink.GetMaxDrift(outage.MinAge)
 		}
 		outages = append(outages, outage)
 	}

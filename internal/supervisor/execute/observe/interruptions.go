@@ -107,7 +107,7 @@ func (o *Observer) needsCorrection(e *estimate.Estimate, before *statepb.Segment
 				return o.Links.Link(sw).IsHeard() && o.IsLogged(sw) && o.Links.Link(sw).SampledAfter > o.Now-o.Draft.GetOutageAge(o.Draft.Segment(segment))
 			}))
 	case len(ended) > 0 && (!before.Dead || !o.Draft.IsDead(segment)): // before has the start of the last one.
-		if startMS, _ := o.dateOutage(ended[len(ended)-1]); !areClose(startMS, state.GetOutageStartMS(before)) {
+		if !o.matchesStart(ended[len(ended)-1], state.GetOutageStartMS(before)) {
 			return true
 		}
 	}
@@ -127,8 +127,7 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	}
 	previousIndex := min(earlierCount, len(ended)) - 1
 	if index := slices.IndexFunc(ended, func(outage estimate.Outage) bool {
-		startMS, _ := o.dateOutage(outage)
-		return !before.Dead && areClose(startMS, state.GetOutageStartMS(before))
+		return !before.Dead && o.matchesStart(outage, state.GetOutageStartMS(before))
 	}); index >= 0 {
 		previousIndex = index
 	}
@@ -184,7 +183,13 @@ func (o *Observer) dateLossAfter(e *estimate.Estimate, segment grid.SegmentIndex
 
 func (o *Observer) dateOutage(outage estimate.Outage) (startMS, endMS int64) {
 	endMS = o.Draft.WallMS() - outage.Age.Milliseconds()
-	return endMS - max(outage.MaxDuration-o.Settings.SenseTime, time.Millisecond).Milliseconds(), endMS
+	return endMS - max(outage.MaxDuration-outage.Drift-o.Settings.SenseTime, time.Millisecond).Milliseconds(), endMS
+}
+
+// matchesStart reports that startMS is the start of outage, within the error of the cabinet's clock over its length.
+func (o *Observer) matchesStart(outage estimate.Outage, startMS int64) bool {
+	recordedMS, _ := o.dateOutage(outage)
+	return max(recordedMS-startMS, startMS-recordedMS) <= (lateReportAge + outage.Drift).Milliseconds()
 }
 
 // addCorrection logs correction for segment, and for those that it represents.
