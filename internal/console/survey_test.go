@@ -219,7 +219,7 @@ func checkAdviceOnWrites(t *testing.T, current *state.State, advisor *advice.Adv
 	}
 	for i := range current.Model.Segments {
 		segment := grid.SegmentIndex(i)
-		texts = append(texts, advisor.PredictTag(segment)[0].Text, advisor.PredictRepair(segment)[0].Text,
+		texts = append(texts, advisor.PredictTag(segment)[0].Text, advisor.PredictRepair(nil, segment)[0].Text,
 			advisor.PredictHoldRelease(segment, nil, nil)[0].Text,
 			advisor.PredictHoldRelease(segment, current.DeadSegments(), current.Model.Segments[i].Switches)[0].Text, advisor.AdviseOnRefusedProbe(segment).Text)
 	}

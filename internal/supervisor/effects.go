@@ -16,7 +16,13 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.ReportRepairRequest:
 		segments, _ := w.findRepaired(r)
 		unpatrolled := w.leader.ListUnpatrolled(segments, r.GetFinding() == fenmarkv1.ReportRepairRequest_FINDING_FOUND)
-		effects := append(w.advisor.PredictRepair(segments...), w.advisor.PredictUnpatrolled(unpatrolled)...)
+		report := w.repair
+		if report == nil {
+			report = w.leader.PreviewRepair(segments, r.GetOptions().GetCheckedLogTimeMs())
+			setRepairOutcome(report, r)
+		}
+		effects := append(w.advisor.PredictRepair(w.leader.ListReleasedByRepair(report), segments...),
+			w.advisor.PredictUnpatrolled(unpatrolled)...)
 		for _, feeder := range w.listReturnedFeeders(r, segments) {
 			effects = append(effects, w.advisor.PredictReturn(feeder, w.leader.ListReturnScope(feeder))...)
 		}
@@ -71,10 +77,9 @@ func (w writer) predictTag(r *fenmarkv1.PlaceTagRequest) (effects advice.Effects
 			attested = append(attested, id)
 		}
 	}
-	switch segment := model.GetSegmentOfBus(r.GetBus()); {
-	case r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE:
+	if segment := model.GetSegmentOfBus(r.GetBus()); r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE {
 		effects = append(effects, w.advisor.PredictLiveLineTag(segment)...)
-	case len(attested) == 0:
+	} else {
 		effects = append(effects, w.advisor.PredictTag(segment)...)
 	}
 	if len(attested) > 0 {

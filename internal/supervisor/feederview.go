@@ -70,7 +70,11 @@ func (s *Supervisor) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.Ge
 	}
 	var planIDs []uint64
 	for _, sw := range switches {
-		response.Switches = append(response.Switches, s.describeSwitchDetail(now, sw))
+		described := s.describeSwitchDetail(now, sw)
+		if described.Held {
+			described.ReleaseAction = advisor.AdviseOnHeldSwitch(sw)
+		}
+		response.Switches = append(response.Switches, described)
 		if plan, _ := committed.FindStep(sw); plan != nil {
 			planIDs = appendUnique(planIDs, plan.Id)
 		}

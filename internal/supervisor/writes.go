@@ -102,7 +102,7 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 	if report, isRepair := request.(*fenmarkv1.ReportRepairRequest); isRepair && write.repair == nil {
 		segments, _ := w.findRepaired(report)
 		write.repair, write.leader = s.Leader.ReceiveRepair(segments, options.GetCheckedLogTimeMs()), s.Leader
-		write.repair.Finding, write.repair.IsLate = report.GetFinding(), report.GetOccurredUnixMs() != 0
+		setRepairOutcome(write.repair, report)
 		return s.TryWrite(now, write)
 	}
 	for _, effect := range w.predictEffects(request) {
@@ -114,6 +114,10 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 	}
 	s.Leader.RecordReceipt(receipt)
 	return answerRepeat(receipt, receipt)
+}
+
+func setRepairOutcome(report *execute.RepairReport, request *fenmarkv1.ReportRepairRequest) {
+	report.Finding, report.IsLate = request.GetFinding(), request.GetOccurredUnixMs() != 0
 }
 
 func buildResponse(receipt *statepb.Receipt) *fenmarkv1.WriteResponse {

@@ -2023,6 +2023,8 @@ type SwitchDetail struct {
 	CurrentA    int32 `protobuf:"varint,12,opt,name=current_a,json=currentA,proto3" json:"current_a,omitempty"`
 	// The segment into which fault current flowed at the present loss of voltage, if any.
 	PassageToward string `protobuf:"bytes,13,opt,name=passage_toward,json=passageToward,proto3" json:"passage_toward,omitempty"`
+	// For a held switch: the release that ends its hold. That names no switch if both sides are held, and need one each.
+	ReleaseAction *NextAction `protobuf:"bytes,14,opt,name=release_action,json=releaseAction,proto3" json:"release_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,6 +2148,13 @@ func (x *SwitchDetail) GetPassageToward() string {
 		return x.PassageToward
 	}
 	return ""
+}
+
+func (x *SwitchDetail) GetReleaseAction() *NextAction {
+	if x != nil {
+		return x.ReleaseAction
+	}
+	return nil
 }
 
 type FeederLoading struct {
@@ -3729,7 +3738,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vnext_action\x18\x10 \x01(\v2\x16.fenmark.v1.NextActionR\n" +
 	"nextAction\x12%\n" +
 	"\x0efault_segments\x18\x11 \x03(\tR\rfaultSegments\x12*\n" +
-	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\x92\x03\n" +
+	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\xd1\x03\n" +
 	"\fSwitchDetail\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.fenmark.v1.SwitchStateR\x05state\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12!\n" +
@@ -3745,7 +3754,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	" \x01(\bR\bfromLive\x12\x17\n" +
 	"\ato_live\x18\v \x01(\bR\x06toLive\x12\x1b\n" +
 	"\tcurrent_a\x18\f \x01(\x05R\bcurrentA\x12%\n" +
-	"\x0epassage_toward\x18\r \x01(\tR\rpassageToward\"\x88\x01\n" +
+	"\x0epassage_toward\x18\r \x01(\tR\rpassageToward\x12=\n" +
+	"\x0erelease_action\x18\x0e \x01(\v2\x16.fenmark.v1.NextActionR\rreleaseAction\"\x88\x01\n" +
 	"\rFeederLoading\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1f\n" +
 	"\vpresent_kva\x18\x02 \x01(\x01R\n" +
@@ -4000,48 +4010,49 @@ var file_fenmark_v1_console_proto_depIdxs = []int32{
 	42, // 28: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
 	46, // 29: fenmark.v1.SegmentDetail.supply:type_name -> fenmark.v1.Supply
 	47, // 30: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
-	5,  // 31: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
-	25, // 32: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
-	26, // 33: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	48, // 34: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	38, // 35: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
-	1,  // 36: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
-	29, // 37: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	48, // 38: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	29, // 39: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	48, // 40: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	48, // 41: fenmark.v1.WatchEventsResponse.withdrawn:type_name -> fenmark.v1.HistoryGap
-	2,  // 42: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	48, // 43: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 44: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 45: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 46: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	11, // 47: fenmark.v1.ConsoleService.ListAlarms:input_type -> fenmark.v1.ListAlarmsRequest
-	16, // 48: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	18, // 49: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	13, // 50: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
-	23, // 51: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	27, // 52: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	30, // 53: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	32, // 54: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	34, // 55: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 56: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 57: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 58: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	12, // 59: fenmark.v1.ConsoleService.ListAlarms:output_type -> fenmark.v1.ListAlarmsResponse
-	17, // 60: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	19, // 61: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	14, // 62: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
-	24, // 63: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	28, // 64: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	31, // 65: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	33, // 66: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	35, // 67: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	56, // [56:68] is the sub-list for method output_type
-	44, // [44:56] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	42, // 31: fenmark.v1.SwitchDetail.release_action:type_name -> fenmark.v1.NextAction
+	5,  // 32: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
+	25, // 33: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
+	26, // 34: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
+	48, // 35: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	38, // 36: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	1,  // 37: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
+	29, // 38: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
+	48, // 39: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	29, // 40: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
+	48, // 41: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	48, // 42: fenmark.v1.WatchEventsResponse.withdrawn:type_name -> fenmark.v1.HistoryGap
+	2,  // 43: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	48, // 44: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 45: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 46: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 47: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	11, // 48: fenmark.v1.ConsoleService.ListAlarms:input_type -> fenmark.v1.ListAlarmsRequest
+	16, // 49: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	18, // 50: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	13, // 51: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	23, // 52: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	27, // 53: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	30, // 54: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	32, // 55: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	34, // 56: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 57: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 58: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 59: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	12, // 60: fenmark.v1.ConsoleService.ListAlarms:output_type -> fenmark.v1.ListAlarmsResponse
+	17, // 61: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	19, // 62: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	14, // 63: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	24, // 64: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	28, // 65: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	31, // 66: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	33, // 67: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	35, // 68: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	57, // [57:69] is the sub-list for method output_type
+	45, // [45:57] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }

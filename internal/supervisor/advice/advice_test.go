@@ -113,7 +113,7 @@ func TestAPartlyReportedZoneStaysOneFault(t *testing.T) {
 	if next := advisor.AdviseOnRefusedMove(model.SwitchByID["cb1"], true); next.Bus != "a" || !slices.Equal(next.MoreBuses, []string{"c"}) {
 		t.Errorf("the next action is %v, expected a report of a and c", next)
 	}
-	if text := advisor.PredictRepair(faults[0][0])[0].Text; !strings.Contains(text, "also lie in c") {
+	if text := advisor.PredictRepair(nil, faults[0][0])[0].Text; !strings.Contains(text, "also lie in c") {
 		t.Errorf("the effect of a report of a alone is %q, expected it to name c", text)
 	}
 }

@@ -113,11 +113,7 @@ func (a *Advisor) PredictMove(sw grid.SwitchIndex, closing bool) Effects {
 		return slices.Concat(buildNote("Closing %s energizes %s.", id, a.nameLoad(segments)),
 			a.warnOfLiveLineTags(segments), a.warnOfSupplyTag(sw))
 	}
-	effects := buildNote("Opening %s drops no customers.", id)
-	if dropped := slices.DeleteFunc(segments, a.current.IsDead); len(dropped) > 0 {
-		effects = buildWarning("Opening %s drops %s.", id, a.nameLoad(dropped))
-	}
-	return append(effects, buildNote("Automation does not undo this until you release the hold.")...)
+	return a.describeOpen(sw, slices.DeleteFunc(segments, a.current.IsDead))
 }
 
 // PredictApproval returns the effects of approving a proposed plan.
@@ -171,11 +167,17 @@ func (a *Advisor) warnOfReleasedSteps(active *statepb.Plan) (effects Effects) {
 	return effects
 }
 
-// PredictRepair returns the effects of a repair report.
-func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects) {
-	var left, uncertain, live, tagged, held, free []grid.SegmentIndex
+// PredictRepair returns the effects of a repair report of segments, which ends the holds on released.
+func (a *Advisor) PredictRepair(released []grid.SegmentIndex, segments ...grid.SegmentIndex) (effects Effects) {
+	var left, uncertain, live, joined, tagged, held, free []grid.SegmentIndex
 	for _, segment := range segments {
 		left = append(left, a.FindFault(segment)...)
+	}
+	isReported := func(segment grid.SegmentIndex) bool { return slices.Contains(segments, segment) }
+	for _, segment := range slices.Concat(segments, slices.DeleteFunc(slices.Clone(released), isReported)) {
+		if a.current.IsDead(segment) && a.MayBeLive(segment) {
+			joined = append(joined, segment)
+		}
 		switch {
 		case !a.current.IsDead(segment) && a.isBehindCandidate(segment):
 			uncertain = append(uncertain, segment)
@@ -183,14 +185,14 @@ func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects)
 			live = append(live, segment)
 		case a.current.IsSegmentTagged(segment):
 			tagged = append(tagged, segment)
-		case a.current.Segment(segment).Held:
+		case a.current.Segment(segment).Held && !slices.Contains(released, segment):
 			held = append(held, segment)
 		default:
 			free = append(free, segment)
 		}
 	}
 	slices.Sort(left)
-	left = slices.DeleteFunc(slices.Compact(left), func(member grid.SegmentIndex) bool { return slices.Contains(segments, member) })
+	left = slices.DeleteFunc(slices.Compact(left), isReported)
 	addEffect := func(build func(string, ...any) Effects, group []grid.SegmentIndex, format string) {
 		if len(group) > 0 {
 			effects = append(effects, build(format, a.NameSegments(group))...)
@@ -199,7 +201,9 @@ func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects)
 	addEffect(buildNote, left, "The fault may also lie in %s, which this report does not cover.")
 	addEffect(buildNote, uncertain, "There may be supply in %s, behind a switch that may have tripped.")
 	addEffect(buildNote, live, "There is supply, and no known fault, in %s.")
-	addEffect(buildNote, held, "Automation leaves %s dead until the hold is released.")
+	addEffect(buildWarning, joined, "Closed switches join %s to a source. Treat that as LIVE.")
+	addEffect(buildNote, slices.DeleteFunc(held, a.MayBeLive), "Automation leaves %s dead until the hold is released.")
+	addEffect(buildWarning, released, "This ends the hold on %s.")
 	addEffect(buildWarning, free, "No tag protects %s, which may be energized at once. Everyone must be clear.")
 	if len(tagged) > 0 {
 		var tags []*statepb.Tag
@@ -222,7 +226,8 @@ func (a *Advisor) PredictHoldRelease(segment grid.SegmentIndex, held []grid.Segm
 		}
 	}
 	if len(held) > 0 {
-		effects = buildWarning("This ends the hold on %s. What has no fault or tag may be energized at once.", a.nameLoad(held))
+		effects = buildWarning("This ends the hold on %s. What has no fault or tag may be energized at once.",
+			a.nameLoad(a.listSuppliedWith(held)))
 	}
 	if len(switches) > 0 {
 		effects = append(effects, buildWarning("Automation may then close %s.", wording.JoinNames(switches))...)
@@ -230,6 +235,7 @@ func (a *Advisor) PredictHoldRelease(segment grid.SegmentIndex, held []grid.Segm
 	if len(manualSwitches) > 0 {
 		effects = append(effects, buildNote("This ends the hold on %s, which only a crew can close.", wording.JoinNames(manualSwitches))...)
 	}
+	effects = append(effects, a.warnOfRemainingHolds(append(slices.Clone(held), segment), heldSwitches)...)
 	if effects == nil {
 		return buildNote("Nothing is held at segment %s.", a.model.SegmentID(segment))
 	}

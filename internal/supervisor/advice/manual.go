@@ -117,7 +117,7 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 	case a.current.IsClosed(sw) == closing:
 		return buildNote("%s is already recorded in that position.", id)
 	case !closing:
-		return a.PredictMove(sw, false)
+		return a.predictOpenMark(sw)
 	}
 	sides := a.model.Switches[sw].Segments
 	segments := a.findUnsuppliedSide(sw)

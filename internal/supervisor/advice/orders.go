@@ -116,7 +116,13 @@ func (a *Advisor) PredictOrderEnd(order *statepb.Order, moves []*statepb.OrderSt
 		isNamed[step.Switch] = true
 	}
 	for _, move := range moves {
-		if sw := grid.SwitchIndex(move.Switch); move.Close && !a.current.IsClosed(sw) {
+		sw := grid.SwitchIndex(move.Switch)
+		if mark := a.current.Switch(sw).Inferred; move.Close != a.current.IsClosed(sw) &&
+			(!a.current.IsUnsettled(sw) || mark.GetByPerson() && mark.LogTimeMs >= order.OpenedMs) {
+			effects = append(effects, buildWarning("It OVERRIDES the latest mark of %s, which says the opposite. "+
+				"Ask the crew which is newer.", a.model.Switches[sw].ID)...)
+		}
+		if move.Close && !a.current.IsClosed(sw) {
 			effects = append(effects, a.warnOfStatedClose(sw, isClosed)...)
 		}
 	}

@@ -35,7 +35,8 @@ func PredictClosingStop(isStopped bool) Effects {
 		return buildWarning("Automatic closing resumes. Dead segments with no fault, tag or hold may be energized at once.")
 	}
 	// The text names no switch: the console asks again when an effect changes, and that must not delay a stop.
-	return buildWarning("No automatic close is released, so no customer is restored automatically. A close that is already released may still complete. Isolation continues.")
+	return buildWarning("No automatic close is released, so no customer is restored automatically. A close that is already released may still complete. " +
+		"Isolation continues, and reclosers go on reclosing.")
 }
 
 // PredictReturn returns the effects of a request to return feeder to normal, which covers the switches of scope.

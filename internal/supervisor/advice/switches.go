@@ -95,12 +95,23 @@ func (a *Advisor) AdviseOnFailedDisk(sw grid.SwitchIndex) *fenmarkv1.NextAction 
 		"Automation keeps retrying %s, so tag it do-not-operate before a crew repairs its controller's disk. Then mark it as fixed.")
 }
 
-// AdviseOnHeldSwitch returns the action that hands a held switch back to automation.
+// AdviseOnHeldSwitch returns the action that hands a held switch back to automation. If both of its sides are held, no
+// single release does. The action then releases one side, and names no switch.
 func (a *Advisor) AdviseOnHeldSwitch(sw grid.SwitchIndex) *fenmarkv1.NextAction {
 	device := &a.model.Switches[sw]
 	side := device.Segments[grid.To]
-	if a.model.Segments[side].Source != grid.None || a.current.IsDead(device.Across(side)) && !a.current.IsDead(side) {
-		side = device.Across(side)
+	switch far := device.Across(side); {
+	case a.current.NeedsRelease(side) && a.current.NeedsRelease(far) && !a.current.IsClosed(sw):
+		return &fenmarkv1.NextAction{
+			Kind: fenmarkv1.NextAction_KIND_RELEASE_HOLD, Bus: a.model.SegmentID(side),
+			Text: fmt.Sprintf("%[1]s stays held until both %[2]s and %[3]s are released. "+
+				"Release the hold on %[3]s if automation may energize it.",
+				device.ID, a.model.SegmentID(far), a.model.SegmentID(side)),
+		}
+	case a.current.NeedsRelease(side):
+	case a.current.NeedsRelease(far), a.model.Segments[side].Source != grid.None,
+		a.current.IsDead(far) && !a.current.IsDead(side):
+		side = far
 	}
 	action := a.adviseOnSwitch(fenmarkv1.NextAction_KIND_RELEASE_HOLD, sw, "Release the hold on %s if automation may close it.")
 	action.Bus = a.model.SegmentID(side)

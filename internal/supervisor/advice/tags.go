@@ -87,6 +87,10 @@ func SelectAttestationEffects(effects Effects, ids []string) (selected Effects) 
 
 // PredictLiveLineTag returns the effects of a live-line tag on segment.
 func (a *Advisor) PredictLiveLineTag(segment grid.SegmentIndex) Effects {
+	if a.current.IsDead(segment) {
+		return buildWarning("Segment %s has LOST SUPPLY, and the tag stops automation from restoring it. "+
+			"Treat it as LIVE, since the tag does not stop an operator's close.", a.model.SegmentID(segment))
+	}
 	return buildWarning("Segment %s stays LIVE. Wait until the tag is confirmed, with reclosing blocked.",
 		a.model.SegmentID(segment))
 }

@@ -112,15 +112,8 @@ type RepairOutcome struct {
 
 // RecordLateralRepair follows the repair report of segments.
 func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, outcome RepairOutcome) {
-	var incidents []*statepb.LateralIncident
-	for _, segment := range segments {
-		o.changed = append(o.changed, segment)
-		for _, incident := range o.Draft.ListIncidentsOfSegment(segment) {
-			if o.Draft.IsRepairedSince(segment, incident) && !slices.Contains(incidents, incident) {
-				incidents = append(incidents, incident)
-			}
-		}
-	}
+	o.changed = append(o.changed, segments...)
+	incidents := o.listRepairedIncidents(segments, 0)
 	fuse, explained := o.findReportedFuse(incidents, segments[0], outcome)
 	for _, logged := range incidents {
 		incident := logged.CloneVT()
@@ -130,7 +123,7 @@ func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, outcome Rep
 		}
 		switch isUnpatrolled := func(candidate *state.Candidate) bool { return !isPatrolled(candidate) }; {
 		case logged == explained:
-			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse), outcome.Finding)
+			o.recordFoundFuse(incident, state.FindCandidate(incident, fuse))
 		case outcome.Finding == foundNothing && len(incident.Candidates) > 1 &&
 			!slices.ContainsFunc(incident.Candidates, isUnpatrolled):
 			// The crew has passed every fuse, and marks each one that it finds open.
@@ -138,6 +131,41 @@ func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, outcome Rep
 		}
 		o.putIncident(incident)
 	}
+}
+
+// listRepairedIncidents returns the incidents of segments that precede their last repair report, or one at reportMS.
+func (o *Observer) listRepairedIncidents(
+	segments []grid.SegmentIndex, reportMS uint64,
+) (incidents []*statepb.LateralIncident) {
+	for _, segment := range segments {
+		for _, incident := range o.Draft.ListIncidentsOfSegment(segment) {
+			isRepaired := o.Draft.IsRepairedSince(segment, incident) || reportMS >= incident.BeforeMs
+			if isRepaired && !slices.Contains(incidents, incident) {
+				incidents = append(incidents, incident)
+			}
+		}
+	}
+	return incidents
+}
+
+// ListReleasedByRepair returns the segments whose holds a repair report of segments at the log time reportMS ends.
+// It changes nothing, and must precede the report's records.
+func (o *Observer) ListReleasedByRepair(
+	segments []grid.SegmentIndex, outcome RepairOutcome, reportMS uint64,
+) []grid.SegmentIndex {
+	fuse, explained := o.findReportedFuse(o.listRepairedIncidents(segments, reportMS), segments[0], outcome)
+	if explained == nil {
+		return nil
+	}
+	// A found fault began the outage. With none, a crew may have pulled the fuse, so only its close ends the hold.
+	found := state.FindCandidate(explained, fuse)
+	if found.State == state.CandidateUninspected || found.State == state.CandidateClosed ||
+		outcome.Finding != foundFault && !o.Draft.IsClosed(fuse) {
+		return nil
+	}
+	return slices.DeleteFunc(o.listSegmentsBehind(found), func(segment grid.SegmentIndex) bool {
+		return !o.Draft.Laterals.Contains(segment) || !o.Draft.Segment(segment).Held
+	})
 }
 
 func (o *Observer) isUninspectedFuse(candidate *state.Candidate) bool {
@@ -185,7 +213,7 @@ func (o *Observer) showsClearing(
 
 // recordFoundFuse releases the other candidates of incident. Unless found has been seen open, it
 // may have failed to clear the current, so the candidates on its supply side still await their marks.
-func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate, finding RepairFinding) {
+func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *state.Candidate) {
 	isReleased := func(other *state.Candidate) bool {
 		if o.awaitsLateReport(incident, other) {
 			return false
@@ -213,13 +241,6 @@ func (o *Observer) recordFoundFuse(incident *statepb.LateralIncident, found *sta
 			}
 		}
 	default:
-		// A found fault began the outage. With none, a crew may have pulled the fuse, so only its close ends the hold.
-		endsHold := finding == foundFault || o.Draft.IsClosed(grid.SwitchIndex(found.Switch))
-		for _, segment := range o.listSegmentsBehind(found) {
-			if endsHold && o.Draft.Laterals.Contains(segment) && o.Draft.Segment(segment).Held {
-				o.ReleaseSegment(segment)
-			}
-		}
 	}
 	o.openRemainingIncident(incident, found, isReleased)
 	incident.Candidates, incident.Explained = slices.DeleteFunc(incident.Candidates, isReleased), true

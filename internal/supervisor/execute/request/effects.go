@@ -13,6 +13,11 @@ func (h *Handler) ListHeldByAbort(active *statepb.Plan) []grid.SegmentIndex {
 	return h.listWaitingSegments(active)
 }
 
+// ListReleasedByRepair returns the segments whose holds RecordRepair ends for report.
+func (h *Handler) ListReleasedByRepair(report *RepairReport) []grid.SegmentIndex {
+	return h.observer.ListReleasedByRepair(report.segments, report.RepairOutcome, report.arrivedMS)
+}
+
 // FindSwitchHeldByAbort returns the switch that AbortPlan holds, or grid.None: the one that a transfer, whose open has been released,
 // was to close next. The restoration of the interrupted load would otherwise make the aborted close.
 func (h *Handler) FindSwitchHeldByAbort(active *statepb.Plan) grid.SwitchIndex {

@@ -2,6 +2,7 @@ package request
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,12 @@ func (h *Handler) ReceiveRepair(segments []grid.SegmentIndex, checkedMS uint64) 
 		h.observer.AnchorClocks(segment)
 	}
 	return report
+}
+
+// PreviewRepair returns the report of a dry run, which is only for ListReleasedByRepair. checkedMS is as in
+// ReceiveRepair.
+func (h *Handler) PreviewRepair(segments []grid.SegmentIndex, checkedMS uint64) *RepairReport {
+	return &RepairReport{segments: segments, arrivedMS: cmp.Or(checkedMS, math.MaxUint64)}
 }
 
 // SettleRepair reports whether report may be logged, and polls for the statuses that it still needs.
@@ -105,6 +112,7 @@ func (h *Handler) listNearestControllers(segment grid.SegmentIndex, includesDead
 // RecordRepair logs a settled report. It returns the segments that need another one,
 // since they have, or may have, an outage that does not provably precede this one.
 func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIndex) {
+	released := h.ListReleasedByRepair(report)
 	h.recordFinding(report)
 	for _, segment := range report.segments {
 		h.observer.RecordPassedSegments(segment)
@@ -117,6 +125,9 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 		for _, sw := range h.Model.Segments[segment].Switches {
 			h.WakeSwitch(sw)
 		}
+	}
+	for _, segment := range released {
+		h.observer.ReleaseSegment(segment)
 	}
 	h.observer.RecordLateralRepair(report.segments, report.RepairOutcome)
 	h.observer.DeriveRestrictions(report.segments)
