@@ -32,13 +32,8 @@ func (c *listPlansCommand) Run(ctx context.Context, console *Console) error {
 	return runQuery(ctx, console, &c.remoteFlags, request, func(table io.Writer, response *fenmarkv1.ListPlansResponse) {
 		printRow(table, "PLAN", "VERSION", "CREATED", "PURPOSE", "STATE", "RESTORES", "STEPS")
 		for _, plan := range response.Plans {
-			var steps []string
-			for _, step := range plan.Steps {
-				state := strings.TrimSuffix(formatEnum(step.State)+": "+step.Failure, ": ")
-				steps = append(steps, step.Switch+" "+formatEnum(step.Position)+" ("+state+")")
-			}
 			printRow(table, plan.Id, plan.Version, formatTime(plan.CreatedUnixMs), formatEnum(plan.Purpose), formatEnum(plan.State),
-				advice.NameCustomers(plan.Restores), strings.Join(steps, ", "))
+				advice.NameCustomers(plan.Restores), describeSteps(plan))
 		}
 		for _, pending := range response.PendingReturns {
 			printRow(table,
@@ -46,6 +41,15 @@ func (c *listPlansCommand) Run(ctx context.Context, console *Console) error {
 					pending.Feeder, cmp.Or(strings.Join(pending.Switches, ", "), "no switch"), pending.Obstacle))
 		}
 	})
+}
+
+func describeSteps(plan *fenmarkv1.Plan) string {
+	var steps []string
+	for _, step := range plan.Steps {
+		state := strings.TrimSuffix(formatEnum(step.State)+": "+step.Failure, ": ")
+		steps = append(steps, step.Switch+" "+formatEnum(step.Position)+" ("+state+")")
+	}
+	return strings.Join(steps, ", ")
 }
 
 type planWriteFlags struct {

@@ -124,16 +124,21 @@ func sendWrite(ctx context.Context, c *client.Client, request supervisor.WriteRe
 func (f *writeFlags) runWrite(ctx context.Context, console *Console, request supervisor.WriteRequest) error {
 	return f.useClient(ctx, func(ctx context.Context, c *client.Client) error {
 		response, err := sendWrite(ctx, c, request)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case f.DryRun:
-			return f.printOutcome(console, response, "dry run: the write would be accepted. Nothing has changed, and its effect is a prediction")
-		case response.Id != 0:
-			return f.printOutcome(console, response, fmt.Sprintf("committed at version %d with id %d", response.Version, response.Id))
 		}
-		return f.printOutcome(console, response, fmt.Sprintf("committed at version %d", response.Version))
+		return f.printAcceptance(console, response)
 	})
+}
+
+func (f *writeFlags) printAcceptance(console *Console, response *fenmarkv1.WriteResponse) error {
+	outcome := fmt.Sprintf("committed at version %d", response.Version)
+	if f.DryRun {
+		outcome = "dry run: the write would be accepted. Nothing has changed, and its effect is a prediction"
+	} else if response.Id != 0 {
+		outcome += fmt.Sprintf(" with id %d", response.Id)
+	}
+	return f.printOutcome(console, response, outcome)
 }
 
 func (f *writeFlags) printOutcome(console *Console, response *fenmarkv1.WriteResponse, outcome string) error {

@@ -4,11 +4,16 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
+	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/util/enumname"
 )
+
+const planPollInterval = 50 * time.Millisecond
 
 func init() {
 	register("switches", "List, move or mark a running cluster's switches.", &switchesCommand{})
@@ -16,7 +21,7 @@ func init() {
 
 type switchesCommand struct {
 	List  listSwitchesCommand `cmd:"" default:"withargs" help:"Print positions that are at most 5 s stale."`
-	Open  openSwitchCommand   `cmd:"" help:"Open a switch, through the admission check."`
+	Open  openSwitchCommand   `cmd:"" help:"Open a switch, through the admission check, and wait until it is open."`
 	Close closeSwitchCommand  `cmd:"" help:"Close a switch, through the admission check."`
 	Mark  markSwitchCommand   `cmd:"" help:"Mark an indicator as bad or good, a stuck switch as fixed, a removed controller as disconnected, or the position of a switch with no controller."`
 }
@@ -68,7 +73,55 @@ type switchWriteFlags struct {
 }
 
 func (f *switchWriteFlags) operateSwitch(ctx context.Context, console *Console, position fenmarkv1.Position) error {
-	return f.runWrite(ctx, console, &fenmarkv1.OperateSwitchRequest{Options: f.buildOptions(), Switch: f.Switch, Position: position})
+	request := &fenmarkv1.OperateSwitchRequest{Options: f.buildOptions(), Switch: f.Switch, Position: position}
+	return f.useClient(ctx, func(ctx context.Context, api *client.Client) error {
+		accepted, err := sendWrite(ctx, api, request)
+		if err != nil {
+			return err
+		}
+		if err := f.printAcceptance(console, accepted); err != nil || f.DryRun {
+			return err
+		}
+		outcome := fmt.Sprintf("plan %d has begun; `fenmark plans` shows whether it closes %s", accepted.Id, f.Switch)
+		if position == fenmarkv1.Position_POSITION_OPEN {
+			if err := waitForPlan(ctx, api, accepted); err != nil {
+				return fmt.Errorf("switch %s is NOT confirmed open, so treat both of its sides as LIVE: %w", f.Switch, err)
+			}
+			outcome = fmt.Sprintf("plan %d has opened %s", accepted.Id, f.Switch)
+		}
+		if !f.JSON {
+			printRow(console.Out, outcome)
+		}
+		return nil
+	})
+}
+
+// waitForPlan returns nil once the plan that the write accepted began is applied, and an error if it ends otherwise.
+func waitForPlan(ctx context.Context, api *client.Client, accepted *fenmarkv1.WriteResponse) error {
+	for request := (&fenmarkv1.ListPlansRequest{AfterVersion: accepted.Version - 1}); ; {
+		response, err := api.ListPlans(ctx, request)
+		if err != nil {
+			return fmt.Errorf("the outcome of plan %d is unknown: %w", accepted.Id, err)
+		}
+		index := slices.IndexFunc(response.Plans, func(plan *fenmarkv1.Plan) bool { return plan.Id == accepted.Id })
+		if index >= 0 {
+			switch plan := response.Plans[index]; plan.State {
+			case fenmarkv1.Plan_STATE_APPLIED:
+				return nil
+			case fenmarkv1.Plan_STATE_FAILED, fenmarkv1.Plan_STATE_CANCELLED:
+				return fmt.Errorf("plan %d ended as %s: %s", plan.Id, formatEnum(plan.State), describeSteps(plan))
+			default:
+			}
+		} else if response.PrunedVersion > request.AfterVersion {
+			return fmt.Errorf("plan %d is no longer listed; see `fenmark switches`", accepted.Id)
+		}
+		request.AfterVersion = max(request.AfterVersion, response.Version)
+		select {
+		case <-time.After(planPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("plan %d has not ended; see `fenmark plans`: %w", accepted.Id, ctx.Err())
+		}
+	}
 }
 
 type openSwitchCommand struct{ switchWriteFlags }

@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // listDangerAlarms returns the alarms on tags and on unexpected supplies of feeder, or for grid.None, of the sources'
@@ -31,12 +32,22 @@ func listDangerAlarms(current *state.State, advisor *advice.Advisor,
 	addAlarms("supply/", "unknown_supply", false, advisor.ListUnknownSupplies(feeder))
 	addAlarms("parallel/", "paralleled", true, advisor.ListParallels(feeder))
 	// The crew under a live-line tag may have caused the fault.
-	for _, segment := range advisor.SelectSegments(current.HoldsKnownFault, feeder) {
+	for _, segment := range advisor.SelectSegments(current.IsSegmentTagged, feeder) {
+		var verb string
+		switch {
+		case current.HoldsKnownFault(segment):
+			verb = "lies"
+		case len(current.ListSuspectingCandidates(segment)) > 0,
+			current.Segment(segment).Condition == statepb.Condition_CONDITION_DOUBTFUL:
+			verb = "may lie"
+		default:
+			continue
+		}
 		for _, tag := range current.ListSegmentTags(segment) {
 			if id := model.SegmentID(segment); tag.LiveLine {
 				alarms = append(alarms, &fenmarkv1.Alarm{
 					Id: fmt.Sprint("live-line/", tag.Id), Priority: high, Danger: true, Kind: "live_line_fault", Segment: id,
-					Text:       fmt.Sprintf("A fault lies in segment %s, under live-line %s", id, advice.NameTag(tag)),
+					Text:       fmt.Sprintf("A fault %s in segment %s, under live-line %s", verb, id, advice.NameTag(tag)),
 					NextAction: advice.Advise("Call the crew now."),
 				})
 			}

@@ -148,6 +148,7 @@ func buildSurvey(current *state.State, parts []*feederSurvey, advisor *advice.Ad
 	s.addLineTestAlarms()
 	s.addLimitationAlarms()
 	s.addPlanAlarms()
+	s.addFailedMoveAlarms()
 	s.addOverloadAlarms()
 	s.addSystemAlarms()
 	for _, summary := range s.substations {

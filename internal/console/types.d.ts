@@ -37,6 +37,9 @@ interface Order {
   steps: { switch: string; position: Position; manual: boolean; marked: boolean }[];
 }
 interface Effect { text: string; warning: boolean }
+interface WriteResponse {
+  id: string; version: string; effects: Effect[]; cancelled: boolean; unclearedBuses?: string[]; logTimeMs: string;
+}
 /** A feeder, a substation, or with neither, the system. */
 interface Area { feeder?: string; substation?: string }
 interface Settings { systemMode: Mode; areaModes: (Area & { mode: Mode })[]; forecast: { atS: number; scale: number }[]; peakScale: number;
@@ -58,7 +61,7 @@ interface SwitchState {
 }
 interface SwitchDetail {
   state: SwitchState; kind: string; fromSegment: string; toSegment: string; remote: boolean; inDoubt: boolean; tripped: boolean; held: boolean;
-  statusAgeMs: number; fromLive: boolean; toLive: boolean; currentA: number; passageToward: string;
+  statusAgeMs: number; fromLive: boolean; toLive: boolean; currentA: number; passageToward: string; releaseAction?: NextAction;
 }
 interface FeederLoading { feeder: string; presentKva: number; reservedKva: number; limitKva: number }
 interface Plan { id: string; state: string; purpose: string; steps: Step[]; version: string; createdUnixMs: string; restores: { feeder: string; customers: number }[] }
@@ -113,6 +116,10 @@ interface Action {
   consequence?: string;
   method: string;
   request: object;
+  /** The id in its response is that of a plan, whose outcome the page reports. */
+  startsPlan?: boolean;
+  /** The page reports the outcome of this plan. */
+  approvedPlanId?: string;
   /** With this label, a reason is required. */
   reasonLabel?: string;
   /** Each is a list box, whose selected option adds to the request. Lists in it are concatenated. */

@@ -108,7 +108,7 @@ export function buildAllowanceRemoval(source) {
 /** @param {string} bus @returns {Action} */
 export function buildProbe(bus) {
   return {
-    label: "Test for fault", title: `Line-test ${bus}`, method: "ProbeSegment", request: { bus },
+    label: "Test for fault", title: `Line-test ${bus}`, method: "ProbeSegment", request: { bus }, startsPlan: true,
     consequence: "If the test finds no fault, the segment is energized. One test is allowed in each outage. Make sure that no crew is at work on it.",
   };
 }
@@ -120,7 +120,10 @@ export function buildHoldRelease(bus, element) {
 
 /** @param {string} id @param {"Open" | "Close"} verb @returns {Action} */
 export function buildMove(id, verb) {
-  return { label: verb, title: `${verb} ${id}`, method: "OperateSwitch", request: { switch: id, position: verb === "Open" ? "POSITION_OPEN" : "POSITION_CLOSED" } };
+  return {
+    label: verb, title: `${verb} ${id}`, method: "OperateSwitch", startsPlan: true,
+    request: { switch: id, position: verb === "Open" ? "POSITION_OPEN" : "POSITION_CLOSED" },
+  };
 }
 
 const positionConsequence = "Confirm only after the crew has moved or inspected it. It has no controller, so every later plan relies on this position.";
@@ -143,7 +146,7 @@ export function buildMark(id, mark) {
 export function buildDecision(id, version, verb) {
   return {
     label: verb, title: `${verb} plan ${id}`, method: "DecidePlan", request: { id, version, decision: `DECISION_${verb.toUpperCase()}` },
-    consequence: verb === "Approve" ? "Each close is checked again when it is released." : undefined,
+    ...verb === "Approve" && { consequence: "Each close is checked again when it is released.", approvedPlanId: id },
   };
 }
 

@@ -3,22 +3,24 @@
 import { convertNextAction } from "./actions.js";
 import { ApiError, callLeader, describeError, isTransient, waitFor } from "./api.js";
 import { createNode as node, getElement, getValue, patchChildren } from "./dom.js";
-import { showNotice } from "./notices.js";
+import { cancelWrite, reportOutcome, settleWrite } from "./outcomes.js";
 
 /** A selection lapses after this time without input, so that nobody confirms an old decision. */
 const selectionTimeoutMs = 60_000;
-const retryTimeoutMs = 5000, retryDelayMs = 200, typingDelayMs = 300;
+const retryTimeoutMs = 5000, retryDelayMs = 200, typingDelayMs = 300, renewalIntervalMs = 1000;
 
 /**
  * @typedef {object} Selection
  * @property {Action} action
- * @property {string} key The idempotency key.
+ * @property {string} id
+ * @property {string} key The idempotency key. A new one replaces a key that has been barred.
  * @property {number} inputAt
  * @property {"empty" | "checking" | "ready" | "refused" | "sending" | "unknown"} phase
  * @property {string} message
- * @property {Effect[]} effects
+ * @property {Effect[]} effects Those on display.
+ * @property {Effect[]} [reviewedEffects] Those that the operator's last input brought up. Only they can be confirmed.
  * @property {NextAction} [nextAction] From a refusal.
- * @property {string} [checkedLogTimeMs] From the last dry run of a repair report.
+ * @property {string} [checkedLogTimeMs] From the dry run that preceded the first sending of a repair report.
  * @property {number} checkCount The number of checks begun. Only the last one's result is shown.
  * @property {boolean} isInDoubt The write has been sent, and may have taken effect or may yet.
  * @property {AbortController} controller Ends the selection's requests.
@@ -32,17 +34,23 @@ let context;
 /** @returns {HTMLDialogElement} */
 const getDialog = () => getElement("confirmation");
 
+function createKey() {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
 /** Opens the dialog for action, and checks it with a dry run. @param {Action} action */
 export async function selectAction(action) {
   closeDialog();
-  const key = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
   /** @type {Selection} */
-  const selected = { action, key, inputAt: performance.now(), phase: "empty", message: "", effects: [], checkCount: 0, isInDoubt: false, controller: new AbortController() };
+  const selected = { action, id: createKey(), key: createKey(), inputAt: performance.now(), phase: "empty", message: "", effects: [], checkCount: 0, isInDoubt: false, controller: new AbortController() };
   selection = selected;
   renderDialog();
   getDialog().oncancel = closeDialog;
   getDialog().showModal();
   await showCheck(selected);
+  for (await waitFor(renewalIntervalMs); selection === selected; await waitFor(renewalIntervalMs)) {
+    if (selected.phase === "ready" && !document.hidden) await renewEffects(selected);
+  }
 }
 
 /** Shows the result of a dry run. An action with a number is checked after each change of it. @param {Selection} selected */
@@ -56,19 +64,46 @@ async function showCheck(selected) {
   if (numberField) await waitFor(typingDelayMs);
   const isCurrent = () => selected.checkCount === checkNumber;
   try {
-    const effects = isCurrent() && await checkWrite(selected);
-    if (isCurrent()) Object.assign(selected, { effects, phase: "ready", message: "The check passed. This is a prediction, and is repeated when you confirm." });
+    if (!isCurrent()) return;
+    const { effects } = await retryCall(selected, () => checkWrite(selected));
+    if (isCurrent()) {
+      showEffects(selected, effects, "The check passed. This is a prediction, and is repeated when you confirm.");
+    }
   } catch (error) {
     if (isCurrent()) recordFailure(selected, error);
   }
   renderDialog();
 }
 
-/** @param {Selection} selected @returns {Promise<Effect[]>} */
-async function checkWrite(selected) {
-  const { effects, logTimeMs } = await sendWrite(selected, { dryRun: true, reason: "dry run" });
-  selected.checkedLogTimeMs = logTimeMs;
-  return effects;
+/** @param {Selection} selected @param {Effect[]} effects @param {string} message */
+function showEffects(selected, effects, message) {
+  Object.assign(selected, { phase: "ready", effects, reviewedEffects: effects, message });
+}
+
+/** @param {Effect[]} first @param {Effect[] | undefined} second */
+function areEqual(first, second) {
+  return JSON.stringify(first) === JSON.stringify(second);
+}
+
+/** Keeps the effects on display current. The operator may not have seen a change. @param {Selection} selected */
+async function renewEffects(selected) {
+  const checkNumber = selected.checkCount;
+  let effects;
+  try {
+    ({ effects } = await checkWrite(selected));
+  } catch (error) {
+    if (isTransient(error)) return;
+    effects = [{ text: `This would now be refused: ${describeError(error)}`, warning: true }];
+  }
+  if (selected.checkCount === checkNumber && selected.phase === "ready" && !areEqual(effects, selected.effects)) {
+    Object.assign(selected, { effects, reviewedEffects: undefined, message: "The effect has changed. Read it again." });
+    renderDialog();
+  }
+}
+
+/** @param {Selection} selected */
+function checkWrite(selected) {
+  return sendWrite(selected, { dryRun: true, reason: "dry run" });
 }
 
 /** Returns the request of action with its selected options. @param {Action} action */
@@ -83,18 +118,26 @@ function applyChoices({ request, choices = [] }) {
   return merged;
 }
 
-/** Retries through a change of leader, until the selection ends. @param {Selection} selected @param {{dryRun?: boolean, idempotencyKey?: string, checkedLogTimeMs?: string, reason: string}} options */
-async function sendWrite(selected, options) {
-  const { action, controller: { signal } } = selected;
-  const request = { ...applyChoices(action), ...action.numberField?.buildRequest(Number(getValue("action-number"))), options };
+/**
+ * @param {Selection} selected
+ * @param {{dryRun?: boolean, idempotencyKey?: string, checkedLogTimeMs?: string, reason: string}} options
+ * @returns {Promise<WriteResponse>}
+ */
+function sendWrite({ action, controller }, options) {
+  const number = action.numberField?.buildRequest(Number(getValue("action-number")));
+  return callLeader("Supervisor", action.method, { ...applyChoices(action), ...number, options }, controller.signal);
+}
+
+/**
+ * Repeats call through a change of leader, until the selection ends.
+ * @template T @param {Selection} selected @param {() => Promise<T>} call
+ */
+async function retryCall(selected, call) {
   for (const deadline = performance.now() + retryTimeoutMs; ; await waitFor(retryDelayMs)) {
-    signal.throwIfAborted();
-    const wasInDoubt = selected.isInDoubt;
-    selected.isInDoubt ||= !options.dryRun;
+    selected.controller.signal.throwIfAborted();
     try {
-      return await callLeader("Supervisor", action.method, request, signal);
+      return await call();
     } catch (error) {
-      if (!isTransient(error)) selected.isInDoubt = wasInDoubt;
       if (!isTransient(error) || performance.now() > deadline) throw error;
     }
   }
@@ -103,11 +146,7 @@ async function sendWrite(selected, options) {
 /** @param {Selection} selected @param {unknown} error */
 function recordFailure(selected, error) {
   const cause = describeError(error);
-  if (error instanceof ApiError && !isTransient(error) && selected.isInDoubt) {
-    // An earlier attempt may still commit, so the refusal is not final until the key is barred.
-    showNotice(`${selected.key}/refusal`, "plain", `${selected.action.title}: a repeat was refused: ${cause}`);
-    if (selection === selected) closeDialog();
-  } else if (error instanceof ApiError && !isTransient(error)) {
+  if (error instanceof ApiError && !isTransient(error) && !selected.isInDoubt) {
     Object.assign(selected, { phase: "refused", message: `Refused: ${cause}`, effects: [], nextAction: error.nextAction });
   } else {
     Object.assign(selected, {
@@ -118,25 +157,53 @@ function recordFailure(selected, error) {
   }
 }
 
+/**
+ * Checks the write, and sends it if its effects are the reviewed ones. Every attempt has a check of its own.
+ * @param {Selection} selected @param {string} reason
+ * @returns {Promise<{logged: WriteResponse} | {effects: Effect[]}>} The response, or else the new effects.
+ */
+async function attemptWrite(selected, reason) {
+  const { action, key, isInDoubt: wasInDoubt, controller: { signal } } = selected;
+  let effects = selected.effects, refusal;
+  try {
+    const checked = await checkWrite(selected);
+    if (areEqual(effects = checked.effects, selected.reviewedEffects)) {
+      signal.throwIfAborted();
+      selected.checkedLogTimeMs = wasInDoubt ? selected.checkedLogTimeMs : checked.logTimeMs;
+      selected.isInDoubt = true;
+      const options = { idempotencyKey: key, checkedLogTimeMs: selected.checkedLogTimeMs, reason };
+      return { logged: await sendWrite(selected, options) };
+    }
+  } catch (error) {
+    if (isTransient(error)) throw error;
+    refusal = error;
+  }
+  // An earlier attempt may have caused the difference, or may still commit.
+  if (wasInDoubt) {
+    const response = await cancelWrite(action, key, signal);
+    if (!response.cancelled) return { logged: response };
+    selected.key = createKey();
+  }
+  selected.isInDoubt = false;
+  if (refusal) throw refusal;
+  return { effects };
+}
+
 /** @param {Selection} selected */
 async function confirmAction(selected) {
   const reason = getValue("action-reason");
+  selected.checkCount++;
   Object.assign(selected, { phase: "sending", message: "Sending…", inputAt: performance.now() });
   renderDialog();
   try {
-    const effects = selected.isInDoubt ? selected.effects : await checkWrite(selected);
-    if (JSON.stringify(effects) === JSON.stringify(selected.effects)) {
-      /** @type {{unclearedBuses?: string[], effects: Effect[]}} */
-      const { unclearedBuses = [], effects: committedEffects } = await sendWrite(selected, { idempotencyKey: selected.key, checkedLogTimeMs: selected.checkedLogTimeMs, reason });
-      if (unclearedBuses.length > 0) {
-        showNotice(selected.key, "warning", `The report may not clear ${unclearedBuses.join(", ")}, where a fault could be newer than the report. Have the crew check it, and report again.`);
-      }
-      const unpredicted = committedEffects.filter(({ text, warning }) => warning && !effects.some((predicted) => predicted.text === text));
-      if (unpredicted.length > 0) showNotice(`${selected.key}/effects`, "warning", `${selected.action.title}: ${unpredicted.map(({ text }) => text).join(" ")}`);
+    const result = await retryCall(selected, () => attemptWrite(selected, reason));
+    if ("effects" in result) {
+      showEffects(selected, result.effects,
+        "Nothing was changed, because the effect is now different. Read it, and confirm again.");
+    } else if (selection === selected) {
       selected.isInDoubt = false;
-      if (selection === selected) closeDialog();
-    } else {
-      Object.assign(selected, { phase: "ready", effects, message: "Nothing was changed, because the effect is now different. Read it, and confirm again." });
+      closeDialog();
+      reportOutcome(selected.action, selected.key, result.logged, selected.effects);
     }
   } catch (error) {
     recordFailure(selected, error);
@@ -146,23 +213,9 @@ async function confirmAction(selected) {
 
 export function closeDialog() {
   selection?.controller.abort();
-  if (selection?.isInDoubt) settleWrite(selection);
+  if (selection?.isInDoubt) settleWrite(selection.action, selection.key, selection.effects);
   selection = null;
   getDialog().close();
-}
-
-/** Bars a write that is in doubt from taking effect later, and reports whether it already has. @param {Selection} selected */
-async function settleWrite({ action: { title }, key }) {
-  showNotice(key, "pending", `${title}: the outcome is UNKNOWN. The write is no longer sent, and the page keeps asking whether it took effect.`);
-  for (; ; await waitFor(retryDelayMs)) {
-    try {
-      const { cancelled } = await callLeader("Supervisor", "CancelWrite", { options: { idempotencyKey: key, reason: title.slice(0, 400) } });
-      if (cancelled) return showNotice(key, "plain", `${title}: cancelled. It did not take effect, and cannot any more.`);
-      return showNotice(key, "warning", `${title}: it TOOK EFFECT before it could be cancelled.`);
-    } catch (error) {
-      if (!isTransient(error)) return showNotice(key, "warning", `${title}: the outcome is UNKNOWN (${describeError(error)}). Look in the audit log.`);
-    }
-  }
 }
 
 /** Follows the page's state: stale data disables Confirm. @param {Context} current */
@@ -187,7 +240,7 @@ function renderDialog() {
   const { action, phase } = selected;
   const canConfirm = context.canOperate && (phase === "ready" || phase === "unknown");
   patchChildren(getDialog(), node("form", {
-    "data-key": selected.key,
+    "data-key": selected.id,
     oninput: () => { selected.inputAt = performance.now(); },
     onsubmit: (/** @type {Event} */ event) => {
       event.preventDefault();

@@ -61,17 +61,18 @@ function renderSegmentControls(context, segment, { tags, switches }) {
   ], context);
 }
 
-/** @param {Context} context @param {SwitchDetail} device @param {SegmentDetail[]} segments */
-function renderSwitchControls(context, device, segments) {
+/** @param {Context} context @param {SwitchDetail} device */
+function renderSwitchControls(context, device) {
   const { id, position, lastKnownPosition, normalPosition, indicatorBad, stuck, diskFailed } = device.state;
-  const side = segments.findLast((segment) => segment.feeder && [device.fromSegment, device.toSegment].includes(segment.id));
+  const release = device.releaseAction;
   return renderElement(`Switch ${id}`, listSwitchNotes(device).map((note) => renderChip("notice", note)), [
     `A ${device.kind} between ${device.fromSegment} and ${device.toSegment}, normally ${formatEnum(normalPosition)}. `,
     position !== "POSITION_UNKNOWN" ? `It is ${formatEnum(position)} and carries ${device.currentA} A.` : `Its position is unknown; it was last known to be ${formatEnum(lastKnownPosition)}.`,
+    release && !release.switch && " Both sides are held, so it stays held until each of those segments is released.",
   ], [
     ...device.remote ? [buildMove(id, "Open"), buildMove(id, "Close")] : [buildMark(id, "MARK_OPEN"), buildMark(id, "MARK_CLOSED")],
     buildSwitchTag(id), device.remote && buildMark(id, indicatorBad ? "MARK_INDICATOR_GOOD" : "MARK_INDICATOR_BAD"), (stuck || diskFailed) && buildMark(id, "MARK_FIXED"),
-    device.held && side !== undefined && buildHoldRelease(side.id, id),
+    release?.switch === id && buildHoldRelease(release.bus, id),
   ], context);
 }
 
@@ -80,7 +81,7 @@ export function renderSelection(context, feeder) {
   const segment = feeder.segments.find(({ id }) => id === context.route.segment);
   const device = feeder.switches.find(({ state }) => state.id === context.route.switch);
   if (segment) return renderSegmentControls(context, segment, feeder);
-  if (device) return renderSwitchControls(context, device, feeder.segments);
+  if (device) return renderSwitchControls(context, device);
   return node("div.selection.empty", null, "Select a segment or a switch for its controls.");
 }
 

@@ -29,15 +29,18 @@ function buildOpening() {
 
 /** @param {Order} order @returns {Action} */
 function buildCompletion({ id, steps }) {
-  const unsettled = steps.filter((step) => step.manual && !step.marked);
-  const planned = new Map(unsettled.map((step) => [step.switch, step.position]));
+  // The default states no position, so the supervisor refuses it if a later mark contradicts the plan.
+  const planned = new Map(steps.filter((step) => step.manual).map((step) => [step.switch, step.position]));
   return {
     label: "Complete", title: `Complete switching order ${id}`, method: "CompleteOrder", request: { id },
     consequence: "Confirm only after the crew has reported each position. Every later plan relies on them.",
     choices: [...planned].map(([switchId, last]) => ({
       label: `The crew left ${switchId}`,
-      options: [last, ...positions.filter((position) => position !== last)].map((position) =>
-        ({ label: formatEnum(position), request: { positions: [{ switch: switchId, position }] } })),
+      options: [
+        { label: `as planned (${formatEnum(last)})`, request: {} },
+        ...positions.map((position) =>
+          ({ label: formatEnum(position), request: { positions: [{ switch: switchId, position }] } })),
+      ],
     })),
   };
 }
