@@ -173,6 +173,7 @@ func TestBlockMayOutlastItsTagOnlyWhileItsDeviceIsOnItsBattery(t *testing.T) {
 		{"ends after the supply", "", run(battery, "3 manual sA2 open\n50 manual sA2 closed\n59 unblock sA3")},
 		{"outlasts the supply", late, run(battery, "3 manual sA2 open\n50 manual sA2 closed\n61 unblock sA3")},
 		{"live", late, run(battery, "")},
+		{"open", late, run(battery, "3 manual sA2 open\n3.5 grant sA3")},
 		{"unlimited battery", late, run(`"line_test": false`, "3 manual sA2 open")},
 		{"it tests its shots", late, run(`"battery_s": 900`, "3 manual sA2 open")},
 	})

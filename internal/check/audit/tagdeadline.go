@@ -128,7 +128,7 @@ func (r *replay) checkBlocksEnd() {
 		if device := &d.model.Switches[index]; device.BatteryS > 0 && !device.LineTest {
 			// Its battery may empty, and then only a block that is already set lets a close supply it.
 			dead := unite(deadPeriods[device.Segments[grid.From]]).intersect(unite(deadPeriods[device.Segments[grid.To]]))
-			unavailable = unite(unavailable, dead)
+			unavailable = unite(unavailable, dead.intersect(d.history.findClosedWithin(index, interval{0, forever})))
 		}
 		for _, period := range periods {
 			deadline := unavailable.findGapEnd(period.end, tagLimit)
