@@ -39,6 +39,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 		safe, withoutSuspects = searchSafePaths(search, false), searchSafePaths(search, true)
 		withPositions = searchUnprovedPositions(search)
 	}
+	getTagSearch := sync.OnceValue(func() *safeSearch { return searchTagHazards(withPositions) })
 	getStableTime := sync.OnceValue(search.measureStableTime)
 	for _, g := range search.groups {
 		if g.obstacle != "" && g.index > 0 {
@@ -58,6 +59,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 				if safe.updateOutage(o, g); withPositions != nil && !o.isUndecidable {
 					withPositions.updateOutage(o, g)
 				}
+				o.awaitsTagHolder = o.isUndecidable && o.kind == UnprovedPosition && getTagSearch().results[g.index].path == nil
 				o.isBehindSuspect = safe.results[g.index].path != nil && withoutSuspects.results[g.index].path == nil && !withoutSuspects.isAbandoned()
 			}
 			r.watchers.isNotified[segment] = false

@@ -77,8 +77,6 @@ type Counterexample struct {
 	// Promise is 1 or, only with Positions, 3 or 8.
 	Promise   int    `json:"promise"`
 	Violation string `json:"violation"`
-	// AwaitsTagHolder: with Positions, Steps reach a tag, so only its holder's attestation ends the wait.
-	AwaitsTagHolder bool `json:"awaits_tag_holder,omitempty"`
 }
 
 // SwitchPositionFrom is the position that a switch keeps from time T on.

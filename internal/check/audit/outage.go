@@ -207,7 +207,7 @@ func (r *replay) totalLoads() {
 		}
 		dead.Path, dead.RestorableS = r.listSwitchIDs(o.path), (o.unblocked - o.undecidable).Seconds()
 		if o.isUndecidable {
-			dead.Undecidable = o.kind
+			dead.Undecidable, dead.AwaitsTagHolder = o.kind, o.awaitsTagHolder
 			s.UndecidableKW += kw
 		} else if o.isBehindSuspect {
 			dead.Label = UntestedSuspect

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -110,6 +111,29 @@ func TestMarkOfABlownRecloserIsUnprovedOnlyForATag(t *testing.T) {
 		{"no mark", 0, run(nil, tag, "3.1 operator 0 refused\n"+tagged)},
 		{"sensed", 0, run(sensorOnLateral, tag, marked+tagged)},
 	})
+}
+
+func TestOnlyASegmentThatTagsAloneForbidAwaitsTheirHolder(t *testing.T) {
+	// The tag lies behind a mark on a4. Feeder B has room for a3, through its own tie, only without the lateral z.
+	s := story{
+		network: slices.Concat(addLateral("a4", `"remote": false`), limitFeederB(2500), []string{
+			`{"id": "sub2"}`, `{"id": "sub2"}, {"id": "z", "kw": 1000}`,
+			`{"id": "cbB",`, `{"id": "fz", "from": "b1", "to": "z", "remote": false},
+				{"id": "tie3", "from": "a3", "to": "b1", "normally_open": true}, {"id": "cbB",`,
+		}),
+		events: markLateralOpen + `, {"at_s": 11, "type": "tag", "bus": "x"}, ` +
+			makeOperation(3, `"mark_switch", "switches": ["fz"], "mode": "open"`),
+		script: pulledLateral + "2 manual fz open\n3.1 operator 2" + isolation + "10.9 close cbA\n11.5 tag_confirmed x",
+	}.audit(t)
+	awaitsHolder := map[string]bool{}
+	for _, dead := range s.Stranded {
+		if dead.Undecidable == UnprovedPosition {
+			awaitsHolder[dead.Segment] = dead.AwaitsTagHolder
+		}
+	}
+	if !maps.Equal(awaitsHolder, map[string]bool{"a3": false, "a4": true}) {
+		t.Errorf("stranded = %+v, expected both to be undecidable, and only a4 to await the holder", s.Stranded)
+	}
 }
 
 func TestOnlyTheHolderAttestsForATagBehindAnOpenMark(t *testing.T) {

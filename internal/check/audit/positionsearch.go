@@ -31,6 +31,17 @@ func searchUnprovedPositions(feasible *pathSearch) *safeSearch {
 	return searchPathsSafeIn(feasible.region, histories)
 }
 
+// searchTagHazards repeats a search with position histories, which then forbid only the paths that reach a tag.
+func searchTagHazards(withPositions *safeSearch) *safeSearch {
+	var histories []positionHistory
+	for _, h := range withPositions.histories {
+		h = slices.Clone(h)
+		h[0].isOnlyForTags = true
+		histories = append(histories, h)
+	}
+	return searchPathsSafeIn(withPositions.region, histories)
+}
+
 func searchPathsSafeIn(dead *region, histories []positionHistory) *safeSearch {
 	s := &safeSearch{pathSearch: newPathSearch(dead), histories: histories, kinds: map[grid.SwitchIndex]string{}}
 	s.isAllowed = s.isPathSafe
@@ -135,9 +146,7 @@ func (s *safeSearch) findBrokenPromise(h positionHistory, closer int, closing at
 		return s.isClosedIn(&v, index)
 	}).segments
 	if found := check(func(v *variant) *hazard { return s.findTagHazard(closing, reached, v) }); found != nil {
-		c := describe(CloseOntoFault, found)
-		c.AwaitsTagHolder = true
-		return c
+		return describe(CloseOntoFault, found)
 	}
 	if slices.ContainsFunc(h, func(change positionChange) bool { return change.isOnlyForTags }) {
 		return nil

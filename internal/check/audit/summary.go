@@ -168,6 +168,8 @@ type DeadSegment struct {
 	RestorableS float64 `json:"restorable_s,omitempty"`
 	// Undecidable is the kind of history that forbids Path, if the segment is undecidable.
 	Undecidable string `json:"undecidable,omitempty"`
+	// AwaitsTagHolder: with UnprovedPosition, tags alone forbid every path, so only their holders can end the wait.
+	AwaitsTagHolder bool `json:"awaits_tag_holder,omitempty"`
 	// Label is UntestedSuspect or empty.
 	Label string `json:"label,omitempty"`
 }

@@ -17,6 +17,8 @@ type undecidability struct {
 	// kind and counterexamples are from the last evaluation that found it so.
 	kind            string
 	counterexamples []*Counterexample
+	// awaitsTagHolder is that of DeadSegment.
+	awaitsTagHolder bool
 
 	// isBehindSuspect and behindSuspect are the same for the label UntestedSuspect, while it was decidable.
 	isBehindSuspect bool

@@ -27,7 +27,7 @@ func (c *Case) followNextActions(ctx context.Context, outcome *Outcome) (failure
 			outage := outcome.Outages[dead.Segment]
 			switch {
 			case dead.Undecidable != audit.UnprovedPosition:
-			case outage.NextAction.GetText() != "" && awaitsTagHolder(outcome.summary, dead):
+			case outage.NextAction.GetText() != "" && dead.AwaitsTagHolder:
 			case round < maxAttestationRounds && next.addNextAction(outage.NextAction, c.Scenario.DurationS, outcome.Records):
 				hasAction = true
 			default:
@@ -49,14 +49,6 @@ func (c *Case) followNextActions(ctx context.Context, outcome *Outcome) (failure
 		}
 		c = next
 	}
-}
-
-// awaitsTagHolder reports that a history in which a path reaches a tag keeps dead undecidable at the end.
-func awaitsTagHolder(summary *audit.Summary, dead audit.DeadSegment) bool {
-	return slices.ContainsFunc(summary.Undecidable, func(entry audit.UndecidableSegment) bool {
-		return entry.Segment == dead.Segment && entry.LossT == dead.LossT &&
-			slices.ContainsFunc(entry.Counterexamples, func(i int) bool { return summary.Counterexamples[i].AwaitsTagHolder })
-	})
 }
 
 // extendScenario returns a copy of the case with one more quiet end.
