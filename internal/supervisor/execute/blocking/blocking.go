@@ -17,8 +17,8 @@ import (
 // Blocker keeps the blocks in line with the tags.
 type Blocker struct {
 	*termView
-	// planEnds holds when the blocks of each plan end, as planTimers does.
-	planEnds   map[uint64]time.Duration
+	// moveBlocks holds the blocks of each plan, and planTimers a time at or before the first of their ends.
+	moveBlocks map[uint64][]moveBlock
 	planTimers term.Timers[uint64]
 	// switchesByHolder indexes the records' holder ids.
 	switchesByHolder map[uint64][]grid.SwitchIndex
@@ -34,7 +34,7 @@ type Blocker struct {
 // New returns the Blocker of a term.
 func New(t *term.Term) *Blocker {
 	return &Blocker{termView: newTermView(t), switchesByHolder: map[uint64][]grid.SwitchIndex{},
-		planEnds: map[uint64]time.Duration{}}
+		moveBlocks: map[uint64][]moveBlock{}}
 }
 
 // Resume takes over the blocks of earlier terms, and of an earlier model.
@@ -56,7 +56,7 @@ func (b *Blocker) Resume() {
 			for _, id := range block.HolderIds {
 				if b.switchesByHolder[id] = append(b.switchesByHolder[id], sw); b.Draft.Tag(id) == nil &&
 					id < loopHolderID {
-					b.extendBlocks(id, b.GetCloseDelay())
+					b.extendBlock(id, grid.None, sw, b.GetCloseDelay())
 				}
 			}
 		}

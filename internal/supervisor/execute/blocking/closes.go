@@ -3,7 +3,6 @@ package blocking
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/topology"
@@ -119,35 +118,4 @@ func (b *Blocker) CheckExposure(exposure Exposure) error {
 			b.Model.Switches[exposure.Required[index]].ID)
 	}
 	return nil
-}
-
-// RequireBlocksForMove has the switches of exposure blocked for a move by the plan with planID, which settles
-// after settleDelay. It reports whether those blocks are confirmed. err is that of CheckExposure.
-func (b *Blocker) RequireBlocksForMove(
-	planID uint64, exposure Exposure, settleDelay time.Duration,
-) (areConfirmed bool, err error) {
-	if err := b.CheckExposure(exposure); err != nil {
-		return false, err
-	}
-	switches := slices.DeleteFunc(slices.Concat(exposure.Required, exposure.Backups), b.IsUnblockable)
-	if len(switches) > 0 {
-		b.extendBlocks(planID, settleDelay)
-	}
-	areConfirmed = true
-	for _, sw := range switches {
-		areConfirmed = b.addHolder(sw, planID) && areConfirmed
-	}
-	return areConfirmed, nil
-}
-
-// extendBlocks keeps the blocks of a plan until a close that settles after settleDelay can cause no further trip.
-func (b *Blocker) extendBlocks(planID uint64, settleDelay time.Duration) {
-	b.planEnds[planID] = max(b.planEnds[planID], b.Now+settleDelay+b.Settings.GetMaxTripTime())
-	b.planTimers.Cancel(planID)
-	b.planTimers.Schedule(planID, b.planEnds[planID])
-}
-
-func (b *Blocker) endPlanBlocks(planID uint64) {
-	delete(b.planEnds, planID)
-	b.ReleaseBlocks(planID)
 }

@@ -171,7 +171,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	}
 	exposure := r.Blocker.FindCloseExposure(r.Draft.MayBeClosed, sw, energized[0])
 	settleDelay := r.GetSettleDelay(sw, device.GetCloseTime(r.Settings.CloseTime))
-	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, exposure, settleDelay)
+	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, sw, exposure, settleDelay)
 	if err != nil {
 		return err
 	}

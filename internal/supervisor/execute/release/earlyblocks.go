@@ -37,6 +37,6 @@ func (r *Releaser) prepareBlocks(active *statepb.Plan, step *statepb.Step) {
 	// A block would end the sequence of a switch in its dead time.
 	if !isLate && !slices.ContainsFunc(slices.Concat(exposure.Required, exposure.Backups), r.Draft.MayReclose) {
 		// The admission of the close repeats this, and reports an error.
-		_, _ = r.Blocker.RequireBlocksForMove(active.Id, exposure, leadTime)
+		_, _ = r.Blocker.RequireBlocksForMove(active.Id, sw, exposure, leadTime)
 	}
 }

@@ -114,6 +114,9 @@ func (r *Releaser) isPickupOfTransfer(sw grid.SwitchIndex) bool {
 func (r *Releaser) HandleOutcome(outcome observe.Outcome) {
 	sw, command := outcome.Switch, outcome.Command
 	r.wakeNextCloses(command)
+	if outcome.Result == fieldlink.ResultNoMotion && !outcome.IsReached {
+		r.Blocker.EndBlocksOfMove(command.Plan, sw)
+	}
 	failure, hasFailed := failureReasons[outcome.Result]
 	switch {
 	case outcome.IsReached:

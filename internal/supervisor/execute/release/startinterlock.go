@@ -118,7 +118,7 @@ func (r *Releaser) admitOpen(active *statepb.Plan, sw grid.SwitchIndex, command 
 		return err
 	}
 	settleDelay := r.GetSettleDelay(sw, r.boundOpenTime(sw))
-	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, r.Blocker.FindOpenExposure(sw), settleDelay)
+	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, sw, r.Blocker.FindOpenExposure(sw), settleDelay)
 	if err == nil && !areBlocked {
 		return errAwaitingStatus
 	}

@@ -1,0 +1,47 @@
+package blocking_test
+
+import (
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+func TestLaterClosesOfAPlanKeepNoOtherFeederBlocked(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.ExtendOnlyBackup, leadertest.RemoveLineTests,
+		leadertest.AddReclosing("a-cb", "b-cb"), func(network *grid.Network) {
+			for _, id := range []string{"a12", "a23", "a34"} {
+				leadertest.ChangeSwitch(id, func(record *grid.SwitchRecord) { record.CloseMS = new(8000.0) })(network)
+			}
+		})
+	f.SetClosingStopped(true)
+	for _, id := range []string{"a12", "a23", "a34", "b12"} {
+		f.OpenSwitch(id)
+	}
+	for _, bus := range []string{"a2", "a3", "a4", "b2"} {
+		f.ReleaseHold(bus)
+	}
+	f.BeginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ab"}})
+	f.AdvanceTime(time.Second)
+	f.SetClosingStopped(false)
+	f.WaitUntil(func() bool { return f.GetSwitch("b12").Closed })
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectBlocked("a-cb")
+}
+
+func TestBlockEndsOnceItsCloseHasFailedToMove(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.RemoveLineTests, leadertest.AddReclosing("b-cb"))
+	f.BeginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"ab"}})
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.AdvanceTime(time.Minute)
+	f.WaitUntil(func() bool { return f.GetSwitch("b-cb").RecloseBlock == nil })
+	for deadline := f.Now + time.Minute; f.GetSwitch("ab").Pending == nil && f.Now < deadline; {
+		f.RunTick()
+	}
+	f.ExpectBlocked("b-cb")
+	f.WaitUntil(func() bool { return f.GetSwitch("ab").Pending == nil })
+	f.AdvanceTime(f.GetTerm().Settings.GetMaxTripTime() + 400*time.Millisecond)
+	f.ExpectBlocked("")
+}
