@@ -23,6 +23,8 @@ type View interface {
 	OpenMarks
 	Allowances
 	IsDead(grid.SegmentIndex) bool
+	// IsClosing reports an unresolved close whose controller is in contact.
+	IsClosing(grid.SwitchIndex) bool
 	// CheckEnergize returns why closing the switch must not energize these
 	// segments together, or nil.
 	CheckEnergize(grid.SwitchIndex, []grid.SegmentIndex) error
@@ -41,6 +43,9 @@ var ErrNoSupply = errors.New("neither side has a supply")
 
 // ErrDeadClose refuses a close that could supply a switch during its dead close, which no interlock stops.
 var ErrDeadClose = errors.New("a dead close among the segments may not have ended")
+
+// ErrOverlap refuses a close under the normal-state exception while another close on its feeder is unresolved.
+var ErrOverlap = errors.New("another close on the feeder is unresolved, and a limit is broken in the normal state too")
 
 var (
 	errClosed = errors.New("the switch is closed or in doubt")
@@ -124,6 +129,10 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 	feeder, loaded := c.model.Switches[live.Breakers[0]].Heads, withLiveLoad{withClosed{view, sw}}
 	if violation := c.limits.Check(loaded, feeder, peakScale); violation != nil {
 		return nil, errors.New(violation.String())
+	}
+	// The exception is exact only with every switch closed, and the other close may bring a capacitor that this one needs.
+	if c.limits.DependsOnSupport() && slices.ContainsFunc(live.Parents[min(1, len(live.Parents)):], view.IsClosing) {
+		return nil, ErrOverlap
 	}
 	if err := c.checkAllowances(loaded, c.model.Feeders[feeder].Source, dead.Segments); err != nil {
 		return nil, err

@@ -78,6 +78,8 @@ func (v *testView) LoadScale(segment grid.SegmentIndex) float64 {
 	return 1
 }
 
+func (v *testView) IsClosing(grid.SwitchIndex) bool { return false }
+
 func (v *testView) IsDead(segment grid.SegmentIndex) bool {
 	live, _ := v.judgeState(slices.Concat(v.closed, v.inDoubt))
 	return !slices.Contains(live, segment)

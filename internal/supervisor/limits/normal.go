@@ -22,6 +22,10 @@ type normalExcesses struct {
 	enumerated map[grid.FeederIndex]map[element]float64
 }
 
+// DependsOnSupport reports that the last Check applied the normal-state exception to a tree in which less load can
+// mean more current, as with capacitors.
+func (c *Checker) DependsOnSupport() bool { return len(c.exceptions) > 0 && c.flow.hasSupport }
+
 // getNormalExcesses returns the cached normal-state excesses of a source at scale.
 func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *normalExcesses {
 	if cached := c.normal[normalKey{source, scale}]; cached != nil {

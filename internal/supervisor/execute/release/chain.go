@@ -91,3 +91,8 @@ func (r *Releaser) GetRemainingTime(sw grid.SwitchIndex) time.Duration {
 	}
 	return max(time.Millisecond, r.ToLocalTime(pending.ReleasedMs)+r.Links.RoundTrip(sw)+travelTime-r.Now)
 }
+
+// IsClosing implements admit.View.
+func (v admissionView) IsClosing(sw grid.SwitchIndex) bool {
+	return v.Draft.Switch(sw).Pending.GetClose() && !v.Draft.IsClosed(sw) && !v.Contacts.IsSilent(sw)
+}

@@ -26,7 +26,7 @@ var (
 
 var transientErrors = []error{
 	errAwaitingStatus, errAwaitingClose, errAwaitingOpen, errAwaitingLockout, errLowBattery, errPaced,
-	admit.ErrNoSupply, admit.ErrDeadClose,
+	admit.ErrNoSupply, admit.ErrDeadClose, admit.ErrOverlap,
 }
 
 // releaseStep logs the command of a waiting step, or returns why it cannot yet. The command leaves when its entry
