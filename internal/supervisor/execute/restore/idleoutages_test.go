@@ -39,7 +39,7 @@ func addTiedFeeders(count int) func(*grid.Network) {
 
 func TestCostOfAFaultDoesNotGrowWithTheOpenOutages(t *testing.T) {
 	t.Parallel()
-	const feederCount = 24
+	const feederCount = 40
 	countWork := func(outageCount int) map[string]uint64 {
 		f := leadertest.StartFixture(t, addTiedFeeders(feederCount))
 		for index := range outageCount {
