@@ -39,7 +39,6 @@ These were rejected by reading, and not built.
 | Add orders and marks to `MayBeClosed` | About 70 callers use it for the working assumption, such as which segments an open interrupts. |
 | Let the planner see every unproved mark as closed | The hold behind a mark would exclude its whole section. |
 | Take a repeated mark as the attestation | A client's retry looks the same. |
-| Block the reclosers beyond every tie for a live-line tag | Every neighbouring feeder would lose its reclosing. A tie with a controller reports its close at once. |
 
 `IsOpenMarkContradicted` stays in admission. It covers a false attestation and a close with no mark, which no
 announced position does.

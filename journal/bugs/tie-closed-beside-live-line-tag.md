@@ -1,14 +1,19 @@
-# A crew's tie exposed a live-line tag to a reclose
+# A crew's tie exposed a tag to a reclose
 
-Found by the fuzzer, and listed as unavoidable until a reviewer (a model) disputed that.
+Found by the fuzzer, with seed 41900207 over DNP3 and seed 730000292, and listed as unavoidable until a reviewer (a
+model) disputed that.
 
-**Cause.** The reclosers beyond a tie were blocked only after the report of its close, which for a tie with no
-controller is a mark, at any later time.
+**Cause.** The reclosers beyond a tie were blocked only after the report of its close. That takes a second, and for a
+tie with no controller it is a mark, at any later time.
 
-**Fix.** A live-line tag also blocks the reclosers beyond each open switch with no controller that borders the segments
-joined to it.
+**Fix.** While a tag has supply, it also blocks the reclosers on each path through a manual tie of its feeder. A
+live-line tag does the same for the ties with controllers, but waits for no block there that cannot be had.
 
-**Cost.** Those neighbours lock out on a temporary fault while the tag stands, and a silent one delays its confirmation.
-A tie with a controller that is closed by hand with no order still takes a report and a command.
+**Cost.** The neighbouring feeders lock out on a temporary fault for as long as a live-line tag stands. A
+do-not-energize tag gives those blocks up once it is de-energized. A silent recloser beyond a manual tie delays the
+confirmation.
 
-**Test.** `TestLiveLineTagBlocksTheReclosersBeyondAManualTie` in `internal/supervisor/execute/request`.
+**Failed attempt.** Blocking only beyond manual ties, and only for live-line tags, left both seeds failing.
+
+**Test.** `TestLiveLineTagBlocksTheReclosersBeyondEachTie` and `TestTagBlocksBeyondAManualTieOnlyWhileItHasSupply` in
+`internal/supervisor/execute/request`.

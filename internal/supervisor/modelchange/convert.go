@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // Outcome is the state under the next model.
@@ -18,6 +19,10 @@ type Outcome struct {
 }
 
 type conversion struct {
+	// gainingFeeders holds the ids of the feeders that gain reclosing, and walker is for base. gainsReclosing sets both.
+	gainingFeeders map[string]bool
+	walker         *topology.Walker
+
 	*Change
 	Outcome
 	base, next *grid.Model
@@ -311,9 +316,9 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 	if c.gainsSwitch(c.base.Buses[earlier.Bus].Segment, c.next.Buses[tag.Bus].Segment) {
 		tag.Version, tag.Confirmed = c.index, false
 		c.addNote("tag %d of %q must be confirmed again, since its segment gains a switch; keep its crew clear until then", tag.Id, tag.Holder)
-	} else if c.gainsReclosing(c.next.Buses[tag.Bus].Segment) {
+	} else if c.gainsReclosing(earlier, c.next.Buses[tag.Bus].Segment) {
 		tag.Version, tag.Confirmed = c.index, false
-		c.addNote("tag %d of %q must be confirmed again, since its feeder gains reclosing; "+
+		c.addNote("tag %d of %q must be confirmed again, since a feeder that could supply it gains reclosing; "+
 			"keep its crew clear until then", tag.Id, tag.Holder)
 	}
 	for _, successor := range c.successors[c.base.Buses[earlier.Bus].Segment] {

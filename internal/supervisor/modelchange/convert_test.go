@@ -265,6 +265,17 @@ func TestSwitchTagIsConfirmedAgainByANewController(t *testing.T) {
 	expectEqual(t, "the confirmation without and with a controller", []bool{manual.Tag(4).Confirmed, remote.Tag(4).Confirmed}, []bool{true, false})
 }
 
+func TestTagIsConfirmedAgainIfTheFeederBeyondItsTieGainsReclosing(t *testing.T) {
+	const switchCB2 = 4
+	for sw, expected := range map[int]bool{switchCB2: false, switchCB3: true} {
+		next, _ := convert(t, buildState(t, &statepb.Entry{
+			Switches: []*statepb.Switch{{Index: switchS1}, {Index: switchTie, Closed: true}},
+			Tags:     []*statepb.Tag{{Id: 4, Bus: busB1, Switch: grid.None, Confirmed: true}},
+		}), func(n *grid.Network) { n.Switches[sw].RecloseS = []float64{2} })
+		expectEqual(t, fmt.Sprint("the confirmation after a change of switch ", sw), next.Tag(4).Confirmed, expected)
+	}
+}
+
 func TestTieThatALostCommandMayHaveClosedKeepsItsController(t *testing.T) {
 	_, outcome := convert(t, buildState(t, &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Cabinet: 7, Unverified: true}}}),
 		func(n *grid.Network) { n.Switches[switchTie].Remote = new(false) })

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // checkRecloseBlock refuses to forget a block on which a tag relies. The device may still reclose.
@@ -30,15 +31,37 @@ func (c *conversion) convertReclosing(device *grid.Switch, record *statepb.Switc
 	record.InSequence, record.RecloseBlock = false, nil
 }
 
-// gainsReclosing reports that a switch of the feeder of segment recloses only in the next model.
-func (c *conversion) gainsReclosing(segment grid.SegmentIndex) bool {
-	feeder := c.next.Segments[segment].Feeder
-	isGained := func(sw grid.SwitchIndex) bool {
-		earlier := c.earlierSwitches[sw]
-		return c.next.Switches[sw].HasReclosing() && (earlier == grid.None || !c.base.Switches[earlier].HasReclosing())
+// gainsReclosing reports that a switch recloses only in the next model, on a feeder that could supply the segment of
+// tag: its own, one that switches may join to it, or a neighbour of those. segment is its segment in the next model.
+func (c *conversion) gainsReclosing(tag *statepb.Tag, segment grid.SegmentIndex) bool {
+	if c.gainingFeeders == nil {
+		c.gainingFeeders, c.walker = map[string]bool{}, topology.NewWalker(c.base)
+		for sw, earlier := range c.earlierSwitches {
+			device := &c.next.Switches[sw]
+			if device.HasReclosing() && (earlier == grid.None || !c.base.Switches[earlier].HasReclosing()) {
+				for _, side := range device.Segments {
+					c.gainingFeeders[getFeederID(c.next, side)] = true
+				}
+			}
+		}
+		delete(c.gainingFeeders, "")
 	}
-	return feeder != grid.None &&
-		slices.ContainsFunc(c.next.Feeders[feeder].Segments, func(member grid.SegmentIndex) bool {
-			return slices.ContainsFunc(c.next.Segments[member].Switches, isGained)
+	if len(c.gainingFeeders) == 0 || c.gainingFeeders[getFeederID(c.next, segment)] {
+		return len(c.gainingFeeders) > 0
+	}
+	mayReachTag := func(sw grid.SwitchIndex) bool { return c.current.MayReachTag(tag, sw) }
+	joined := c.walker.WalkClosed(mayReachTag, c.base.Buses[tag.Bus].Segment).Segments
+	return slices.ContainsFunc(joined, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(c.base.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
+			return c.gainingFeeders[getFeederID(c.base, c.base.Switches[sw].Across(member))]
 		})
+	})
+}
+
+// getFeederID returns "" for the segment of a source.
+func getFeederID(model *grid.Model, segment grid.SegmentIndex) string {
+	if feeder := model.Segments[segment].Feeder; feeder != grid.None {
+		return model.Feeders[feeder].ID
+	}
+	return ""
 }

@@ -17,6 +17,21 @@ func (s *State) isAttested(tag *statepb.Tag, fuse grid.SwitchIndex) bool {
 	return slices.Contains(tag.OpenFuses, int32(fuse)) && s.switches[fuse].Inferred.GetLogTimeMs() <= tag.AttestedMs
 }
 
+// EndOutdatedAttestations removes sw from each tag whose attestation of it a later mark has ended. The time of that
+// mark goes with its sighting, so it cannot stand for that.
+func (d *Draft) EndOutdatedAttestations(sw grid.SwitchIndex) {
+	var ended []*statepb.Tag
+	for _, tag := range d.sortedTags {
+		if slices.Contains(tag.OpenFuses, int32(sw)) && !d.isAttested(tag, sw) {
+			ended = append(ended, tag.CloneVT())
+		}
+	}
+	for _, tag := range ended {
+		tag.OpenFuses = slices.DeleteFunc(tag.OpenFuses, func(fuse int32) bool { return fuse == int32(sw) })
+		d.PutTag(tag)
+	}
+}
+
 // isOpenByMark reports an open fuse, or another switch with no controller that a person has marked open.
 func (s *State) isOpenByMark(sw grid.SwitchIndex) bool {
 	device := &s.Model.Switches[sw]

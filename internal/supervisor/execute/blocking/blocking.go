@@ -23,6 +23,8 @@ type Blocker struct {
 	// switchesByHolder indexes the records' holder ids.
 	switchesByHolder map[uint64][]grid.SwitchIndex
 	dueSwitches      term.Timers[grid.SwitchIndex]
+	// liveLineTags holds the ids of those tags.
+	liveLineTags map[uint64]bool
 	// batteryTimers holds the switches for which followBattery is due.
 	batteryTimers term.Timers[grid.SwitchIndex]
 	// refusals holds the switches that have refused their last command, until the next attempt.
@@ -34,7 +36,7 @@ type Blocker struct {
 // New returns the Blocker of a term.
 func New(t *term.Term) *Blocker {
 	return &Blocker{termView: newTermView(t), switchesByHolder: map[uint64][]grid.SwitchIndex{},
-		moveBlocks: map[uint64][]moveBlock{}}
+		moveBlocks: map[uint64][]moveBlock{}, liveLineTags: map[uint64]bool{}}
 }
 
 // Resume takes over the blocks of earlier terms, and of an earlier model.
@@ -71,61 +73,6 @@ func (b *Blocker) requireAllBlocks() {
 	}
 }
 
-// listReclosers returns the switches whose reclosing could energize the zone of tag, if the switch closing, unless
-// it is grid.None, were closed too. isSupplied is false if no source is joined to that zone outside the switching orders.
-// isPartial means that a path ends at a switch which awaits its verification, or whose sequence may be unreported.
-func (b *Blocker) listReclosers(
-	tag *statepb.Tag, closing grid.SwitchIndex,
-) (switches []grid.SwitchIndex, isSupplied, isPartial bool) {
-	wait := verificationWait{Blocker: b}
-	isJoined := func(sw grid.SwitchIndex) bool {
-		if sw != closing && wait.awaitsVerification(sw) {
-			isPartial = true
-			return false
-		}
-		return sw == closing || b.Draft.MayReachTag(tag, sw)
-	}
-	segment := b.Model.Buses[tag.Bus].Segment
-	members := b.Walker.WalkClosed(isJoined, segment).Segments
-	isSupplied = b.Walker.FindSupplyPath(func(sw grid.SwitchIndex) bool {
-		return isJoined(sw) && (b.Draft.IsClosed(sw) || !b.Draft.IsUnsettled(sw))
-	}, segment) != nil
-	// Such a supply passes a switch that is recorded as open, as after a close with no mark.
-	hasUnknownSupply := !isSupplied && (!b.Draft.IsDead(segment) || b.isReportedLive(members))
-	isMember := func(side grid.SegmentIndex) bool { return slices.Contains(members, side) }
-	isOtherDead := func(side grid.SegmentIndex) bool { return b.Draft.IsDead(side) && !isMember(side) }
-	// A block takes a report and a command, so it must precede a close by hand that is declared, or that nothing reports.
-	switches = b.Walker.ListPossibleSupplyPaths(func(sw grid.SwitchIndex) bool {
-		device := &b.Model.Switches[sw]
-		return isJoined(sw) || b.Draft.IsOrdered(sw) || !device.Remote &&
-			(tag.LiveLine && slices.ContainsFunc(device.Segments[:], isMember) ||
-				hasUnknownSupply && !slices.ContainsFunc(device.Segments[:], isOtherDead))
-	}, segment)
-	isPartial = isPartial || !isSupplied && !tag.Confirmed && slices.ContainsFunc(members, b.mayBorderUnreportedSequence)
-	return slices.DeleteFunc(switches, func(sw grid.SwitchIndex) bool { return !b.Model.Switches[sw].HasReclosing() }),
-		isSupplied, isPartial
-}
-
-// mayBorderUnreportedSequence reports a recloser of segment whose newest status precedes the last change of segment,
-// and whose sequence time has not elapsed since the last supply.
-func (b *Blocker) mayBorderUnreportedSequence(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(b.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		device := &b.Model.Switches[sw]
-		return device.HasReclosing() && b.Links.Link(sw).SampledAfter < b.Times[segment].ChangedBefore &&
-			b.GetTimeSinceSupply(segment) < b.Settings.GetSequenceTime(device)
-	})
-}
-
-// isReportedLive reports that the latest status of some controller shows voltage on one of segments. An open mark logs
-// them as dead before any controller has confirmed or contradicted it.
-func (b *Blocker) isReportedLive(segments []grid.SegmentIndex) bool {
-	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(b.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			return !b.Contacts.IsSilent(sw) && b.Links.Link(sw).Status.Live[b.Model.Switches[sw].SideOf(segment)]
-		})
-	})
-}
-
 // awaitsShotBeyondMark reports a sequence beyond an open manual switch of the zone of tag. Its mark may precede its
 // move, which no reading shows before the next shot. A block would lock the recloser out, so the tag waits instead.
 func (b *Blocker) awaitsShotBeyondMark(tag *statepb.Tag) (isAwaited bool) {
@@ -140,21 +87,25 @@ func (b *Blocker) awaitsShotBeyondMark(tag *statepb.Tag) (isAwaited bool) {
 
 // RequireBlocks has reclosing blocked in each switch that could energize tag, and reports whether all of those blocks
 // are confirmed. The switch closing, unless it is grid.None, counts as closed.
-//
-// A block stays while the tag has no supply, so that a close by hand after a trip finds it in force.
 func (b *Blocker) RequireBlocks(tag *statepb.Tag, closing grid.SwitchIndex) (areConfirmed bool) {
 	if tag.Bus == grid.None || !b.HasReclosing() {
 		return true
 	}
-	needed, isSupplied, isPartial := b.listReclosers(tag, closing)
-	for _, sw := range slices.Clone(b.switchesByHolder[tag.Id]) {
-		if isSupplied && !isPartial && closing == grid.None && !slices.Contains(needed, sw) {
+	if tag.LiveLine {
+		b.liveLineTags[tag.Id] = true
+	}
+	reach := b.findTagReach(tag, closing)
+	if !reach.isPartial && closing == grid.None {
+		for _, sw := range b.listNeedlessBlocks(tag, reach) {
 			b.removeHolder(sw, tag.Id)
 		}
 	}
-	areConfirmed = !isPartial && (tag.Confirmed || isSupplied || !b.awaitsShotBeyondMark(tag))
-	for _, sw := range needed {
+	areConfirmed = !reach.isPartial && (tag.Confirmed || reach.isSupplied || !b.awaitsShotBeyondMark(tag))
+	for _, sw := range reach.required {
 		areConfirmed = b.addHolder(sw, tag.Id) && areConfirmed
+	}
+	for _, sw := range reach.beyondTies {
+		areConfirmed = (b.addHolder(sw, tag.Id) || b.refusesBlock(sw)) && areConfirmed
 	}
 	return areConfirmed
 }
@@ -180,6 +131,7 @@ func (b *Blocker) ReleaseBlocks(id uint64) {
 		b.removeHolder(sw, id)
 	}
 	delete(b.switchesByHolder, id)
+	delete(b.liveLineTags, id)
 }
 
 // addHolder has sw blocked for the tag or the plan with that id, and reports whether the block is confirmed.
@@ -230,9 +182,22 @@ func (b *Blocker) followPaths(sw grid.SwitchIndex) {
 		return !b.Model.Switches[other].Remote || b.Draft.IsOrdered(other) ||
 			b.Draft.MayConduct(other) && !wait.awaitsVerification(other)
 	}
-	for _, segment := range b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments {
+	joined := b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments
+	affected := joined
+	if len(b.liveLineTags) > 0 { // Their blocks reach one tie further.
+		starts := slices.Clone(joined)
+		for _, segment := range joined {
+			for _, other := range b.Model.Segments[segment].Switches {
+				starts = append(starts, b.Model.Switches[other].Across(segment))
+			}
+		}
+		affected = b.Walker.WalkClosed(conducts, starts...).Segments
+	}
+	for index, segment := range affected {
 		for _, tag := range b.Draft.ListSegmentTags(segment) {
-			b.RequireBlocks(tag, grid.None)
+			if index < len(joined) || tag.LiveLine {
+				b.RequireBlocks(tag, grid.None)
+			}
 		}
 	}
 }

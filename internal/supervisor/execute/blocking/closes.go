@@ -106,9 +106,12 @@ func (b *Blocker) reclosesUntested(sw grid.SwitchIndex) bool {
 
 // IsUnblockable reports that sw recloses with no line test, and that no command can be expected to block that now.
 func (b *Blocker) IsUnblockable(sw grid.SwitchIndex) bool {
-	record := b.Draft.Switch(sw)
-	return b.reclosesUntested(sw) && !record.RecloseBlock.GetConfirmed() &&
-		(record.Local || b.Contacts.IsSilent(sw) || b.refusals.IsScheduled(sw))
+	return b.reclosesUntested(sw) && !b.Draft.Switch(sw).RecloseBlock.GetConfirmed() && b.refusesBlock(sw)
+}
+
+// refusesBlock reports that no command can be expected to block sw now.
+func (b *Blocker) refusesBlock(sw grid.SwitchIndex) bool {
+	return b.Draft.Switch(sw).Local || b.Contacts.IsSilent(sw) || b.refusals.IsScheduled(sw)
 }
 
 // CheckExposure returns an error that names a required switch which cannot be blocked now, or nil.

@@ -117,7 +117,9 @@ func TestOperatorsOpenInADeadTimeLocksOutAndHolds(t *testing.T) {
 }
 
 func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {
-	for _, request := range []*fenmarkv1.PlaceTagRequest{leadertest.BuildLiveLineTag("a2"), {Bus: "a2"}} {
+	for expected, request := range map[string]*fenmarkv1.PlaceTagRequest{
+		"a-cb a12 a23 b-cb": leadertest.BuildLiveLineTag("a2"), "a-cb a12": {Bus: "a2"},
+	} {
 		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "a12", "a23", "b-cb"))
 		restoreRadio := f.CutRadio("a-cb")
 		f.SendWrite(request, "")
@@ -127,7 +129,7 @@ func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {
 		leadertest.ExpectEqual(t, "the number of unblocked tags", len(describeSwitch(f, "a-cb").UnblockedTagIds), 1)
 		restoreRadio()
 		f.WaitUntil(func() bool { return f.GetTerm().Draft.Tag(tag.Id).Confirmed })
-		f.ExpectBlocked("a-cb a12")
+		f.ExpectBlocked(expected)
 		leadertest.ExpectEqual(t, "whether a12 shows its block", describeSwitch(f, "a12").ReclosingBlocked, true)
 		f.PlayFault("a4")
 		f.PlayFault("a2")
@@ -138,7 +140,7 @@ func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {
 func TestBlockEndsWithItsLastTagAlsoAfterARestart(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "a23"))
 	first, second := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a4")),
-		f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a1"))
+		f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a1"})
 	f.RestartReplica()
 	f.AdvanceTime(leadertest.SettleTime)
 	f.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: first}, "")
@@ -168,7 +170,7 @@ func TestOnlyAnOperatorEnergizesALiveLineTagAndTheBlocksMoveFirst(t *testing.T) 
 	f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a4"))
 	f.PlayFault("a3")
 	f.ExpectOutages("a3:faulted a4:tagged")
-	f.ExpectBlocked("a-cb")
+	f.ExpectBlocked("a-cb b-cb")
 	f.ExpectEffects(&fenmarkv1.OperateSwitchRequest{Switch: "ab", Position: fenmarkv1.Position_POSITION_CLOSED},
 		`\(true\) DANGER: it energizes segment a4 under live-line tag`)
 	f.WaitUntil(func() bool { return f.GetSwitch("ab").Pending != nil })
@@ -180,7 +182,7 @@ func TestOnlyAnOperatorEnergizesALiveLineTagAndTheBlocksMoveFirst(t *testing.T) 
 
 func TestBlocksFollowACloseByHand(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb"))
-	f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a4"))
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
 	f.MoveByHand("ab", "closed")
 	f.ExpectBlocked("a-cb b-cb")
 	f.MoveByHand("a34", "open")

@@ -46,6 +46,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.holdCutOffSegments(sw, o.MayRegainSupply)
 	}
 	o.putSighting(sw, sighting)
+	o.Draft.EndOutdatedAttestations(sw)
 	switch {
 	case isClosed:
 		o.setOpenMark(sw, statepb.Switch_OPEN_MARK_UNSPECIFIED)

@@ -29,9 +29,8 @@ func transferUnderOrder(f *leadertest.Fixture) (orderID uint64) {
 
 func TestTagBlocksTheReclosersOfEachSupplyThatAnOrderAllows(t *testing.T) {
 	f := startWithManualTransfer(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
-	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
-	f.ExpectBlocked("a-cb")
 	id := transferUnderOrder(f)
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
 	f.ExpectBlocked("a-cb b-cb")
 	f.CompleteOrder(id)
 	f.OpenOrder("close ac")
@@ -39,13 +38,33 @@ func TestTagBlocksTheReclosersOfEachSupplyThatAnOrderAllows(t *testing.T) {
 	f.ExpectBlocked("a-cb b-cb c-cb")
 }
 
-func TestLiveLineTagBlocksTheReclosersBeyondAManualTie(t *testing.T) {
+func TestLiveLineTagBlocksTheReclosersBeyondEachTie(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"), leadertest.RemoveController("ab"))
 	id := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a2"))
-	f.ExpectBlocked("a-cb b-cb")
+	f.ExpectBlocked("a-cb b-cb c-cb")
 	f.SendWrite(&fenmarkv1.ReleaseTagRequest{Id: id}, "")
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectBlocked("")
+	f.CutRadio("c-cb")
+	f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a2"))
+	f.ExpectBlocked("a-cb b-cb")
+}
+
+func TestTagBlocksBeyondAManualTieOnlyWhileItHasSupply(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"), leadertest.RemoveController("ab"))
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a2"})
+	f.ExpectBlocked("a-cb b-cb")
+	f.OpenSwitch("a12")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectBlocked("a-cb")
+}
+
+func TestLaterMarkRemovesAnAttestationFromItsTag(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"))
+	f.MoveByHand("s-x", scenario.PositionOpen)
+	id := f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "x", OpenFuses: []string{"s-x"}})
+	f.ReplaceFuse("s-x")
+	leadertest.ExpectEqual(t, "the number of attested fuses", len(f.GetTerm().Draft.Tag(id).OpenFuses), 0)
 }
 
 func TestOpenMarkHidesNoTagBehindTheNextController(t *testing.T) {
