@@ -2,7 +2,6 @@ package importer
 
 import (
 	"math"
-	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -31,16 +30,6 @@ func TestOpenDSSLoadFollowsTheOrderOfItsProperties(t *testing.T) {
 		bus := model.Buses[model.BusByID["b"]]
 		if math.Abs(bus.KW-expected[0]) > 0.01 || math.Abs(bus.KVAR-expected[1]) > 0.01 {
 			t.Errorf("%q: kw and kvar are %g and %g, expected %g", properties, bus.KW, bus.KVAR, expected)
-		}
-	}
-}
-
-func TestOpenDSSRefusesALoadThatItsShapeSizes(t *testing.T) {
-	for _, properties := range []string{"kw=1 yearly=metered", "daily=copy", "kw=1\nEdit Load.x duty=Metered"} {
-		text := twoBusCircuit + "New Load.x bus1=b " + properties
-		if _, err := Import(openDSSSample, []byte(text), Options{}); err == nil ||
-			!strings.Contains(err.Error(), "useactual") {
-			t.Errorf("%q: error is %v, expected one that names useactual", properties, err)
 		}
 	}
 }

@@ -25,11 +25,13 @@ func TestOpenDSSLineRatings(t *testing.T) {
 		"Set %Normal=50\nNew Line.l a b linecode=k":               300,
 		"New Line.l a b\nSet %Normal=50\nLine.l.normamps=77":      77,
 		// It reports higher ones here, or none.
-		"New Line.l a b normamps=100\nSet %Normal=75": 100,
-		"New Line.l a b emergamps=120":                120,
-		"New Line.l a b normamps=-1":                  400,
-		"New Line.l a b geometry=unset":               400,
-		"New Line.l a b geometry=mixed":               120,
+		"New Line.l a b normamps=100\nSet %Normal=75":                        100,
+		"New Line.l a b\nNew EnergyMeter.m Line.l kvanormal=(3 sqrt 1247 *)": 100,
+		"New Line.l a b seasons=2 ratings=[350 220]\nSet SeasonRating=yes":   220,
+		"New Line.l a b emergamps=120":                                       120,
+		"New Line.l a b normamps=-1":                                         400,
+		"New Line.l a b geometry=unset":                                      400,
+		"New Line.l a b geometry=mixed":                                      120,
 	} {
 		model, _ := importScript(t, prefix+text)
 		if actual := model.Lines[0].RatingA; actual != expected {

@@ -205,7 +205,7 @@ func TestLineGeometryAgreesWithCarson(t *testing.T) {
 	own, overhead, buried := computeOhms(0.3, 0.024), computeOhms(0, 5), computeOhms(0, 0.05)
 	strands := computeOhms(15.0/6, math.Pow(0.002*6*math.Pow(0.05, 5), 1.0/6))
 	for option, tolerance := range map[string]float64{"Set earthmodel=carson": 1e-4, "": 0.02} {
-		model, _ := importScript(t, script+option)
+		model, _ := importScript(t, strings.Replace(script, "\n", "\n"+option+"\n", 1))
 		for index, expected := range []complex128{own - overhead*overhead/own, own - buried*buried/strands} {
 			if actual := model.Phases.Lines[index].ImpedanceOhm[1][1]; cmplx.Abs(actual/expected-1) > tolerance {
 				t.Errorf("%q: line %d has %.5f ohm, expected %.5f", option, index, actual, expected)

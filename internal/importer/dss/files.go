@@ -1,6 +1,7 @@
 package dss
 
 import (
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,10 +29,15 @@ func (r *interpreter) runMaster(path string, text []byte) {
 	}
 }
 
+// splitLines is strings.Lines, but a CR alone also ends a line.
+func splitLines(text string) iter.Seq[string] {
+	return strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text))
+}
+
 func (r *interpreter) runText(path, text string) {
 	r.directory, r.openPaths = filepath.Dir(path), append(r.openPaths, path)
 	number, isInComment := 0, false
-	for line := range strings.Lines(text) {
+	for line := range splitLines(text) {
 		if number++; r.propertyCount > maxPropertyCount {
 			break
 		}
@@ -118,7 +124,7 @@ func (r *interpreter) readPositions(name string, isGeographic bool) {
 	path := r.resolvePath(name)
 	text, _ := r.readText(path)
 	r.location = Location{File: path}
-	for line := range strings.Lines(text) {
+	for line := range splitLines(text) {
 		r.location.Line++
 		r.addPosition(splitParameters(strings.TrimSuffix(line, "\n")), isGeographic)
 	}

@@ -35,6 +35,8 @@ type Property struct {
 type Object struct {
 	Class, Name string
 	Location
+	// Command is the one that defined the object.
+	Command int
 	// Properties are in the order of their assignment, which matters. `like` is preceded by what it copied.
 	Properties []Property
 }
@@ -46,7 +48,7 @@ func (o *Object) String() string { return o.Class + "." + o.Name }
 const OpenProperty = "(open)"
 
 // NormalPercentProperty is the name of the Property that `Set %Normal` adds to each line that exists.
-const NormalPercentProperty = "%normal"
+const NormalPercentProperty = "(%normal)"
 
 // SolveOption is the name of the option that stands for a Solve command.
 const SolveOption = "(solve)"
@@ -57,18 +59,51 @@ type Position struct {
 	IsGeographic bool
 }
 
+// Warning is a kind of surprise, and the object and line that have it.
+type Warning struct{ Text, Subject string }
+
 // Script is the circuit that exists after the last command.
 type Script struct {
 	Objects []*Object
 	// Options holds the parameters of Set, Solve and SetkVBase, in order.
 	Options   []Property
 	Positions map[string]Position
+	// Warnings lists the commands that OpenDSS runs differently from how they read.
+	Warnings []Warning
 
 	objectByName map[string]*Object
 }
 
 // FindObject returns the object called CLASS.NAME in any letter case, or nil.
 func (s *Script) FindObject(name string) *Object { return s.objectByName[strings.ToLower(name)] }
+
+// CutAfter returns the script as it was after a command. Its objects are copies of the first of s.Objects.
+func (s *Script) CutAfter(command int) *Script {
+	cutProperties := func(properties []Property) []Property {
+		return slices.DeleteFunc(slices.Clone(properties), func(p Property) bool { return p.Command > command })
+	}
+	earlier := &Script{Options: cutProperties(s.Options), objectByName: map[string]*Object{}}
+	for _, object := range s.Objects {
+		if object.Command > command {
+			break
+		}
+		copied := new(*object)
+		copied.Properties, earlier.Objects = cutProperties(object.Properties), append(earlier.Objects, copied)
+		if s.FindObject(object.String()) == object {
+			earlier.objectByName[object.String()] = copied
+		}
+	}
+	return earlier
+}
+
+// InsertProperty adds p after the object's properties of the same and of earlier commands.
+func (o *Object) InsertProperty(p Property) {
+	index := len(o.Properties)
+	for index > 0 && o.Properties[index-1].Command > p.Command {
+		index--
+	}
+	o.Properties = slices.Insert(o.Properties, index, p)
+}
 
 // interpreter holds the state between commands.
 type interpreter struct {
@@ -77,13 +112,18 @@ type interpreter struct {
 	problems *input.Error
 	location Location
 	// active is what `~` continues, or nil.
-	active                      *Object
+	active           *Object
+	allowsDuplicates bool
+	// copied and copiedInto are the objects of the last `like`, which was part of copyCommand.
+	copied, copiedInto          *Object
+	copyCommand                 int
+	shapes                      map[*Object]*loadShape
 	commandCount, propertyCount int
 }
 
 // Run runs the script text, which is in the file at path. It adds what is wrong to problems.
 func Run(path string, text []byte, problems *input.Error) *Script {
-	r := &interpreter{problems: problems}
+	r := &interpreter{problems: problems, shapes: map[*Object]*loadShape{}}
 	r.clearCircuit()
 	r.runMaster(path, text)
 	return &r.Script
@@ -93,21 +133,19 @@ func (r *interpreter) reportProblem(format string, arguments ...any) {
 	r.problems.Addf("%v: %s", r.location, fmt.Sprintf(format, arguments...))
 }
 
+func (r *interpreter) addWarning(text string, object *Object) {
+	r.Warnings = append(r.Warnings, Warning{text, fmt.Sprintf("%v (%v)", object, r.location)})
+}
+
 func (r *interpreter) clearCircuit() {
 	r.Objects, r.Positions, r.objectByName, r.active = nil, map[string]Position{}, map[string]*Object{}, nil
+	r.allowsDuplicates, r.Warnings = false, nil
 	r.Options = slices.DeleteFunc(r.Options, func(p Property) bool { return p.Name != "defaultbasefrequency" })
 }
 
-// commands is in the order that abbreviations rely on. Those that runCommand omits only report or draw.
-var commands = strings.Fields("new edit more m select save show solve enable disable plot reset compile set dump " +
-	"open close redirect help quit ? panel sample clear about calcvoltagebases setkvbase buildy get init export " +
-	"fileedit voltages currents powers seqvoltages seqcurrents seqpowers losses phaselosses cktlosses buscoords " +
-	"makebuslist totals summary interpolate rotate visualize closedi latlongcoords batchedit setbusxy addbusmarker " +
-	"clearbusmarkers uuids guids relcalc clearall")
-
 func (r *interpreter) runLine(line string) {
 	if rest, isContinuation := strings.CutPrefix(line, "~"); isContinuation {
-		r.editActive(splitParameters(rest))
+		r.continueEdit(splitParameters(rest))
 		return
 	}
 	parameters := splitParameters(line)
@@ -117,11 +155,13 @@ func (r *interpreter) runLine(line string) {
 	first := &parameters[0]
 	if first.name != "" && first.name != "command" {
 		if dot := strings.LastIndexByte(first.name, '.'); dot >= 0 {
+			r.commandCount++
 			r.active, first.name = r.findObject(first.name[:dot]), first.name[dot+1:]
 		}
 		r.editActive(parameters)
-	} else if index := ResolveAbbreviation(commands, strings.ToLower(first.value)); index >= 0 {
-		r.runCommand(commands[index], parameters[1:])
+	} else if index := ResolveAbbreviation(commands.names, strings.ToLower(first.value)); index >= 0 &&
+		commands.isAccepted[commands.names[index]] {
+		r.runCommand(commands.names[index], parameters[1:])
 	} else {
 		r.reportProblem("command %.80q is unknown or not supported", first.value)
 	}
@@ -146,7 +186,7 @@ func (r *interpreter) runCommand(command string, parameters []parameter) {
 	case "select":
 		r.active = r.findObject(target)
 	case "more", "m":
-		r.editActive(parameters)
+		r.continueEdit(parameters)
 	case "batchedit":
 		r.editMatches(target, rest)
 	case "enable", "disable":
@@ -166,39 +206,15 @@ func (r *interpreter) runCommand(command string, parameters []parameter) {
 		r.addPosition(parameters, false)
 	case "clear", "clearall":
 		r.clearCircuit()
-	case "set", "solve", "setkvbase":
-		r.addOptions(command, parameters)
-	}
-}
-
-// options is in the order that abbreviations rely on. Any other option is kept under its own spelling.
-var options = strings.Fields("mode frequency loadmodel loadmult voltagebases controlmode genmult " +
-	"defaultbasefrequency basefrequency earthmodel cktmodel allocationfactors cfactors datapath kvll kvln year " +
-	"normvminpu emergvminpu %normal")
-
-func (r *interpreter) addOptions(command string, parameters []parameter) {
-	for _, p := range parameters {
-		if command == "setkvbase" && p.name == "" {
-			p.name = "kvll"
-			if p == (parameter{p.name, parameters[0].value}) {
-				continue
-			}
-		}
-		if index := ResolveAbbreviation(options, p.name); index >= 0 {
-			p.name = options[index]
-		}
-		if p.name == "datapath" {
-			r.directory = r.resolvePath(p.value)
-		}
-		for _, object := range r.Objects {
-			if p.name == "%normal" && object.Class == "line" {
-				r.addProperty(object, NormalPercentProperty, p.value)
-			}
-		}
-		r.Options = append(r.Options, Property{p.name, p.value, r.location, r.commandCount})
-	}
-	if command == "solve" {
-		r.Options = append(r.Options, Property{SolveOption, "", r.location, r.commandCount})
+	case "cd":
+		r.directory = r.resolvePath(target)
+	case "setkvbase":
+		r.addVoltageBase(parameters)
+	case "set":
+		r.addOptions(parameters)
+	case "solve", "solveall":
+		r.addOptions(parameters)
+		r.addOption(SolveOption, "")
 	}
 }
 
@@ -216,12 +232,16 @@ func (r *interpreter) addObject(fullName string) *Object {
 		class, name = "vsource", "source"
 	}
 	object := r.objectByName[class+"."+name]
-	if object == nil {
-		object = &Object{Class: class, Name: name, Location: r.location}
-		r.Objects, r.objectByName[object.String()] = append(r.Objects, object), object
+	isElement := propertiesByClass[class].isAccepted["enabled"]
+	if object != nil && (!r.allowsDuplicates || !isElement) {
+		r.addWarning("a duplicate `New` edits the element of that name, and adds none", object)
+		return object
 	}
-	r.objectByName[fullName] = object
-	return object
+	added := &Object{Class: class, Name: name, Location: r.location, Command: r.commandCount}
+	if r.Objects = append(r.Objects, added); object == nil { // A name keeps its first object.
+		r.objectByName[added.String()], r.objectByName[fullName] = added, added
+	}
+	return added
 }
 
 // findObject reports a name that no object has. The class may be omitted if it is that of the active object.
@@ -234,6 +254,15 @@ func (r *interpreter) findObject(name string) *Object {
 	}
 	r.reportProblem("%.80q is not defined", name)
 	return invalidObject
+}
+
+// continueEdit implements `~`. After a `like`, OpenDSS continues the object that was copied.
+func (r *interpreter) continueEdit(parameters []parameter) {
+	if r.copied != nil && r.copiedInto == r.active && r.copyCommand == r.commandCount && len(parameters) > 0 {
+		r.active = r.copied
+		r.addWarning("as in OpenDSS, a `~` after a `like` edits the element that was copied, not the copy", r.active)
+	}
+	r.editActive(parameters)
 }
 
 func (r *interpreter) editActive(parameters []parameter) {
@@ -265,13 +294,11 @@ func (r *interpreter) addProperty(object *Object, name, value string) {
 }
 
 func (r *interpreter) editObject(object *Object, parameters []parameter) {
-	names, index := propertiesByClass[object.Class], -1
+	names, index := propertiesByClass[object.Class].names, -1
 	for _, p := range parameters {
-		if names == nil {
-			if index := ResolveAbbreviation(unlistedClassProperties, p.name); index >= 0 {
-				r.addProperty(object, unlistedClassProperties[index], p.value)
-			} else if p.name == "like" && r.FindObject(object.Class+"."+p.value) != nil { // Built-in ones are absent.
-				r.copyProperties(object, r.FindObject(object.Class+"."+p.value))
+		if names == nil { // The class is inert, or is refused unless the object is disabled.
+			if ResolveAbbreviation([]string{"enabled"}, p.name) == 0 {
+				r.addProperty(object, "enabled", p.value)
 			}
 			continue
 		}
@@ -282,10 +309,16 @@ func (r *interpreter) editObject(object *Object, parameters []parameter) {
 		case p == parameter{}:
 		case index < 0 || index >= len(names):
 			r.reportProblem("%v: unknown property in %.80q", object, p.name+"="+p.value)
+		case names[index] == "like" && object.Class == "loadshape" && strings.EqualFold(p.value, "default"):
 		case names[index] == "like":
 			r.copyProperties(object, r.findObject(object.Class+"."+p.value))
-		case p.value != "":
+		case p.value == "":
+		case object.Class == "loadshape": // Its files are read only if it sizes a load.
+			r.addProperty(object, names[index], p.value)
+			r.shapes[object] = &loadShape{directory: r.directory}
+		default:
 			r.addProperty(object, names[index], r.expandFileArray(p.value))
+			r.addShapePeak(object, names[index], p.value)
 		}
 	}
 }
@@ -294,12 +327,16 @@ func (r *interpreter) editObject(object *Object, parameters []parameter) {
 func (r *interpreter) copyProperties(object, original *Object) {
 	isOwn := func(p Property) bool {
 		return p.Name == "bus1" || p.Name == "bus2" || p.Name == "buses" || p.Name == "enabled" ||
-			strings.HasPrefix(p.Name, "(")
+			p.Name == OpenProperty || p.Name == TerminalProperty || p.Name == ConductorProperty
 	}
 	copied := slices.DeleteFunc(slices.Clone(original.Properties), isOwn)
 	own := slices.DeleteFunc(slices.Clone(object.Properties), func(p Property) bool { return !isOwn(p) })
 	object.Properties, r.propertyCount = append(copied, own...), r.propertyCount+len(copied)
 	r.addProperty(object, "like", original.Name)
+	r.copied, r.copiedInto, r.copyCommand = original, object, r.commandCount
+	if shape := r.shapes[original]; shape != nil {
+		r.shapes[object] = new(*shape)
+	}
 }
 
 // moveTerminal implements Open and Close, whose parameters are a terminal and a conductor.

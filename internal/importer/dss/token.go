@@ -13,7 +13,7 @@ type parameter struct{ name, value string }
 const (
 	openingQuotes = `([{"'`
 	closingQuotes = `)]}"'`
-	spaces        = " \t\r\f\x1a"
+	spaces        = " \t\r\f\x1a\x00"
 )
 
 func isComment(text string) bool {

@@ -107,10 +107,8 @@ func (e *emitter) emitBundle(branches []*branch) {
 			e.mergeLine(u, b)
 		}
 	}
-	for _, b := range branches {
-		if b.transformer != nil {
-			e.mergeTransformer(u, b)
-		}
+	for _, parallel := range u.groupTransformers() {
+		e.mergeTransformer(u, parallel)
 	}
 	for _, p := range (phase.All &^ u.phases).ListIndexes() {
 		if u.turns[0][p] != 0 || u.turns[1][p] != 0 || u.turns[2][p] != 0 {
@@ -143,7 +141,8 @@ func (e *emitter) mergeLine(u *bundle, b *branch) {
 		if !isPhase(nodes[i]) || phases.Has(nodes[i]-1) || !slices.Equal(nodes, b.terminals[1].nodes) {
 			e.reportObject(
 				b.Object,
-				"joins nodes %v to nodes %v, but each conductor must keep its own phase",
+				"joins nodes %v to nodes %v, but each conductor must keep its own phase, "+
+					"and a neutral on a node other than 0 is not supported",
 				nodes,
 				b.terminals[1].nodes,
 			)

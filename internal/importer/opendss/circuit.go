@@ -29,6 +29,7 @@ type circuit struct {
 	branchByObject map[*dss.Object]*branch
 	shuntByObject  map[*dss.Object]*shunt
 	lineCodes      map[referenceKey]*conductors
+	isChecked      map[*dss.Object]bool
 
 	// voltageLimits holds the lower limits that options and loads state.
 	voltageLimits []value
@@ -58,6 +59,8 @@ type bus struct {
 	// kv is the nominal line-to-line voltage.
 	kv   float64
 	role busRole
+	// isGrounded is set if lines lead from the bus to a path for zero-sequence current.
+	isGrounded bool
 	// parent is the first branch that reached the bus, and sourceBus the source above it.
 	parent    *branch
 	sourceBus *bus
@@ -81,36 +84,47 @@ type branch struct {
 type settings struct {
 	frequencyHz, loadFactor, generationFactor float64
 	voltageBasesKV                            []float64
-	earthModel                                earthModel
-	areControlsOff                            bool
-	// controlledSolve is the last Solve command with active controls, or 0.
-	controlledSolve int
+	priceSignal, hour, year                   float64
+	// earthModels holds each `Set EarthModel`, which applies to the lines after it.
+	earthModels                        []value
+	areControlsOff, hasSeasonalRatings bool
+	// solves lists the Solve commands.
+	solves []int
+}
+
+func newCircuit(script *dss.Script, problems *input.Error, addNote func(string, ...string)) *circuit {
+	return &circuit{
+		script: script, problems: problems, addNote: addNote, busByName: map[string]*bus{},
+		branchByObject: map[*dss.Object]*branch{}, shuntByObject: map[*dss.Object]*shunt{},
+		lineCodes: map[referenceKey]*conductors{}, isChecked: map[*dss.Object]bool{},
+	}
+}
+
+// runStages stops at the first problem, and reports whether there was none.
+func (c *circuit) runStages(stages ...func()) bool {
+	for _, runStage := range stages {
+		if c.problems.Err() == nil {
+			runStage()
+		}
+	}
+	return c.problems.Err() == nil
 }
 
 // Convert returns the network of the script text, which is in the file at path, or nil after adding to problems.
 // It calls addNote for each thing that it drops or assumes.
 func Convert(path string, text []byte, problems *input.Error, addNote func(string, ...string)) *grid.Network {
-	c := &circuit{
-		script: dss.Run(path, text, problems), problems: problems, addNote: addNote, busByName: map[string]*bus{},
-		branchByObject: map[*dss.Object]*branch{}, shuntByObject: map[*dss.Object]*shunt{},
-		lineCodes: map[referenceKey]*conductors{},
-	}
+	c := newCircuit(dss.Run(path, text, problems), problems, addNote)
 	var network *grid.Network
-	for _, runStage := range []func(){
-		c.readObjects, c.traceSupply, c.solveControls, c.assignRoles,
+	c.runStages(
+		c.replaySolves, c.readObjects, c.traceSupply, c.solveControls, c.assignRoles, c.applyMeters,
 		func() { network = c.emitNetwork() },
 		func() { c.checkNetwork(network) },
-	} {
-		if problems.Err() != nil {
-			return nil
-		}
-		runStage()
-	}
+	)
 	return network
 }
 
 func (c *circuit) readOptions() {
-	c.settings = settings{frequencyHz: 60, loadFactor: 1, generationFactor: 1}
+	c.settings = settings{frequencyHz: 60, loadFactor: 1, generationFactor: 1, priceSignal: 25}
 	values := c.listValues(&dss.Object{Class: "set", Name: "option", Properties: c.script.Options})
 	c.keepVoltageLimits(values, "normvminpu", "emergvminpu")
 	for _, v := range values {
@@ -128,26 +142,32 @@ func (c *circuit) readOptions() {
 		case "kvln":
 			c.voltageBasesKV = append(c.voltageBasesKV, v.parseNumber()*math.Sqrt(3))
 		case "earthmodel":
-			c.earthModel = v.parseEarthModel()
+			c.earthModels = append(c.earthModels, v)
 		case "controlmode":
 			c.areControlsOff = v.parseKeyword("off", "static", "event", "time", "multirate") == 0
-		case "mode":
+		case "mode", "loadmodel":
 			c.addNote("assumed: loads and generators have their nominal power, whatever the solution mode")
+		case "seasonrating":
+			if c.hasSeasonalRatings = v.parseBool(); c.hasSeasonalRatings {
+				c.addNote("assumed: elements with seasonal ratings have the lowest of them")
+			}
+		case "pricesignal":
+			c.priceSignal = v.parseNumber()
+		case "hour", "time":
+			c.hour = 0
+			for index, part := range v.splitArray() { // hours and seconds
+				c.hour += part.parseNumber() / math.Pow(3600, float64(index))
+			}
 		case "year":
-			if v.parseNumber() > 1 {
+			if c.year = v.parseNumber(); c.year > 1 {
 				v.reportProblem("is %.80q, but load growth is not supported; use loadmult", v.Value)
 			}
-		case "cktmodel":
-			if v.parseKeyword("multiphase", "positive") != 0 {
-				v.refuseAny(v.Name)
-			}
 		case dss.SolveOption:
-			if !c.areControlsOff {
-				c.controlledSolve = v.Command
-			}
-		default:
-			v.refuseAny("allocationfactors", "cfactors")
+			c.solves = append(c.solves, v.Command)
 		}
+	}
+	if v, isSet := findLastValue(values, "frequency"); isSet {
+		v.requireBaseFrequency()
 	}
 }
 
@@ -174,19 +194,37 @@ func (c *circuit) readObjects() {
 		"regcontrol": c.readRegulatorControl, "capcontrol": c.readCapacitorControl,
 		"fuse": c.readDevice, "recloser": c.readDevice, "relay": c.readDevice, "swtcontrol": c.readDevice,
 	}
-	sharedClasses := []string{"linecode", "linegeometry", "wiredata", "cndata", "xfmrcode"}
+	sharedClasses := []string{
+		"linecode", "linegeometry", "linespacing", "wiredata", "cndata", "tsdata", "xfmrcode", "loadshape", "xycurve",
+	}
+	for _, warning := range c.script.Warnings {
+		c.addNote("warning: "+warning.Text, warning.Subject)
+	}
 	var controls []*dss.Object
+	for _, object := range c.script.Objects {
+		switch object.Class {
+		case "regcontrol":
+			c.insertTapNumbers(object)
+		case "fuse", "recloser", "relay", "swtcontrol":
+			c.insertDeviceMoves(object)
+		}
+	}
 	for _, object := range c.script.Objects {
 		switch readObject := readers[object.Class]; {
 		case readObject != nil:
+			c.refuseUnsupported(object)
 			readObject(object)
 		case controlReaders[object.Class] != nil:
 			controls = append(controls, object)
-		case !object.IsInert() && !slices.Contains(sharedClasses, object.Class) && c.isEnabled(object):
+		case object.IsInert() || slices.Contains(sharedClasses, object.Class) || object.Class == "energymeter":
+		case c.isEnabled(object):
 			c.reportObject(object, "class %s is unknown or not supported", object.Class)
 		}
 	}
 	for _, object := range controls {
+		if c.isEnabled(object) {
+			c.refuseUnsupported(object)
+		}
 		controlReaders[object.Class](object)
 	}
 	if c.script.FindObject("vsource.source") == nil {
@@ -208,24 +246,26 @@ func (c *circuit) listOpenTerminals(object *dss.Object, phaseCount int) []bool {
 	// masks has a bit for each open conductor.
 	var masks [maxConductorCount]int
 	all := 1<<phaseCount - 1
-	terminalIndex, moved := 0, all
+	terminalIndex, moved, last := 0, all, dss.Location{}
 	for _, p := range object.Properties {
 		switch v := (value{p, object, c}); p.Name {
 		case dss.TerminalProperty:
 			terminalIndex = v.parseCount(maxConductorCount) - 1
 		case dss.ConductorProperty:
 			moved = 1 << (v.parseCount(phaseCount) - 1)
+		case fuseConductorProperty:
+			moved = 1 << (v.parseCount(maxConductorCount) - 1) & all
 		case dss.OpenProperty:
 			if masks[terminalIndex] &^= moved; v.parseBool() {
 				masks[terminalIndex] |= moved
 			}
-			moved = all // A command without a terminal moves that of the last one.
+			moved, last = all, p.Location // A command without a terminal moves that of the last one.
 		}
 	}
 	isOpen := make([]bool, len(masks))
 	for index, mask := range masks {
 		if isOpen[index] = mask != 0; mask != 0 && mask != all {
-			c.reportObject(object, "only some of its conductors are open, which is not supported")
+			c.reportObject(object, "only some of its conductors are open after %v, which is not supported", last)
 		}
 	}
 	return isOpen

@@ -2,9 +2,9 @@ package opendss
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/cmplx"
-	"slices"
 	"strings"
 
 	"fenmark.example/fenmark/internal/importer/dss"
@@ -28,6 +28,34 @@ type regulatorControl struct {
 	remote *terminal
 	// isReversible is set if it regulates the other side in reverse flow, and isNeutralInReverse if it then stops.
 	isReversible, isNeutralInReverse bool
+	// isCogenerating is set if it uses the reverse settings on the same side in reverse flow.
+	isCogenerating bool
+}
+
+// tapNumberProperty stands for a RegControl's `tapnum`. Its value is the number of a winding, and that of the tap.
+const tapNumberProperty = "(tapnum)"
+
+// insertTapNumbers writes each `tapnum` of a RegControl into the transformer and winding that it names by then.
+func (c *circuit) insertTapNumbers(control *dss.Object) {
+	var target *dss.Object
+	windingNumber := 1
+	for _, v := range c.listValues(control) {
+		switch v.Name {
+		case "transformer":
+			target = c.script.FindObject("transformer." + v.Value)
+		case "winding", "tapwinding":
+			windingNumber = v.parseCount(maxConductorCount)
+		case "tapnum":
+			if v.Command < control.Command { // `like` has copied it.
+				continue
+			} else if target == nil {
+				v.reportProblem("needs a defined transformer before it")
+				continue
+			}
+			v.Name, v.Value = tapNumberProperty, fmt.Sprint(windingNumber, v.parseNumber())
+			target.InsertProperty(v.Property)
+		}
+	}
 }
 
 func (c *circuit) readRegulatorControl(object *dss.Object) {
@@ -40,8 +68,12 @@ func (c *circuit) readRegulatorControl(object *dss.Object) {
 		if _, isRead := r.numbers[v.Name]; isRead {
 			r.numbers[v.Name] = v.parseNumber()
 		}
-		v.refuseAny("ldc_z", "rev_z")
-		named[v.Name] = v
+		switch named[v.Name] = v; v.Name {
+		case "ptratio":
+			r.numbers["remoteptratio"] = 0
+		case "winding":
+			delete(named, "tapwinding")
+		}
 	}
 	if r.branch = c.branchByObject[c.script.FindObject("transformer."+named["transformer"].Value)]; r.branch == nil {
 		c.reportObject(object, "transformer is %.80q, which is not defined", named["transformer"].Value)
@@ -60,18 +92,18 @@ func (c *circuit) readRegulatorControl(object *dss.Object) {
 	if v, isSet := named["bus"]; isSet {
 		r.remote = new(c.parseTerminal(object, v.Value, t.phaseCount, t.phaseCount+1))
 	}
-	w := &t.windings[r.winding]
-	if v, isSet := named["tapnum"]; isSet && v.Command >= t.tapCommand {
-		w.tap, t.tapCommand = (w.minTap+w.maxTap)/2+v.parseNumber()*w.getTapStep(), v.Command
-	}
-	r.isReversible = c.getFlag(object, "reversible", false) && !c.getFlag(object, "cogen", false)
+	r.isCogenerating = c.getFlag(object, "cogen", false)
+	r.isReversible = c.getFlag(object, "reversible", false) && !r.isCogenerating
 	r.isNeutralInReverse = c.getFlag(object, "revneutral", false)
-	// A control that is off leaves the tap of an earlier Solve, unless a later command has set it.
-	if isActive := c.isEnabled(object) && r.numbers["maxtapchange"] > 0; isActive && !c.areControlsOff {
-		c.regulators, w.control = append(c.regulators, r), r
-	} else if isActive && c.controlledSolve > t.tapCommand {
-		c.regulators = append(c.regulators, r)
+	if c.isEnabled(object) && r.numbers["maxtapchange"] > 0 && !c.areControlsOff {
+		c.regulators, t.windings[r.winding].control = append(c.regulators, r), r
 	}
+}
+
+// isInReverseFlow reports that the control has settings for reverse flow, and that the flow is reversed.
+func (c *circuit) isInReverseFlow(r *regulatorControl) bool {
+	return r.remote == nil && (r.isReversible || r.isCogenerating) &&
+		real(c.computePower(r.branch, r.winding)) > r.numbers["revthreshold"]
 }
 
 func (w *winding) getTapStep() float64 { return (w.maxTap - w.minTap) / w.tapCount }
@@ -111,18 +143,20 @@ func (c *circuit) sampleRegulator(r *regulatorControl) []action {
 		return nil
 	}
 	w, ratio := &t.windings[r.winding], r.numbers["ptratio"]
-	isReverse := r.isReversible && real(c.computePower(b, r.winding)) > r.numbers["revthreshold"]
-	volts, current, compensation := c.measureRegulator(r, isReverse)
+	usesReverseSettings := c.isInReverseFlow(r)
+	isReverse := usesReverseSettings && r.isReversible
+	volts, current, compensation := c.measureRegulator(r, usesReverseSettings)
+	measured := cmplx.Abs(volts-compensation*current) / ratio
 	if isReverse {
-		volts, current = volts/complex(w.tap, 0), -current
+		measured /= w.tap
 	}
-	missingVolts := r.getSetting("vreg", isReverse) - cmplx.Abs(volts-compensation*current)/ratio
-	isNeeded := math.Abs(missingVolts) > r.getSetting("band", isReverse)/2
-	if limit := r.numbers["vlimit"]; limit > 0 && cmplx.Abs(volts)/ratio+missingVolts > limit {
-		missingVolts = limit - cmplx.Abs(volts)/ratio
-		isNeeded = missingVolts < 0 || isNeeded && missingVolts*ratio > w.getTapStep()*t.getRatedVolts(r.winding)
+	missingVolts := r.getSetting("vreg", usesReverseSettings) - measured
+	isNeeded := math.Abs(missingVolts) > r.getSetting("band", usesReverseSettings)/2
+	if limit := r.numbers["vlimit"]; limit > 0 && cmplx.Abs(volts)/ratio > limit {
+		missingVolts, isNeeded = limit-cmplx.Abs(volts)/ratio, true
 	}
 	stepCount := math.Round(missingVolts * ratio / t.getRatedVolts(r.winding) / w.getTapStep())
+	isNeeded = isNeeded && stepCount != 0
 	stepCount = math.Copysign(
 		min(max(math.Trunc(stepFraction*math.Abs(stepCount)), 1), r.numbers["maxtapchange"]),
 		missingVolts,
@@ -160,7 +194,7 @@ func (c *circuit) readCapacitorControl(object *dss.Object) {
 		"terminal": 1, "ptratio": 60, "ctratio": 60, "onsetting": 300, "offsetting": 200, "delay": 15, "delayoff": 15,
 		"vmax": 126, "vmin": 115, "ptphase": 1, "ctphase": 1,
 	}}
-	if !c.isEnabled(object) || c.areControlsOff && c.controlledSolve == 0 {
+	if !c.isEnabled(object) || c.areControlsOff {
 		return
 	}
 	var element, capacitor *dss.Object
@@ -168,7 +202,7 @@ func (c *circuit) readCapacitorControl(object *dss.Object) {
 		if _, isRead := k.numbers[v.Name]; isRead {
 			k.numbers[v.Name] = v.parseNumber()
 		}
-		switch v.refuseAny("vbus", "usermodel"); v.Name {
+		switch v.Name {
 		case "element":
 			element = c.script.FindObject(v.Value)
 		case "capacitor":
@@ -185,12 +219,7 @@ func (c *circuit) readCapacitorControl(object *dss.Object) {
 	case capacitor == nil || !isMonitored && (element != capacitor || k.quantity != "volt"):
 		c.reportObject(object, "needs a defined capacitor, and a terminal of a line or a transformer as its element")
 	case k.capacitor != nil:
-		isStateFixed := slices.ContainsFunc(capacitor.Properties, func(p dss.Property) bool {
-			return c.areControlsOff && p.Name == "states" && p.Command > c.controlledSolve
-		})
-		if k.hasVoltageOverride = c.getFlag(object, "voltoverride", false); !isStateFixed {
-			c.capacitors = append(c.capacitors, k)
-		}
+		k.hasVoltageOverride, c.capacitors = c.getFlag(object, "voltoverride", false), append(c.capacitors, k)
 		c.addNote("assumed: switched capacitors keep their state of the normal state", capacitor.Name)
 	}
 }
@@ -223,15 +252,28 @@ func (c *circuit) sampleCapacitor(k *capacitorControl) []action {
 	case "volt":
 		shouldClose, shouldOpen = secondaryVolts < n["onsetting"], secondaryVolts > n["offsetting"]
 	case "time":
-		shouldClose, shouldOpen = false, false
+		hour, onHour, offHour := math.Mod(c.hour, 24), n["onsetting"], n["offsetting"]
+		shouldClose = hour >= onHour && (hour < offHour || offHour <= onHour)
+		shouldOpen = !shouldClose && (hour >= offHour || offHour > onHour)
 	}
 	if k.hasVoltageOverride && k.quantity != "volt" && (secondaryVolts < n["vmin"] || secondaryVolts > n["vmax"]) {
 		shouldClose, shouldOpen = secondaryVolts < n["vmin"], secondaryVolts > n["vmax"]
 	}
-	if s.isOff && shouldClose {
-		return []action{{k.Object, n["delay"], func() { s.isOff = false }}}
-	} else if !s.isOff && shouldOpen {
-		return []action{{k.Object, n["delayoff"], func() { s.isOff = true }}}
+	// A control moves one step at a time, and opens the last one that is closed.
+	next := len(s.steps)
+	for next > 0 && !s.steps[next-1] {
+		next--
+	}
+	moveStep := func(index int, delayS float64) []action {
+		return []action{{k.Object, delayS, func() {
+			s.steps[index] = !s.steps[index]
+			s.sumSteps()
+		}}}
+	}
+	if next > 0 && shouldOpen {
+		return moveStep(next-1, n["delayoff"])
+	} else if next < len(s.steps) && shouldClose {
+		return moveStep(next, n["delay"])
 	}
 	return nil
 }

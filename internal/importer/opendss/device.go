@@ -14,16 +14,15 @@ func (c *circuit) readDevice(object *dss.Object) {
 	kinds := map[string]grid.SwitchKind{"fuse": grid.Fuse, "recloser": grid.Recloser, "relay": grid.Breaker}
 	device := grid.SwitchRecord{ID: object.Name, Kind: kinds[object.Class].String()}
 	target, terminalIndex, shotCount, deadTimesS, resetS := "", 0, 4, []float64{0.5, 2, 2}, 15.0
+	var normal *value
 	for _, v := range c.listValues(object) {
 		switch v.Name {
 		case "monitoredobj", "switchedobj":
 			target = v.Value
 		case "monitoredterm", "switchedterm":
 			terminalIndex = v.parseCount(maxConductorCount) - 1
-		case "action", "normal", "state":
-			device.NormallyOpen = slices.ContainsFunc(v.splitArray(), func(state value) bool {
-				return state.parseKeyword("close", "open", "trip") > 0
-			})
+		case "normal":
+			normal = &v
 		case "ratedcurrent":
 			device.RatingA = v.parsePositive()
 		case "shots":
@@ -53,14 +52,15 @@ func (c *circuit) readDevice(object *dss.Object) {
 	case !c.isEnabled(object):
 	case element == nil:
 		c.reportObject(object, "operates %.80q, which is not defined", target)
-	case (b == nil || b.line == nil) && device.NormallyOpen:
-		c.reportObject(object, "is open on %v, which is not supported; disable that element instead", element)
 	case b == nil || b.line == nil:
 		c.addNote("dropped: protective devices that operate no line", object.String())
 	case terminalIndex > 1:
 		c.reportObject(object, "operates terminal %d, but a line has two", terminalIndex+1)
 	default:
-		b.isOpen = b.isOpen || device.NormallyOpen
+		if normal != nil && slices.Contains(parseOpenStates(*normal), true) != b.isOpen {
+			c.addNote("warning: switches whose state is not their `normal` have that state as their normal position",
+				object.String())
+		}
 		c.mergeDevice(&b.line.devices[terminalIndex], device)
 	}
 }
@@ -74,7 +74,7 @@ func (c *circuit) mergeDevice(present *grid.SwitchRecord, device grid.SwitchReco
 		c.addNote("dropped: devices at a terminal that has another, which takes their position and rating", present.ID)
 	}
 	device.NormallyOpen = device.NormallyOpen || present.NormallyOpen
-	device.RatingA = min(cmp.Or(device.RatingA, present.RatingA), cmp.Or(present.RatingA, device.RatingA))
+	device.RatingA = selectLowerRating(device.RatingA, present.RatingA)
 	*present = device
 }
 
@@ -122,10 +122,7 @@ func (e *emitter) mergeSwitches(u *bundle, near grid.Side) [2]grid.SwitchRecord 
 			if s.NormallyOpen != m.NormallyOpen {
 				e.reportObject(b.Object, "is open at another end than %v, between the same buses", u.branches[0].Object)
 			} else if s.ID != "" && m.ID != "" {
-				m.PhaseIDs, m.RatingA = u.listPhaseIDs(), min(
-					cmp.Or(m.RatingA, s.RatingA),
-					cmp.Or(s.RatingA, m.RatingA),
-				)
+				m.PhaseIDs, m.RatingA = u.listPhaseIDs(), selectLowerRating(m.RatingA, s.RatingA)
 				e.addNote("assumed: switches between the same two buses move together", s.ID)
 			} else if s.ID != m.ID {
 				e.addNote("dropped: closed switches on only some of the conductors between two buses", s.ID+m.ID)
@@ -135,7 +132,7 @@ func (e *emitter) mergeSwitches(u *bundle, near grid.Side) [2]grid.SwitchRecord 
 	}
 	for side := range merged {
 		if s := &merged[side]; s.ID != "" {
-			s.RatingA = min(cmp.Or(s.RatingA, u.formatRating()), cmp.Or(u.formatRating(), s.RatingA))
+			s.RatingA = selectLowerRating(s.RatingA, u.formatRating())
 		}
 	}
 	return merged

@@ -136,9 +136,7 @@ func (e *emitter) emitBus(b *bus, positions map[*bus][2]float64) {
 		count := complex(float64(len(s.pairs)), 0)
 		for _, pair := range s.pairs {
 			e.addLoad(b, pair, load/count, generation/count)
-			if !s.isOff {
-				e.addAdmittance(b, pair, s.admittance)
-			}
+			e.addAdmittance(b, pair, s.admittance)
 		}
 		e.getRecord(b).Customers += s.customers
 	}

@@ -1,15 +1,66 @@
 package opendss
 
 import (
+	"math"
+	"math/cmplx"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/phase"
 )
 
-// mergeTransformer adds a transformer or a regulator on a feeder to u, which has its lines already.
-func (e *emitter) mergeTransformer(u *bundle, b *branch) {
-	t := b.transformer
+// groupTransformers returns the transformers of u, with those in parallel at one fixed ratio in one group.
+func (u *bundle) groupTransformers() (groups [][]*branch) {
+	for _, b := range u.branches {
+		if b.transformer == nil {
+			continue
+		}
+		if index := slices.IndexFunc(groups, func(group []*branch) bool { return group[0].isParallelTo(b) }); index >= 0 {
+			groups[index] = append(groups[index], b)
+		} else {
+			groups = append(groups, []*branch{b})
+		}
+	}
+	return groups
+}
+
+// isParallelTo reports that two transformers have the same coils, at the same voltages and with no control.
+func (b *branch) isParallelTo(other *branch) bool {
+	if b.transformer.phaseCount != other.transformer.phaseCount || len(b.terminals) != len(other.terminals) {
+		return false
+	}
+	for index, t := range b.terminals {
+		otherIndex := other.findTerminal(t.bus)
+		own, its := b.transformer.windings[index], other.transformer.windings[otherIndex]
+		if own.kv != its.kv || own.tap != its.tap || own.control != nil || its.control != nil {
+			return false
+		}
+		for unit := range b.transformer.phaseCount {
+			if b.getCoilNodes(index, unit) != other.getCoilNodes(otherIndex, unit) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// combineTransformers returns the leakage of transformers in parallel, and the flow that fills the first of them.
+func combineTransformers(parallel []*branch) (leakage complex128, ratingKVA float64) {
+	var admittance complex128
+	for _, b := range parallel {
+		admittance += 1 / b.transformer.getLeakage(0, 1)
+	}
+	ratingKVA = math.Inf(1)
+	for _, b := range parallel {
+		t := b.transformer
+		ratingKVA = min(ratingKVA, t.getWindingRatingKVA(1)*cmplx.Abs(admittance*t.getLeakage(0, 1)))
+	}
+	return 1 / admittance, ratingKVA
+}
+
+// mergeTransformer adds a transformer or a regulator on a feeder, with those in parallel, to u, which has its lines.
+func (e *emitter) mergeTransformer(u *bundle, parallel []*branch) {
+	b, t := parallel[0], parallel[0].transformer
 	from, to := b.findTerminal(u.ends[grid.From]), b.findTerminal(u.ends[grid.To])
 	if len(t.windings) > 2 || from == to {
 		e.reportObject(b.Object, "a transformer on a feeder must have two windings, on different buses")
@@ -17,13 +68,11 @@ func (e *emitter) mergeTransformer(u *bundle, b *branch) {
 	}
 	w := &t.windings[to]
 	toVolts := t.getRatedVolts(to) * w.tap
-	ratio, impedance := toVolts/(t.getRatedVolts(from)*t.windings[from].tap), t.getLeakage(
-		0,
-		1,
-	)*complex(
-		toVolts*toVolts,
-		0,
-	)
+	leakage, ratingKVA := combineTransformers(parallel)
+	ratio, impedance := toVolts/(t.getRatedVolts(from)*t.windings[from].tap), leakage*complex(toVolts*toVolts, 0)
+	for _, other := range parallel[1:] {
+		e.addNote("assumed: transformers in parallel are one, rated at the flow that fills the first", other.Name)
+	}
 	isDelta := t.phaseCount == 3 && (w.isDelta || b.getCoilNodes(to, 0)[1] != 0)
 	isRegulated := w.control != nil && !isDelta
 	if isRegulated {
@@ -47,7 +96,12 @@ func (e *emitter) mergeTransformer(u *bundle, b *branch) {
 			slices.Reverse(output[:])
 		}
 		p := output[0] - 1
-		if !isPhase(output[0]) || u.names[p] != "" || !isDelta && output[1] != 0 && input != output {
+		if isPhase(output[0]) && u.names[p] != "" {
+			e.reportObject(b.Object, "is in parallel with %s, which is supported only for transformers "+
+				"with the same connection, kvs and taps, and no RegControl", u.names[p])
+			return
+		}
+		if !isPhase(output[0]) || !isDelta && output[1] != 0 && input != output {
 			e.reportObject(
 				b.Object,
 				"this connection is not supported on a feeder: nodes %v to nodes %v",
@@ -71,12 +125,15 @@ func (e *emitter) mergeTransformer(u *bundle, b *branch) {
 			addTurns(output[0], ratio)
 			u.impedance[p][p] = impedance
 		}
-		e.addAdmittance(b.terminals[1].bus, b.getCoilNodes(1, unit),
-			complex(t.noLoadLoss, -t.magnetizing)*complex(t.getUnitVA()/100/(t.getRatedVolts(1)*t.getRatedVolts(1)), 0))
+		for _, member := range parallel {
+			m := member.transformer
+			e.addAdmittance(member.terminals[1].bus, member.getCoilNodes(1, unit),
+				complex(m.noLoadLoss, -m.magnetizing)*complex(m.getUnitVA()/100/math.Pow(m.getRatedVolts(1), 2), 0))
+		}
 	}
-	ratingA := 1000 * t.getRatingKVA() / float64(t.phaseCount) / t.getRatedVolts(to)
+	ratingA := 1000 * ratingKVA / float64(t.phaseCount) / t.getRatedVolts(to)
 	if isDelta {
-		ratingA = 1000 * t.getRatingKVA() / phase.Count / convertToNeutralVolts(w.kv)
+		ratingA = 1000 * ratingKVA / phase.Count / convertToNeutralVolts(w.kv)
 	}
 	if u.ratingA = min(u.ratingA, ratingA); isRegulated {
 		u.regulators = append(u.regulators, e.describeRegulator(w, u.ends[grid.To], ownPhases, reference))
@@ -116,6 +173,10 @@ func (e *emitter) describeRegulator(w *winding, at *bus, phases []int, reference
 	}
 	if record.Forward = describeSettings(false); r.isReversible && !r.isNeutralInReverse {
 		record.Reverse = new(describeSettings(true))
+	}
+	if e.isInReverseFlow(r) {
+		e.addNote("warning: generation reverses the flow through regulators that then use their reverse settings; "+
+			"the network uses the forward ones, as when that generation is off, so its normal voltages differ", r.Name)
 	}
 	if r.remote != nil {
 		e.addNote(

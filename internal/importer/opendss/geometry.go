@@ -38,7 +38,12 @@ type earth struct {
 }
 
 func (c *circuit) readEarth(object *dss.Object) earth {
-	e := earth{c.earthModel, 100, c.frequencyHz}
+	e := earth{earthDeri, 100, c.frequencyHz}
+	for _, v := range c.earthModels {
+		if v.Command < object.Command {
+			e.model = v.parseEarthModel()
+		}
+	}
 	for _, p := range object.Properties {
 		if v := (value{p, object, c}); p.Name == "earthmodel" {
 			e.model = v.parseEarthModel()
@@ -54,7 +59,7 @@ type wire struct {
 	x, height                               float64
 	acResistance, dcResistance, gmr, radius float64
 	ampacity
-	// neutral is the concentric neutral of a cable as one conductor, or nil. Its radius is that of its strands' circle.
+	// neutral is the concentric neutral or tape shield as one conductor, or nil. Its radius is that of its strands' circle.
 	neutral               *wire
 	strandCount           float64
 	insulationCapacitance float64
@@ -62,14 +67,16 @@ type wire struct {
 
 func (c *circuit) readWire(reference value, class string) wire {
 	values, _ := reference.findReference(class)
-	numbers := map[string]float64{"k": 2, "epsr": 2.3}
+	numbers := map[string]float64{"k": 2, "epsr": 2.3, "tapelap": 20}
 	for _, v := range values {
 		switch v.Name {
 		case "runits", "gmrunits", "radunits":
 			numbers[v.Name] = v.parseUnitMetres()
 		case "diam":
 			numbers["radius"] = v.parseNumber() / 2
-		case "like", "ratings":
+		case "ratings":
+			numbers[v.Name] = v.parseSeasonalRating()
+		case "like", "seasons":
 		default:
 			numbers[v.Name] = v.parseNumber()
 		}
@@ -88,84 +95,31 @@ func (c *circuit) readWire(reference value, class string) wire {
 		acResistance: cmp.Or(numbers["rac"], numbers["rdc"]*acResistanceRatio) / resistanceUnit,
 		dcResistance: cmp.Or(numbers["rdc"], numbers["rac"]/acResistanceRatio) / resistanceUnit,
 		gmr:          cmp.Or(numbers["gmrac"]*gmrUnit, numbers["radius"]*unit*roundGMRRatio),
-		radius:       cmp.Or(numbers["radius"]*unit, numbers["gmrac"]*gmrUnit/roundGMRRatio),
+		radius:       cmp.Or(numbers["capradius"]*unit, numbers["radius"]*unit, numbers["gmrac"]*gmrUnit/roundGMRRatio),
 	}
 	normalA, emergencyA := max(0, numbers["normamps"]), max(0, numbers["emergamps"])
-	w.ampacity = ampacity{cmp.Or(normalA, emergencyA/emergencyRatio), cmp.Or(emergencyA, normalA*emergencyRatio)}
-	if class == "cndata" {
+	w.ampacity = ampacity{
+		cmp.Or(normalA, emergencyA/emergencyRatio), cmp.Or(emergencyA, normalA*emergencyRatio), numbers["ratings"],
+	}
+	switch class {
+	case "cndata":
 		count, radius := numbers["k"], (numbers["diacable"]-numbers["diastrand"])*unit/2
 		strandGMR := cmp.Or(numbers["gmrstrand"]*gmrUnit, numbers["diastrand"]*unit*roundGMRRatio/2)
 		w.neutral = &wire{
 			acResistance: numbers["rstrand"] / resistanceUnit / count, radius: radius, strandCount: count,
 			gmr: radius * math.Pow(strandGMR*count/radius, 1/count),
 		}
+	case "tsdata":
+		const copperOhmMetres = 2.3718e-8
+		diameter, thickness := numbers["diashield"]*unit, numbers["tapelayer"]*unit
+		area, radius := math.Pi*diameter*thickness*math.Sqrt(50/(100-numbers["tapelap"])), (diameter-thickness)/2
+		w.neutral = &wire{acResistance: copperOhmMetres / area, gmr: radius, radius: radius, strandCount: 1}
+	}
+	if w.neutral != nil {
 		w.insulationCapacitance = 2 * math.Pi * permittivity * numbers["epsr"] /
 			math.Log(numbers["diains"]/(numbers["diains"]-2*numbers["inslayer"]))
 	}
 	return w
-}
-
-// readGeometry returns the conductors of a LineGeometry, for one metre.
-func (c *circuit) readGeometry(reference value, e earth) conductors {
-	values, _ := reference.findReference("linegeometry")
-	k, stated := c.newConductors(), ampacity{}
-	wires, positions := make([]wire, 3), make([][3]float64, 3) // x, height and their unit
-	active, phaseCount, unitMetres, isReduced := 0, 3, 0.3048, false
-	for _, v := range values {
-		switch v.Name {
-		case "nconds":
-			count := v.parseCount(maxConductorCount)
-			wires, positions, active = make([]wire, count), make([][3]float64, count), 0
-		case "nphases":
-			phaseCount = v.parseCount(maxConductorCount)
-		case "cond":
-			active = v.parseCount(len(wires)) - 1
-			positions[active][2] = cmp.Or(positions[active][2], unitMetres)
-		case "wire":
-			wires[active] = c.readWire(v, "wiredata")
-		case "cncable":
-			wires[active] = c.readWire(v, "cndata")
-		case "units":
-			unitMetres = cmp.Or(v.parseUnitMetres(), 1)
-			positions[active][2] = unitMetres
-		case "reduce":
-			isReduced = v.parseBool()
-		default:
-			v.assignNumber(map[string]*float64{
-				"x": &positions[active][0], "h": &positions[active][1],
-				"normamps": &stated.ratingA, "emergamps": &stated.emergencyA,
-			})
-			v.refuseAny("spacing", "wires", "cncables", "tscable", "tscables")
-		}
-	}
-	for index, position := range positions {
-		unit := cmp.Or(position[2], unitMetres)
-		wires[index].x, wires[index].height = position[0]*unit, position[1]*unit
-	}
-	kept := listIndexes(len(wires))
-	if isReduced {
-		kept = kept[:min(phaseCount, len(wires))]
-	}
-	k.setImpedance(e.computeImpedance(wires).reduceTo(kept))
-	k.capacitanceNF = computeCapacitance(wires).selectIndexes(kept).scaleBy(1e9)
-	// OpenDSS takes the first wire's ratings, which would overload a thinner wire on another phase.
-	for _, w := range wires[:min(phaseCount, len(wires))] {
-		if w.ratingA > 0 && (k.ratingA == 0 || w.ratingA < k.ratingA) {
-			k.ampacity = w.ampacity
-		}
-	}
-	k.unitMetres, k.ratingA = 1, cmp.Or(max(0, stated.ratingA), k.ratingA)
-	if stated.emergencyA > 0 {
-		k.setEmergencyRating(stated.emergencyA)
-	}
-	if total := k.resistance[0][0] + k.capacitanceNF[0][0]; len(values) > 0 &&
-		(cmplx.IsNaN(total) || cmplx.IsInf(total)) {
-		reference.reportProblem(
-			"%.80q needs a wire with a resistance and a size, and a position, for each conductor",
-			reference.Value,
-		)
-	}
-	return k
 }
 
 // computeImpedance returns the series impedances of wires, followed by those of their concentric neutrals.
@@ -207,10 +161,15 @@ func (e earth) computeResistance(w *wire) float64 {
 	return w.dcResistance * real(numerator/denominator)
 }
 
+// computeDepthLogarithm returns the logarithm of the depth of Carson's equivalent return conductor, in metres.
+func computeDepthLogarithm(resistivity, frequencyHz float64) float64 {
+	return math.Log(658.5 * math.Sqrt(resistivity/frequencyHz))
+}
+
 func (e earth) computeReturnImpedance(a, b *wire) complex128 {
 	reactance := e.frequencyHz * permeability
 	if e.model == earthCarson {
-		return complex(reactance*math.Pi/4, reactance*math.Log(658.5*math.Sqrt(e.resistivity/e.frequencyHz)))
+		return complex(reactance*math.Pi/4, reactance*computeDepthLogarithm(e.resistivity, e.frequencyHz))
 	}
 	depth := 1 / cmplx.Sqrt(complex(0, 2*math.Pi*reactance/e.resistivity))
 	vertical, horizontal := complex(math.Abs(a.height)+math.Abs(b.height), 0)+2*depth, complex(a.x-b.x, 0)

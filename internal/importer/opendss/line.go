@@ -14,6 +14,8 @@ import (
 const (
 	// minImpedanceOhm is added to each conductor, so that an ideal switch has an admittance.
 	minImpedanceOhm = 1e-7
+	// switchLength is the length that switch=yes sets.
+	switchLength = 0.001
 )
 
 // line is a Line or a series Reactor.
@@ -28,27 +30,29 @@ type line struct {
 	devices [2]grid.SwitchRecord
 }
 
+type sequenceValues struct{ r1, x1, r0, x0, c1, c0 float64 }
+
+// earthReturn is the part of an impedance that scales differently with the frequency.
+type earthReturn struct{ earthR, earthX, resistivity float64 }
+
 // conductors are the properties that a Line shares with a LineCode. Values are for one unit of length.
 type conductors struct {
-	count                  int
-	r1, x1, r0, x0, c1, c0 float64
+	count int
+	sequenceValues
 	// resistance, reactance and capacitanceNF are nil while the sequence values apply.
 	resistance, reactance, capacitanceNF dense
 	// unitMetres is 0 if the values are in the unit of the line's length.
 	unitMetres, frequencyHz float64
 	ampacity
+	earthReturn
 }
 
 func (c *circuit) newConductors() conductors {
 	return conductors{
-		count:       3,
-		r1:          0.058,
-		x1:          0.1206,
-		r0:          0.1784,
-		x0:          0.4047,
-		c1:          3.4,
-		c0:          1.6,
-		frequencyHz: c.frequencyHz,
+		count:          3,
+		sequenceValues: sequenceValues{r1: 0.058, x1: 0.1206, r0: 0.1784, x0: 0.4047, c1: 3.4, c0: 1.6},
+		earthReturn:    earthReturn{earthR: 0.01805, earthX: 0.155081, resistivity: 100},
+		frequencyHz:    c.frequencyHz,
 	}
 }
 
@@ -85,6 +89,8 @@ func (k *conductors) applyValue(v value, isLine bool) bool {
 			}
 			k.count, k.resistance = count, nil
 		}
+	case "rg", "xg", "rho":
+		v.assignNumber(map[string]*float64{"rg": &k.earthR, "xg": &k.earthX, "rho": &k.resistivity})
 	case "basefreq":
 		k.frequencyHz = v.parsePositive()
 	case "rmatrix", "xmatrix", "cmatrix":
@@ -100,15 +106,23 @@ func (k *conductors) applyValue(v value, isLine bool) bool {
 		}
 		*map[string]*float64{
 			"r1": &k.r1, "x1": &k.x1, "r0": &k.r0, "x0": &k.x0, "c1": &k.c1, "c0": &k.c0, "b1": &k.c1, "b0": &k.c0,
-		}[v.Name], k.resistance = number, nil
+		}[v.Name] = number
+		if isLine || v.Name != "c0" {
+			k.resistance = nil
+		}
 		return true
 	}
 	return false
 }
 
 func (k *conductors) buildImpedance(frequencyHz float64) dense {
+	ratio := frequencyHz / k.frequencyHz
+	var earth complex128
+	if ratio != 1 {
+		earth = complex(k.earthR*(ratio-1), -k.earthX*math.Log(ratio)/2/computeDepthLogarithm(k.resistivity, k.frequencyHz))
+	}
 	return buildDense(k.count, func(row, column int) complex128 {
-		return complex(real(k.resistance[row][column]), real(k.reactance[row][column])*frequencyHz/k.frequencyHz)
+		return complex(real(k.resistance[row][column]+earth), (real(k.reactance[row][column])+imag(earth))*ratio)
 	})
 }
 
@@ -122,18 +136,18 @@ func (c *circuit) readLineCode(reference value) conductors {
 	if cached := c.lineCodes[key]; cached != nil {
 		return *cached
 	}
-	k, neutral := c.newConductors(), 0
+	k, neutral := c.newConductors(), maxConductorCount // 0 is none, and any above the count is the last
 	for _, v := range values {
 		switch k.applyValue(v, false); v.Name {
 		case "units":
 			k.unitMetres = v.parseUnitMetres()
 		case "neutral":
-			neutral = v.parseCount(k.count)
+			if neutral = 0; v.parseNumber() != 0 {
+				neutral = v.parseCount(k.count)
+			}
 		case "kron":
-			if v.parseBool() && k.resistance != nil && k.count > 1 {
-				if neutral == 0 || neutral > k.count {
-					neutral = k.count
-				}
+			if v.parseBool() && k.resistance != nil && k.count > 1 && neutral > 0 {
+				neutral = min(neutral, k.count)
 				kept := slices.Delete(listIndexes(k.count), neutral-1, neutral)
 				k.setImpedance(k.buildImpedance(k.frequencyHz).reduceTo(kept))
 				k.capacitanceNF, neutral = k.capacitanceNF.selectIndexes(kept), 0
@@ -147,11 +161,34 @@ func (c *circuit) readLineCode(reference value) conductors {
 func (c *circuit) readLine(object *dss.Object) {
 	k, l := c.newConductors(), &line{}
 	var busTexts [2]string
+	var spacing *layout
+	var spacingValue value
 	// unitMetres converts the length for a line code or a geometry. Any other impedance resets it.
 	length, unitMetres, statedUnitMetres, earth, isShared := 1.0, 0.0, 0.0, c.readEarth(object), false
+	// sequenceCommand has set a sequence value from which OpenDSS has yet to derive the matrices, if it is not MaxInt.
+	sequenceCommand, hasCapacitance := math.MaxInt, false
+	deriveMatrices := func() {
+		if k.resistance != nil && length > switchLength {
+			c.addNote("warning: as in OpenDSS, a line's sequence values or switch=yes replace a later matrix", object.Name)
+		}
+		if k.resistance = nil; !hasCapacitance && unitMetres != 0 { // OpenDSS then takes it to be for 1,000 ft.
+			k.c1, k.c0 = k.c1*unitMetres/(1000*footMetres), k.c0*unitMetres/(1000*footMetres)
+		}
+		sequenceCommand, hasCapacitance = math.MaxInt, true
+	}
 	for _, v := range c.listValues(object) {
+		if index, _ := slices.BinarySearch(c.solves, sequenceCommand); index < len(c.solves) && c.solves[index] < v.Command {
+			deriveMatrices()
+		}
+		previous := k
 		if k.applyValue(v, true) {
-			unitMetres, k.unitMetres, isShared = 0, 0, false
+			if unitMetres, k.unitMetres, isShared = 0, 0, false; k.resistance == nil {
+				sequenceCommand = v.Command
+			}
+			spacing = nil
+			hasCapacitance = hasCapacitance || v.Name[0] == 'c' || v.Name[0] == 'b'
+		} else if k.count != previous.count {
+			sequenceCommand = math.MaxInt
 		}
 		switch v.Name {
 		case "bus1", "bus2":
@@ -163,17 +200,38 @@ func (c *circuit) readLine(object *dss.Object) {
 				k.unitMetres = unitMetres
 			}
 		case "linecode":
-			k, isShared = c.readLineCode(v), true
+			spacing = nil
+			if k, isShared = c.readLineCode(v), true; k.resistance == nil {
+				sequenceCommand = math.MaxInt
+			} else {
+				k.sequenceValues = previous.sequenceValues
+			}
 		case "geometry":
-			k, isShared = c.readGeometry(v, earth), true
+			k, isShared, sequenceCommand, spacing = c.readGeometry(v, earth), true, math.MaxInt, nil
+			k.sequenceValues, k.earthReturn = previous.sequenceValues, previous.earthReturn
+		case "spacing":
+			spacing, spacingValue, sequenceCommand = readSpacing(v), v, math.MaxInt
+		case "wires", "cncables", "tscables":
+			if spacing == nil {
+				v.reportProblem("needs a spacing before it")
+			} else {
+				spacing.setWires(v)
+				k.ampacity = spacing.getAmpacity()
+			}
 		case "switch":
 			if l.isSwitch = v.parseBool(); l.isSwitch {
 				k.r1, k.x1, k.r0, k.x0, k.c1, k.c0, k.resistance, k.unitMetres = 1, 1, 1, 1, 1.1, 1, nil, 0
-				length, unitMetres, statedUnitMetres, isShared = 0.001, 0, 0, false
+				spacing = nil
+				length, unitMetres, statedUnitMetres, isShared, sequenceCommand = switchLength, 0, 0, false, v.Command
 			}
-		default:
-			v.refuseAny("spacing", "wires", "cncables", "tscables")
 		}
+	}
+	if spacing != nil {
+		rating := k.ampacity
+		k = spacing.buildConductors(spacingValue, earth)
+		k.ampacity = rating
+	} else if sequenceCommand != math.MaxInt {
+		deriveMatrices()
 	}
 	l.lengthMetres = length * cmp.Or(statedUnitMetres, k.unitMetres)
 	if unitMetres != 0 && k.unitMetres != 0 {
@@ -182,7 +240,8 @@ func (c *circuit) readLine(object *dss.Object) {
 	k.fillMatrices(true)
 	l.impedance = k.buildImpedance(c.frequencyHz).scaleBy(complex(length, 0))
 	l.charging = k.capacitanceNF.scaleBy(complex(0, 2*math.Pi*c.frequencyHz*1e-9*length))
-	l.ratingA, l.hasDefaultRating = cmp.Or(k.ratingA, defaultRatingA), k.ratingA == 0
+	l.ratingA = selectLowerRating(cmp.Or(k.ratingA, defaultRatingA), k.seasonalA)
+	l.hasDefaultRating = k.ratingA == 0 && l.ratingA == defaultRatingA
 	c.addLine(object, l, busTexts)
 }
 
@@ -228,12 +287,13 @@ func (c *circuit) readReactor(object *dss.Object) {
 		case "z":
 			z := v.parseComplex()
 			r, x = real(z), imag(z)
+		case "basefreq":
+			v.requireBaseFrequency()
 		case "lmh":
 			x = v.parseNumber() * 2 * math.Pi * c.frequencyHz / 1000
 		default:
 			v.assignNumber(map[string]*float64{"r": &r, "x": &x})
 			rating.applyRating(v)
-			v.refuseAny("rmatrix", "xmatrix", "parallel", "rp", "z1", "z2", "z0")
 		}
 	}
 	if math.IsNaN(x) {

@@ -15,6 +15,21 @@ const (
 // ampacity holds `normamps` and `emergamps`. 0 is unset.
 type ampacity struct {
 	ratingA, emergencyA float64
+	// seasonalA is the lowest of `ratings`, if those apply.
+	seasonalA float64
+}
+
+// selectLowerRating returns the lower of two ratings, of which 0 is unset.
+func selectLowerRating(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// parseSeasonalRating returns the lowest of an array of ratings, or 0 without `Set SeasonRating=yes`.
+func (v value) parseSeasonalRating() (lowest float64) {
+	for _, element := range v.splitArray() {
+		if v.circuit.hasSeasonalRatings {
+			lowest = selectLowerRating(lowest, max(0, element.parseNumber()))
+		}
+	}
+	return lowest
 }
 
 // applyRating keeps ratingA within a later `emergamps`, and lets no default of `emergamps` raise it.
@@ -24,6 +39,8 @@ func (a *ampacity) applyRating(v value) {
 		a.ratingA = max(0, v.parseNumber()) // OpenDSS writes -1 for unset.
 	case "emergamps":
 		a.setEmergencyRating(max(0, v.parseNumber()))
+	case "ratings":
+		a.seasonalA = v.parseSeasonalRating()
 	case dss.NormalPercentProperty:
 		if fraction := v.parsePositive() / 100; a.emergencyA > 0 {
 			a.ratingA = fraction * a.emergencyA
@@ -72,6 +89,38 @@ func (c *circuit) keepVoltageLimits(values []value, names ...string) {
 	for _, name := range names {
 		if v, isSet := findLastValue(values, name); isSet {
 			c.voltageLimits = append(c.voltageLimits, v)
+		}
+	}
+}
+
+// applyMeters lowers the rating of each EnergyMeter's element to the meter's limit, and refuses actions that edit.
+func (c *circuit) applyMeters() {
+	for _, object := range c.script.Objects {
+		if object.Class != "energymeter" {
+			continue
+		}
+		values := c.listValues(object)
+		for _, v := range values {
+			if v.Name == "action" {
+				v.parseKeyword("clear", "save", "takesample", "zonedump")
+			}
+		}
+		element, _ := findLastValue(values, "element")
+		b := c.branchByObject[c.script.FindObject(element.Value)]
+		for _, name := range []string{"kvanormal", "kvaemerg"} {
+			switch v, isSet := findLastValue(values, name); {
+			case !isSet || v.parseNumber() <= 0 || !c.isEnabled(object):
+			case b != nil && b.transformer != nil:
+				b.transformer.limit = min(b.transformer.getRatingKVA(), v.parseNumber())
+			case b != nil && b.line != nil && b.isEnergized():
+				at := b.terminals[0]
+				amps := 1000 * v.parseNumber() / convertToNeutralVolts(at.bus.kv) / float64(max(1, len(at.nodes)))
+				if b.line.ratingA == 0 || amps < b.line.ratingA {
+					b.line.ratingA, b.line.hasDefaultRating = amps, false
+				}
+			default:
+				v.reportProblem("needs an energized line or a transformer as the meter's element")
+			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package opendss
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -15,8 +14,10 @@ type shunt struct {
 	pairs [][2]int
 	// power is the total that it draws, and admittance that of one pair.
 	power, admittance complex128
-	isOff             bool
 	customers         int
+	// steps holds whether each step of a capacitor is closed.
+	steps       []bool
+	stepSiemens float64
 	// setpointVolts is the voltage of a pair that a generator holds with minKVAR to maxKVAR, or 0.
 	setpointVolts, minKVAR, maxKVAR float64
 }
@@ -54,6 +55,9 @@ func (k connection) getRatedVolts() float64 {
 
 func (c *circuit) addShunt(object *dss.Object, k connection) *shunt {
 	t := c.parseTerminal(object, k.busText, k.phaseCount, k.phaseCount+1)
+	if !k.isDelta && (object.Class == "capacitor" || object.Class == "reactor") {
+		t.nodes[k.phaseCount] = 0 // Their neutral is on bus2, so bus1 cannot name it.
+	}
 	s := &shunt{Object: object, bus: t.bus}
 	for unit := range k.phaseCount {
 		second := k.phaseCount
@@ -81,211 +85,114 @@ func computeKVAR(kw, powerFactor float64) float64 {
 	if powerFactor == 0 {
 		return 0
 	}
-	return kw * math.Sqrt(max(0, 1-powerFactor*powerFactor)) / powerFactor
+	return kw * math.Sqrt(1-powerFactor*powerFactor) / powerFactor
 }
 
 func computePowerFactor(kw, kvar float64) float64 {
-	return math.Copysign(kw/cmp.Or(math.Hypot(kw, kvar), 1), kw*kvar)
+	if kvar == 0 {
+		return 1
+	}
+	return math.Copysign(kw/math.Hypot(kw, kvar), kw*kvar)
 }
 
-// formByFactor names the property that each factor scales. Setting the factor sizes the load by that property again.
-var formByFactor = map[string]string{"allocationfactor": "xfkva", "kwhdays": "kwh", "cfactor": "kwh"}
-
-func (c *circuit) readLoad(object *dss.Object) {
-	k, form, command, isFixed := newConnection(), "kw", 0, false
-	var sizingShape *value // names a load shape in kW, if no later property has sized the load
-	numbers := map[string]float64{
-		"kw":               10,
-		"pf":               0.88,
-		"allocationfactor": 0.5,
-		"kwhdays":          30,
-		"cfactor":          4,
-		"numcust":          1,
-		"model":            1,
-	}
-	for _, v := range c.listValues(object) {
-		if v.Command != command && form == "kvar" {
-			numbers["pf"] = computePowerFactor(numbers["kw"], numbers["kvar"])
-		}
-		switch k.applyValue(v); v.Name {
-		case "kw", "kvar", "kva", "xfkva", "kwh":
-			if numbers[v.Name], form = v.parseNumber(), v.Name; form != "kvar" {
-				sizingShape = nil
-			}
-		case "allocationfactor", "kwhdays", "cfactor":
-			if numbers[v.Name] = v.parseNumber(); numbers[formByFactor[v.Name]] > 0 {
-				form, sizingShape = formByFactor[v.Name], nil
-			}
-		case "pf", "numcust", "model": // A pf does not replace a kvar.
-			numbers[v.Name] = v.parseNumber()
-		case "yearly", "daily", "duty":
-			if shape := c.script.FindObject("loadshape." + v.Value); shape != nil && c.getFlag(shape, "useactual", false) {
-				sizingShape = &v
-			}
-		case "status":
-			isFixed = v.parseKeyword("variable", "fixed", "exempt") > 0
-		}
-		command = v.Command
-	}
-	if sizingShape != nil {
-		sizingShape.reportProblem("is %.80q, a load shape with useactual=yes, whose peak replaces the load's kw. "+
-			"That is not supported; set kw after %s", sizingShape.Value, sizingShape.Name)
-	}
-	kw, powerFactor := numbers["kw"], numbers["pf"]
-	switch form {
-	case "kva":
-		kw = numbers["kva"] * math.Abs(powerFactor)
-	case "xfkva":
-		kw = numbers["xfkva"] * numbers["allocationfactor"] * math.Abs(powerFactor)
-	case "kwh":
-		kw = numbers["kwh"] / (24 * numbers["kwhdays"]) * numbers["cfactor"]
-	}
-	c.keepVoltageLimits(c.listValues(object), "vminnorm", "vminemerg")
-	s := c.addShunt(object, k)
-	if s.power, s.customers = complex(kw, computeKVAR(kw, powerFactor)), int(numbers["numcust"]); form == "kvar" {
-		s.power = complex(kw, numbers["kvar"])
-	}
-	if !isFixed {
-		s.power *= complex(c.loadFactor, 0)
-	}
-	if numbers["model"] != 1 {
+// noteVoltageDependence notes a `model` or a `balanced` that makes the power of an element depend on its voltage.
+func (c *circuit) noteVoltageDependence(object *dss.Object, model float64) {
+	if model != 1 || c.getFlag(object, "balanced", false) {
 		c.addNote("assumed: loads of any model draw their nominal power at every voltage", object.Name)
 	}
 }
 
 func (c *circuit) readCapacitor(object *dss.Object) {
-	k, steps := newConnection(), []float64{1200}
-	var states []value
+	k, stepKVAR, steps := newConnection(), 1200.0, []bool{true}
 	for _, v := range c.listValues(object) {
 		switch k.applyValue(v); v.Name {
 		case "kvar":
-			steps = nil
-			for _, element := range v.splitArray() {
-				steps = append(steps, element.parseNumber())
+			for index, element := range v.splitArray() {
+				if index == 0 {
+					stepKVAR = element.parseNumber()
+				} else if index >= len(steps) || element.parseNumber() != stepKVAR {
+					c.addNote("assumed: as in OpenDSS, a capacitor has numsteps steps of its first kvar", object.Name)
+					break
+				}
 			}
 		case "numsteps":
-			if count := v.parseCount(maxConductorCount); len(steps) == 1 {
-				steps = slices.Repeat([]float64{steps[0] / float64(count)}, count)
+			count := v.parseCount(maxConductorCount)
+			if len(steps) == 1 {
+				stepKVAR /= float64(count)
 			}
+			steps = slices.Repeat([]bool{true}, count)
 		case "states":
-			states = v.splitArray()
+			for index, element := range v.splitArray() {
+				if index < len(steps) {
+					steps[index] = element.parseNumber() != 0
+				}
+			}
+		case "basefreq":
+			v.requireBaseFrequency()
 		case "bus2":
 			if !isGround(v.Value) {
 				v.reportProblem("is %.80q, but series and ungrounded wye capacitors are not supported", v.Value)
 			}
-		default:
-			v.refuseAny("cmatrix", "cuf", "xl", "harm")
-		}
-	}
-	closedKVAR, totalKVAR := 0.0, 0.0
-	for index, kvar := range steps {
-		if totalKVAR += kvar; index >= len(states) || states[index].parseNumber() != 0 {
-			closedKVAR += kvar
 		}
 	}
 	s := c.addShunt(object, k)
-	s.isOff = closedKVAR == 0
-	s.admittance = complex(0, 1000*cmp.Or(closedKVAR, totalKVAR)/float64(k.phaseCount)/math.Pow(k.getRatedVolts(), 2))
+	s.steps, s.stepSiemens = steps, 1000*stepKVAR/float64(k.phaseCount)/math.Pow(k.getRatedVolts(), 2)
+	s.sumSteps()
+}
+
+// sumSteps sets the admittance of a capacitor to that of its closed steps.
+func (s *shunt) sumSteps() {
+	s.admittance = 0
+	for _, isClosed := range s.steps {
+		if isClosed {
+			s.admittance += complex(0, s.stepSiemens)
+		}
+	}
 }
 
 func (c *circuit) readGenerator(object *dss.Object) {
-	k := newConnection()
+	k, isFixed, dispatchLevel := newConnection(), false, math.Inf(1)
 	kw, kvar, powerFactor, model, setpointPU, minKVAR, maxKVAR := 1000.0, 60.0, 0.88, 1.0, 1.0, -120.0, 120.0
+	threshold := 0.0
 	for _, v := range c.listValues(object) {
-		k.applyValue(v)
-		v.refuseAny("usermodel")
-		if v.assignNumber(map[string]*float64{"kw": &kw, "pf": &powerFactor}) {
-			kvar = computeKVAR(kw, powerFactor)
-		} else if v.assignNumber(map[string]*float64{"kvar": &kvar}) {
-			powerFactor = computePowerFactor(kw, kvar)
-		} else {
-			v.assignNumber(
-				map[string]*float64{"model": &model, "vpu": &setpointPU, "minkvar": &minKVAR, "maxkvar": &maxKVAR},
-			)
-			continue
+		switch k.applyValue(v); v.Name {
+		case "kw", "pf":
+			if !v.assignNumber(map[string]*float64{"kw": &kw}) {
+				powerFactor = v.parsePowerFactor()
+			}
+			if powerFactor != 0 {
+				kvar = computeKVAR(kw, powerFactor)
+			}
+			minKVAR, maxKVAR = -2*math.Abs(kvar), 2*math.Abs(kvar)
+		case "kvar", dss.PeakProperty:
+			if !v.assignNumber(map[string]*float64{"kvar": &kvar}) {
+				kw, kvar = real(v.parseComplex()), imag(v.parseComplex())
+			}
+			powerFactor, minKVAR, maxKVAR = computePowerFactor(kw, kvar), -2*math.Abs(kvar), 2*math.Abs(kvar)
+		case "status":
+			isFixed = v.parseKeyword("variable", "fixed") == 1
+		case "dispmode":
+			levels := [...]float64{math.Inf(1), c.loadFactor, c.priceSignal}
+			dispatchLevel = levels[v.parseKeyword("default", "loadlevel", "price")]
+		default:
+			v.assignNumber(map[string]*float64{
+				"model": &model, "vpu": &setpointPU, "minkvar": &minKVAR, "maxkvar": &maxKVAR, "dispvalue": &threshold,
+			})
 		}
-		minKVAR, maxKVAR = -2*math.Abs(kvar), 2*math.Abs(kvar)
 	}
 	s := c.addShunt(object, k)
-	if s.power = -complex(kw*c.generationFactor, kvar*c.generationFactor); model == 3 {
-		s.setpointVolts, s.minKVAR, s.maxKVAR = setpointPU*k.getRatedVolts(), minKVAR, maxKVAR
-		c.addNote("assumed: generators with voltage control keep the reactive power of the normal state", object.Name)
+	if threshold > 0 && dispatchLevel < threshold && !c.getFlag(object, "forceon", false) {
+		return
 	}
-}
-
-// inverter holds the numbers of a PVSystem or a Storage, by property.
-type inverter struct {
-	connection
-	numbers map[string]float64
-	// hasFixedKVAR is set if `kvar` follows the last `pf`.
-	hasFixedKVAR bool
-}
-
-// applyValue reads a property of the connection, or one that has a default in numbers.
-func (i *inverter) applyValue(v value) {
-	i.connection.applyValue(v)
-	v.refuseAny("effcurve", "p-tcurve", "usermodel", "kvarmax", "kvarmaxabs")
-	if _, isRead := i.numbers[v.Name]; isRead {
-		i.numbers[v.Name] = v.parseNumber()
+	if s.power = -complex(kw, kvar); !isFixed {
+		s.power *= complex(c.generationFactor, 0)
 	}
-	if v.Name == "kvar" || v.Name == "pf" {
-		i.hasFixedKVAR = v.Name == "kvar"
+	if model != 3 {
+		c.noteVoltageDependence(object, model)
+		return
 	}
-}
-
-// computeOutput returns the power at kw, within kva. Reactive power has priority.
-func (i *inverter) computeOutput(kw, kva float64) complex128 {
-	kvar := i.numbers["kvar"]
-	if !i.hasFixedKVAR {
-		kvar = computeKVAR(kw, i.numbers["pf"])
-	}
-	kvar = min(max(kvar, -kva), kva)
-	return complex(math.Copysign(min(math.Abs(kw), math.Sqrt(kva*kva-kvar*kvar)), kw), kvar)
-}
-
-func (c *circuit) readPVSystem(object *dss.Object) {
-	n := map[string]float64{"irradiance": 1, "pmpp": 500, "%pmpp": 100, "kva": 500, "%cutout": 20, "pf": 1, "kvar": 0}
-	i := inverter{connection: newConnection(), numbers: n}
-	for _, v := range c.listValues(object) {
-		i.applyValue(v)
-	}
-	kw := n["pmpp"] * min(n["irradiance"], n["%pmpp"]/100)
-	if n["pmpp"]*n["irradiance"] < n["kva"]*n["%cutout"]/100 {
-		kw = 0
-	}
-	c.addShunt(object, i.connection).power = -i.computeOutput(kw, n["kva"])
-}
-
-func (c *circuit) readStorage(object *dss.Object) {
-	const idling, charging, discharging = 0, 1, 2
-	n := map[string]float64{
-		"kwrated": 25, "kva": 0, "kwhrated": 50, "%stored": 100, "%reserve": 20, "%discharge": 100, "%charge": 100,
-		"%idlingkw": 1, "pf": 1, "kvar": 0,
-	}
-	i, state := inverter{connection: newConnection(), numbers: n}, idling
-	for _, v := range c.listValues(object) {
-		switch i.applyValue(v); v.Name {
-		case "state":
-			state = v.parseKeyword("idl", "charg", "discharg")
-		case "kwhrated":
-			n["%stored"] = 100
-		case "kwhstored":
-			n["%stored"] = 100 * v.parseNumber() / n["kwhrated"]
-		case "kw":
-			if percent := 100 * v.parseNumber() / n["kwrated"]; percent > 0 {
-				state, n["%discharge"] = discharging, percent
-			} else if state = idling; percent < 0 {
-				state, n["%charge"] = charging, -percent
-			}
-		}
-	}
-	percent := -n["%idlingkw"]
-	if state == discharging && n["%stored"] > n["%reserve"] {
-		percent = n["%discharge"]
-	} else if state == charging && n["%stored"] < 100 {
-		percent = -n["%charge"]
-	}
-	c.addShunt(object, i.connection).power = -i.computeOutput(n["kwrated"]*percent/100, cmp.Or(n["kva"], n["kwrated"]))
+	s.setpointVolts, s.minKVAR, s.maxKVAR = setpointPU*k.getRatedVolts(), minKVAR, maxKVAR
+	c.addNote("assumed: generators with voltage control keep the reactive power of the normal state", object.Name)
 }
 
 // isNeutralGrounding reports an impedance from a neutral's node to ground.

@@ -103,7 +103,7 @@ func (c *circuit) buildCircuitMatrix() sparse.Matrix {
 
 func (s *shunt) addToMatrix(matrix sparse.Matrix) {
 	for _, pair := range s.pairs {
-		if y := s.admittance; y != 0 && !s.isOff {
+		if y := s.admittance; y != 0 {
 			addAdmittance(matrix, []int{s.bus.getIndex(pair[0]), s.bus.getIndex(pair[1])}, dense{{y, -y}, {-y, y}})
 		}
 	}

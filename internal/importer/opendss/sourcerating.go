@@ -1,7 +1,6 @@
 package opendss
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/cmplx"
@@ -51,15 +50,15 @@ func (e *emitter) getTerminalRatingKVA(b *branch, index int) (kva float64) {
 		if len(t.windings) == 2 {
 			index = 1
 		}
-		return t.getRatingKVA() * min(1, t.windings[index].kva/t.windings[0].kva)
+		return t.getWindingRatingKVA(index)
 	}
 	e.noteLineRating(b)
-	ratingA, at := math.Inf(1), b.terminals[index]
-	for _, amps := range [...]float64{b.line.ratingA, b.line.devices[0].RatingA, b.line.devices[1].RatingA} {
-		ratingA = min(ratingA, cmp.Or(amps, ratingA))
+	ratingA, at := b.line.ratingA, b.terminals[index]
+	for _, device := range b.line.devices {
+		ratingA = selectLowerRating(ratingA, device.RatingA)
 	}
 	for _, node := range at.nodes {
-		if isPhase(node) && !math.IsInf(ratingA, 1) {
+		if isPhase(node) {
 			kva += ratingA * min(cmplx.Abs(e.getVolts(at.bus, [2]int{node})), convertToNeutralVolts(at.bus.kv)) / 1000
 		}
 	}
@@ -110,7 +109,7 @@ func (e *emitter) rateSources(buses []*bus, upstream sparse.Factorization) {
 	for _, limit := range limits {
 		for position, index := range limit.sourceIndexes {
 			kva := limit.ratingKVA / limit.shares[position]
-			records[index].RatingKVA = min(kva, cmp.Or(records[index].RatingKVA, kva))
+			records[index].RatingKVA = selectLowerRating(records[index].RatingKVA, kva)
 		}
 	}
 	loadByBus := map[*bus]complex128{}

@@ -49,6 +49,11 @@ func (c *circuit) traceSupply() {
 					continue
 				} else if b.line != nil {
 					reachNode(b, 1-index, b.terminals[1-index].nodes[conductor], from.bus.kv)
+					for other, node := range b.terminals[1-index].nodes {
+						if t.nodes[other] == 0 && node > 3 && b.terminals[1-index].bus.isNodeUsed(node, b) {
+							reachNode(b, 1-index, node, from.bus.kv) // a neutral that starts at ground
+						}
+					}
 				} else if b.transformer != nil {
 					c.visitWindings(b, index, reachNode)
 				}
@@ -61,6 +66,18 @@ func (c *circuit) traceSupply() {
 	}
 	c.voltages = make([]complex128, nodeCount)
 	c.removeDeadParts()
+	c.traceGrounding()
+}
+
+// isNodeUsed reports that a shunt, or a branch other than excluded, is on a node of the bus.
+func (b *bus) isNodeUsed(node int, excluded *branch) bool {
+	return slices.ContainsFunc(b.shunts, func(s *shunt) bool {
+		return slices.ContainsFunc(s.pairs, func(pair [2]int) bool { return slices.Contains(pair[:], node) })
+	}) || slices.ContainsFunc(b.branches, func(other *branch) bool {
+		return other != excluded && slices.ContainsFunc(other.terminals, func(t terminal) bool {
+			return t.bus == b && slices.Contains(t.nodes, node)
+		})
+	})
 }
 
 // visitWindings calls reachNode for each node of a transformer that is supplied at one winding.

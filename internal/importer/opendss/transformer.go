@@ -16,9 +16,8 @@ type transformer struct {
 	// reactances lists the pairs of windings in the order 12, 13, ... 23, ...
 	reactances                                   []float64
 	noLoadLoss, magnetizing, antiFloatPPM, limit float64
+	seasonalKVA                                  float64
 	isLowSideLeading                             bool
-	// tapCommand is the last command that set a tap.
-	tapCommand int
 }
 
 type winding struct {
@@ -29,16 +28,18 @@ type winding struct {
 	control                                 *regulatorControl
 }
 
-func (t *transformer) resizeWindings(count int) {
-	for len(t.windings) < count {
-		t.windings = append(t.windings, winding{
-			kv: 12.47, kva: 1000, resistance: 0.2, neutralR: -1, tap: 1, minTap: 0.9, maxTap: 1.1, tapCount: 32,
-		})
+// resetWindings gives the transformer count windings with the default values. They keep their buses.
+func (t *transformer) resetWindings(count int) {
+	windings := slices.Repeat([]winding{{
+		kv: 12.47, kva: 1000, resistance: 0.2, neutralR: -1, tap: 1, minTap: 0.9, maxTap: 1.1, tapCount: 32,
+	}}, count)
+	for index := range min(count, len(t.windings)) {
+		windings[index].busText = t.windings[index].busText
 	}
 	for len(t.reactances) < count*(count-1)/2 {
 		t.reactances = append(t.reactances, 30)
 	}
-	t.windings, t.active = t.windings[:count], 0
+	t.windings, t.active = windings, min(t.active, count-1)
 }
 
 // windingPropertyByArray names the property of one winding that each array sets for all.
@@ -60,7 +61,7 @@ func (t *transformer) applyWindingValue(w *winding, name string, v value) {
 			t.limit = 0
 		}
 	case "tap":
-		w.tap, t.tapCommand = v.parsePositive(), v.Command
+		w.tap = v.parsePositive()
 	case "%r":
 		w.resistance = v.parseNumber()
 	case "numtaps":
@@ -86,11 +87,21 @@ func (t *transformer) applyValue(v value) {
 	case "phases":
 		t.phaseCount = v.parseCount(3)
 	case "windings":
-		t.resizeWindings(max(2, v.parseCount(maxConductorCount)))
+		t.resetWindings(max(2, v.parseCount(maxConductorCount)))
 	case "wdg":
 		t.active = v.parseCount(len(t.windings)) - 1
 	case "like":
-		t.active = 0
+		t.active, t.isLowSideLeading = 0, false
+	case "basefreq":
+		v.requireBaseFrequency()
+	case solvedTapProperty, tapNumberProperty:
+		if pair := v.parseComplex(); int(real(pair)) <= len(t.windings) {
+			w, tap := &t.windings[int(real(pair))-1], imag(pair)
+			if v.Name == tapNumberProperty {
+				tap = min(max((w.minTap+w.maxTap)/2+tap*w.getTapStep(), w.minTap), w.maxTap)
+			}
+			w.tap = tap
+		}
 	case "kva":
 		if t.active == 0 || len(t.windings) == 2 {
 			for index := range t.windings {
@@ -108,6 +119,8 @@ func (t *transformer) applyValue(v value) {
 	case "%loadloss":
 		t.windings[0].resistance = v.parseNumber() / 2
 		t.windings[1].resistance = t.windings[0].resistance
+	case "ratings":
+		t.seasonalKVA = v.parseSeasonalRating()
 	case "emerghkva":
 		if kva := v.parseNumber(); kva > 0 && kva < t.getRatingKVA() {
 			t.limit = kva
@@ -127,13 +140,14 @@ func (t *transformer) applyValue(v value) {
 		for index := range min(len(t.windings), len(code.windings)) {
 			code.windings[index].busText = t.windings[index].busText
 		}
-		*t, t.active = *code, 0
+		code.active, code.isLowSideLeading = min(t.active, len(code.windings)-1), t.isLowSideLeading
+		*t = *code
 	}
 }
 
 func newTransformer(values []value) *transformer {
 	t := &transformer{phaseCount: 3, reactances: []float64{7, 35, 30}, antiFloatPPM: 1}
-	t.resizeWindings(2)
+	t.resetWindings(2)
 	for _, v := range values {
 		t.applyValue(v)
 	}
@@ -149,8 +163,15 @@ func (c *circuit) readTransformer(object *dss.Object) {
 	c.addBranch(b, t.phaseCount)
 }
 
-// getRatingKVA returns `normhkva`, or else the nameplate rating.
-func (t *transformer) getRatingKVA() float64 { return cmp.Or(max(0, t.limit), t.windings[0].kva) }
+// getRatingKVA returns `normhkva`, or else the nameplate rating, within the seasonal ones.
+func (t *transformer) getRatingKVA() float64 {
+	return selectLowerRating(cmp.Or(max(0, t.limit), t.windings[0].kva), t.seasonalKVA)
+}
+
+// getWindingRatingKVA returns the transformer's rating, lowered for a winding that is smaller than the first.
+func (t *transformer) getWindingRatingKVA(index int) float64 {
+	return t.getRatingKVA() * min(1, t.windings[index].kva/t.windings[0].kva)
+}
 
 // getRatedVolts returns the voltage of one coil of a winding at tap 1.
 func (t *transformer) getRatedVolts(index int) float64 {
@@ -244,7 +265,7 @@ func (b *branch) getCoilNodes(index, unit int) [2]int {
 // getNominalKV returns the line-to-line voltage of the system for which a winding is rated.
 func (b *branch) getNominalKV(index int) float64 {
 	kv := b.transformer.windings[index].kv
-	if nodes := b.getCoilNodes(index, 0); b.transformer.phaseCount == 1 && (!isPhase(nodes[0]) || !isPhase(nodes[1])) {
+	if b.transformer.phaseCount == 1 && b.hasNeutral(index) {
 		return kv * math.Sqrt(3)
 	}
 	return kv

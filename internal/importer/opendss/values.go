@@ -37,10 +37,43 @@ func (v value) reportProblem(format string, arguments ...any) {
 	v.circuit.problems.Addf("%v: %v: %s %s", v.Location, v.object, v.Name, fmt.Sprintf(format, arguments...))
 }
 
-// refuseAny reports v if it is one of names, which would change the solution and are not modelled.
-func (v value) refuseAny(names ...string) {
-	if slices.Contains(names, v.Name) {
-		v.reportProblem("is not supported")
+// refuseUnsupported reports, once, each property of object that is neither applied nor inert.
+func (c *circuit) refuseUnsupported(object *dss.Object) {
+	if c.isChecked[object] {
+		return
+	}
+	c.isChecked[object] = true
+	for _, p := range object.ListUnsupported() {
+		value{p, object, c}.reportProblem("is not supported, and is %.80q", p.Value)
+	}
+}
+
+// listEdits returns the properties of object, grouped by the line that sets them. OpenDSS derives an object's other
+// quantities after each line, so the next line starts from those.
+func (c *circuit) listEdits(object *dss.Object) (edits [][]value) {
+	values, start := c.listValues(object), 0
+	for end := 1; end <= len(values); end++ {
+		if end == len(values) || values[end].Location != values[start].Location ||
+			values[end].Command != values[start].Command {
+			edits, start = append(edits, values[start:end]), end
+		}
+	}
+	return edits
+}
+
+func (v value) parsePowerFactor() float64 {
+	if number := v.parseNumber(); math.Abs(number) <= 1 {
+		return number
+	}
+	v.reportProblem("is %.80q, expected -1 to 1", v.Value)
+	return 1
+}
+
+// requireBaseFrequency refuses a frequency that is not the circuit's, for an element that is not scaled to it.
+func (v value) requireBaseFrequency() {
+	if v.parsePositive() != v.circuit.frequencyHz {
+		v.reportProblem("is %.80q, but the circuit is at %g Hz; change that with `Set DefaultBaseFrequency` "+
+			"before `New Circuit`", v.Value, v.circuit.frequencyHz)
 	}
 }
 
@@ -150,6 +183,7 @@ func (v value) findReference(class string) (values []value, key referenceKey) {
 		v.reportProblem("is %.80q, but no %s has that name", v.Value, class)
 		return nil, key
 	}
+	v.circuit.refuseUnsupported(object)
 	values = slices.DeleteFunc(v.circuit.listValues(object), func(p value) bool { return p.Command > v.Command })
 	return values, referenceKey{object, len(values)}
 }

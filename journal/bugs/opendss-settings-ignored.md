@@ -1,0 +1,13 @@
+# The OpenDSS import ignored or misread settings
+
+Found by a tester (a model), who compared the import with DSS C-API 0.14.5. Fifteen scripts were misread with no note, such as 10 kW for 1,800, and seven ordinary ones were refused.
+
+**Cause.** Readers picked the properties that they knew and ignored the rest. They also read final values, where the engine keeps state from line to line and from one `Solve` to the next.
+
+**Fix.** The engine's own tables of commands, options and properties are marked as applied or inert, and anything else is refused. Loads, sources and inverters derive their quantities after each line. A device's moves, `tapnum` and the taps and steps of an earlier `Solve` are written into their element in command order, which replaces three special cases. Capacitors switch by step. Parallel transformers, shapes in kW, efficiency curves, line spacings, tape shields and ungrounded sections import.
+
+**Cost.** Up to eight more solutions for a script that changes after a `Solve`, and one more check if it has regulators. Unknown options and some settings that were ignored are now refused. Loads can change, so networks must be imported again.
+
+**Test.** `TestOpenDSSAgreesWithItsEngine` with the engine's recorded solutions, `TestOpenDSSRefusesWhatItDoesNotApply`, `TestOpenDSSNotesWhatMaySurprise` and `TestOpenDSSAcceptsOrdinaryText`. The test of Carson's equations now sets `earthmodel` before its lines, as the engine needs.
+
+**Failed attempts.** With the tester's finds fixed from the engine's source, 200 of 400 scripts of `tools/compare_opendss.py` still differed. The causes were `~` after `like`, which edits the original, sequence values that outlive a matrix, and the engine counting the steps of a delta bank several times. The import follows the first two with a warning. It does not follow the third, which the generator omits. The engine crashes on an `XYCurve` with `points`, so that form was not compared.
