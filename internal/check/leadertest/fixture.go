@@ -158,12 +158,12 @@ func (f *Fixture) ReplaceCabinets(ids ...string) {
 	}
 }
 
-// ReplaceSwitchElectronics is ReplaceCabinets for switches whose controllers keep their disks, and whose new
-// electronics do not know the cause of the last move.
-func (f *Fixture) ReplaceSwitchElectronics(ids ...string) {
+// ReplaceSwitchElectronics is ReplaceCabinets for switches whose controllers keep their disks. Without keepsCause,
+// the new electronics do not know the cause of the last move.
+func (f *Fixture) ReplaceSwitchElectronics(keepsCause bool, ids ...string) {
 	for _, id := range ids {
 		c := &f.Cabinets[f.Model.SwitchByID[id]]
-		c.store.isKept, c.hidesFirstCause = true, true
+		c.store.isKept, c.hidesFirstCause = true, !keepsCause
 	}
 	f.ReplaceCabinets(ids...)
 }

@@ -44,20 +44,21 @@ func (o *Observer) holdLostOpen(sw grid.SwitchIndex, epoch uint64) {
 	o.MovedSwitches = append(o.MovedSwitches, sw)
 }
 
-// hasUnrecordedLostMove reports that sw is open, that a new cabinet has erased the events since the log's, and that
-// its controller has taken a command which a restore or a takeover has lost. That command, or a crew after it, may
-// have opened sw, even if the log has it open too. The call must precede the replacement of the record by start.
+// hasUnrecordedLostMove reports that a person may have opened sw since a restore's backup, even if that has it open
+// too, and that a new cabinet has erased those events. Either its controller has taken a command that the log lacks,
+// or start names another cause than the log. The call must precede the replacement of the record by start.
 func (o *Observer) hasUnrecordedLostMove(sw grid.SwitchIndex, start *switchio.Event) bool {
 	record, status := o.Draft.Switch(sw), &o.Links.Link(sw).Status
-	if start.Closed || record.Cabinet == 0 || record.Cabinet == status.Cabinet || !record.Unverified ||
-		start.Cause != switchio.CauseNone || !o.Draft.PrecedesRestore(status.Epoch) {
+	isAutomatic := start.Cause == switchio.CauseProtection || start.Cause == switchio.CauseGrant
+	if start.Closed || isAutomatic || record.Cabinet == 0 || record.Cabinet == status.Cabinet || !record.Unverified {
 		return false
 	}
-	loggedEpoch := record.Pending.GetEpoch()
+	loggedEpoch, loggedCause := record.Pending.GetEpoch(), switchio.CauseNone
 	for _, event := range o.Draft.Observation(sw).Events {
-		loggedEpoch = max(loggedEpoch, event.Epoch)
+		loggedEpoch, loggedCause = max(loggedEpoch, event.Epoch), event.Cause
 	}
-	return status.Epoch > loggedEpoch
+	return status.Epoch > loggedEpoch && o.Draft.PrecedesRestore(status.Epoch) ||
+		start.Cause == switchio.CauseManual && loggedCause != switchio.CauseManual && loggedCause != switchio.CauseNone
 }
 
 // holdUnrecordedLostMove also holds the dead segments that sw cuts off, since their logged outage may have ended.

@@ -98,11 +98,14 @@ func TestLoggedOpenAfterARestoreHoldsNothing(t *testing.T) {
 	leadertest.ExpectEqual(t, "the hold of a12 or a23", f.GetSwitch("a12").Held || f.GetSwitch("a23").Held, false)
 }
 
-// The backup and the new cabinet both show a23 open. Only its controller's epoch shows that it has moved in between.
+// The backup and the new cabinet both show a23 open. Only its controller's epoch, or the cause,
+// shows that it has moved in between.
 func TestLostCloseBeforeAnUnrecordedOpenHoldsTheSwitch(t *testing.T) {
-	for name, openAgain := range map[string]func(*leadertest.Fixture){
-		"by an operator": func(f *leadertest.Fixture) { f.OpenSwitch("a23") },
-		"by hand":        func(f *leadertest.Fixture) { f.MoveByHand("a23", scenario.PositionOpen) },
+	for name, c := range map[string]struct{ isByHand, keepsEpoch, keepsCause bool }{
+		"by an operator":              {keepsEpoch: true},
+		"by an operator with a cause": {keepsEpoch: true, keepsCause: true},
+		"by hand":                     {isByHand: true, keepsEpoch: true},
+		"by hand with no epoch":       {isByHand: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := leadertest.StartFixture(t)
@@ -112,9 +115,16 @@ func TestLostCloseBeforeAnUnrecordedOpenHoldsTheSwitch(t *testing.T) {
 			backup := f.TakeBackup()
 			resumeClosing(f)
 			leadertest.ExpectEqual(t, "whether a23 has closed", f.GetSwitch("a23").Closed, true)
-			openAgain(f)
-			f.AdvanceTime(leadertest.SettleTime)
-			f.ReplaceSwitchElectronics(leadertest.FeederASwitches...)
+			if c.isByHand {
+				f.MoveByHand("a23", scenario.PositionOpen)
+			} else {
+				f.OpenSwitch("a23")
+			}
+			if f.AdvanceTime(leadertest.SettleTime); c.keepsEpoch {
+				f.ReplaceSwitchElectronics(c.keepsCause, leadertest.FeederASwitches...)
+			} else {
+				f.ReplaceCabinets(leadertest.FeederASwitches...)
+			}
 			f.RestoreBackup(backup)
 			f.Records = nil
 			resumeClosing(f)
