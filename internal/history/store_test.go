@@ -218,23 +218,31 @@ func TestReplayKeepsTheEventsThatAnotherReleaseDerived(t *testing.T) {
 	}
 }
 
+// Whether Pebble panics in another format depends on the contents.
 func TestDamagedTableVersionSetsTheDatabaseAside(t *testing.T) {
-	log, config := buildStories(30), newMemoryConfig()
-	for range 2 { // The second opening moves the events to a table.
+	log, config := buildStories(40), newMemoryConfig()
+	for end := 7; end < len(log); end += 13 { // Each opening moves the earlier events to a table.
 		f := openRecorder(t, config, 0)
-		f.applyEntries(log, 0)
+		f.applyEntries(log[:end], 0)
+		expected := f.listTexts("")
 		f.Store.close()
-	}
-	for _, name := range listFiles(t, config.FS, memoryPath, ".sst") {
-		file, err := config.FS.Open(memoryPath + "/" + name)
-		check(t, err)
-		data, err := io.ReadAll(file)
-		check(t, err)
-		data[len(data)-12] ^= 1
-		writeFile(t, config.FS, memoryPath+"/"+name, data)
-	}
-	openRecorder(t, config, 0)
-	if len(listFiles(t, config.FS, "/", "damaged")) != 1 {
-		t.Error("the database was not set aside")
+		for _, name := range listFiles(t, config.FS, memoryPath, ".sst") {
+			damaged, path := cloneDisk(config, 100, 0), memoryPath+"/"+name
+			file, err := damaged.FS.Open(path)
+			check(t, err)
+			data, err := io.ReadAll(file)
+			check(t, err)
+			data[len(data)-12] ^= 1
+			writeFile(t, damaged.FS, path, data)
+			reopened := openRecorder(t, damaged, 0)
+			if reopened.scanAll() != nil {
+				reopened.Store.openIfDue()
+			}
+			isSetAside := len(listFiles(t, damaged.FS, "/", "damaged")) == 1
+			if !isSetAside && len(reopened.listTexts("")) != len(expected) { // The table may be obsolete.
+				t.Errorf("%s: events are missing, and the database was not set aside", name)
+			}
+			reopened.Store.close()
+		}
 	}
 }
