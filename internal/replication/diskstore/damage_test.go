@@ -1,6 +1,7 @@
 package diskstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -105,4 +106,33 @@ func TestDamagedDeletedEntryLosesNothing(t *testing.T) {
 		t.Errorf("the store holds %.200s, expected %.200s", actual, expected)
 	}
 	requireNoError(t, store.Close())
+}
+
+func TestDamagedSnapshotIsFoundWithoutASearchForTheBit(t *testing.T) {
+	directory, data := t.TempDir(), make([]byte, 200<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	store := openStore(t, vfs.Default, directory)
+	requireNoError(t, errors.Join(store.Save(replication.Update{
+		State: replication.State{WriteCounts: []uint64{1}}, LastIndex: 1, Sync: true,
+		Snapshot: &replication.Snapshot{Index: 1, Term: 1, Data: data},
+	}), store.database.Flush(), store.Close()))
+	store = openStore(t, vfs.Default, directory)
+	if contents, err := store.Load(); err != nil || !bytes.Equal(contents.Snapshot.Data, data) {
+		t.Fatalf("the intact snapshot has %d bytes, with the error %v", len(contents.Snapshot.Data), err)
+	}
+	requireNoError(t, store.Close())
+
+	paths, err := filepath.Glob(filepath.Join(directory, databaseName, "*.sst"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.Size() > int64(len(data)) {
+			flipBit(t, path, len(data)/2, 0)
+		}
+	}
+	store, err = OpenReadOnly(directory)
+	requireNoError(t, err)
+	defer store.Close()
+	if _, err := store.Load(); !isCorruption(err) || !strings.Contains(err.Error(), "large block") {
+		t.Errorf("Load returned %v, expected corruption of a large block", err)
+	}
 }

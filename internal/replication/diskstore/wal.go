@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"fenmark.example/fenmark/internal/util/pebblefs"
 )
 
 // Pebble does not record which write-ahead log must exist, and takes damage in the last block
@@ -99,8 +100,7 @@ func parseChunk(data []byte, offset int, logNumber uint32) (byteCount int, start
 	if byteCount += int(binary.LittleEndian.Uint16(chunk[4:])); byteCount > len(chunk) {
 		return 0, false
 	}
-	const maskDelta = 0xa282ead8
-	if sum := crc32.Checksum(chunk[6:byteCount], checksumTable); (sum>>15|sum<<17)+maskDelta != binary.LittleEndian.Uint32(chunk) {
+	if pebblefs.ComputeChecksum(chunk[6:byteCount]) != binary.LittleEndian.Uint32(chunk) {
 		return 0, false
 	}
 	return byteCount, (chunk[6]-firstRecyclableChunkType)%chunkTypeCount < recordStartTypeCount

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
+	"math/bits"
 	"os"
 	"regexp"
 	"strings"
@@ -19,6 +21,8 @@ const (
 	tableVersion = 5
 	// versionEndBytes is the distance of the version from the end of a table. An 8-byte magic number follows it.
 	versionEndBytes = 12
+	// minCheckedBlockBytes exceeds every read that is not of one block, such as that of a footer.
+	minCheckedBlockBytes = 32 << 10
 )
 
 // Checked refuses a table whose version is damaged. No checksum covers that field, and Pebble would panic while it
@@ -34,7 +38,32 @@ func (fs Checked) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err := checkTableVersion(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), file.Close())
 	}
-	return file, nil
+	return checkedTable{file, name}, nil
+}
+
+// checkedTable verifies each large block before Pebble does. For a block that fails, Pebble searches for the flipped
+// bit with 327,680 further checksums, which takes 16 s for each megabyte of a snapshot.
+type checkedTable struct {
+	vfs.File
+	name string
+}
+
+// ReadAt relies on Pebble's reading of each block, with its trailer, in one call.
+func (t checkedTable) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := t.File.ReadAt(data, offset)
+	if end := len(data) - crc32.Size; err == nil && len(data) >= minCheckedBlockBytes &&
+		ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return 0, fmt.Errorf("%w: %s: the large block at offset %d fails its checksum", pebble.ErrCorruption, t.name, offset)
+	}
+	return count, err
+}
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeChecksum returns the masked CRC-32C that Pebble stores with a block or a chunk of a write-ahead log.
+func ComputeChecksum(data []byte) uint32 {
+	const maskDelta = 0xa282ead8
+	return bits.RotateLeft32(crc32.Checksum(data, checksumTable), -15) + maskDelta
 }
 
 func checkTableVersion(file vfs.File) error {
