@@ -202,5 +202,10 @@ func (l *Leader) FindExplanation(segment grid.SegmentIndex, validAt time.Duratio
 	return l.restorer.FindExplanation(segment, validAt)
 }
 
+// GetClearTime implements modelchange.EventReader.
+func (l *Leader) GetClearTime(segment grid.SegmentIndex) uint64 {
+	return l.observer.Judge.GetClearTime(segment)
+}
+
 // ListPendingPassages returns the switches whose events may yet show a lateral incident.
 func (l *Leader) ListPendingPassages() []grid.SwitchIndex { return l.observer.ListPendingPassages() }

@@ -51,3 +51,17 @@ func TestExaminePassages(t *testing.T) {
 		}
 	}
 }
+
+// With no anchor, as after a downtime that log time has missed, nothing orders the record of the tie before the fault.
+func TestDowntimeGivesAnUndirectedFlagOneDirection(t *testing.T) {
+	for closedUntil, expected := range map[time.Duration]string{0: "b: b-l*", time.Hour: "a: a-k* a: a-k* b: b-l*"} {
+		s := timelinetest.New(t, 1, "s-a:breaker", "a-b", "b-c", "a-k:fuse", "b-l:fuse", "t-d:breaker", "c-d:open")
+		s.Trip("l")
+		s.GetRecord("a-b").Events[1].Passage = switchio.Undirected
+		tie := s.GetRecord("c-d")
+		tie.Anchors, tie.StatusAnchorCount, tie.ClosedUntil = nil, 0, closedUntil
+		if actual := describeIncidents(s); actual != expected {
+			t.Errorf("with ClosedUntil %v, the incidents are %q, expected %q", closedUntil, actual, expected)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (x *Sets) hadNoSupply(set *FailedSet) bool {
 }
 
 // hasProofSince is hasOwnProofSince for s or, if nothing measures it, for the segments whose voltage it has. A fault
-// on an ordinary lateral would have failed their test, or blown its fuse.
+// behind a fuse would have failed their test, or blown its fuse.
 func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
 	l := x.timeline
 	if l.HasSwitchAbove(s.Index, func(above *timeline.Switch) bool {
@@ -36,7 +36,7 @@ func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
 	}
 	hasOwnProof := func(sensor *timeline.Segment) bool { return x.hasOwnProofSince(sensor, set) }
 	s = l.GetSegment(l.Settings.Laterals.GetAnchor(s.Index))
-	return hasOwnProof(s) || l.AreJoinedSensors(s, hasOwnProof)
+	return hasOwnProof(s) || l.AreJoinedSensors(s, hasOwnProof) || l.AreFusedSensors(s, hasOwnProof)
 }
 
 // hasOwnProofSince reports that s has had a lasting supply, or has passed a line test, since the test of set.

@@ -27,6 +27,7 @@ type conversion struct {
 	Outcome
 	base, next *grid.Model
 	current    *state.State
+	events     EventReader
 	index      uint64
 	// hasNewController is set by convertSwitches.
 	hasNewController bool
@@ -46,12 +47,15 @@ type EventReader interface {
 	ListTestExtents(seeds []grid.SegmentIndex) []*statepb.FailedTest
 	// ListPendingPassages returns the switches whose events may yet show a lateral incident.
 	ListPendingPassages() []grid.SwitchIndex
+	// GetClearTime returns the present log time if no sign of a supply of the dead segment awaits its proof, or else 0.
+	GetClearTime(segment grid.SegmentIndex) uint64
 }
 
 // Convert translates current, whose model must be Base, for the log entry at index.
 func (change *Change) Convert(current *state.State, index uint64, events EventReader) Outcome {
 	snapshot := current.Snapshot()
-	c := &conversion{Change: change, base: change.Base.Model, next: change.Next.Model, current: current, index: index}
+	c := &conversion{Change: change, base: change.Base.Model, next: change.Next.Model, current: current, index: index,
+		events: events}
 	c.Entry = &statepb.Entry{
 		Format: state.Format, LogTimeMs: snapshot.LogTimeMs, WallMs: snapshot.WallMs, LastId: snapshot.LastId,
 		PrunedVersion: snapshot.PrunedVersion, SecuredVersion: snapshot.SecuredVersion, Receipts: slices.Clone(snapshot.Receipts), TimeAnchor: snapshot.TimeAnchor,
@@ -59,7 +63,7 @@ func (change *Change) Convert(current *state.State, index uint64, events EventRe
 	}
 	c.mayGainController, c.Obstacles = map[grid.SwitchIndex]bool{}, slices.Clone(change.ambiguities)
 	c.findChangedSensors()
-	c.readEvents(events)
+	c.readEvents()
 	c.convertSwitches()
 	c.checkAllowances()
 	if c.findObstacles(); len(c.Obstacles) > 0 {
@@ -94,7 +98,7 @@ func (c *conversion) addNote(format string, arguments ...any) {
 
 // readEvents reads the changed feeders, and the segments beyond their ties, since their events may mean something else
 // in the next model.
-func (c *conversion) readEvents(events EventReader) {
+func (c *conversion) readEvents() {
 	var seeds []grid.SegmentIndex
 	for segment := range grid.SegmentIndex(len(c.base.Segments)) {
 		// The events around a restored segment still bear on the dead ones of the same trip.
@@ -105,13 +109,13 @@ func (c *conversion) readEvents(events EventReader) {
 		}
 	}
 	dropsEvents := slices.Contains(c.isReshaped, true)
-	for _, sw := range events.ListPendingPassages() {
+	for _, sw := range c.events.ListPendingPassages() {
 		if dropsEvents && c.isSwitchAffected(int32(sw)) {
 			c.addObstacle("fault current has just passed switch %q, and its reports are still arriving; try again in a few seconds", c.base.Switches[sw].ID)
 		}
 	}
 	c.tests = map[uint64]*statepb.FailedTest{}
-	for _, test := range events.ListTestExtents(seeds) {
+	for _, test := range c.events.ListTestExtents(seeds) {
 		c.tests[test.Id] = test
 	}
 }

@@ -365,3 +365,5 @@ type noEvents struct{}
 func (noEvents) ListTestExtents([]grid.SegmentIndex) []*statepb.FailedTest { return nil }
 
 func (noEvents) ListPendingPassages() []grid.SwitchIndex { return nil }
+
+func (noEvents) GetClearTime(grid.SegmentIndex) uint64 { return 0 }

@@ -1,6 +1,7 @@
 package modelchange
 
 import (
+	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -40,6 +41,12 @@ func (c *conversion) checkRestriction(segment grid.SegmentIndex) {
 // predecessors. Where the counts are lost, that verdict is imposed.
 func (c *conversion) convertRestriction(segment grid.SegmentIndex, merged *statepb.Segment) {
 	predecessors := c.predecessors[segment]
+	// The next leader would otherwise doubt the segment for a supply near it, which the dropped events have ruled out.
+	clearMS := uint64(math.MaxUint64)
+	for _, predecessor := range predecessors {
+		clearMS = min(clearMS, c.events.GetClearTime(predecessor))
+	}
+	merged.ProvedMs = max(merged.ProvedMs, clearMS)
 	if !c.isReshaped[segment] && !c.losesCounts(predecessors[0]) {
 		for index, sw := range merged.Restriction.GetTrippers() {
 			if merged.Restriction.Trippers[index] = int32(c.switches[sw]); c.switches[sw] == grid.None {

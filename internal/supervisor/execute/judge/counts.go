@@ -156,7 +156,7 @@ func (x *examination) startsAfterOutage(sw grid.SwitchIndex) bool {
 
 // buildZone returns the zone of the segment as it may have been during the unsettled outages.
 func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
-	z.Settings = evidence.Settings{SenseTime: x.Settings.SenseTime, MaxTripTime: x.Settings.GetMaxTripTime()}
+	z.Settings = x.getTripSettings()
 	z.UsualTripTime, z.MatchesByTime = x.Settings.GetUsualTripTime(), view.matchesByTime
 	if view.usesMarks { // The flags clear the segment too, so a supply need only outlast a usual trip.
 		z.MaxTripTime = z.UsualTripTime
@@ -212,6 +212,9 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 			isSettled = s.Losses[0].LostAt <= boundCabinetTime(x.termView, s.sw, restriction.OpenedMs) &&
 				number <= x.Draft.Segment(grid.SegmentIndex(t.Segment)).SettledOutage && !x.mayFollowSupply(s)
 		}
+		if earlier, isFound := x.findEarlierOutage(s); isFound && (!isSettled || earlier > number) {
+			number, isSettled = earlier, true
+		}
 	} else if s.getLossNumber(0) == number {
 		isSettled = !x.mayFollowSupply(s)
 	} else if x.isMisnumbered(s) {
@@ -220,6 +223,18 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 	if isSettled {
 		t.Baseline = evidence.Baseline{Cabinet: t.Report.Cabinet, LossCount: number}
 	}
+}
+
+// findEarlierOutage returns the number of the last outage of s, a side of another segment, that a lasting supply had
+// ended in the log before the segment's own outage and restriction began. It was judged for the segment in its time.
+func (x *examination) findEarlierOutage(s side) (number uint32, isFound bool) {
+	index, _ := s.FindLastingSupply(s.report.SampledAt, x.getTripSettings())
+	suppliedAt := s.SuppliedAt
+	if index < len(s.Losses) {
+		suppliedAt = s.Losses[index].SuppliedAt
+	}
+	return s.getLossNumber(index - 1), index > 0 && x.next.Dead &&
+		findLoggingTime(x.termView, s.sw, suppliedAt) < min(x.next.DeadBeforeMs, x.next.Restriction.OpenedMs)
 }
 
 // isMisnumbered reports that the loss of s with the number of the last settled outage is a later one: it followed the

@@ -185,11 +185,14 @@ func (s side) findLastLossBefore(cabinetTime time.Duration) (number uint32, isFo
 	return 0, false
 }
 
+func (r reader) getTripSettings() evidence.Settings {
+	return evidence.Settings{SenseTime: r.Settings.SenseTime, MaxTripTime: r.Settings.GetMaxTripTime()}
+}
+
 // findLastingSupply returns the number of the outage before the latest supply of s that has outlasted a trip, and
 // a local time at which that supply lasted with no fault. isFound is false if there is none.
 func (r reader) findLastingSupply(s side) (number uint32, provedAt time.Duration, isFound bool) {
-	settings := evidence.Settings{SenseTime: r.Settings.SenseTime, MaxTripTime: r.Settings.GetMaxTripTime()}
-	if index, until := s.FindLastingSupply(s.report.SampledAt, settings); index > 0 {
+	if index, until := s.FindLastingSupply(s.report.SampledAt, r.getTripSettings()); index > 0 {
 		return s.getLossNumber(index - 1), r.boundChange(s.report, until), true
 	}
 	return 0, state.Never, false

@@ -73,3 +73,13 @@ func (j *Judge) resumeSupply(sw grid.SwitchIndex, sides []grid.SegmentIndex, log
 func (j *Judge) getProofTime(segment grid.SegmentIndex) uint64 {
 	return max(j.Draft.Segment(segment).ProvedMs, j.Draft.Segment(segment).RepairedMs)
 }
+
+// GetClearTime returns the present log time if segment is dead, and every sign of a supply since its last proof has
+// been counted. Otherwise it returns 0.
+func (j *Judge) GetClearTime(segment grid.SegmentIndex) uint64 {
+	if record := j.Draft.Segment(segment); !record.Dead || record.Restriction.GetOpenedMs() != 0 ||
+		j.doubts[segment] != noDoubt {
+		return 0
+	}
+	return uint64(j.Draft.LogTime(j.Now).Milliseconds())
+}

@@ -6,7 +6,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
-	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -100,11 +99,7 @@ func TestPickupPrefersALineTest(t *testing.T) {
 }
 
 func TestLastingSuppliesOfATiedLateralCountAsNoTrips(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddLateralOfKindFuse("a2", "x"),
-		func(network *grid.Network) {
-			network.Switches = append(network.Switches,
-				grid.SwitchRecord{ID: "xb", From: "x", To: "b1", NormallyOpen: true, Remote: new(false)})
-		})
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, addTiedLateral)
 	for range 4 {
 		f.OpenSwitch("a12")
 		f.CloseAndSettle("a12", "")

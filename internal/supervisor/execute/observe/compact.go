@@ -159,9 +159,13 @@ func (o *Observer) dropEvents(switches []grid.SwitchIndex, keptCount int) {
 	}
 }
 
-// shortenRecord keeps the latest keptCount events of sw, and those around the start of a present outage.
+// shortenRecord keeps the latest keptCount events of sw, and those around the start of a present outage. Unless
+// keptCount is 1, it also keeps those of a reclosing sequence.
 func (o *Observer) shortenRecord(sw grid.SwitchIndex, keptCount int) {
 	logged := o.Draft.Observation(sw)
+	if keptCount > 1 {
+		keptCount = max(keptCount, o.countSequenceEvents(sw))
+	}
 	kept := estimate.Observation{CompleteUntil: logged.CompleteUntil}
 	losses := [2]int{findPresentLoss(logged.Events, grid.From), findPresentLoss(logged.Events, grid.To)}
 	for index, event := range logged.Events {
@@ -182,6 +186,23 @@ func (o *Observer) shortenRecord(sw grid.SwitchIndex, keptCount int) {
 	}
 	kept.Anchors = slices.DeleteFunc(slices.Clone(logged.Anchors), func(anchor estimate.Anchor) bool { return anchor.CabinetTime < kept.Events[0].Time-compactionDelay })
 	o.Draft.PutObservation(sw, kept, true)
+}
+
+// countSequenceEvents returns the number of events of sw from the last lasting supply of a side on, if a record can
+// keep them, or else 0. The shots of a sequence are matched between two segments by counting from that supply.
+func (o *Observer) countSequenceEvents(sw grid.SwitchIndex) (eventCount int) {
+	l := o.NewTimeline()
+	for _, side := range o.Model.Switches[sw].Segments {
+		t, phase := l.GetTerminal(sw, side), l.FindLastingSupply(l.GetSegment(side))
+		count := 0
+		for index := len(t.Events) - 1; index >= 0 && t.GetPhase(index) >= phase && !l.IsSource(side); index-- {
+			count++
+		}
+		if count < maxEventCount {
+			eventCount = max(eventCount, count)
+		}
+	}
+	return eventCount
 }
 
 // findPresentLoss returns the index of the first event of the outage in which events end on a side, or -1.

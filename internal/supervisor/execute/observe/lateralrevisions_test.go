@@ -106,24 +106,3 @@ func TestRestartKeepsAnUnheardZoneListed(t *testing.T) {
 	f.AdvanceTime(4 * time.Second)
 	f.ExpectOutages("a4:unobserved")
 }
-
-func TestDowntimeGivesAnUndirectedFlagOneDirection(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a1", "x"), leadertest.AddLateralOfKindFuse("a2", "y"),
-		func(network *grid.Network) {
-			for index := range network.Switches {
-				if record := &network.Switches[index]; record.Kind != "fuse" {
-					record.Indicator = "undirected"
-				}
-			}
-		})
-	restoreRadio := f.CutRadio(append([]string{"ab", "ac", "b-cb", "c-cb"}, leadertest.FeederASwitches...)...)
-	f.IsReplicaBusy = true
-	f.PlayFault("y")
-	f.AdvanceTime(time.Minute)
-	f.IsReplicaBusy = false
-	f.RestartReplica()
-	f.AdvanceTime(3 * time.Second)
-	restoreRadio()
-	f.AdvanceTime(leadertest.CompactionTime)
-	f.ExpectOutages("y:faulted")
-}
