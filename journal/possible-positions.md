@@ -17,7 +17,9 @@ The state of a mark is a field of the switch's record. Its sighting could not ho
 once both sides are live, which is exactly the state after an early mark, so a timer would have settled it.
 
 A reading proves an open if two controllers keep different voltages on its sides beyond the last change of both. One
-pair of reports is not enough, since those of one trip arrive in any order.
+pair of reports is not enough, since those of one trip arrive in any order. A later open mark of a switch between them
+withdraws that proof, since its open may have caused the readings. The check of positions in `fuzz` found that, with
+seed 820000693.
 
 Admission treats an unproved mark like an order's switch, with three differences:
 

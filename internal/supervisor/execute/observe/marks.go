@@ -24,6 +24,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	var dropped []grid.SegmentIndex
 	if !isClosed && previous.Closed {
 		dropped = o.listHeldByOpen(sw)
+		o.withdrawSensedOpens(sw)
 		o.dateContradictedOutage(sw)
 		o.suspectFusedSegments(sw)
 	}

@@ -9,15 +9,35 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// ProveOpen logs that a reading has proved the open mark of sw, or that a person has attested it.
+// ProveOpen logs that a person has attested the open mark of sw, or that fault current has explained it.
 func (o *Observer) ProveOpen(sw grid.SwitchIndex) {
-	if o.Draft.IsOpenUnproved(sw) {
-		o.setOpenMark(sw, statepb.Switch_OPEN_MARK_PROVED)
-		o.noteFreedCapacity(sw)
-		for _, segment := range o.Walker.WalkClosed(o.Draft.MayBeClosedByHand, o.Model.Switches[sw].Segments[:]...).Segments {
-			o.WakeSegment(segment)
+	if o.Draft.IsOpenUnproved(sw) || o.Draft.Switch(sw).OpenMark == statepb.Switch_OPEN_MARK_SENSED {
+		o.settleOpenMark(sw, statepb.Switch_OPEN_MARK_PROVED)
+	}
+}
+
+func (o *Observer) settleOpenMark(sw grid.SwitchIndex, mark statepb.Switch_OpenMark) {
+	o.setOpenMark(sw, mark)
+	o.noteFreedCapacity(sw)
+	for _, segment := range o.Walker.WalkClosed(o.Draft.MayBeClosedByHand, o.Model.Switches[sw].Segments[:]...).Segments {
+		o.WakeSegment(segment)
+	}
+	o.WakeSwitch(sw)
+}
+
+// withdrawSensedOpens precedes an open mark of sw, which may be late. Its open may then have caused the readings that
+// proved the mark of another switch.
+func (o *Observer) withdrawSensedOpens(sw grid.SwitchIndex) {
+	if !o.Draft.IsUnmovedJoint(sw) {
+		return
+	}
+	for _, segment := range o.listSameVoltage(o.Model.Switches[sw].Segments[:]...) {
+		for _, other := range o.Model.Segments[segment].Switches {
+			if o.Draft.Switch(other).OpenMark == statepb.Switch_OPEN_MARK_SENSED {
+				o.setOpenMark(other, statepb.Switch_OPEN_MARK_UNPROVED)
+				o.openMarks.Schedule(other, o.Now)
+			}
 		}
-		o.WakeSwitch(sw)
 	}
 }
 
@@ -81,7 +101,7 @@ func (o *Observer) examineOpenMark(sw grid.SwitchIndex) {
 				return o.IsStatusDated(sensor) && o.Links.Link(sensor).SampledAfter > sensedAt
 			})
 			if len(awaited) == 0 {
-				o.ProveOpen(sw)
+				o.settleOpenMark(sw, statepb.Switch_OPEN_MARK_SENSED)
 				return
 			}
 			for _, sensor := range awaited {

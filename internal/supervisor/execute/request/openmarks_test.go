@@ -2,6 +2,7 @@ package request_test
 
 import (
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
@@ -115,4 +116,27 @@ func TestAllowanceCountsTheLoadBehindTheSwitchOfAnOrder(t *testing.T) {
 		f.OpenOrder("close a34")
 		f.CloseSwitch("a23", "above its allowance")
 	}
+}
+
+func TestFaultBehindAnEarlyOpenMarkIsASuspect(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * leadertest.CompactionTime} {
+		f := leadertest.StartFixture(t, leadertest.RemoveController("a34"), leadertest.RemoveLineTests)
+		markOpen(f, "a34")
+		f.AdvanceTime(delay)
+		f.PlayFault("a4")
+		f.MoveByHand("a34", scenario.PositionOpen)
+		f.ReleaseHold("a4")
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ExpectTripsAndFailedTests(1, 0)
+		f.ExpectOutages("a3:faulted a4:faulted")
+	}
+}
+
+func TestLateMarkOfAnotherSwitchWithdrawsAProofByReadings(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"), leadertest.RemoveController("a34"))
+	f.MoveByHand("a34", scenario.PositionOpen)
+	markOpen(f, "a23")
+	leadertest.ExpectEqual(t, "whether a23 is unproved before the mark of a34", isOpenUnproved(f, "a23"), false)
+	markOpen(f, "a34")
+	leadertest.ExpectEqual(t, "whether a23 is unproved after it", isOpenUnproved(f, "a23"), true)
 }

@@ -266,8 +266,10 @@ const (
 	Switch_OPEN_MARK_UNSPECIFIED Switch_OpenMark = 0
 	// It may precede its move.
 	Switch_OPEN_MARK_UNPROVED Switch_OpenMark = 1
-	// A reading has proved the open, or a person has attested it.
+	// A person has attested the open, or fault current has explained it.
 	Switch_OPEN_MARK_PROVED Switch_OpenMark = 2
+	// Readings have proved it, provided that the unmarked switches between it and their sensors were closed.
+	Switch_OPEN_MARK_SENSED Switch_OpenMark = 3
 )
 
 // Enum value maps for Switch_OpenMark.
@@ -276,11 +278,13 @@ var (
 		0: "OPEN_MARK_UNSPECIFIED",
 		1: "OPEN_MARK_UNPROVED",
 		2: "OPEN_MARK_PROVED",
+		3: "OPEN_MARK_SENSED",
 	}
 	Switch_OpenMark_value = map[string]int32{
 		"OPEN_MARK_UNSPECIFIED": 0,
 		"OPEN_MARK_UNPROVED":    1,
 		"OPEN_MARK_PROVED":      2,
+		"OPEN_MARK_SENSED":      3,
 	}
 )
 
