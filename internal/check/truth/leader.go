@@ -35,6 +35,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 			continue
 		}
 		c.checkPosition(grid.SwitchIndex(sw))
+		c.checkPossiblePosition(grid.SwitchIndex(sw))
 		m.switches[sw].isCloseUnlogged = m.switches[sw].isCloseUnlogged && !c.hasLoggedHandClose(grid.SwitchIndex(sw))
 	}
 	for i := range m.faults {
@@ -58,6 +59,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	}
 	if hasLogged || now >= m.supplyCheckedAt+supplyCheckInterval {
 		c.checkSuspects()
+		c.checkTagBlocks()
 	}
 	if now >= m.supplyCheckedAt+supplyCheckInterval {
 		m.supplyCheckedAt = now

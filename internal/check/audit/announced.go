@@ -1,0 +1,58 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// MustAllowClosed reports that the supervisor has to count with the closed position of a switch with no controller,
+// which is closed at time now. Either an order is open for it, or it has been closed since a time at which the
+// supervisor knew that, and nobody may have attested a later open mark.
+func (e Evidence) MustAllowClosed(index grid.SwitchIndex, now time.Duration) bool {
+	if e.MayLoseEntries(0, now) {
+		return false
+	}
+	o, movedAt := &e.timeline.operations, e.history.getPeriodStart(index, e.history.findPeriod(index, now))
+	isKnownClosed := movedAt == -forever || o.hasMark(index, trace.Closed, func(w *write) bool {
+		return w.isAccepted && w.sentAt >= movedAt && w.answeredAt <= now
+	})
+	return e.isUnderUnmarkedStep(index, now) || isKnownClosed && !o.hasMark(index, trace.Open, func(w *write) bool {
+		return w.mayPrecede(now) && w.answeredAt >= movedAt && e.mayBeAttested(index, w.sentAt, now)
+	})
+}
+
+// isUnderUnmarkedStep reports an order for the switch that has been answered, and that no write may have marked or ended.
+func (e Evidence) isUnderUnmarkedStep(index grid.SwitchIndex, now time.Duration) bool {
+	o := &e.timeline.operations
+	return slices.ContainsFunc(o.steps, func(step *orderStep) bool {
+		return step.index == index && now < step.end &&
+			!slices.ContainsFunc(o.eventsByAction[scenario.ActionOpenOrder], func(event int) bool {
+				return o.writes[event].sentAt == step.start && o.writes[event].answeredAt > now
+			}) && step.start <= now && !slices.ContainsFunc(o.marks, func(mark positionMark) bool {
+			return mark.index == index && mark.mayPrecede(now) && mark.answeredAt >= step.start
+		})
+	})
+}
+
+// mayBeAttested reports a write between markedAt and now that may attest an open mark of the switch: a release
+// on the feeder of either side, or the end of its order. A fuse may be a candidate after any fault.
+func (e Evidence) mayBeAttested(index grid.SwitchIndex, markedAt, now time.Duration) bool {
+	o, device := &e.timeline.operations, &e.model.Switches[index]
+	isNearby := func(bus string) bool {
+		return slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+			return e.model.Segments[side].Feeder == e.model.Segments[e.model.GetSegmentOfBus(bus)].Feeder
+		})
+	}
+	return slices.ContainsFunc(o.eventsByAction[scenario.ActionReleaseHold], func(event int) bool {
+		w := &o.writes[event]
+		return w.mayPrecede(now) && w.answeredAt >= markedAt && isNearby(e.scenario.Events[event].Bus)
+	}) || slices.ContainsFunc(o.marks, func(mark positionMark) bool {
+		return mark.index == index && mark.isCompletion && mark.mayPrecede(now) && mark.answeredAt >= markedAt
+	}) || device.IsProtective() && slices.ContainsFunc(e.records, func(record trace.Record) bool {
+		return record.Type == trace.TypeFault && record.T <= now
+	})
+}
