@@ -2350,6 +2350,8 @@ type SourceLoss struct {
 	ReturnedWallMs int64 `protobuf:"varint,5,opt,name=returned_wall_ms,json=returnedWallMs,proto3" json:"returnedWallMs,omitempty"`
 	// For each breaker whose last status still showed the loss at the return: an upper bound on its clock at that time.
 	OutdatedClocks []*ClockReading `protobuf:"bytes,6,rep,name=outdated_clocks,json=outdatedClocks,proto3" json:"outdatedClocks,omitempty"`
+	// How long before returned_wall_ms a late report dates the return, or 0. Only the history uses it.
+	ReturnAgeMs int64 `protobuf:"varint,7,opt,name=return_age_ms,json=returnAgeMs,proto3" json:"returnAgeMs,omitempty"`
 }
 
 func (x *SourceLoss) Reset() {
@@ -2398,6 +2400,13 @@ func (x *SourceLoss) GetOutdatedClocks() []*ClockReading {
 		return x.OutdatedClocks
 	}
 	return nil
+}
+
+func (x *SourceLoss) GetReturnAgeMs() int64 {
+	if x != nil {
+		return x.ReturnAgeMs
+	}
+	return 0
 }
 
 // Allowance limits the load that closes may connect.
@@ -4625,6 +4634,7 @@ func (m *SourceLoss) CloneVT() *SourceLoss {
 	r.SinceWallMs = m.SinceWallMs
 	r.Lasting = m.Lasting
 	r.ReturnedWallMs = m.ReturnedWallMs
+	r.ReturnAgeMs = m.ReturnAgeMs
 	r.OutdatedClocks = protobuf_go_lite.CloneVTSlice(m.OutdatedClocks)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -7165,6 +7175,11 @@ func (m *SourceLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ReturnAgeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReturnAgeMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.OutdatedClocks) > 0 {
 		for iNdEx := len(m.OutdatedClocks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OutdatedClocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9546,6 +9561,7 @@ func (m *SourceLoss) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReturnAgeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -13135,6 +13151,15 @@ func (m *SourceLoss) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnAgeMs", wireType)
+			}
+			m.ReturnAgeMs = 0
+			m.ReturnAgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
