@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/grid"
 )
@@ -202,4 +204,15 @@ func TestCompletionDialogKeepsANewerMark(t *testing.T) {
 	b.confirmDialog("the crew closed it again")
 	b.waitForElement(`[aria-label="Open orders"]`, "No order is open.")
 	u.waitForOutput(`sa3 .*last known closed`, "switches")
+}
+
+func TestReloadSettlesAWriteInDoubt(t *testing.T) {
+	u, filter := startLine(t, ""), &writeFilter{method: "ReleaseTag", deliversWrite: true}
+	u.placeTag("a2", "crew 1")
+	b := u.openThroughFilter(filter, "view=tags")
+	b.clickElement("button.control:enabled", "Release tag")
+	b.clickElement("#confirmation[open] button:enabled", "Confirm")
+	b.waitForElement("#confirmation .verdict.unknown", "The outcome is unknown")
+	check(t, chromedp.Do(b.ctx, chromedp.Reload()))
+	b.waitForElement(".notice-bar.warning", "TOOK EFFECT")
 }

@@ -3,7 +3,7 @@
 import { convertNextAction } from "./actions.js";
 import { ApiError, callLeader, describeError, isTransient, waitFor } from "./api.js";
 import { createNode as node, getElement, getValue, patchChildren } from "./dom.js";
-import { cancelWrite, reportOutcome, settleWrite } from "./outcomes.js";
+import { cancelWrite, removeStoredWrite, reportOutcome, settleWrite, storeWrite } from "./outcomes.js";
 
 /** A selection lapses after this time without input, so that nobody confirms an old decision. */
 const selectionTimeoutMs = 60_000;
@@ -171,6 +171,7 @@ async function attemptWrite(selected, reason) {
       signal.throwIfAborted();
       selected.checkedLogTimeMs = wasInDoubt ? selected.checkedLogTimeMs : checked.logTimeMs;
       selected.isInDoubt = true;
+      storeWrite(action, key, effects, context.session.caller);
       const options = { idempotencyKey: key, checkedLogTimeMs: selected.checkedLogTimeMs, reason };
       return { logged: await sendWrite(selected, options) };
     }
@@ -184,6 +185,7 @@ async function attemptWrite(selected, reason) {
     if (!response.cancelled) return { logged: response };
     selected.key = createKey();
   }
+  removeStoredWrite(key);
   selected.isInDoubt = false;
   if (refusal) throw refusal;
   return { effects };

@@ -52,7 +52,7 @@ function renderSegmentControls(context, segment, { tags, switches }) {
   return renderElement(`Segment ${id}`, renderSegmentChips(segment, tags), [
     `${formatQuantity(segment.customers, "customer")}, ${formatCount(segment.kw)} kW. `,
     dead ? `${segment.unknown ? "Its voltage is unknown. It lost supply at" : "Dead since"} ${formatClock(segment.deadSinceUnixMs)}${segment.detail && `: ${segment.detail}`}.`
-      : segment.supplier && `${segment.unknown ? "No controller reports its voltage. Last supplied" : "Supplied"} by ${segment.supplier}.`,
+      : segment.supplier && `${segment.unknown ? "Its voltage is unknown. Last supplied" : "Supplied"} by ${segment.supplier}.`,
   ], [
     buildSegmentTag(id, listFusesAbove(id, switches), listOpenMarks(id, switches)), !dead && buildLiveLineTag(id),
     dead && buildRepairReport([id], incident, false),

@@ -38,12 +38,27 @@ function renderOutages(context, feeder) {
     node("a", { href: formatRoute({ ...context.route, segment: segment.id, switch: "" }) }, segment.id), renderSegmentChips(segment, feeder.tags),
     formatCount(segment.customers), node("time", null, formatDuration(Number(context.overview.unixMs) - Number(segment.deadSinceUnixMs))),
     [segment.detail || "only the leader knows", segment.rejectedTies.map((tie) => node("small.line", null, tie))], renderNextAction(context, segment.nextAction),
-  ]), "Every segment had supply at its last report, less than 5 s ago.", dead.map((segment) => segment.id));
+  ]), context.isStale ? "The data is stale, so any segment may have lost supply."
+    : "Every segment had supply at its last report, less than 5 s ago.", dead.map((segment) => segment.id));
   if (unknown.length === 0) return table;
-  const customerCount = unknown.reduce((sum, segment) => sum + segment.customers, 0);
-  return [dead.length > 0 && table, node("p", null, renderChip("low", "unknown"),
-    `The supply of ${formatQuantity(customerCount, "customer")} in ${formatQuantity(unknown.length, "segment")} is unknown: no controller reports their voltage, so a fault there would not show. `,
-    node("a", { href: formatRoute({ view: "health" }) }, "Check the radio."))];
+  const getReason = (/** @type {SegmentDetail} */ { cause, detail }) => isUnobserved(cause) ? "" : detail;
+  return [dead.length > 0 && table, [...new Set(unknown.map(getReason))].map((reason) =>
+    renderUnknownSupply(unknown.filter((segment) => getReason(segment) === reason)))];
+}
+
+/** @param {string} cause */
+function isUnobserved(cause) {
+  return cause === "" || cause === "unobserved";
+}
+
+/** @param {SegmentDetail[]} segments Their supply is unknown for one reason. */
+function renderUnknownSupply(segments) {
+  const customerCount = segments.reduce((sum, segment) => sum + segment.customers, 0);
+  const [{ cause, detail, nextAction }] = segments;
+  return node("p", null, renderChip("low", "unknown"),
+    `The supply of ${formatQuantity(customerCount, "customer")} in ${formatQuantity(segments.length, "segment")} is unknown: `,
+    isUnobserved(cause) ? ["no controller reports their voltage, so a fault there would not show. ",
+      node("a", { href: formatRoute({ view: "health" }) }, "Check the radio.")] : `${detail}. ${nextAction?.text ?? ""}`);
 }
 
 /** Lists the newest status of each switch beside a dead segment. @param {FeederDetail} feeder */
@@ -97,7 +112,10 @@ export const feederView = {
             renderTable(["Feeder", "", "Present", "Reserved", "Limit"], feeder.loadings.map(renderLoading), "", feeder.loadings.map((loading) => loading.feeder)))),
         node("div.stack", null,
           renderPanel(route.incident ? `Timeline of incident ${route.incident}` : "Recent events",
-            route.incident && node("a", { href: formatRoute({ ...route, feeder: id, incident: "" }) }, "All of the feeder's events"), renderEvents(events, false)))),
+            route.incident && node("a", { href: formatRoute({ ...route, feeder: id, incident: "" }) }, "All of the feeder's events"), renderEvents(events, false),
+            typeof events !== "string" && events.nextBeforeVersion !== "0" && node("p.empty", null,
+              "Older events are not shown. ",
+              route.incident && `\`fenmark history --incident ${route.incident}\` lists them.`)))),
       renderPanel("Evidence", null, renderEvidence(feeder)),
     ];
   },

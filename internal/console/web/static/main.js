@@ -13,6 +13,7 @@ import { announceCaller, requestToken } from "./identity.js";
 import { overviewView, substationView } from "./overview.js";
 import { historyView } from "./history.js";
 import { ordersView } from "./orders.js";
+import { settleInheritedWrites } from "./outcomes.js";
 import { detectSimulator, renderSimulator } from "./simulator.js";
 import { tagsView } from "./tags.js";
 
@@ -162,6 +163,7 @@ async function runConnection() {
       const signedIn = await callConsole("GetSession");
       if (!session) {
         announceCaller(signedIn.caller);
+        settleInheritedWrites(signedIn.caller);
         detectSimulator();
       }
       session = signedIn;

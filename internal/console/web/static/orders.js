@@ -62,7 +62,7 @@ function renderOrderTable(context, orders) {
     node("span.text", null, order.steps.map((step) =>
       `${step.position === positions[0] ? "open" : "close"} ${step.switch}${step.marked ? " (marked)" : ""}`,
     ).join(", ")),
-    order.holder, node("span.text", null, order.reason),
+    order.holder, node("span.text.reason", null, order.reason),
     [node("time", null, formatInstant(order.dueUnixMs)), order.overdue && renderChip("medium", "Overdue")],
     [buildCompletion(order), buildCancellation(order)].map((action) => renderControl(context, action)),
   ]), "No order is open.", orders.map((order) => order.id));

@@ -4,7 +4,37 @@ import { callLeader, describeError, isTransient, waitFor } from "./api.js";
 import { formatEnum } from "./format.js";
 import { removeNotice, showNotice } from "./notices.js";
 
-const pollDelayMs = 200;
+const pollDelayMs = 200, storagePrefix = "fenmark-write/";
+
+/**
+ * Keeps a write in the tab's storage until its outcome has been shown, so that a reload does not forget it.
+ * @param {Action} action @param {string} key @param {Effect[]} predicted @param {string} caller
+ */
+export function storeWrite({ title, startsPlan, approvedPlanId }, key, predicted, caller) {
+  const action = { title, startsPlan, approvedPlanId };
+  sessionStorage.setItem(storagePrefix + key, JSON.stringify({ action, predicted, caller }));
+}
+
+/** @param {string} key */
+export function removeStoredWrite(key) {
+  sessionStorage.removeItem(storagePrefix + key);
+}
+
+/** The writes that earlier loads of the page left in doubt. */
+const inheritedWrites = Object.keys(sessionStorage).filter((name) => name.startsWith(storagePrefix))
+  .map((name) => ({ key: name.slice(storagePrefix.length), ...JSON.parse(sessionStorage[name]) }));
+
+/** Only the caller that sent a write can cancel it. @param {string} currentCaller */
+export function settleInheritedWrites(currentCaller) {
+  for (const { action, key, predicted, caller } of inheritedWrites.splice(0)) {
+    if (caller === currentCaller) {
+      settleWrite(action, key, predicted);
+    } else {
+      showNotice(key, "warning", `${action.title}, by ${caller}: the outcome is UNKNOWN. Look in the audit log.`);
+      removeStoredWrite(key);
+    }
+  }
+}
 
 /**
  * Bars the write with key from taking effect later. If it already has, the response is that write's.
@@ -27,6 +57,7 @@ export async function settleWrite(action, key, predicted) {
     try {
       const response = await cancelWrite(action, key);
       if (response.cancelled) {
+        removeStoredWrite(key);
         return showNotice(key, "plain", `${title}: cancelled. It did not take effect, and cannot any more.`);
       }
       if (await reportOutcome(action, key, response, predicted)) {
@@ -35,6 +66,7 @@ export async function settleWrite(action, key, predicted) {
       return;
     } catch (error) {
       if (!isTransient(error)) {
+        removeStoredWrite(key);
         return showNotice(key, "warning",
           `${title}: the outcome is UNKNOWN (${describeError(error)}). Look in the audit log.`);
       }
@@ -57,9 +89,9 @@ export async function reportOutcome({ title, startsPlan, approvedPlanId }, key, 
     .map(({ text }) => text);
   if (texts.length > 0) showNotice(`${key}/effects`, "warning", `${title}: ${texts.join(" ")}`);
   const planId = startsPlan ? id : approvedPlanId;
-  if (!planId) return true;
-  showNotice(key, "pending", `${title}: accepted as plan ${planId}, which is NOT finished yet.`);
-  const failure = await waitForPlan(planId, BigInt(version) - 1n);
+  if (planId) showNotice(key, "pending", `${title}: accepted as plan ${planId}, which is NOT finished yet.`);
+  const failure = planId && await waitForPlan(planId, BigInt(version) - 1n);
+  removeStoredWrite(key);
   if (failure) showNotice(key, "warning", `${title}: ${failure}. Treat both sides as LIVE, and check the diagram.`);
   else removeNotice(key);
   return !failure;

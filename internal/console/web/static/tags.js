@@ -31,9 +31,10 @@ function renderTagTable(context, tags) {
     tag.id,
     node("a", { href: tag.feeder !== "" && formatRoute({ view: "feeder", feeder: tag.feeder, segment: tag.segment, switch: tag.switch }) },
       tag.switch ? `switch ${tag.switch}` : `segment ${tag.segment}`, tag.bus !== tag.segment && ` (bus ${tag.bus})`),
-    tag.holder, node("span.text", null, tag.reason), node("time", null, formatInstant(tag.placedUnixMs)),
+    tag.holder, node("span.text.reason", null, tag.reason), node("time", null, formatInstant(tag.placedUnixMs)),
     [tag.confirmed ? renderChip("tagged", "Confirmed") : renderChip("unconfirmed", "Not confirmed"),
       tag.liveLine ? renderChip("notice", "Live line") : tag.live && renderChip("high", tag.supplyUnknown ? "Voltage unknown" : "LIVE"),
+      tag.confirmed && !tag.switch && !tag.live && !tag.liveLine && renderChip("", "Dead"),
       tag.openFuses?.map((id) => renderChip("notice", `${id} attested open`))],
     buildTagRelease(tag.id, tag.holder, context.session).map((action) => renderControl(context, action)),
   ]), "No tags.", tags.map((tag) => tag.id));
