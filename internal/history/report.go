@@ -6,8 +6,10 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // maxClockStep is how far the wall time of the log may go back with no logged step,
@@ -22,7 +24,10 @@ func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*r
 	c := collector{refutedCounts: map[string]int{}, loggedCounts: map[string]int{},
 		Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: now.Sub(from)}}
 	var version uint64
+	var model *grid.Model
+	var laterals zone.LateralIndex
 	r.ReadState(func(current *state.State) {
+		model, laterals = current.Model, current.Laterals
 		version, c.Network, c.servedCount = current.Version, current.Model.Name, report.CountCustomers(current.Model)
 		c.CustomerCount = c.servedCount
 		for _, event := range listOpenOutages(current) {
@@ -57,6 +62,7 @@ func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*r
 		c.addEvent(event)
 		return ctx.Err() == nil && event.UnixMs > earliest.Add(-maxClockStep).UnixMilli()
 	})
+	c.FusedSegments = report.ListFusedSegments(model, laterals, c.Interruptions)
 	return report.Build(c.Input), gaps, cmp.Or(err, ctx.Err())
 }
 
@@ -100,7 +106,8 @@ func (c *collector) addEvent(event *fenmarkv1.Event) {
 		}
 	case event.Kind == fenmarkv1.Event_KIND_SOURCE_RETURNED:
 		c.SourceLosses = append(c.SourceLosses,
-			report.SourceLoss{Incident: event.Incident, Source: event.Element, End: c.convertTime(event.UnixMs)})
+			report.SourceLoss{Incident: event.Incident, Source: event.Element,
+				End: c.convertTime(cmp.Or(event.RestoredUnixMs, event.UnixMs))})
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_LOST:
 		c.loggedCounts[event.Element] = len(c.Interruptions)
 	case event.Kind == fenmarkv1.Event_KIND_OUTAGE_REVISED:

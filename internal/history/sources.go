@@ -16,15 +16,24 @@ func (d *derivation) compareSource(previous, record *statepb.Segment) {
 	index, loss := grid.SegmentIndex(record.Index), record.SourceLoss
 	source := &d.model.Sources[d.model.Segments[index].Source]
 	at := location{incident: loss.Incident, element: source.ID}
+	firstIndex, duration := len(d.events), formatSeconds(d.entry.WallMs-loss.ReturnAgeMs-loss.SinceWallMs)
 	if isLost {
 		d.addEvent(fenmarkv1.Event_KIND_SOURCE_LOST, at, "source %s was lost", source.ID).DeadSinceUnixMs = loss.SinceWallMs
 	} else {
 		d.addEvent(fenmarkv1.Event_KIND_SOURCE_RETURNED, at, "source %s returned after %s", source.ID,
-			formatSeconds(d.entry.WallMs-loss.SinceWallMs)).DeadSinceUnixMs = loss.SinceWallMs
+			duration).DeadSinceUnixMs = loss.SinceWallMs
 	}
 	if hasOwnLoad(d.model, index) {
-		d.incidents[index] = loss.Incident
-		d.compareSupply(describeOwnOutage(previous), describeOwnOutage(record))
+		if d.incidents[index] = loss.Incident; isLost {
+			d.compareSupply(describeOwnOutage(previous), describeOwnOutage(record))
+		} else {
+			d.addOutageEnd(fenmarkv1.Event_KIND_SUPPLY_RESTORED, describeOwnOutage(previous), restoredPrefix+duration)
+		}
+	}
+	if loss.ReturnAgeMs != 0 {
+		for _, event := range d.events[firstIndex:] {
+			event.RestoredUnixMs = d.entry.WallMs - loss.ReturnAgeMs
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"fenmark.example/fenmark/internal/util/wording"
 )
 
+const restoredPrefix = "has supply again after "
+
 // addSupplyEvent adds the event "SEGMENT predicate (N customers)".
 func (d *derivation) addSupplyEvent(kind fenmarkv1.Event_Kind, index grid.SegmentIndex, incident uint64, predicate string) *fenmarkv1.Event {
 	at, segment := d.locateSegment(index), &d.model.Segments[index]
@@ -39,7 +41,7 @@ func (d *derivation) compareSupply(previous, record *statepb.Segment) {
 		index := grid.SegmentIndex(record.Index)
 		d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, index, d.getIncident(index), "lost supply")
 	default:
-		d.addOutageEnd(fenmarkv1.Event_KIND_SUPPLY_RESTORED, previous, "has supply again after "+formatSeconds(d.entry.WallMs-state.GetOutageStartMS(previous)))
+		d.addOutageEnd(fenmarkv1.Event_KIND_SUPPLY_RESTORED, previous, restoredPrefix+formatSeconds(d.entry.WallMs-state.GetOutageStartMS(previous)))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 const (
@@ -71,6 +72,8 @@ type Input struct {
 	// Interruptions may lie outside the period.
 	Interruptions []Interruption
 	SourceLosses  []SourceLoss
+	// FusedSegments is the result of ListFusedSegments.
+	FusedSegments map[string]bool
 	// IsIncomplete means that some interruptions may be missing.
 	IsIncomplete bool
 }
@@ -151,6 +154,21 @@ func CountCustomers(model *grid.Model) int {
 	return count
 }
 
+// ListFusedSegments returns the ids of the segments of interruptions that held a fault on an ordinary lateral.
+// A fuse isolates such a fault with no automation, so no other segment would have waited for its repair.
+func ListFusedSegments(model *grid.Model, laterals zone.LateralIndex, interruptions []Interruption) map[string]bool {
+	fused := map[string]bool{}
+	for _, interruption := range interruptions {
+		if !interruption.HeldFault {
+			continue
+		}
+		if bus, exists := model.BusByID[interruption.Segment]; exists && laterals.Contains(model.Buses[bus].Segment) {
+			fused[interruption.Segment] = true
+		}
+	}
+	return fused
+}
+
 // Build computes the report.
 func Build(input Input) *Report {
 	r := &Report{Input: input}
@@ -161,7 +179,7 @@ func Build(input Input) *Report {
 	repairEnds := map[uint64]time.Duration{}
 	for _, interruption := range sorted {
 		if earlier, exists := repairEnds[interruption.Incident]; interruption.HeldFault && interruption.Incident != 0 &&
-			(!exists || r.getWhole(interruption).End > earlier) {
+			!input.FusedSegments[interruption.Segment] && (!exists || r.getWhole(interruption).End > earlier) {
 			repairEnds[interruption.Incident] = r.getWhole(interruption).End
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // The names of the report in a run's output directory.
@@ -91,6 +92,7 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 			}
 		}
 	}
+	r.FusedSegments = report.ListFusedSegments(model, zone.IndexLaterals(model), r.Interruptions)
 	return report.Build(r.Input)
 }
 

@@ -49,6 +49,11 @@ func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segmen
 			startMS = o.dateLoss(e, segment)
 		}
 		o.lastOutages[o.Model.Segments[segment].Feeder] = outageStart{record.Incident, startMS}
+	case before.Settling && !record.Dead && len(ended) == 0 && before.OutageCount > 0:
+		// The outage ended before its supply had settled. A late report may date that end much earlier.
+		if last := e.ListOutages(segment, before.OutageCount-1); len(last) == 1 && last[0].Age > lateReportAge {
+			unconfirmedCount, ended = unconfirmedCount+1, last
+		}
 	case before.Settling && (e.IsDead(segment) || len(ended) > 0):
 		unconfirmedCount, isSettling = 1, false
 		if record.Dead && len(ended) == 0 {
@@ -218,13 +223,18 @@ func (o *Observer) shareOutageStart(e *estimate.Estimate, segment grid.SegmentIn
 	}
 }
 
-// listRepresented returns segment and, if it is the first of its manual zone with a sensor, the members that have none and share its outage.
+// listRepresented returns segment, and the members of its manual zone that have no sensor and share its outage. A lateral
+// follows its anchor if that has a sensor. Any other member follows the zone's first segment with one.
 func (o *Observer) listRepresented(e *estimate.Estimate, segment grid.SegmentIndex) []grid.SegmentIndex {
 	zone := o.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote && o.Draft.IsClosed(sw) }, segment).Segments
 	isFirst := !slices.ContainsFunc(zone, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) })
 	return slices.DeleteFunc(zone, func(member grid.SegmentIndex) bool {
 		own, other := o.Draft.Segment(segment), o.Draft.Segment(member)
-		return member != segment && (!isFirst || e.IsMeasured(member) || other.Dead != own.Dead || other.DeadSinceWallMs != own.DeadSinceWallMs)
+		isFollower := isFirst
+		if anchor := o.Draft.Laterals.GetAnchor(member); anchor != member && e.IsMeasured(anchor) {
+			isFollower = anchor == segment
+		}
+		return member != segment && (!isFollower || e.IsMeasured(member) || other.Dead != own.Dead || other.DeadSinceWallMs != own.DeadSinceWallMs)
 	})
 }
 

@@ -64,17 +64,35 @@ func (o *Observer) findSequenceIncident(segment grid.SegmentIndex) uint64 {
 
 // findShotIncident returns the incident, or 0, of an interruption beside segment that a reclose has ended, and that the
 // present outage of segment shares or follows within a shot. A new leader logs such an interruption as a correction,
-// with no dead time that findSequenceIncident could see.
+// with no dead time that findSequenceIncident could see. A recloser that has been unheard since before that
+// interruption may have reclosed too.
 func (o *Observer) findShotIncident(e *estimate.Estimate, segment grid.SegmentIndex) uint64 {
 	conducts := func(sw grid.SwitchIndex) bool { return o.Draft.IsClosed(sw) || o.Draft.MayReclose(sw) }
-	if !o.HasReclosing() || !slices.ContainsFunc(o.Walker.FindSupplyPath(conducts, segment), o.isLastCloseAReclose) {
+	if !o.HasReclosing() {
 		return 0
+	}
+	reclosers := slices.DeleteFunc(slices.Clone(o.Walker.FindSupplyPath(conducts, segment)),
+		func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].HasReclosing() })
+	if len(reclosers) == 0 {
+		return 0
+	}
+	isUnheardSince := func(wallMS int64) bool {
+		return slices.ContainsFunc(reclosers, func(sw grid.SwitchIndex) bool {
+			link := o.Links.Link(sw)
+			return link.IsHeard() && o.Draft.WallMS()-(o.Now-link.ReceivedAt).Milliseconds() < wallMS
+		})
+	}
+	// The shot may have been too short to be logged as a supply.
+	if record := o.Draft.Segment(segment); record.Dead && !o.hasHadUnloggedSupply(e, segment) &&
+		isUnheardSince(state.GetOutageStartMS(record)) {
+		return state.GetIncident(record)
 	}
 	lostMS := o.dateLoss(e, segment)
 	for _, member := range o.Walker.WalkClosed(o.Draft.IsClosed, segment).Segments {
 		last := o.Draft.Segment(member).LastInterruption
 		if last.GetIncident() != 0 && isShot(last.EndWallMs, lostMS) &&
-			(lostMS > last.StartWallMs || areClose(lostMS, last.StartWallMs)) {
+			(lostMS > last.StartWallMs || areClose(lostMS, last.StartWallMs)) &&
+			(slices.ContainsFunc(reclosers, o.isLastCloseAReclose) || isUnheardSince(last.StartWallMs)) {
 			return last.Incident
 		}
 	}

@@ -145,8 +145,31 @@ func (o *Observer) endSourceLoss(source grid.SourceIndex) {
 		time.Duration(o.Draft.WallMS()-loss.SinceWallMs)*time.Millisecond))
 	o.updateSourceLoss(source, func(loss *statepb.SourceLoss) {
 		loss.ReturnedWallMs, loss.OutdatedClocks = o.Draft.WallMS(), o.listOutdatedClocks(source)
+		if age := o.estimateReturnAge(source); age > lateReportAge {
+			loss.ReturnAgeMs = min(age.Milliseconds(), loss.ReturnedWallMs-loss.SinceWallMs)
+		}
 	})
 	o.FreedSources = append(o.FreedSources, source)
+}
+
+// estimateReturnAge returns the time since source regained voltage, by the record of a breaker in contact, or 0.
+func (o *Observer) estimateReturnAge(source grid.SourceIndex) time.Duration {
+	var ages []time.Duration
+	for _, breaker := range o.Model.Segments[o.Model.Sources[source].Segment].Switches {
+		if !o.IsLogged(breaker) || o.Contacts.IsSilent(breaker) {
+			continue
+		}
+		events, side := o.Draft.Observation(breaker).Events, o.GetSourceSide(breaker)
+		for index := len(events) - 1; index > 0 && events[index].Live[side]; index-- {
+			if !events[index-1].Live[side] {
+				ages = append(ages, o.Links.Link(breaker).GetClockBound(o.Now)-events[index].Time)
+			}
+		}
+	}
+	if len(ages) == 0 {
+		return 0
+	}
+	return slices.Min(ages)
 }
 
 // addSourceColdLoad follows a loss of source that was reported to last for deadTime.
