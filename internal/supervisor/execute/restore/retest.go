@@ -56,8 +56,8 @@ func (r *Restorer) retestSuspects(d *decision) {
 			suspects = append(suspects, segment)
 		}
 	}
-	if isPending := r.retestSegments(d, suspects); !isPending {
-		r.retestSegments(d, lastSuspects)
+	if !r.retestSegments(d, suspects) && !r.retestSegments(d, lastSuspects) {
+		r.transferToTester(d, suspects)
 	}
 }
 
