@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ type pathSearch struct {
 	feeder       grid.FeederIndex
 	pathGroups   []*group
 	pathSwitches []grid.SwitchIndex
+	// transfer holds the positions of a transfer that precedes it, or is nil.
+	transfer map[grid.SwitchIndex]bool
 	// Its prefixes up to feasibleLength are within the limits, and those from infeasibleLength on are not.
 	feasibleLength, infeasibleLength int
 	visitMark                        int
@@ -185,6 +188,7 @@ func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rej
 	for _, index := range s.pathSwitches[:length] {
 		positions[index] = true
 	}
+	maps.Copy(positions, s.transfer)
 	picked = append(picked, s.closeSwitchesInDoubt(source, positions)...)
 	c := loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true, interruption: interrupted}
 	c.picked, c.lookahead = picked, s.lookahead

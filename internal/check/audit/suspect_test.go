@@ -119,3 +119,28 @@ func TestMoveByHandExcusesATestedFaultOnlyIfTheTestPassedThroughIt(t *testing.T)
 		}
 	}
 }
+
+func TestSuspectIsDecidableIfATransferProvidesATester(t *testing.T) {
+	// The failed test of sA2 also reaches a4. Feeder B, its only backup, has no line test.
+	const script = "10 fault a3\n10.1 trip cbA\n10.3 grant sA2\n10.9 close cbA\n11 line_test_failed sA2\n12 open sA3\n"
+	untested := func(id string) []string { return equip(id, `"line_test": false`) }
+	run := func(kva, tieFields string) story {
+		return story{script: script, network: slices.Concat(equip("tieC", `"remote": false`),
+			untested("cbB"), untested("tieB"), []string{`"rating_kva": 1500`, `"rating_kva": ` + kva, `{"id": "cbC",`,
+				`{"id": "tieBC", "from": "b1", "to": "c1", "normally_open": true, ` + tieFields + `}, {"id": "cbC",`})}
+	}
+	for name, c := range map[string]struct {
+		story
+		isUndecidable bool
+	}{
+		"tester on the third feeder": {run("9000", `"line_test": false`), false},
+		"the tie tests":              {run("9000", `"line_test": true`), false},
+		"no room for the suspect":    {run("2500", `"line_test": false`), true},
+		"the tie has no controller":  {run("9000", `"remote": false`), true},
+	} {
+		s := c.audit(t)
+		if len(s.Stranded) != 1 || (s.Stranded[0].Undecidable != "") != c.isUndecidable {
+			t.Errorf("%s: stranded = %+v, expected a4 to be undecidable: %t", name, s.Stranded, c.isUndecidable)
+		}
+	}
+}

@@ -193,7 +193,8 @@ func (s *safeSearch) isRefutedEarlier(a *alternative, closer int) bool {
 // findTesterUpstream returns the nearest operable switch with a line test between closer and the source, with the side
 // that it supplies, or false. After dead closes, it can test for any fault that was not shown.
 // It also returns false if the cold load of the segments that this switch interrupts would break promise 3.
-func (s *safeSearch) findTesterUpstream(closer int) (attempt, bool) {
+// In either case, a transfer may still provide one.
+func (s *safeSearch) findTesterUpstream(closer int) (retest, bool) {
 	upstream := slices.Clone(s.pathSwitches[:closer])
 	slices.Reverse(upstream)
 	supplied := s.model.Switches[s.pathSwitches[0]].Across(s.findTarget(s.pathSwitches[0]))
@@ -205,20 +206,23 @@ func (s *safeSearch) findTesterUpstream(closer int) (attempt, bool) {
 			supplied = s.model.Switches[index].Across(supplied)
 		}
 		if s.hasLineTest[index] && s.isOperable(index) {
-			return attempt{index: index, target: target, isTest: true}, i < closer || s.isRetestWithinLimits(index, target, closer)
+			found := retest{attempt: attempt{index: index, target: target, isTest: true}}
+			if i < closer || s.isRetestWithinLimits(found, closer) {
+				return found, true
+			}
+			break
 		}
 	}
-	return attempt{}, false
+	return s.findTesterAfterTransfer(closer)
 }
 
-// isRetestWithinLimits reports whether the present path keeps the limits after tester has interrupted target, and all that it supplies,
+// isRetestWithinLimits reports whether the present path keeps the limits after the tester has interrupted all that it supplies,
 // for a dead close of pathSwitches[closer] and its own close. No supervisor can rule out that one of the two commands starts at the end of its lifetime.
-func (s *safeSearch) isRetestWithinLimits(tester grid.SwitchIndex, target grid.SegmentIndex, closer int) bool {
-	interrupted := s.buildTree(tester, target, func(index grid.SwitchIndex) bool { return s.switches[index].closed })
-	closing := s.pathSwitches[closer]
+func (s *pathSearch) isRetestWithinLimits(test retest, closer int) bool {
+	tester, closing := test.index, s.pathSwitches[closer]
 	duration := max(s.getCommandLifetime(closing), s.getCommandLifetime(tester)) +
 		s.getCloseTime(closing) + s.getCloseTime(tester)
-	return s.checkPrefixAfter(interruption{interrupted.segments, duration}, len(s.pathGroups)) == nil
+	return s.checkPrefixAfter(interruption{s.listInterrupted(test), duration}, len(s.pathGroups)) == nil
 }
 
 func (s *safeSearch) hasLineTestUpstream(closer int) bool {
@@ -254,8 +258,9 @@ func (s *safeSearch) isRetestSafe(closer int, v variant) bool {
 	for _, index := range s.pathSwitches {
 		v.positions[index] = true
 	}
+	maps.Copy(v.positions, test.transfer)
 	v.positions[test.index] = false
-	return s.findUnexemptHazard(test, &v) == nil
+	return s.findUnexemptHazard(test.attempt, &v) == nil
 }
 
 // listOpens returns the closed switches that must open so that pathSwitches[first] energizes only pathGroups[first:end].
