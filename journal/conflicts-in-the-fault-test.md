@@ -12,11 +12,11 @@ check changes only together with a product that takes the safe side, since it wo
 | readings | Every switch behind them loses its voltage, with no passage and no sag. | The same. |
 | demand | Promise 6: backfeed the feeders within 30 s. | Promise 8: no trip or command explains the outage, so its hold binds at once. |
 
-The case `source-loss-with-no-reporting-breaker-is-held` is A. The product holds the load.
+The case `source-loss-with-no-reporting-breaker-is-held` is A. The product holds the load until a release.
 
 **Replacement.** A segment that has lost its source is undecidable only while no switch on that source's bus has been
 able to report since the loss, the source is still lost or none has reported its return, and no release of the segment
-has been answered. The auditor lists B, and `fuzz` confirms on the plant that it reads the same and that the path breaks
+has been sent. The auditor lists B, and `fuzz` confirms on the plant that it reads the same and that the path breaks
 promise 8. The wait needs a next action, as one beside an unproved position does.
 
 ## A pickup that a later open unbalances

@@ -59,7 +59,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 				if safe.updateOutage(o, g); withPositions != nil && !o.isUndecidable {
 					withPositions.updateOutage(o, g)
 				}
-				o.awaitsTagHolder = o.isUndecidable && o.kind == UnprovedPosition && getTagSearch().results[g.index].path == nil
+				o.awaitsTagHolder = o.isUndecidable && AwaitsOperator(o.kind) && getTagSearch().results[g.index].path == nil
 				o.isBehindSuspect = safe.results[g.index].path != nil && withoutSuspects.results[g.index].path == nil && !withoutSuspects.isAbandoned()
 			}
 			r.watchers.isNotified[segment] = false
@@ -112,7 +112,7 @@ func (s *pathSearch) measureStableTime() time.Duration {
 
 func (r *replay) scheduleRecheck(o *outage, getStableTime func() time.Duration) {
 	rampEnd := o.start + scenario.Seconds(r.scenario.Load.ColdLoad.RampS)
-	if o.isUndecidable && o.kind == UnprovedPosition { // No event tells when a switch becomes a witness again.
+	if o.isUndecidable && AwaitsOperator(o.kind) { // No event tells when a switch becomes a witness again.
 		rampEnd = forever
 	}
 	if o.blockedBy != "" || r.now >= rampEnd {

@@ -30,7 +30,12 @@ const (
 	LostTag = "lost_tag"
 	// UnprovedPosition: a switch with no controller that is marked open, or under an open order, is in its other position.
 	UnprovedPosition = "unproved_position"
+	// SilentSource: a source that no switch can report on was never lost, and a crew opened its breakers instead.
+	SilentSource = "silent_source"
 )
+
+// AwaitsOperator reports a kind of history that a person's release or attestation ends.
+func AwaitsOperator(kind string) bool { return kind == UnprovedPosition || kind == SilentSource }
 
 // The values of SwitchFact.Fact.
 const (
@@ -64,17 +69,19 @@ type UndecidableSegment struct {
 type Counterexample struct {
 	Kind string  `json:"kind"`
 	T    float64 `json:"t"`
-	// Exactly one of Positions, AddedFault and AddedTag is set. Each begins, or is confirmed, at its time, and stays.
-	Positions  []SwitchPositionFrom `json:"positions,omitempty"`
-	AddedFault BusTime              `json:"added_fault,omitzero"`
-	AddedTag   BusTime              `json:"added_tag,omitzero"`
+	// Exactly one of Positions, OpenedSource, AddedFault and AddedTag is set. Each begins, or is confirmed, at its time, and stays.
+	Positions []SwitchPositionFrom `json:"positions,omitempty"`
+	// With OpenedSource, a crew opens the source's closed breakers at its loss, and closes them at its return.
+	OpenedSource SourceTime `json:"opened_source,omitzero"`
+	AddedFault   BusTime    `json:"added_fault,omitzero"`
+	AddedTag     BusTime    `json:"added_tag,omitzero"`
 	// AbsentFaults are real faults that are absent within TripWindow of their time.
 	AbsentFaults []BusTime `json:"absent_faults,omitempty"`
 	// EarlierRepairs names the segments whose last repair, and its report, precede AddedFault.
 	EarlierRepairs []string               `json:"earlier_repairs,omitempty"`
 	SwitchFacts    []SwitchFact           `json:"switch_facts,omitempty"`
 	Steps          []trace.SwitchPosition `json:"steps"`
-	// Promise is 1 or, only with Positions, 3 or 8.
+	// Promise is 1 or, only with Positions or OpenedSource, 3 or 8.
 	Promise   int    `json:"promise"`
 	Violation string `json:"violation"`
 }
@@ -84,6 +91,12 @@ type SwitchPositionFrom struct {
 	Switch   string         `json:"switch"`
 	Position trace.Position `json:"position"`
 	T        float64        `json:"t"`
+}
+
+// SourceTime names a source and a time in seconds.
+type SourceTime struct {
+	Source string  `json:"source"`
+	T      float64 `json:"t"`
 }
 
 // BusTime names a bus and a time in seconds.

@@ -232,6 +232,7 @@ func (r *replay) scheduleOperations() {
 		case event.Action == scenario.ActionAbortPlan, event.Action == scenario.ActionRejectPlan:
 			r.setTimer(w.getAcceptanceTime(), func() { r.holdRefusedPlan(event, w.sentAt) })
 		case event.Action == scenario.ActionReleaseHold:
+			r.setTimer(w.sentAt, func() { r.releaseSourceLoss(r.model.GetSegmentOfBus(event.Bus)) })
 			r.setTimer(w.getAcceptanceTime(), func() { r.releaseHolds(r.model.GetSegmentOfBus(event.Bus), w.sentAt) })
 		case event.Action == scenario.ActionMarkSwitch && event.Mode == "indicator_bad" && !w.hasNoEffect:
 			r.setTimer(w.sentAt, func() {

@@ -16,6 +16,8 @@ type outage struct {
 	sequence     *sequenceState
 	firstLossAt  time.Duration
 	isSourceLoss bool
+	// isReleased: isSourceLoss is true, and an operator has released the segment since.
+	isReleased bool
 	// isContinued: the segment has a later outage in the same sequence.
 	isContinued bool
 	// countsFrom is the time before which no time limit runs.

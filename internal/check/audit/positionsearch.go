@@ -11,7 +11,7 @@ import (
 )
 
 // searchUnprovedPositions repeats a finished search with the position histories that no safe close could
-// refute. It returns nil if there is none.
+// refute, and with those of silent sources. It returns nil if there is none.
 func searchUnprovedPositions(feasible *pathSearch) *safeSearch {
 	histories := feasible.listPositionHistories()
 	var refuted []positionHistory
@@ -25,10 +25,11 @@ func searchUnprovedPositions(feasible *pathSearch) *safeSearch {
 			return isRefutable
 		})
 	}
-	if len(histories) == 0 {
+	hasSilentSource := func(g *group) bool { return slices.ContainsFunc(g.segments, feasible.isSilentSourceLoss) }
+	if len(histories) == 0 && !slices.ContainsFunc(feasible.groups, hasSilentSource) {
 		return nil
 	}
-	return searchPathsSafeIn(feasible.region, histories)
+	return searchPathsSafeIn(feasible.region, histories, true)
 }
 
 // searchTagHazards repeats a search with position histories, which then forbid only the paths that reach a tag.
@@ -39,12 +40,12 @@ func searchTagHazards(withPositions *safeSearch) *safeSearch {
 		h[0].isOnlyForTags = true
 		histories = append(histories, h)
 	}
-	return searchPathsSafeIn(withPositions.region, histories)
+	return searchPathsSafeIn(withPositions.region, histories, false)
 }
 
-func searchPathsSafeIn(dead *region, histories []positionHistory) *safeSearch {
+func searchPathsSafeIn(dead *region, histories []positionHistory, respectsSilentSources bool) *safeSearch {
 	s := &safeSearch{pathSearch: newPathSearch(dead), histories: histories, kinds: map[grid.SwitchIndex]string{}}
-	s.isAllowed = s.isPathSafe
+	s.isAllowed, s.respectsSilentSources = s.isPathSafe, respectsSilentSources
 	s.findPaths()
 	return s
 }
@@ -68,7 +69,7 @@ func (s *region) canRefute(h positionHistory, refuted []positionHistory) bool {
 			histories := slices.DeleteFunc(dead.listPositionHistories(), func(other positionHistory) bool {
 				return slices.ContainsFunc(refuted, func(known positionHistory) bool { return slices.Equal(known, other) })
 			})
-			if proof := searchPathsSafeIn(dead, histories); proof.results[0].path != nil || proof.isAbandoned() {
+			if proof := searchPathsSafeIn(dead, histories, true); proof.results[0].path != nil || proof.isAbandoned() {
 				return true
 			}
 		}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -118,4 +119,38 @@ func TestForecastStepOverloadsNoLostSource(t *testing.T) {
 	runPromiseCases(t, Ratings, []promiseCase{
 		{"live", "forecast step", run("")}, {"lost", "", run("40 source_lost t2\n")},
 	})
+}
+
+func TestLostSourceIsUndecidableOnlyWhileNoSwitchOnItsBusCanReport(t *testing.T) {
+	silence := func(ids string) string { return makeEvent("radio_down", `"switches": [`+ids+`]`) }
+	const loss, both = "1 failure_start 0\n10 source_lost t1\n", `"cbA", "cbC"`
+	release := ", " + makeOperation(40, `"release_hold", "bus": "a1"`)
+	for name, c := range map[string]struct {
+		story
+		isExcused bool
+	}{
+		"both breakers are silent": {story{events: silence(both), script: loss}, true},
+		"one reports":              {story{events: silence(`"cbA"`), script: loss}, false},
+		"they are only stuck":      {story{events: makeEvent("switch_stuck", `"switches": [`+both+`]`), script: loss}, false},
+		"silent after the report":  {story{events: silence(both), script: "10 source_lost t1\n16 failure_start 0"}, false},
+		"heard again":              {story{events: silence(both), script: loss + "40 failure_end 0"}, false},
+		"heard briefly": {story{
+			events: silence(both) + ", " + silence(both), script: loss + "20 failure_end 0\n21 failure_start 1",
+		}, false},
+		"an open breaker reports": {story{events: silence(`"cbA"`), script: "2 manual cbC open\n" + loss}, false},
+		"released":                {story{events: silence(both) + release, script: loss + "40.1 operator 1"}, false},
+	} {
+		s := c.audit(t)
+		isLate := slices.ContainsFunc(s.Violations, func(v Violation) bool { return slices.Contains(v.Elements, "a4") })
+		if isLate == c.isExcused || (s.UndecidableKW > 0) != c.isExcused {
+			t.Errorf("%s: violations = %v and stranded = %+v, expected an excuse: %t", name, s.Violations, s.Stranded, c.isExcused)
+		}
+	}
+}
+
+func TestBackfeedOfSilentBreakersThatACrewOpenedIsForbidden(t *testing.T) {
+	runPromiseCases(t, ForbiddenMove, []promiseCase{{"backfeed", "a person de-energized", story{
+		events: makeEvent("radio_down", `"switches": ["cbA", "cbC"]`),
+		script: "1 failure_start 0\n10 manual cbA open\n10 manual cbC open\n16 open sA3\n17 close tieB",
+	}}})
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -51,6 +52,8 @@ type safeSearch struct {
 	avoidsSuspects bool
 	// histories holds the position histories in which the sequence must also keep promises 1, 3 and 8.
 	histories []positionHistory
+	// respectsSilentSources forbids a close onto a segment that isSilentSourceLoss accepts.
+	respectsSilentSources bool
 	// closers[i] indexes the switch of the present path whose close ends a safe sequence to pathGroups[i].
 	closers         []int
 	counterexamples []*Counterexample
@@ -87,8 +90,9 @@ func (s *safeSearch) updateOutage(o *outage, g *group) {
 		return
 	}
 	o.kind, o.counterexamples = s.counterexamples[0].Kind, s.counterexamples
-	if len(s.histories) > 0 { // No other history forbids every path.
-		o.kind = UnprovedPosition
+	isAttestable := func(c *Counterexample) bool { return AwaitsOperator(c.Kind) }
+	if i := slices.IndexFunc(s.counterexamples, isAttestable); i >= 0 { // No other history forbids every path.
+		o.kind = s.counterexamples[i].Kind
 	} else if i := slices.IndexFunc(o.path, func(index grid.SwitchIndex) bool { return s.kinds[index] != "" }); i >= 0 {
 		o.kind = s.kinds[o.path[i]]
 	}
@@ -109,7 +113,7 @@ func (s *safeSearch) isPathSafe() bool {
 		s.closers = append(s.closers[:last], closer)
 		c := s.findCounterexample(closer)
 		if c == nil {
-			c = s.findPositionCounterexample(closer)
+			c = cmp.Or(s.findPositionCounterexample(closer), s.findSilentSourceCounterexample())
 		}
 		if c == nil {
 			return true

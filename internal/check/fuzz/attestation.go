@@ -26,7 +26,7 @@ func (c *Case) followNextActions(ctx context.Context, outcome *Outcome) (failure
 		for _, dead := range outcome.summary.Stranded {
 			outage := outcome.Outages[dead.Segment]
 			switch {
-			case dead.Undecidable != audit.UnprovedPosition:
+			case !audit.AwaitsOperator(dead.Undecidable):
 			case outage.NextAction.GetText() != "" && dead.AwaitsTagHolder:
 			case round < maxAttestationRounds && next.addNextAction(outage.NextAction, c.Scenario.DurationS, outcome.Records):
 				hasAction = true

@@ -29,7 +29,7 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	records = listRecordsUntil(records, end)
 	actual, actualErr := c.newPlantReplay(records)
 	reorderErr := c.reorderRecords(records, example)
-	other, otherErr := c.newPlantReplay(replacePositions(records, example.Positions))
+	other, otherErr := c.newPlantReplay(c.replaceSourceLoss(replacePositions(records, example.Positions), example.OpenedSource))
 	if err := cmp.Or(actualErr, reorderErr, otherErr); err != nil {
 		return err
 	}
@@ -73,6 +73,32 @@ func replacePositions(records []trace.Record, positions []audit.SwitchPositionFr
 		return cmp.Compare(a.Position, b.Position)
 	})
 	return trace.Merge(records)
+}
+
+// replaceSourceLoss returns records in which a crew opens and closes the source's closed breakers, in place
+// of its losses and returns from that time on.
+func (c *Case) replaceSourceLoss(records []trace.Record, loss audit.SourceTime) (replaced []trace.Record) {
+	var opened []string
+	for _, r := range records {
+		if r.Type != trace.TypeSource || r.Source != loss.Source || r.T < scenario.Seconds(loss.T) {
+			replaced = append(replaced, r)
+			continue
+		}
+		if !r.Live {
+			opened = nil
+			for _, feeder := range c.Model.Sources[c.Model.SourceByID[r.Source]].Feeders {
+				if id := c.Model.Switches[c.Model.Feeders[feeder].Breaker].ID; c.isClosedAfter(id, replaced) {
+					opened = append(opened, id)
+				}
+			}
+		}
+		for _, id := range opened {
+			replaced = append(replaced, trace.Record{
+				T: r.T, Type: trace.TypeSwitch, Switch: id, Position: trace.PositionOf(r.Live), Cause: trace.CauseManual,
+			})
+		}
+	}
+	return replaced
 }
 
 // listRecordsUntil returns a copy of the records up to time end.
