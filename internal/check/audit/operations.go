@@ -56,8 +56,10 @@ type operations struct {
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
 
-	marks []positionMark
-	steps []*orderStep
+	// releases holds those of release_hold events, and the attestations of follow_advice.
+	releases []release
+	marks    []positionMark
+	steps    []*orderStep
 	// isMovedByEvent marks the switches that a manual_switch event names.
 	isMovedByEvent map[grid.SwitchIndex]bool
 	// closePlannedAt is when a plan with a close of the switch was last seen.
@@ -123,6 +125,9 @@ func (t *timeline) collectWrites(d *runData) {
 			o.eventsByAction[event.Action] = append(o.eventsByAction[event.Action], index)
 		}
 	}
+	for _, index := range o.eventsByAction[scenario.ActionReleaseHold] {
+		o.releases = append(o.releases, release{&o.writes[index], d.model.GetSegmentOfBus(d.scenario.Events[index].Bus)})
+	}
 	for i := range d.records {
 		switch record := &d.records[i]; record.Type {
 		case trace.TypeOperator:
@@ -134,6 +139,9 @@ func (t *timeline) collectWrites(d *runData) {
 			if record.SentT == 0 { // Only the record of a patrol, which requests no return, has SentT.
 				o.repairAnswers[record.Bus] = append(o.repairAnswers[record.Bus], record.T)
 			}
+		case trace.TypeAttested:
+			w := &write{sentAt: record.SentT, answeredAt: record.T, isAccepted: true}
+			o.releases = append(o.releases, release{w, d.model.GetSegmentOfBus(record.Bus)})
 		case trace.TypePlan:
 			o.addSighting(d.model, record)
 		}
@@ -220,6 +228,10 @@ func (r *replay) scheduleOperations() {
 	for _, stop := range r.timeline.operations.closingStopped {
 		r.setTimer(stop.start, r.notifyAll)
 	}
+	for _, x := range r.timeline.operations.releases {
+		r.setTimer(x.sentAt, func() { r.releaseSourceLoss(x.segment) })
+		r.setTimer(x.getAcceptanceTime(), func() { r.releaseHolds(x.segment, x.sentAt) })
+	}
 	for index := range r.scenario.Events {
 		switch event, w := &r.scenario.Events[index], &r.timeline.operations.writes[index]; {
 		case event.Action == scenario.ActionOperateSwitch:
@@ -231,9 +243,6 @@ func (r *replay) scheduleOperations() {
 			r.setTimer(w.sentAt, func() { r.addApproval(event, w) })
 		case event.Action == scenario.ActionAbortPlan, event.Action == scenario.ActionRejectPlan:
 			r.setTimer(w.getAcceptanceTime(), func() { r.holdRefusedPlan(event, w.sentAt) })
-		case event.Action == scenario.ActionReleaseHold:
-			r.setTimer(w.sentAt, func() { r.releaseSourceLoss(r.model.GetSegmentOfBus(event.Bus)) })
-			r.setTimer(w.getAcceptanceTime(), func() { r.releaseHolds(r.model.GetSegmentOfBus(event.Bus), w.sentAt) })
 		case event.Action == scenario.ActionMarkSwitch && event.Mode == "indicator_bad" && !w.hasNoEffect:
 			r.setTimer(w.sentAt, func() {
 				for _, target := range event.ResolveSwitches(r.model) {

@@ -68,6 +68,7 @@ func TestWaitBesideOpenMarkIsUndecidableOnlyIfItsLoadWouldOverload(t *testing.T)
 		{"sensor is heard again", 0, run(2500, sensorOnLateral, "1 failure_start 1\n50 failure_end 1\n"+pulledLateral,
 			markLateralOpen, silence)},
 		{"attested", 0, run(2500, nil, pulledLateral+"50.1 operator 1\n", markLateralOpen, release)},
+		{"attested on advice", 0, run(2500, nil, pulledLateral+"50 attested x\n", markLateralOpen)},
 		{"attestation is unanswered", 3, run(2500, nil, pulledLateral, markLateralOpen, release)},
 		{"under an order", 3, run(2500, nil, ordered, order)},
 		{"order is completed", 0, run(2500, nil, ordered+"50 order x closed id=7\n", order)},

@@ -5,21 +5,25 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // A release covers the named segment, the held segments that closed switches join to it, and the held switches on their
 // boundary, except one whose far segment stays held. It acts on the reported positions, at some time from its sending to its answer.
 
+// release is the write that releases a segment.
+type release struct {
+	*write
+	segment grid.SegmentIndex
+}
+
 // notePossibleReleases marks the holds that a release under way may cover now.
 func (r *replay) notePossibleReleases() {
-	for _, event := range r.timeline.operations.eventsByAction[scenario.ActionReleaseHold] {
-		w := &r.timeline.operations.writes[event]
+	for _, w := range r.timeline.operations.releases {
 		if !w.mayPrecede(r.now) || w.answeredAt < r.now {
 			continue
 		}
-		covered := r.collectSegments(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus), func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		covered := r.collectSegments(w.segment, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
 			return r.mayAppearInPosition(index, true, w.sentAt)
 		})
 		for _, segment := range covered {

@@ -177,6 +177,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		record.Type, record.Switches = trace.TypeQuery, positions
 	case "reports", "processes":
 		record.Type, record.Count = trace.Type(verb), int(parseNumber(arguments[0]))
+	case "attested":
+		record.Type, record.Bus = trace.TypeAttested, arguments[0]
 	case "patrol":
 		record.Type, record.Bus = trace.TypeRepairReported, arguments[0]
 	case "end":

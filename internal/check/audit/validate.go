@@ -31,7 +31,7 @@ func validateRecords(model *grid.Model, s *scenario.Scenario, records []trace.Re
 		switch record = &records[i]; record.Type {
 		case trace.TypeFault, trace.TypeFaultCleared, trace.TypeTagConfirmed, trace.TypeTagReleased,
 			trace.TypeTagLost, trace.TypeRepairReported,
-			trace.TypeOrder:
+			trace.TypeOrder, trace.TypeAttested:
 			if _, exists := model.BusByID[record.Bus]; !exists {
 				addProblem("bus %q is not in the network", record.Bus)
 			}

@@ -182,6 +182,8 @@ func (w *wireRecord) validate() error {
 	case TypeFault, TypeFaultCleared, TypeTagConfirmed, TypeTagReleased, TypeTagLost, TypeRepairReported:
 		return cmp.Or(requireField("bus", w.Bus != ""),
 			requireOneOf("kind", cmp.Or(w.Kind, kindDoNotEnergize), kindDoNotEnergize, kindLiveLine))
+	case TypeAttested:
+		return cmp.Or(requireField("bus", w.Bus != ""), requireField("sent_t", w.SentT != nil))
 	case TypeOrder:
 		return cmp.Or(requireField("id", w.ID != ""), requireField("bus", w.Bus != ""),
 			requireField("sent_t", w.SentT != nil), requireOneOf("state", w.State, OrderOpen, OrderClosed))

@@ -63,6 +63,9 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		if r.LiveLine {
 			e.putString("kind", kindLiveLine)
 		}
+	case TypeAttested:
+		e.putString("bus", r.Bus)
+		e.putSeconds("sent_t", r.SentT)
 	case TypeOrder:
 		e.putString("id", r.ID)
 		e.putString("bus", r.Bus)

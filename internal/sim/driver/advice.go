@@ -5,17 +5,18 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// causeFaulted is the DeadSegment.Cause of a segment that holds, or may hold, a fault.
-const causeFaulted = "faulted"
+// The DeadSegment.Cause of a segment that holds, or may hold, a fault, and of one that waits for an attestation.
+const causeFaulted, causeOpenMark = "faulted", "open_mark"
 
 // followAdvice lists the outages, and carries out once each next action that is a patrol, an inspection of a switch
 // or the release of a hold. It repairs no fault and moves no switch.
 func (d *Driver) followAdvice() {
 	d.repeatRequest(&fenmarkv1.ListOutagesRequest{}, func(answer result) {
 		listed, _ := answer.message.(*fenmarkv1.ListOutagesResponse)
-		var patrolled, released, inspected []string
+		var patrolled, released, attested, inspected []string
 		for _, incident := range listed.GetLateralIncidents() {
 			for _, candidate := range incident.Candidates {
 				inspected = append(inspected, candidate.Switch)
@@ -26,7 +27,13 @@ func (d *Driver) followAdvice() {
 			case fenmarkv1.NextAction_KIND_PLACE_TAG, fenmarkv1.NextAction_KIND_REPORT_REPAIR:
 				patrolled = append(append(patrolled, next.Bus), next.MoreBuses...)
 			case fenmarkv1.NextAction_KIND_RELEASE_HOLD:
-				released = append(released, next.Bus)
+				if index, isNamed := d.Model.SwitchByID[next.Switch]; segment.Cause != causeOpenMark || !isNamed {
+					released = append(released, next.Bus)
+				} else if d.isClosed(index) { // The release would attest a false mark.
+					inspected = append(inspected, next.Switch)
+				} else {
+					attested = append(attested, next.Bus)
+				}
 			case fenmarkv1.NextAction_KIND_MARK_OPEN:
 				if next.NeedsInspection {
 					inspected = append(inspected, next.Switch)
@@ -44,6 +51,19 @@ func (d *Driver) followAdvice() {
 		}
 		for _, bus := range sortDistinct(released) {
 			d.repeatRequest(&fenmarkv1.ReleaseHoldRequest{Options: d.makeOptions("release"), Bus: bus}, func(result) {})
+		}
+		for _, bus := range sortDistinct(attested) {
+			d.attestOpenMarks(bus)
+		}
+	})
+}
+
+// attestOpenMarks releases the segment of bus, and records the answer if that is accepted.
+func (d *Driver) attestOpenMarks(bus string) {
+	record := trace.Record{Type: trace.TypeAttested, Bus: bus, SentT: d.now}
+	d.repeatRequest(&fenmarkv1.ReleaseHoldRequest{Options: d.makeOptions("release"), Bus: bus}, func(answer result) {
+		if answer.message != nil {
+			d.writeRecord(record)
 		}
 	})
 }
