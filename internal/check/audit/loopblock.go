@@ -26,8 +26,13 @@ func (r *replay) findLoopFreeEnd(index grid.SwitchIndex, unavailable intervalSet
 	return end
 }
 
-// mayLieOnLoop reports that other switches may join the device's two sides at time t, to each other or to sources.
+// mayLieOnLoop reports a device that is closed or in a sequence at time t, and whose two sides other switches
+// may then join, to each other or to sources.
 func (r *replay) mayLieOnLoop(index grid.SwitchIndex, t time.Duration) bool {
+	isInSequence := slices.ContainsFunc(r.sequences[index], func(s sequence) bool { return s.start <= t && t < s.end })
+	if !isInSequence && !r.history.isClosedAt(index, t) {
+		return false
+	}
 	conducts := func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
 		return other != index && (r.history.isClosedAt(other, t) || r.isAnnouncedClosedAt(other, t))
 	}

@@ -196,6 +196,7 @@ func TestBlockMayOutlastItsTagOnlyOnAPossibleLoop(t *testing.T) {
 		{"outlasts the loop", late, run("cbA", loop+"30 manual tieB open\n41 unblock cbA")},
 		{"the loop comes too late", late, run("cbA", "15 manual tieB closed")},
 		{"a loop of other feeders", late, run("cbA", "3 manual sA3 open\n3 manual tieC closed\n"+loop)},
+		{"the device is open", late, run("cbA", "3 open cbA\n"+loop)},
 		{"marked", "", run("cbA", "5.1 operator 0", markClosed)},
 		{"marked open again", late, run("cbA", "5.1 operator 0\n30.1 operator 1\n41 unblock cbA", markClosed, markOpen)},
 	})
