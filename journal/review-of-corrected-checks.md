@@ -1,0 +1,42 @@
+# Review of the corrected checks
+
+A reviewer (a model) that wrote none of these changes read each commit since `ec8eac45` that changes a checker, a
+simulated device or what an existing test asserts. A replacement had to be as strict, relax no safety check, and keep a
+doctored trace that it rejects. The reviewer also wrote doctored traces of its own for the changes that excuse a wait or
+a block.
+
+## Changes that excuse something
+
+| commit | verdict | reason |
+| --- | --- | --- |
+| Excuse a wait beside an unproved position by another history | Rejected, then accepted | One tag behind a mark spared every waiting segment of its region the second run. "Wait for a tag's holder only where tags alone forbid every path" corrects that. A wait still fails after a release on either side, a sensed difference, a fault with no trip or a fall of the load, and if another feeder has room. |
+| Let a tag behind a blown recloser's open mark excuse a wait | Accepted | It counts only for a tag, and only with no sensor. With one candidate, the other history needs a close that nobody announced. A mark never stands in for the holder's attestation, so that is the safe reading. |
+| Leave room for a reclose's cold load in the path search | Accepted | It adds one device at a time, behind that device and for its own dead times, on the limits that promise 3 checks. |
+| Let the limit on applied plans grow by a slow link's drawn delay | Accepted | The radio records the draw without its queues. Any report within 0.5 s of the move counts, even if an earlier one was prompt. |
+| Count a stuck switch's close as a move that needs a block | Accepted | Each plan restarts the limit once, for a bounded time, and only while the plant has the switch stuck. |
+| Let a recloser on its battery keep its block after a tag's release | Rejected, then accepted | An open recloser could keep a block for ever. "Let only a closed recloser on its battery keep its block" corrects that. It remains an exception to the 10 s. |
+| Let the block of a loop outlast a tag nearby | Rejected | Every open recloser with supply on both sides counted as part of a loop, and could keep a block for ever. |
+
+## Changes that only add checks
+
+These were read and accepted: "Fail a test or a fuzz case on a refused lowering", "Require a bus or a feeder in a
+return_to_normal event", "Check the possible positions and a tag's blocks against the plant", and each removal of an
+expected failure. In the check of possible positions, any earlier fault in the network exempts the open mark of every
+fuse.
+
+## Existing tests
+
+| commit | verdict | reason |
+| --- | --- | --- |
+| Reschedule each search for a transfer that is skipped | Rejected, then accepted | It cut the workload of a test of a fault's cost from 40 feeders to 24. The test passes with 40, and has them again. |
+| Let an open mark mean either position until it is proved | Accepted | Eight tests gain the release that now attests a mark, and keep their assertions. |
+| Keep the adapter safe on devices that behave like real ones | Accepted | A restarted adapter must now report an unknown inhibit version. |
+| Block the reclosers beyond a tag's ties before a crew closes one | Accepted | The tests expect more blocks. One now places its tag after the order, and so no longer shows that an order extends the blocks of an earlier tag. |
+| Revise lateral incidents and failed tests by late evidence | Accepted | A segment that no controller has reported stays in the list of outages. |
+| Expect the fourth release's own state of a marked lateral | Accepted | The earlier releases keep their expectation. |
+
+## What the checks miss
+
+- The auditor knows none of the holds after a person's open in a dead time or a loss of the source. It fails the correct
+  hold as late, and passes a backfeed.
+- The limit on a tag's blocks covers only its own feeder, although a tag now blocks its neighbours too.
