@@ -105,6 +105,10 @@ ELEMENTS = [
     (0.3, "New Capacitor.bank bus1=n3 kv=12.47 kvar=1500 numsteps=3 states=[0,0,0]\n"
      "New CapControl.k capacitor=bank element=Line.span type=kvar onsetting=350 offsetting=-400",
      "onsetting=600 offsetting=-250 delay=5 terminal=1 voltoverride=y ptratio=60 vmin=110 vmax=128 enabled=no"),
+    (0.3, "New SwtControl.w switchedobj=Line.spur", "state=open|closed action=open|close normal=open|closed delay=0"),
+    # Scripts with a Fuse corrupt the engine's heap, so none is drawn.
+    (0.2, "New Recloser.k monitoredobj=Line.spur phasetrip=900 groundtrip=900",
+     "state=open|closed action=open|close normal=open|closed shots=2"),
     (0.2, "New Reactor.r bus1=n2 kv=12.47", "kvar=300 r=20 x=900 z=[10,700] lmh=2500 conn=delta"),
     (0.5, "Edit Transformer.step", """wdg=1|2 tap=0.975|1.025 %r=0.8 kva=2500 xhl=4 %loadloss=1.4 %noloadloss=0.3
         %imag=1 xfmrcode=unit taps=[1,1.05] conns=[delta,wye]|[wye,wye] leadlag=lead maxtap=1.15 numtaps=16"""),
@@ -114,10 +118,14 @@ ELEMENTS = [
      "New Load.house bus1=house.1 phases=1 kv=0.277 kw=90\nNew PVSystem.roof bus1=house.2 phases=1 kv=0.277 pmpp=80 kva=90",
      "bus1=house.1|house.3 pf=0.95 irradiance=0.5"),
 ]
-COMMANDS = """Solve;Solve;Set loadmult=0.6;Set loadmult=1.3;Set genmult=0.5;Set controlmode=off;Set pricesignal=40
-Set allocationfactors=0.9;Set earthmodel=carson;Set %normal=70;BatchEdit RegControl..* enabled=no;Set algorithm=normal
-Set object=Load.town\n~ kw=900;Load.town.kvar=100;Disable Load.village;CalcVoltageBases;Set markercode=3""".replace(
-    "\nSet", ";Set").split(";")
+COMMANDS = [
+    "Solve", "Solve", "Set loadmult=0.6", "Set loadmult=1.3", "Set genmult=0.5", "Set controlmode=off",
+    "Set pricesignal=40", "Set allocationfactors=0.9", "Set earthmodel=carson", "Set %normal=70",
+    "BatchEdit RegControl..* enabled=no", "Set algorithm=normal", "Set object=Load.town\n~ kw=900",
+    "Load.town.kvar=100", "Disable Load.village", "CalcVoltageBases", "Set markercode=3",
+    "Open Line.spur 1", "Close Line.spur 1",
+]
+SPUR = "New Line.spur bus1=n2 bus2=spur switch=yes\nNew Reactor.spur bus1=spur kv=12.47 kvar=400"
 
 
 def generate_script(generator):
@@ -125,7 +133,7 @@ def generate_script(generator):
         words = generator.sample(choices.split(), generator.randint(1, min(5, len(choices.split()))))
         return [f"{word.split('=')[0]}={generator.choice(word.split('=')[1].split('|'))}" for word in words]
 
-    lines, edits = [], generator.sample(COMMANDS, generator.randint(0, 4))
+    lines, edits = [SPUR], generator.sample(COMMANDS, generator.randint(0, 4))
     for probability, definition, choices in ELEMENTS:
         if generator.random() < probability:
             separators = [" ", " ", " ", "\n~ "]
@@ -146,6 +154,8 @@ def compare_import(fenmark_path, script, expected, directory):
         return "refused", imported.stderr
     if "settle at other taps" in imported.stdout + imported.stderr:
         return "warns of other taps", ""
+    if "although it is locked or controls are off" in imported.stdout + imported.stderr:
+        return "notes a switch", ""
     actual = json.loads(subprocess.check_output(
         [fenmark_path, "powerflow", "--network", network_path, "--json", "--detail"]))
     network = json.loads(network_path.read_text())

@@ -122,6 +122,8 @@ func TestOpenDSSModelsThatANetworkLacks(t *testing.T) {
 		{`New Line.four phases=4 bus1=n3.1.2.3.0 bus2=end.1.2.3.4
 			New Load.x bus1=end.1.4 phases=1 kv=7.2 kw=500`, "a neutral on a node other than 0 is not supported"},
 		{"New Capacitor.s bus1=n3 bus2=end kvar=90000", "series and ungrounded wye capacitors"},
+		{`New Transformer.a phases=1 buses=[n3.1.0 end.1.2] kvs=[7.2 4.16]
+			New Transformer.b phases=1 buses=[n3.2.0 end.2.3] kvs=[7.2 4.16]`, "an open wye to an open delta"},
 		{"New PVSystem.p bus1=n3\nNew InvControl.i mode=voltvar", "class invcontrol"},
 	} {
 		knownbug.ExpectFailure(t, "opendss-refused-models", func() error {

@@ -10,4 +10,6 @@ Found by a tester (a model), who compared the import with DSS C-API 0.14.5. Fift
 
 **Test.** `TestOpenDSSAgreesWithItsEngine` with the engine's recorded solutions, `TestOpenDSSRefusesWhatItDoesNotApply`, `TestOpenDSSNotesWhatMaySurprise` and `TestOpenDSSAcceptsOrdinaryText`. The test of Carson's equations now sets `earthmodel` before its lines, as the engine needs.
 
+**The engine** was built from its tag 0.14.5, with KLUSolveX and Debian's SuiteSparse.
+
 **Failed attempts.** With the tester's finds fixed from the engine's source, 200 of 400 scripts of `tools/compare_opendss.py` still differed. The causes were `~` after `like`, which edits the original, sequence values that outlive a matrix, and the engine counting the steps of a delta bank several times. The import follows the first two with a warning. It does not follow the third, which the generator omits. The engine crashes on an `XYCurve` with `points`, so that form was not compared.

@@ -216,9 +216,12 @@ func (c *circuit) readCapacitorControl(object *dss.Object) {
 		k.numbers["terminal"],
 	)-1
 	switch isMonitored := k.monitored != nil && k.terminal >= 0 && k.terminal < len(k.monitored.terminals); {
-	case capacitor == nil || !isMonitored && (element != capacitor || k.quantity != "volt"):
+	case capacitor == nil || !isMonitored && k.quantity != "time" && (element != capacitor || k.quantity != "volt"):
 		c.reportObject(object, "needs a defined capacitor, and a terminal of a line or a transformer as its element")
 	case k.capacitor != nil:
+		if k.quantity == "time" {
+			k.monitored = nil
+		}
 		k.hasVoltageOverride, c.capacitors = c.getFlag(object, "voltoverride", false), append(c.capacitors, k)
 		c.addNote("assumed: switched capacitors keep their state of the normal state", capacitor.Name)
 	}

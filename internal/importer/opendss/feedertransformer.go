@@ -104,7 +104,8 @@ func (e *emitter) mergeTransformer(u *bundle, parallel []*branch) {
 		if !isPhase(output[0]) || !isDelta && output[1] != 0 && input != output {
 			e.reportObject(
 				b.Object,
-				"this connection is not supported on a feeder: nodes %v to nodes %v",
+				"this connection, such as an open wye to an open delta, is not supported on a feeder: "+
+					"nodes %v to nodes %v",
 				input,
 				output,
 			)

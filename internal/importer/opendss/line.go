@@ -163,6 +163,7 @@ func (c *circuit) readLine(object *dss.Object) {
 	var busTexts [2]string
 	var spacing *layout
 	var spacingValue value
+	var sequenceHz float64 // the frequency of the sequence values while a geometry replaces them, or 0
 	// unitMetres converts the length for a line code or a geometry. Any other impedance resets it.
 	length, unitMetres, statedUnitMetres, earth, isShared := 1.0, 0.0, 0.0, c.readEarth(object), false
 	// sequenceCommand has set a sequence value from which OpenDSS has yet to derive the matrices, if it is not MaxInt.
@@ -184,6 +185,7 @@ func (c *circuit) readLine(object *dss.Object) {
 		if k.applyValue(v, true) {
 			if unitMetres, k.unitMetres, isShared = 0, 0, false; k.resistance == nil {
 				sequenceCommand = v.Command
+				k.frequencyHz, sequenceHz = cmp.Or(sequenceHz, k.frequencyHz), 0
 			}
 			spacing = nil
 			hasCapacitance = hasCapacitance || v.Name[0] == 'c' || v.Name[0] == 'b'
@@ -200,7 +202,7 @@ func (c *circuit) readLine(object *dss.Object) {
 				k.unitMetres = unitMetres
 			}
 		case "linecode":
-			spacing = nil
+			spacing, sequenceHz = nil, 0
 			if k, isShared = c.readLineCode(v), true; k.resistance == nil {
 				sequenceCommand = math.MaxInt
 			} else {
@@ -209,6 +211,7 @@ func (c *circuit) readLine(object *dss.Object) {
 		case "geometry":
 			k, isShared, sequenceCommand, spacing = c.readGeometry(v, earth), true, math.MaxInt, nil
 			k.sequenceValues, k.earthReturn = previous.sequenceValues, previous.earthReturn
+			sequenceHz = cmp.Or(sequenceHz, previous.frequencyHz)
 		case "spacing":
 			spacing, spacingValue, sequenceCommand = readSpacing(v), v, math.MaxInt
 		case "wires", "cncables", "tscables":

@@ -24,7 +24,7 @@ func (c *circuit) replaySolves() {
 		earlier := newCircuit(c.script.CutAfter(solve.Command), &input.Error{}, func(string, ...string) {})
 		if !earlier.runStages(earlier.readObjects, earlier.traceSupply, earlier.solveControls) {
 			c.addNote("warning: Solve commands whose circuit cannot be solved move no tap or capacitor",
-				solve.String())
+				fmt.Sprintf("%v (%s)", solve.Location, earlier.problems.Problems[0]))
 			continue
 		}
 		originalByCopy := map[*dss.Object]*dss.Object{}
