@@ -97,8 +97,8 @@ ELEMENTS = [
     (0.5, "New PVSystem.p bus1=n3 kv=12.47",
      INVERTER + " pmpp=400|700 irradiance=0.15|0.8 %pmpp=70 temperature=60 p-tcurve=derating"),
     (0.5, "New Storage.s bus1=n2 kv=12.47 kwrated=500", INVERTER + """ kw=300|-200 state=discharging|charging|idling
-        %stored=60|10 kwhrated=900 %discharge=70 %charge=40 %kwrated=30 %idlingkw=3 %reserve=5 dispmode=external|price|loadlevel
-        dischargetrigger=0.8|30 chargetrigger=0.7|28"""),
+        %stored=60|10 kwhrated=900 %discharge=70 %charge=40 %kwrated=30 %idlingkw=3 %reserve=5
+        dispmode=external|price|loadlevel dischargetrigger=0.8|30 chargetrigger=0.7|28"""),
     # The engine counts the steps of a delta bank several times, so only a wye bank has steps.
     (0.3, "New Capacitor.c bus1=n3 kv=12.47", "kvar=600|900 numsteps=3 kv=13.2 normamps=90"),
     (0.3, "New Capacitor.d bus1=n3 kv=12.47", "kvar=600|900 conn=delta kv=13.2"),
@@ -115,7 +115,8 @@ ELEMENTS = [
     (0.4, "New RegControl.r transformer=regulator winding=2 vreg=122 band=2", """vreg=124|119 band=3 r=2 x=4 ctprim=200
         ptphase=2 tapnum=3|-4 maxtapchange=0|2 enabled=no vlimit=125 delay=30 tapdelay=1"""),
     (0.3, "New Transformer.service buses=[n2,house] kvs=[12.47,0.48] kvas=[750,750] xhl=4\n"
-     "New Load.house bus1=house.1 phases=1 kv=0.277 kw=90\nNew PVSystem.roof bus1=house.2 phases=1 kv=0.277 pmpp=80 kva=90",
+     "New Load.house bus1=house.1 phases=1 kv=0.277 kw=90\n"
+     "New PVSystem.roof bus1=house.2 phases=1 kv=0.277 pmpp=80 kva=90",
      "bus1=house.1|house.3 pf=0.95 irradiance=0.5"),
 ]
 COMMANDS = [

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -55,20 +56,21 @@ func importAfterBase(t *testing.T, text string) (*Result, error) {
 }
 
 func TestOpenDSSRefusesWhatItDoesNotApply(t *testing.T) {
-	for text, expected := range map[string]string{
-		"Set lodmult=2":                                                  `master.dss:21: unknown option in "lodmult=2"`,
-		"Set LongLineCorrection=true":                                    "master.dss:21: option longlinecorrection=true is not supported",
-		"Set frequency=50":                                               "the circuit is at 60 Hz",
-		"Load.town.pf=85":                                                `master.dss:21: load.town: pf is "85", expected -1 to 1`,
-		"Load.town.pf=0":                                                 "load.town: pf is 0",
-		"Vsource.source.model=ideal":                                     "master.dss:21: vsource.source: model is not supported",
-		"New Capacitor.c bus1=n3 r=5":                                    "capacitor.c: r is not supported",
-		"New PVSystem.p bus1=n3 controlmode=gfm":                         "pvsystem.p: controlmode is not supported",
-		"New EnergyMeter.m Line.head 1 action=reduce":                    `energymeter.m: action is "reduce"`,
-		"New LoadShape.s useactaul=yes":                                  `loadshape.s: unknown property in "useactaul=yes"`,
-		"New LoadShape.s sngfile=x useactual=y\nLoad.town.daily=s":       "loadshape.s: sngfile is not supported",
-		"New Transformer.t buses=[n3 n4] kvs=[12.47 4.16] taps=[1 1.05]": "transformer.t: is in parallel with step",
+	for _, test := range []struct{ text, expected string }{
+		{"Set lodmult=2", `master.dss:21: unknown option in "lodmult=2"`},
+		{"Set LongLineCorrection=true", "master.dss:21: option longlinecorrection=true is not supported"},
+		{"Set frequency=50", "the circuit is at 60 Hz"},
+		{"Load.town.pf=85", `master.dss:21: load.town: pf is "85", expected -1 to 1`},
+		{"Load.town.pf=0", "load.town: pf is 0"},
+		{"Vsource.source.model=ideal", "master.dss:21: vsource.source: model is not supported"},
+		{"New Capacitor.c bus1=n3 r=5", "capacitor.c: r is not supported"},
+		{"New PVSystem.p bus1=n3 controlmode=gfm", "pvsystem.p: controlmode is not supported"},
+		{"New EnergyMeter.m Line.head 1 action=reduce", `energymeter.m: action is "reduce"`},
+		{"New LoadShape.s useactaul=yes", `loadshape.s: unknown property in "useactaul=yes"`},
+		{"New LoadShape.s sngfile=x useactual=y\nLoad.town.daily=s", "loadshape.s: sngfile is not supported"},
+		{"New Transformer.t buses=[n3 n4] kvs=[12.47 4.16] taps=[1 1.05]", "transformer.t: is in parallel with step"},
 	} {
+		text, expected := test.text, test.expected
 		if _, err := importAfterBase(t, text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected %s", text, err, expected)
 		}
@@ -76,15 +78,22 @@ func TestOpenDSSRefusesWhatItDoesNotApply(t *testing.T) {
 }
 
 func TestOpenDSSNotesWhatMaySurprise(t *testing.T) {
-	for text, expected := range map[string]string{
-		"New Load.town kw=5":                   "a duplicate `New` edits the element of that name, and adds none: load.town",
-		"New Load.x like=town bus1=n2\n~ kw=5": "edits the element that was copied, not the copy: load.town",
-		"New Recloser.r Line.far normal=open":  "as their normal position: recloser.r",
-		`New RegControl.r transformer=regulator winding=2 reversible=yes
-			New Generator.g bus1=n3 kw=4000 pf=1`: "generation reverses the flow through regulators",
-		`New RegControl.r transformer=regulator winding=2 reversible=yes revvreg=124
-			New Generator.g bus1=n3 kw=4000 pf=1`: "settle at other taps than the script's: node 1 of bus output",
+	for _, test := range []struct{ text, expected string }{
+		{"New Load.town kw=5", "a duplicate `New` edits the element of that name, and adds none: load.town"},
+		{"New Load.x like=town bus1=n2\n~ kw=5", "edits the element that was copied, not the copy: load.town"},
+		{"New Recloser.r Line.far normal=open", "as their normal position: recloser.r"},
+		{
+			`New RegControl.r transformer=regulator winding=2 reversible=yes
+			New Generator.g bus1=n3 kw=4000 pf=1`,
+			"generation reverses the flow through regulators",
+		},
+		{
+			`New RegControl.r transformer=regulator winding=2 reversible=yes revvreg=124
+			New Generator.g bus1=n3 kw=4000 pf=1`,
+			"settle at other taps than the script's: node 1 of bus output",
+		},
 	} {
+		text, expected := test.text, test.expected
 		result, err := importAfterBase(t, text)
 		if err != nil {
 			t.Fatal(err)
@@ -97,7 +106,8 @@ func TestOpenDSSNotesWhatMaySurprise(t *testing.T) {
 
 func TestOpenDSSAcceptsOrdinaryText(t *testing.T) {
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, "kw.csv"), []byte("t,kw\r\n1,40\r\n2,90\r\n3,70\r\n"), 0o600); err != nil {
+	rows := []byte("t,kw\r\n1,40\r\n2,90\r\n3,70\r\n")
+	if err := os.WriteFile(filepath.Join(directory, "kw.csv"), rows, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for _, text := range []string{
@@ -134,4 +144,16 @@ func TestOpenDSSModelsThatANetworkLacks(t *testing.T) {
 			return err
 		})
 	}
+}
+
+// DSS C-API 0.14.5 keeps the impedance that the geometry had at the Solve.
+func TestOpenDSSLineThatIsEditedAfterSolve(t *testing.T) {
+	knownbug.ExpectFailure(t, "opendss-order-of-solution", func() error {
+		base := readText(t, engineDirectory+"base.dss")
+		_, detail := importScript(t, base+"Edit Line.span geometry=pole\nSolve\nEdit Line.span b0=3")
+		if actual := *detail.Buses["n2"][0]; math.Abs(actual-0.9700) > 0.002 {
+			return fmt.Errorf("bus n2 is at %.4f pu, expected 0.9700", actual)
+		}
+		return nil
+	})
 }

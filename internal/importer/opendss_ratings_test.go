@@ -63,8 +63,10 @@ func TestOpenDSSSourcesFitTheBranchesAboveThem(t *testing.T) {
 	} {
 		model, notes := importModel(t, openDSSSample, "New Circuit.c basekv=69 bus1=grid\n"+test.text+feeders, Options{})
 		first, second := model.Sources[0].RatingKVA, model.Sources[1].RatingKVA
-		if total := first + second; total > test.totalKVA+1 || total < 0.98*test.totalKVA || first < 6000 || second < 1000 {
-			t.Errorf("%s: ratings are %g and %g kVA, expected the loads and a sum of %g", name, first, second, test.totalKVA)
+		total := first + second
+		if total > test.totalKVA+1 || total < 0.98*test.totalKVA || first < 6000 || second < 1000 {
+			t.Errorf("%s: ratings are %g and %g kVA, expected the loads and a sum of %g",
+				name, first, second, test.totalKVA)
 		}
 		if !strings.Contains(notes, "own ratings: shared (") {
 			t.Errorf("%s: notes are %s, expected the shared rating", name, notes)

@@ -59,7 +59,8 @@ type wire struct {
 	x, height                               float64
 	acResistance, dcResistance, gmr, radius float64
 	ampacity
-	// neutral is the concentric neutral or tape shield as one conductor, or nil. Its radius is that of its strands' circle.
+	// neutral is the concentric neutral or tape shield as one conductor, or nil.
+	// Its radius is that of its strands' circle.
 	neutral               *wire
 	strandCount           float64
 	insulationCapacitance float64

@@ -119,7 +119,8 @@ func (k *conductors) buildImpedance(frequencyHz float64) dense {
 	ratio := frequencyHz / k.frequencyHz
 	var earth complex128
 	if ratio != 1 {
-		earth = complex(k.earthR*(ratio-1), -k.earthX*math.Log(ratio)/2/computeDepthLogarithm(k.resistivity, k.frequencyHz))
+		depthLogarithm := computeDepthLogarithm(k.resistivity, k.frequencyHz)
+		earth = complex(k.earthR*(ratio-1), -k.earthX*math.Log(ratio)/2/depthLogarithm)
 	}
 	return buildDense(k.count, func(row, column int) complex128 {
 		return complex(real(k.resistance[row][column]+earth), (real(k.reactance[row][column])+imag(earth))*ratio)
@@ -170,7 +171,8 @@ func (c *circuit) readLine(object *dss.Object) {
 	sequenceCommand, hasCapacitance := math.MaxInt, false
 	deriveMatrices := func() {
 		if k.resistance != nil && length > switchLength {
-			c.addNote("warning: as in OpenDSS, a line's sequence values or switch=yes replace a later matrix", object.Name)
+			c.addNote("warning: as in OpenDSS, a line's sequence values or switch=yes replace a later matrix",
+				object.Name)
 		}
 		if k.resistance = nil; !hasCapacitance && unitMetres != 0 { // OpenDSS then takes it to be for 1,000 ft.
 			k.c1, k.c0 = k.c1*unitMetres/(1000*footMetres), k.c0*unitMetres/(1000*footMetres)
@@ -178,7 +180,8 @@ func (c *circuit) readLine(object *dss.Object) {
 		sequenceCommand, hasCapacitance = math.MaxInt, true
 	}
 	for _, v := range c.listValues(object) {
-		if index, _ := slices.BinarySearch(c.solves, sequenceCommand); index < len(c.solves) && c.solves[index] < v.Command {
+		index, _ := slices.BinarySearch(c.solves, sequenceCommand)
+		if index < len(c.solves) && c.solves[index] < v.Command {
 			deriveMatrices()
 		}
 		previous := k
