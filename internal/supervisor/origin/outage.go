@@ -2,6 +2,7 @@ package origin
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/position"
@@ -231,7 +232,7 @@ func (f *Finder) findSimultaneousPhase(o *outage, t timeline.Terminal) int {
 			continue // The switch has shown with which loss that one came.
 		}
 		// A new cabinet leaves o with no earliest time, so that any outage which has long ended would match.
-		if _, isBounded := f.BoundAge(o.moment); !isBounded && phase < f.FindLastingSupply(s) {
+		if !f.hasEarliestTime(o.moment) && phase < f.FindLastingSupply(s) {
 			break
 		}
 		if !f.AreApart(f.dateLoss(s, phase), o.moment, 0) {
@@ -239,6 +240,12 @@ func (f *Finder) findSimultaneousPhase(o *outage, t timeline.Terminal) int {
 		}
 	}
 	return 0
+}
+
+// hasEarliestTime reports a lower bound on moment. The log must suffice, since a new leader may have no status yet.
+func (f *Finder) hasEarliestTime(moment timeline.Moment) bool {
+	_, isBounded := f.BoundAge(moment)
+	return isBounded || f.IsBefore(timeline.NewLogInstant(time.Millisecond), moment)
 }
 
 // wasDeadThrough reports that s was dead at moment, and had been since before any loss that could be sensed with it.

@@ -138,3 +138,13 @@ func TestProbeNeedsTheReleaseOfAHold(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.SendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a4"}, "")
 }
+
+func TestNewLeaderWithNoStatusHoldsNoTrippedSegment(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"), leadertest.RemoveTieAC)
+	f.PlayFault("a4")
+	f.ExpectDead("a4")
+	f.CutRadio("a34", "ab")
+	f.RestartReplica()
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectHeld("")
+}
