@@ -6,10 +6,11 @@ Found by a tester (a model). A crew opened a recloser by hand in its dead time. 
 
 **Fix.** `settleLockout` judges the end of each sequence by the switch's own record. A lockout with a shot left, unchanged voltages, and no block or command holds the switch and the dead segments behind it.
 A lockout can be sensed before the loss of supply that caused it, so the switch stays in its sequence for another `sense_ms`. Each logged trip of a recloser now sets `in_sequence` until a status ends it, so a sequence that passed in a radio outage is judged too.
+The first fix held only what closed switches joined to it. A second tester (a model) showed that the lockout lets the grants open first, so the hold now crosses their opens.
 Having the simulated switch report the open was rejected, since a real device reports nothing either.
 
 **Limit.** A record that lacks the start of the sequence, or a block that was being set, explains the lockout, since either may have caused it.
 
 **Cost.** A device with fewer shots than its `reclose_s` is held at every lockout.
 
-**Test.** `TestLockoutByHandIsHeld` and `TestExplainedLockoutIsNotHeld` in `internal/supervisor/execute/observe`.
+**Test.** `TestLockoutByHandIsHeld`, `TestLockoutByHandHoldsWhatTheGrantsHaveCutOffSince` and `TestExplainedLockoutIsNotHeld` in `internal/supervisor/execute/observe`.

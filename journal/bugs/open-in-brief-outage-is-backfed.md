@@ -4,8 +4,9 @@ Found by a tester (a model). A crew opened a sectionalizer by hand in a dead tim
 
 **Cause.** The trip or the source began the outage, so only the switch was held. The rule that also holds what a reclose would supply existed only for an operator's command, and only for a reclose.
 
-**Fix.** `MayRegainSupply` covers a reclose and a lost source. An operator's open, an open by hand and an open mark all use it. A late report of an open by hand also holds the far side if the near side is live by then.
+**Fix.** `MayRegainSupply` covers a reclose and a lost source. An operator's open, an open by hand and an open mark all use it. A late report also holds the far side if the near side is live by then.
+The first fix lacked that for a mark, which nearly always comes after the dead time. A second tester (a model) showed that the mark itself then started a backfeed.
 
 **Cost.** An operator who opens the breaker of a lost source must release the feeder before its neighbours pick it up.
 
-**Test.** `TestOpenHoldsWhatWouldRegainSupplyByItself` in `internal/supervisor/execute/observe`.
+**Test.** `TestOpenHoldsWhatWouldRegainSupplyByItself` and `TestLateMarkOfAnOpenInADeadTimeHoldsTheFarSide` in `internal/supervisor/execute/observe`.

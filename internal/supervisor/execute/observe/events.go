@@ -125,9 +125,7 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		o.logPosition(sw, event.Closed, o.attributeMove(sw, event.Closed, event.Cause))
 	}
 	if !event.Closed && event.Cause == switchio.CauseManual && event.Live == [2]bool{} {
-		o.holdCutOffSegments(sw, func(side grid.SegmentIndex) bool {
-			return !o.Draft.LacksVoltage(side) || o.MayRegainSupply(side) // The report may be late.
-		})
+		o.holdCutOffSegments(sw)
 	}
 	if !event.Closed && event.Cause == switchio.CauseProtection && o.Model.Switches[sw].HasReclosing() {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.InSequence = true }) // A status must end it.

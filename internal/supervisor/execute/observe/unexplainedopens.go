@@ -69,7 +69,13 @@ func (o *Observer) settleLockout(sw grid.SwitchIndex, status *fieldlink.Status) 
 	}
 	o.Counters["lockout_by_hand"]++
 	o.setPosition(sw, false, switchio.CauseManual)
-	behind := o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[sw].Segments[loadSide]).Segments
+	start := o.Model.Switches[sw].Segments[loadSide]
+	behind := o.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		// The lockout itself lets the grants isolate, and their reports may come first.
+		events := o.Draft.Observation(other).Events
+		return o.Draft.IsClosed(other) || len(events) > 0 && events[len(events)-1].Cause == switchio.CauseGrant &&
+			o.Draft.IsDead(far) && o.Draft.Segment(far).Incident == o.Draft.Segment(start).Incident
+	}, start).Segments
 	o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](behind)...)
 	o.noteChange(sw)
 	return true

@@ -41,6 +41,29 @@ func TestLockoutByHandIsHeld(t *testing.T) {
 	}
 }
 
+func TestLockoutByHandHoldsWhatTheGrantsHaveCutOffSince(t *testing.T) {
+	f := startSecondDeadTime(t, func(f *leadertest.Fixture) {
+		f.SetClosingStopped(true)
+		f.BeginEvent(scenario.Event{Type: scenario.RadioDelay, Switches: []string{"a12"}, Direction: "up", DelayS: 0.4})
+	})
+	f.MoveByHand("a12", "open")
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the number of opens by grant", f.CountRecords(leadertest.IsGrantOpen), 2)
+	f.ExpectHeld("a2 a3 a4")
+}
+
+func TestLateMarkOfAnOpenInADeadTimeHoldsTheFarSide(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), leadertest.RemoveController("a23"))
+	f.SetClosingStopped(true)
+	removeFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
+	f.AdvanceTime(500 * time.Millisecond)
+	f.MoveByHand("a23", "open")
+	removeFault()
+	f.AdvanceTime(30 * time.Second)
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.ExpectHeld("a3 a4")
+}
+
 func TestExplainedLockoutIsNotHeld(t *testing.T) {
 	for name, causeLockout := range map[string]func(*leadertest.Fixture){
 		"last shot": func(*leadertest.Fixture) {},
