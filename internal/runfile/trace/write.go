@@ -73,6 +73,9 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		e.putSeconds("sent_t", r.SentT)
 	case TypeLockout:
 		e.putString("switch", r.Switch)
+		if r.Cause != "" {
+			e.putString("cause", string(r.Cause))
+		}
 	case TypeReportDelayed:
 		e.putString("switch", r.Switch)
 		e.putSeconds("sent_t", r.SentT)

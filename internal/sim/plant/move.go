@@ -80,8 +80,8 @@ func (t *transaction) moveSwitch(s *regionSwitch) {
 		if s.Closed != request.Close {
 			t.moveContacts(s, request.Cause, trace.Record{Switch: s.layout.ID})
 			t.followRequestedMove(s)
-		} else {
-			t.cancelShot(s)
+		} else if s.isInSequence() && !s.Closed {
+			t.lockOut(s, trace.CauseManual)
 		}
 	case s.Battery.IsEmpty: // The switch cancels its travel when it learns of that.
 	case isCheckedAtStart(request, s.layout.HasStartInterlock):

@@ -56,26 +56,27 @@ func (s *regionSwitch) cancelRecloseTimer() {
 func (t *transaction) startDeadTime(s *regionSwitch) {
 	r := &s.Reclosing
 	if !s.hasShot(t.time) {
-		t.lockOut(s)
+		t.lockOut(s, "")
 		return
 	}
 	t.setRecloseTimer(s, OperationStartReclose, s.layout.DeadTimes[r.ShotCount])
 	r.State, r.ShotCount = switchio.RecloseInSequence, r.ShotCount+1
 }
 
-func (t *transaction) lockOut(s *regionSwitch) {
+// lockOut ends the sequence of s. cause is empty unless a person has done that with no move.
+func (t *transaction) lockOut(s *regionSwitch, cause trace.Cause) {
 	if !s.hasReclosing() {
 		return
 	}
 	s.cancelRecloseTimer()
 	s.Reclosing.State, s.Reclosing.ShotCount = switchio.RecloseLockedOut, 0
-	t.addRecord(trace.Record{Type: trace.TypeLockout, Switch: s.layout.ID})
+	t.addRecord(trace.Record{Type: trace.TypeLockout, Switch: s.layout.ID, Cause: cause})
 }
 
 // cancelShot locks s out if it is open in a sequence.
 func (t *transaction) cancelShot(s *regionSwitch) {
 	if s.isInSequence() && !s.Closed {
-		t.lockOut(s)
+		t.lockOut(s, "")
 	}
 }
 
@@ -83,7 +84,7 @@ func (t *transaction) cancelShot(s *regionSwitch) {
 func (t *transaction) followRequestedMove(s *regionSwitch) {
 	switch r := &s.Reclosing; {
 	case !s.Closed:
-		t.lockOut(s)
+		t.lockOut(s, "")
 	case s.hasReclosing():
 		r.LockoutUntil = t.time + s.layout.ResetTime
 		t.setRecloseTimer(s, OperationEndSequence, s.layout.ResetTime)
@@ -105,7 +106,7 @@ func (t *transaction) fireRecloseTimer(s *regionSwitch) {
 		t.setRecloseTimer(s, OperationReclose, s.layout.CloseTime)
 		r.IsClosing = true
 	default:
-		t.lockOut(s)
+		t.lockOut(s, "")
 	}
 }
 
@@ -124,7 +125,7 @@ func (t *transaction) finishReclose(s *regionSwitch) {
 // checkRecloseSupply is the continuous interlock of a reclose.
 func (t *transaction) checkRecloseSupply(s *regionSwitch) {
 	if s.Reclosing.IsClosing && !s.layout.HasStartInterlock && !s.hasRecloseVoltages() {
-		t.lockOut(s)
+		t.lockOut(s, "")
 	}
 }
 
