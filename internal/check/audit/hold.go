@@ -22,6 +22,8 @@ type hold struct {
 	island []grid.SegmentIndex
 	// mayHaveSeemedLive: a side of that switch was live, or its loss of supply was unreported.
 	mayHaveSeemedLive bool
+	// isCutOff: the open came in an outage that something else began, so it binds only once it is reported.
+	isCutOff bool
 	// isUncertain: the trace does not show whether the hold applies. No release certainly passes through it.
 	isUncertain bool
 	// mayHaveEnded: a release or a supply may have covered it.
@@ -176,6 +178,9 @@ func (r *replay) handlePositionMark(index grid.SwitchIndex, isOpen bool, w *writ
 	if r.switches[index].isMarkedOpen = isOpen; !isOpen {
 		return
 	}
+	if r.switches[index].closed { // The mark precedes its move.
+		r.holdSegments(r.listCutOffSegments(index), hold{reportedAt: w.answeredAt, isUncertain: true})
+	}
 	r.holdUnreportedOutages(index, w)
 	r.setTimer(w.answeredAt, func() { r.holdUnreportedOutages(index, w) })
 	loss, behind := r.findLossThrough(index)
@@ -254,7 +259,7 @@ func (h *hold) getBindingTime(commandLifetime time.Duration) time.Duration {
 
 // isUnexplained reports an open by hand whose island has had no trip and no commanded interruption that was unreported then, and none since.
 func (r *replay) isUnexplained(h *hold, commandLifetime time.Duration) bool {
-	return h.isByHand() && !slices.ContainsFunc(h.island, func(segment grid.SegmentIndex) bool {
+	return h.isByHand() && !h.isCutOff && !slices.ContainsFunc(h.island, func(segment grid.SegmentIndex) bool {
 		return slices.ContainsFunc(r.segments[segment].episodes, func(e *episode) bool {
 			return e.record.Position == trace.Open && e.record.Cause != trace.CauseManual &&
 				r.findEpisodeReportTime(e)+commandLifetime >= h.opened.T

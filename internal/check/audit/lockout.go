@@ -9,7 +9,9 @@ import (
 
 // handleLockout holds a switch that has locked out with no move, while an operator's request to open it is under way.
 func (r *replay) handleLockout(record *trace.Record) {
-	if index := r.model.SwitchByID[record.Switch]; r.switches[index].movedAt < r.now {
+	if index := r.model.SwitchByID[record.Switch]; record.Cause == trace.CauseManual {
+		r.holdLockoutByHand(index, record)
+	} else if r.switches[index].movedAt < r.now {
 		r.holdOpenSwitch(index, true)
 	}
 }

@@ -220,7 +220,9 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hol
 		sequence = r.findSequence(index)
 	}
 	if h != nil {
-		r.holdSwitch(index, h, lost)
+		if r.holdSwitch(index, h, lost); len(lost) == 0 {
+			r.holdCutOffSegments(index, h)
+		}
 	} else if record.Cause == trace.CauseCommand && slices.Contains(r.refusedPlans, record.Plan) {
 		h = &hold{reportedAt: r.findReportTime(index, r.now)}
 	}
