@@ -22,6 +22,8 @@ type tag struct {
 	isConfirmed bool
 	// neighbours holds the switches of its normal feeder, and of all that closed switches joined to it at its request.
 	neighbours []grid.SwitchIndex
+	// beyondTies holds the switches of the feeders that a crew's close of a tie could then have added to its supply.
+	beyondTies []grid.SwitchIndex
 	// devices holds those with reclose_s that could energize it at some time while it was confirmed.
 	devices []grid.SwitchIndex
 }
@@ -74,6 +76,7 @@ func (r *replay) scheduleTags() {
 	for _, g := range r.timeline.tags {
 		r.setTimer(g.start, func() {
 			g.neighbours = r.listNeighbours(g.segment)
+			g.beyondTies = r.listSwitchesBeyondTies(g)
 			r.notifyTag(g)
 		})
 		r.setTimer(g.end, func() { r.notifyTag(g) })
@@ -88,6 +91,24 @@ func (r *replay) listNeighbours(segment grid.SegmentIndex) (switches []grid.Swit
 	}
 	for _, member := range segments {
 		switches = append(switches, r.model.Segments[member].Switches...)
+	}
+	slices.Sort(switches)
+	return slices.Compact(switches)
+}
+
+// listSwitchesBeyondTies returns the neighbours of both sides of each open switch among those of g, if g has supply.
+// For a do-not-energize tag, only a switch with no controller counts.
+func (r *replay) listSwitchesBeyondTies(g *tag) (switches []grid.SwitchIndex) {
+	for _, index := range g.neighbours {
+		device := &r.model.Switches[index]
+		if !r.hasReclosing || !r.segments[g.segment].live || r.switches[index].closed || device.Remote && !g.isLiveLine {
+			continue
+		}
+		for _, side := range device.Segments {
+			if !r.isSourceSegment(side) && r.segments[side].live {
+				switches = append(switches, r.listNeighbours(side)...)
+			}
+		}
 	}
 	slices.Sort(switches)
 	return slices.Compact(switches)

@@ -118,6 +118,11 @@ func (r *replay) checkBlocksEnd() {
 				tagged[index], nearby[index] = append(tagged[index], period), append(nearby[index], g.neighbours...)
 			}
 		}
+		for _, index := range g.beyondTies {
+			if len(blocks[index]) > 0 && !slices.Contains(g.neighbours, index) {
+				tagged[index], nearby[index] = append(tagged[index], period), append(nearby[index], g.beyondTies...)
+			}
+		}
 	}
 	for index := range grid.SwitchIndex(len(d.model.Switches)) {
 		if len(tagged[index]) == 0 || !d.hasReferenceRadio(index) {
