@@ -72,7 +72,7 @@ func TestHoldEndsOnlyWithReleaseOrSupply(t *testing.T) {
 		for _, record := range test.records {
 			c.ObserveRecord(record)
 		}
-		draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		endHold(draft, segment, func(record *statepb.Segment) {
 			record.Dead, record.Held, record.Origin = test.origin != suspended, false, test.origin
 		})
 		c.now, c.leader.Number, c.leader.UnprovedElection = 40*time.Second, 2, test.isUnproved
@@ -106,7 +106,7 @@ func TestRepairReportEndsOnlyTheHoldOfATrippedLateralBehindAnOpenMark(t *testing
 		draft.UpdateSwitch(model.SwitchByID["fuse"], func(r *statepb.Switch) { r.Closed = !test.isMarkedOpen })
 		draft.UpdateSegment(segment, func(r *statepb.Segment) { r.Dead, r.Held, r.HeldMs = true, true, 1 })
 		c.checkHold(segment)
-		draft.UpdateSegment(segment, func(r *statepb.Segment) { r.Held, r.RepairedMs = false, 2 })
+		endHold(draft, segment, func(r *statepb.Segment) { r.Held, r.RepairedMs = false, 2 })
 		c.now = 40 * time.Second
 		c.checkHold(segment)
 		if test.isReported {
@@ -139,7 +139,7 @@ func TestHoldOfALateralEndsWithANewOutageOnlyAfterAClosedMark(t *testing.T) {
 		c.ObserveRecord(records[0])
 		draft.UpdateSegment(segment, func(r *statepb.Segment) { r.Dead, r.Held, r.HeldMs = true, true, 1 })
 		c.checkHold(segment)
-		draft.UpdateSegment(segment, func(r *statepb.Segment) {
+		endHold(draft, segment, func(r *statepb.Segment) {
 			if r.Held = false; test.isNewOutage {
 				r.DeadSinceWallMs++
 			}
@@ -202,7 +202,7 @@ func TestLateCommitExemptsAHoldOnlyAfterAnEarlierOutage(t *testing.T) {
 			}
 			c.checkHold(segment)
 		}
-		committed.UpdateSegment(segment, func(record *statepb.Segment) { record.Held = false })
+		endHold(committed, segment, func(record *statepb.Segment) { record.Held = false })
 		c.now = 40 * time.Second
 		c.checkHold(segment)
 		records = append(records, trace.Record{T: time.Minute, Type: trace.TypeEnd})
@@ -210,4 +210,10 @@ func TestLateCommitExemptsAHoldOnlyAfterAnEarlierOutage(t *testing.T) {
 			t.Errorf("a hold that ends after %q gives the error %v, isViolation is %t", steps, err, isViolation)
 		}
 	}
+}
+
+// endHold applies update with a proof that the draft accepts, so that only the monitor can reject the end of the hold.
+func endHold(draft *state.Draft, segment grid.SegmentIndex, update func(*statepb.Segment)) {
+	proof := state.Proof{Kind: state.HoldRelease, Segment: segment, LogTimeMS: draft.Segment(segment).HeldMs}
+	draft.LowerVerdict(segment, []state.Proof{proof}, update)
 }
