@@ -16,6 +16,6 @@ Found by a tester (a model), who compared the import with DSS C-API 0.14.5. Fift
 
 **Still different.** Of 2,000 new scripts, 13 differ with no note. In 5 the engine raises a `PVSystem` to `kvarmax` once its output exceeds `kvarmaxabs`. In 6 a `SwtControl` acts after a regulator or a capacitor, which then rests at another step of its band. In 2 the engine keeps a geometry's impedance from an earlier `Solve` despite an edit. Fuses were not generated, since the engine's heap was corrupted in each run that had them.
 
-**Published scripts.** Of 293 in `dss-extensions/electricdss-tst` that define or compile a circuit, 68 imported before and 100 do now. `InvControl` is the commonest first cause of a refusal, with 86.
+**Published scripts.** Of 293 in `dss-extensions/electricdss-tst` that define or compile a circuit, 68 imported before and 101 do now. `InvControl` is the commonest first cause of a refusal, with 86.
 
 **Other formats.** pandapower and MATPOWER already divide shared ratings and keep generation by phase. A negative MATPOWER rating is refused.
