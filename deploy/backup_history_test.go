@@ -22,7 +22,8 @@ func TestBackupTakesTheHistoryFromAFollower(t *testing.T) {
 // The log is compacted, and the replicas that start without a history can then get its first entries only from a peer.
 func TestBackupReplacesNoMoreCompleteOne(t *testing.T) {
 	f := startField(t, func(d *deployment) {
-		d.run(`for path in cluster/replica-*/config.json; do jq '.snapshot_entries = 5' $path >next; mv next $path; done`)
+		d.run(`for path in cluster/replica-*/config.json; do
+			jq '.snapshot_entries = 5' $path >next; mv next $path; done`)
 	})
 	f.placeTag("earlier")
 	f.run(`for count in $(seq 30); do fenmark closing stop --reason "write $count"; done`)

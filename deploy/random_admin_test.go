@@ -46,7 +46,8 @@ func (a *randomAdministrator) chooseIndex(indexes []int) int {
 
 // interruptCommand may start a command, and kills it at a random time within its usual duration.
 func (a *randomAdministrator) interruptCommand(arguments string) {
-	isInterrupted, delay := a.random.IntN(2) == 0, time.Duration(20+a.random.IntN(1<<a.random.IntN(10)))*time.Millisecond
+	isInterrupted, delay := a.random.IntN(2) == 0,
+		time.Duration(20+a.random.IntN(1<<a.random.IntN(10)))*time.Millisecond
 	a.t.Log("fenmark", arguments, "; interrupted:", isInterrupted, delay)
 	if isInterrupted {
 		command := a.startProcess("fenmark", strings.Fields(arguments)...)
@@ -66,7 +67,8 @@ func (a *randomAdministrator) repeatScript(script string, doneMessages ...string
 	}()
 	clustertest.WaitUntil(a.t, "`"+script+"` succeeds", func() bool {
 		output, status = a.tryScript(script)
-		return status == 0 || slices.ContainsFunc(doneMessages, func(m string) bool { return strings.Contains(output, m) })
+		return status == 0 ||
+			slices.ContainsFunc(doneMessages, func(m string) bool { return strings.Contains(output, m) })
 	})
 }
 
@@ -146,7 +148,8 @@ func (a *randomAdministrator) takeOver() {
 	members := replication.ListIndexes(manifest.GetGroup().Voters)
 	a.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	lost := members[:(len(members)+1)/2]
-	if replication.BuildMask(manifest.ListAdmitted()...)&^replication.BuildMask(lost...)&^manifest.GetVoteOnlyMask() == 0 {
+	survivors := replication.BuildMask(manifest.ListAdmitted()...) &^ replication.BuildMask(lost...)
+	if survivors&^manifest.GetVoteOnlyMask() == 0 {
 		return
 	}
 	a.t.Log("lose", lost)
@@ -223,8 +226,8 @@ func TestRandomInterruptedProceduresLoseNothing(t *testing.T) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			a := startRandomAdministrator(t, seed)
 			procedures := []func(){
-				a.revokeToken, a.addReplica, a.addReplica, a.replaceReplica, a.setGroup, a.setGroup, a.rotateCertificate,
-				a.rotateAuthority, a.restartReplicas, a.takeOver, a.restoreBackup,
+				a.revokeToken, a.addReplica, a.addReplica, a.replaceReplica, a.setGroup, a.setGroup,
+				a.rotateCertificate, a.rotateAuthority, a.restartReplicas, a.takeOver, a.restoreBackup,
 			}
 			faultStep := a.random.IntN(adminStepCount)
 			for step := range adminStepCount {
@@ -240,7 +243,8 @@ func TestRandomInterruptedProceduresLoseNothing(t *testing.T) {
 			a.repeatScript("fenmark status --wait ready")
 			a.checkTokens()
 			// A controller may have shown lost entries only after the last resume.
-			a.waitForOutput(`fenmark closing resume; fenmark outages --json | jq -c '[.segments[].cause]'`, `["faulted"]`)
+			a.waitForOutput(`fenmark closing resume; fenmark outages --json | jq -c '[.segments[].cause]'`,
+				`["faulted"]`)
 			a.run("fenmark history --audit --limit 10000", a.tagReasons...)
 			if log, _ := os.ReadFile(a.joinPath("attach.log")); strings.Contains(string(log), "panic") {
 				t.Errorf("attach has failed:\n%s", log)

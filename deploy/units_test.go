@@ -30,8 +30,9 @@ func TestUnitsRestartAProgramThatTheRuntimeHasEnded(t *testing.T) {
 	for _, path := range paths {
 		unit, err := os.ReadFile(path)
 		check(t, err)
-		command := exec.Command("sh", "-c", `ulimit -c 0; exec "$@"`, "sh", filepath.Join(binaryDirectory, "fenmark-gateway"),
-			"--listen", clustertest.Reserve(t).Field, "--replicas", clustertest.Reserve(t).Field)
+		command :=
+			exec.Command("sh", "-c", `ulimit -c 0; exec "$@"`, "sh", filepath.Join(binaryDirectory, "fenmark-gateway"),
+				"--listen", clustertest.Reserve(t).Field, "--replicas", clustertest.Reserve(t).Field)
 		command.Env = listUnitValues(unit, "Environment")
 		output, err := command.StderrPipe()
 		check(t, err)

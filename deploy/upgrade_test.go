@@ -135,7 +135,8 @@ func (d upgrade) expectStoredState() {
 	d.waitForOutput(`fenmark tags --json | jq -c '[.tags[] | [.id, .bus + .switch, .holder, .reason, .confirmed]]'`,
 		`[["10","e3","ana","crew 7 on the line",true],["`+d.switchTag+`","e-1","admin","cracked insulator",true]]`)
 	d.run(`fenmark plans --json | jq -r '.plans[] | " \(.id)=\(.state)"'`,
-		append([]string{" 1=STATE_APPLIED", " " + cmp.Or(d.secondOpenPlan, "2") + "=STATE_APPLIED"}, d.finishedPlans...)...)
+		append([]string{" 1=STATE_APPLIED", " " + cmp.Or(d.secondOpenPlan, "2") + "=STATE_APPLIED"},
+			d.finishedPlans...)...)
 	d.waitForOutput(`fenmark plans --json | jq -r '.plans[] | select(.id == "`+d.runningPlan+`").state'`, "STATE_APPLIED")
 	d.run("fenmark mode | tr -s ' '; fenmark forecast", "f advisory", "h disabled", "0.8")
 	d.run("fenmark switches --switch h-1", "bad indicator")

@@ -40,7 +40,8 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 			return errors.New("the replica lost state during the backup; try again")
 		}
 		download := &historyDownload{
-			api: api, leaderIndex: leaderIndex, statuses: getStatuses(ctx, api), through: backup.Index, timeout: c.Timeout,
+			api: api, leaderIndex: leaderIndex, statuses: getStatuses(ctx, api), through: backup.Index,
+			timeout: c.Timeout,
 		}
 		source := func(visit func(history.Batch) error) error { return download.copyBatches(ctx, visit) }
 		if err := saveBackup(console, c.Output, data, source, download.getExpiredVersion()); err != nil {
@@ -131,8 +132,9 @@ const fencingNotice = "The earlier replicas may still command each switch until 
 func printLoss(console *Console, backup *cluster.Backup) error {
 	_, err := fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. "+
 		"Tags, holds, modes, marks, switching orders, allowances, forecasts and model changes made after %s are LOST, "+
-		"as is any later revocation that this directory lacks: make them again, tag each known fault that `fenmark outages` no longer lists, "+
-		"then run `fenmark closing resume`, unless `fenmark mode` shows an earlier stop that must last.\n", backup.Created.Local().Format(time.DateTime))
+		"as is any later revocation that this directory lacks: make them again, tag each known fault that "+
+		"`fenmark outages` no longer lists, then run `fenmark closing resume`, unless `fenmark mode` shows an "+
+		"earlier stop that must last.\n", backup.Created.Local().Format(time.DateTime))
 	return err
 }
 

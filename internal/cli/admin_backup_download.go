@@ -63,7 +63,8 @@ func (d *historyDownload) copyBatches(ctx context.Context, visit func(history.Ba
 		missing = remaining
 	}
 	for _, gap := range missing {
-		if !d.hasReachedEnd || slices.ContainsFunc(failedIndexes, func(index int) bool { return d.isHeld(index, gap) }) {
+		if !d.hasReachedEnd ||
+			slices.ContainsFunc(failedIndexes, func(index int) bool { return d.isHeld(index, gap) }) {
 			return errors.Join(failures...)
 		}
 	}
@@ -117,7 +118,8 @@ func (d *historyDownload) copyRange(
 			}
 		}
 		if batch.After > after {
-			skipped = append(skipped, &fenmarkv1.HistoryGap{FirstVersion: after + 1, LastVersion: min(batch.After, through)})
+			skipped =
+				append(skipped, &fenmarkv1.HistoryGap{FirstVersion: after + 1, LastVersion: min(batch.After, through)})
 		}
 		after = response.Version
 	}

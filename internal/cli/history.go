@@ -166,7 +166,8 @@ func (c *followHistoryCommand) printStream(ctx context.Context, console *Console
 	defer cancel()
 	watchdog := time.AfterFunc(streamTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: c.After, LogIdentity: c.logIdentity})
+	stream, err :=
+		replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: c.After, LogIdentity: c.logIdentity})
 	if err != nil {
 		return err, nil
 	}

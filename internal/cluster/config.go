@@ -120,7 +120,8 @@ func (d *Directory) loadConfigForModel(model *grid.Model) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return loadConfig(filepath.Join(d.Path, configFile), model, appendSubstationIDs(nil, latest), len(d.Manifest.Replicas))
+	return loadConfig(filepath.Join(d.Path, configFile), model, appendSubstationIDs(nil, latest),
+		len(d.Manifest.Replicas))
 }
 
 // loadConfig takes the first model, and the ids of the substations of later ones.

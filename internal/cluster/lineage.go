@@ -72,7 +72,8 @@ func (l *Lineage) includes(other *Lineage) bool {
 
 // IsOfAnotherCluster reports that l and other are both known, and have no manifest in common.
 func (l *Lineage) IsOfAnotherCluster(other *Lineage) bool {
-	return l != nil && other != nil && !l.hasDigest(other.Digest) && !slices.ContainsFunc(other.Ancestors, l.hasDigest) &&
+	return l != nil && other != nil && !l.hasDigest(other.Digest) &&
+		!slices.ContainsFunc(other.Ancestors, l.hasDigest) &&
 		(l.Start == 0 || other.Start == 0)
 }
 

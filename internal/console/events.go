@@ -138,7 +138,8 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 		}
 		if found || time.Since(sentAt) > keepaliveInterval-refreshInterval {
 			cursor.Version, sentAt = max(cursor.Version, batch.Through), time.Now()
-			response.Events, response.Version, response.LogIdentity = batch.Events, cursor.Version, cursor.GetLogIdentity()
+			response.Events, response.Version, response.LogIdentity = batch.Events, cursor.Version,
+				cursor.GetLogIdentity()
 			if err := stream.Send(response); err != nil {
 				return err
 			}

@@ -66,7 +66,8 @@ func encodeState(address fieldlink.Address, state *durableState) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	record := append(make([]byte, 0, stateHeaderBytes+9+8*len(state.keyFingerprints)+len(grant)+crc32.Size), stateMagic...)
+	record :=
+		append(make([]byte, 0, stateHeaderBytes+9+8*len(state.keyFingerprints)+len(grant)+crc32.Size), stateMagic...)
 	record = append(record, stateVersion)
 	for _, field := range []uint64{uint64(state.commandCabinet)<<32 | uint64(address), state.epoch, state.commandSequence, state.witnessTerm, state.witnessIndex} {
 		record = binary.BigEndian.AppendUint64(record, field)
@@ -96,7 +97,8 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 	if owner := fieldlink.Address(getField(0)); owner != address {
 		return durableState{}, fmt.Errorf("state record belongs to %v", owner)
 	}
-	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4), &fieldpb.Grant{}, nil, 0}
+	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4),
+		&fieldpb.Grant{}, nil, 0}
 	rest := record[stateHeaderBytes:end]
 	if version >= 3 {
 		if len(rest) == 0 || len(rest) < 1+8*int(rest[0]) {

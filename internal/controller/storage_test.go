@@ -51,7 +51,8 @@ func TestStateRecordOfVersion2Opens(t *testing.T) {
 	for range 2 { // The second boot reads the converted record.
 		f.rebootController()
 		d, side := &f.durable, &f.isolation.sides[toSide]
-		if d.epoch != 10 || d.witnessTerm != 2 || d.witnessIndex != 40 || !side.mayIsolate || len(side.peers) != 1 || f.store.record[len(stateMagic)] != 4 {
+		if d.epoch != 10 || d.witnessTerm != 2 || d.witnessIndex != 40 || !side.mayIsolate || len(side.peers) != 1 ||
+			f.store.record[len(stateMagic)] != 4 {
 			t.Fatalf("the state is %+v, expected epoch 10, the witness (2, 40), and a grant to isolate with one peer, saved as version 4", d)
 		}
 	}

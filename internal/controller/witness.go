@@ -56,7 +56,8 @@ func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {
 	if m.WitnessTerm > d.witnessTerm {
 		d.witnessIndex, d.witnessHistory = 0, 0
 	}
-	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex || d.witnessHistory == 0 && m.WitnessHistory != 0 {
+	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex ||
+		d.witnessHistory == 0 && m.WitnessHistory != 0 {
 		d.witnessTerm, d.witnessIndex = m.WitnessTerm, max(d.witnessIndex, m.WitnessIndex)
 		d.witnessHistory = cmp.Or(d.witnessHistory, m.WitnessHistory)
 		if c.storage.saveAt == Never {

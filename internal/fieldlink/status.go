@@ -79,8 +79,8 @@ type Status struct {
 	WitnessTerm, WitnessIndex uint64
 	// WitnessHistory is the id of the history of that position, or 0 if no leader has announced one.
 	WitnessHistory uint64
-	// KnowsHistories is false for a controller of an earlier release, and until WitnessTerm has skipped. It changes only
-	// with that term or the boot. It is not in the digest, so replicas of an earlier release accept it.
+	// KnowsHistories is false for a controller of an earlier release, and until WitnessTerm has skipped. It changes
+	// only with that term or the boot. It is not in the digest, so replicas of an earlier release accept it.
 	KnowsHistories bool
 }
 

@@ -71,7 +71,8 @@ func (r *Recorder) RewindCursor(cursor *Cursor) error {
 	_, appliedTerm := r.getTerms()
 	skips := r.listStoredSkips()
 	if len(cursor.skips) > 0 {
-		if last := cursor.skips[len(cursor.skips)-1]; appliedTerm < last.NextTerm && !slices.ContainsFunc(skips, last.IsSameAs) {
+		if last := cursor.skips[len(cursor.skips)-1]; appliedTerm < last.NextTerm &&
+			!slices.ContainsFunc(skips, last.IsSameAs) {
 			return ErrBehindCursor
 		}
 	}

@@ -34,7 +34,8 @@ func (r *Replica) describeGroupChange() string {
 	switch next := r.manifest.NextGroup; {
 	case next != 0 && !r.status.Group.HasQuorum(r.relay.getReachableMask()):
 		return fmt.Sprintf("group changing: the log gives the votes to replicas %v, of which too few answer: start "+
-			"them, or run `fenmark admin takeover` if they are lost", replication.ListIndexes(r.status.Group.GetMembers()))
+			"them, or run `fenmark admin takeover` if they are lost",
+			replication.ListIndexes(r.status.Group.GetMembers()))
 	case !r.status.Leading || next == 0:
 		return ""
 	case r.status.Group.IsJoint():

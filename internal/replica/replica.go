@@ -115,7 +115,8 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		NeedsSnapshot: machine{r}.needsSnapshot,
-		Seed:          random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: r.supervisor.IsReplaceable,
+		Seed:          random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries,
+		IsReplaceable:   r.supervisor.IsReplaceable,
 		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses,
 		IsLossSecured: r.isLossSecured, IsWitnessRevoked: r.isWitnessRevoked,
 		RemovedMask: config.RemovedMask, VoteOnlyMask: config.VoteOnlyMask, Format: state.Format,

@@ -63,7 +63,8 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 	}
 	last := n.log.skips.identify(n.log.irreplaceable)
 	if !isKnown {
-		d.request = &replicationpb.Divergence{Term: last.term, Index: last.index, History: last.history, Commit: n.log.commit}
+		d.request =
+			&replicationpb.Divergence{Term: last.term, Index: last.index, History: last.history, Commit: n.log.commit}
 		d.leaderTerm, d.isIrreplaceableLost, d.replacement = message.GetTerm(), false, nil
 		n.counters["log_diverged"]++
 		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)

@@ -250,7 +250,8 @@ func (n *Node) evaluateReports() {
 	switch {
 	case isProved:
 		// Every quorum that included this replica also includes a trusted reporter. So the floor covers all that it
-		// has lost, and it may vote before it has caught up. In a group of even size, no leader can be elected otherwise.
+		// has lost, and it may vote before it has caught up. In a group of even size, no leader can be elected
+		// otherwise.
 		r.isVoteNeeded = r.isLost && !n.isLearner() && !group.HasQuorum(reports.intact)
 		n.joinGroup("recovery_proved", n.now)
 		return

@@ -34,7 +34,8 @@ func (c *cluster) updateWitness(index int) {
 	if !c.hasWitnesses || status.Term < c.witness[0] {
 		return
 	}
-	if witness := c.getWitness(); status.Term == witness.Term && witness.History != 0 && witness.History != status.History {
+	if witness := c.getWitness(); status.Term == witness.Term && witness.History != 0 &&
+		witness.History != status.History {
 		node.CheckWitness(witness) // The controller refuses this leader, and answers with its witness.
 		return
 	}

@@ -21,7 +21,8 @@ type Skip struct {
 	LastTerm  uint64 `json:"last_term"`
 	LastIndex uint64 `json:"last_index"`
 	NextTerm  uint64 `json:"next_term"`
-	// History identifies the entries up to the next skip. It is 0 after a takeover, and in the log of an earlier release.
+	// History identifies the entries up to the next skip. It is 0 after a takeover, and in the log of an earlier
+	// release.
 	History uint64 `json:"history,omitempty"`
 }
 
@@ -66,7 +67,8 @@ func (s skipList) appendEntry(previous position, nextTerm uint64, findHistory fu
 	if nextTerm < previous.term+minSkippedTerms {
 		return s
 	}
-	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm, findHistory(nextTerm)}); len(s) <= MaxSkipCount {
+	s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm, findHistory(nextTerm)})
+	if len(s) <= MaxSkipCount {
 		return s
 	}
 	// The skip that follows the fewest entries goes, so a crash loop does not displace the recovery that preceded it.

@@ -21,7 +21,8 @@ func (m *Manager) IsWitnessRenewed(sw grid.SwitchIndex) bool {
 // lacksHistory reports that the controller of sw can store the history id of this term, and has not reported it.
 func (m *Manager) lacksHistory(sw grid.SwitchIndex) bool {
 	status := &m.Links.Link(sw).Status
-	return status.KnowsHistories && m.History != 0 && (status.WitnessTerm != m.Term || status.WitnessHistory != m.History)
+	return status.KnowsHistories && m.History != 0 &&
+		(status.WitnessTerm != m.Term || status.WitnessHistory != m.History)
 }
 
 // IsWitnessChecked reports that a leader has compared the controller's witness with

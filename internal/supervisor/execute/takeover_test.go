@@ -272,7 +272,8 @@ func TestRestoreTrustsNoBlockOfASilentRecloser(t *testing.T) {
 
 func TestTakeoverKeepsTheReasonOfAnEarlierStop(t *testing.T) {
 	f := leadertest.StartFixture(t)
-	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true, Options: &fenmarkv1.WriteOptions{Reason: "flood"}}, "")
+	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true, Options: &fenmarkv1.WriteOptions{Reason: "flood"}},
+		"")
 	data := f.TakeBackup().Data
 	for range 2 {
 		var err error
@@ -282,7 +283,8 @@ func TestTakeoverKeepsTheReasonOfAnEarlierStop(t *testing.T) {
 		f.CheckError(err)
 		snapshot, err := state.Decode(data)
 		f.CheckError(err)
-		f.ExpectMatch(snapshot.Policy.StopReason, "^a minority has taken over; [^;]*; closing was ALREADY stopped: flood$")
+		f.ExpectMatch(snapshot.Policy.StopReason,
+			"^a minority has taken over; [^;]*; closing was ALREADY stopped: flood$")
 	}
 }
 

@@ -53,7 +53,8 @@ func (t checkedTable) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := t.File.ReadAt(data, offset)
 	if end := len(data) - crc32.Size; err == nil && len(data) >= minCheckedBlockBytes &&
 		ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
-		return 0, fmt.Errorf("%w: %s: the large block at offset %d fails its checksum", pebble.ErrCorruption, t.name, offset)
+		return 0,
+			fmt.Errorf("%w: %s: the large block at offset %d fails its checksum", pebble.ErrCorruption, t.name, offset)
 	}
 	return count, err
 }
