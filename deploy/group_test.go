@@ -106,6 +106,7 @@ func TestRevocationFromAnOlderCopyFollowsTheMovedGroup(t *testing.T) {
 	f.run("fenmark admin set-group 3 4 5")
 	f.run("fenmark admin token revoke ana --dir second-copy")
 	f.expect("fenmark status --profile cluster/profiles/ana.json", 2, "revoked")
+	f.waitForOutput("fenmark history --profile first-copy/profiles/ana.json --timeout 1s", "may have removed it")
 
 	// Only the removed replicas answer.
 	f.killReplicas(3, 4, 5)

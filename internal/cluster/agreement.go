@@ -3,6 +3,7 @@ package cluster
 import (
 	"crypto/x509"
 	"errors"
+	"slices"
 	"sync"
 
 	"fenmark.example/fenmark/internal/replication"
@@ -23,6 +24,7 @@ type agreementState struct {
 	held              [replication.MaxReplicas]*Manifest
 	loggedDigest      string
 	hasSeenCurrentLog bool
+	isLogCurrent      bool
 
 	// The other fields are derived by compareManifests.
 	Agreement
@@ -81,6 +83,7 @@ func (r *Replica) ObservePeerManifest(index int, data []byte) {
 func (r *Replica) ObserveLoggedManifest(digest string, isCurrent bool) {
 	a := r.lockAgreement()
 	defer a.mutex.Unlock()
+	a.isLogCurrent = isCurrent
 	if a.hasSeenCurrentLog = a.hasSeenCurrentLog || isCurrent; a.loggedDigest != digest {
 		a.loggedDigest = digest
 		r.compareManifests()
@@ -115,6 +118,9 @@ func (r *Replica) CheckManifestInForce() error {
 		return errors.New("since its start, no majority has confirmed its manifest; start the other replicas, and if that does not help, run `fenmark admin sync`")
 	case replication.BuildMask(manifest.ListAdmitted()...)&^agreeing != 0 && !a.hasSeenCurrentLog:
 		return errors.New("since its start, neither a leader nor every replica has confirmed its manifest")
+	case manifest.NextGroup != nil && !slices.Contains(manifest.NextGroup, r.Config.Index) && !a.isLogCurrent:
+		return errors.New("`fenmark admin set-group` may have removed it, after which it gets no manifest; " +
+			"stop it once that command has succeeded")
 	}
 	return nil
 }

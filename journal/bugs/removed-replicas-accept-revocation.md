@@ -8,6 +8,9 @@ any secured manifest of the same version for its own.
 **Fix.** A command asks again after each manifest that it adopts, and takes a learner's too. While a change of the group is unfinished and a learner lacks the new manifest, only the log can confirm it.
 A secured manifest must descend from the command's.
 
+A removed replica gets no later revocation either, so one that the next group omits now serves its history only while it follows a leader. A replica that is merely cut off still does (`revocation-lags`):
+it cannot tell that from the loss of the majority, when operators need the history, and a lease would end both.
+
 The same omission of learners let `authority retire` promote the new authority while one was down, which locked it out for good. That command now needs every admitted replica.
 
 **Cost.** One more round of calls from an outdated copy. In mid-change, with a learner down and no witnesses, every change of credentials exits with status 3.
