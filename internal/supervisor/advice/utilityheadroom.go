@@ -2,6 +2,7 @@ package advice
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -9,13 +10,13 @@ import (
 
 // Under an allowance for the whole utility, the closes by hand on all sources compete.
 
-// maxUtilityPickupCount bounds the checks of one answer. The other closes wait for a later one.
+// maxUtilityPickupCount bounds the closes that are checked together. The others wait for a later answer.
 const maxUtilityPickupCount = 64
 
 var errUtilityPickups = fmt.Errorf(
 	"the utility's allowance is kept for the %d closes by hand with the longest outages", maxUtilityPickupCount)
 
-// listUtilityPickups returns the closes by hand that may be advised under an allowance for the whole utility.
+// listUtilityPickups returns the closes by hand that the log allows, the longest outage first.
 func (a *Advisor) listUtilityPickups() []grid.SwitchIndex {
 	if a.utilityPickups == nil {
 		pickups := []grid.SwitchIndex{}
@@ -26,7 +27,7 @@ func (a *Advisor) listUtilityPickups() []grid.SwitchIndex {
 				}
 			}
 		}
-		a.utilityPickups = a.sortByOutageStart(pickups)[:min(len(pickups), maxUtilityPickupCount)]
+		a.utilityPickups = a.sortByOutageStart(pickups)
 	}
 	return a.utilityPickups
 }
@@ -37,17 +38,29 @@ func (a *Advisor) admitOnUtility(sw grid.SwitchIndex) error {
 		return nil
 	}
 	pickups := a.listUtilityPickups()
-	if !slices.Contains(pickups, sw) {
-		if len(pickups) == maxUtilityPickupCount {
-			return errUtilityPickups
-		}
-		return a.allotHeadroom(slices.Clip(pickups), []grid.SwitchIndex{sw})[sw]
-	}
 	if a.closeConflicts[grid.None] == nil {
-		isRefused := func(other grid.SwitchIndex) bool { return a.admitOnSource(other, a.findDeadSide(other)) != nil }
-		a.closeConflicts[grid.None] = a.allotHeadroom(nil, slices.DeleteFunc(slices.Clone(pickups), isRefused))
+		a.closeConflicts[grid.None] = a.allotUtilityHeadroom(pickups)
 	}
-	return a.closeConflicts[grid.None][sw]
+	if slices.Contains(pickups, sw) {
+		return a.closeConflicts[grid.None][sw]
+	}
+	isRefused := func(other grid.SwitchIndex) bool { return a.closeConflicts[grid.None][other] != nil }
+	return a.allotHeadroom(slices.DeleteFunc(slices.Clone(pickups), isRefused), []grid.SwitchIndex{sw})[sw]
+}
+
+// allotUtilityHeadroom returns the error of each of pickups that gets none. One that its source refuses takes no turn.
+func (a *Advisor) allotUtilityHeadroom(pickups []grid.SwitchIndex) map[grid.SwitchIndex]error {
+	conflicts := map[grid.SwitchIndex]error{}
+	var candidates []grid.SwitchIndex
+	for _, sw := range pickups {
+		if len(candidates) == maxUtilityPickupCount {
+			conflicts[sw] = errUtilityPickups
+		} else if conflicts[sw] = a.admitOnSource(sw, a.findDeadSide(sw)); conflicts[sw] == nil {
+			candidates = append(candidates, sw)
+		}
+	}
+	maps.Copy(conflicts, a.allotHeadroom(nil, candidates))
+	return conflicts
 }
 
 // digestUtilityPickups changes with the competitors for the allowance of the whole utility, and with the dead load.

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -150,4 +151,28 @@ func TestAdvisedClosesShareTheUtilityAllowance(t *testing.T) {
 	f.ExpectMatch(f.GetNextAction("y").Text, "^Do NOT close s-y .*the utility would supply")
 	setAllowance(f, "", 6400)
 	f.ExpectMatch(f.GetNextAction("y").Text, "^Closing s-y passes")
+}
+
+func TestRefusedClosesTakeNoTurnAtTheUtilityAllowance(t *testing.T) {
+	const refusedCount = 64
+	buses := []string{}
+	f := leadertest.StartFixture(t, func(network *grid.Network) {
+		for index := range refusedCount + 1 {
+			bus, parent := fmt.Sprint("x", index), "b1"
+			if index == refusedCount {
+				parent = "a1"
+			}
+			leadertest.AddLateral(parent, bus)(network)
+			leadertest.RemoveController("s-" + bus)(network)
+			buses = append(buses, bus)
+		}
+	})
+	for _, bus := range buses {
+		f.MoveByHand("s-"+bus, "open")
+		f.MarkPosition("s-"+bus, fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.SendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: bus}, "")
+	}
+	setAllowance(f, "b", 1010)
+	setAllowance(f, "", 1e6)
+	f.ExpectMatch(f.GetNextAction(buses[refusedCount]).Text, "^Closing s-x64 passes")
 }
