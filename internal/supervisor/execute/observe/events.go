@@ -125,7 +125,7 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		o.logPosition(sw, event.Closed, o.attributeMove(sw, event.Closed, event.Cause))
 	}
 	if !event.Closed && event.Cause == switchio.CauseManual && event.Live == [2]bool{} {
-		o.holdCutOffSegments(sw)
+		o.cutOffSwitches = append(o.cutOffSwitches, sw)
 	}
 	if !event.Closed && event.Cause == switchio.CauseProtection && o.Model.Switches[sw].HasReclosing() {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.InSequence = true }) // A status must end it.
@@ -152,7 +152,7 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 // operator has asked to open, even if a grant or protection opened it before the command did.
 func (o *Observer) logPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause) {
 	active, step := o.Draft.FindStep(sw)
-	pending := o.Draft.Switch(sw).Pending
+	pending, wasClosed := o.Draft.Switch(sw).Pending, o.Draft.IsClosed(sw)
 	// A command outlasts its step if the controller is silent. A sighting has no cause.
 	isOpenRequested := active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR && !step.Close ||
 		pending.GetByOperator() && !pending.Close && (cause == switchio.CauseCommand || cause == switchio.CauseNone)
@@ -179,6 +179,9 @@ func (o *Observer) logPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 		o.noteFreedCapacity(sw)
 	} else if cause == switchio.CauseManual {
 		o.noteLoopChange(sw, true)
+	}
+	if wasClosed && o.Draft.Switch(sw).Held {
+		o.holdBackfedFeeders(sw)
 	}
 	if !isClosed && active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR {
 		o.droppedSegments = append(o.droppedSegments, active.Segments...)

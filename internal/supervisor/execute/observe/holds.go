@@ -215,35 +215,14 @@ func (o *Observer) holdUnexplainedOutages(sw grid.SwitchIndex) {
 	}
 }
 
-// holdCutOffSegments follows the report of a person's open of sw. If one side has supply, or may regain it with no
-// command, only that open keeps the other side dead. So that side is held, whatever began its outage.
-func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex) {
-	device := &o.Model.Switches[sw]
-	conducts := func(other grid.SwitchIndex) bool {
-		return other != sw && (o.Draft.IsClosed(other) || o.Draft.MayReclose(other))
-	}
-	mayBeTrip := !device.Remote && device.IsProtective() // The supply side of a blown fuse is live too.
-	for _, side := range device.Segments {
-		path := o.Walker.FindSupplyPath(conducts, side)
-		if (path != nil || o.Model.Segments[side].Source != grid.None) &&
-			(o.MayRegainSupply(side) || !mayBeTrip && o.hasReportedSupply(side, path)) {
-			behind := o.FindInterruptedWith(sw, conducts)
-			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](behind)...)
-			return
-		}
-	}
-}
-
-// hasReportedSupply reports that segment is logged as live, or that the nearest controller of its supply path is.
-// A segment with no sensor stays logged as dead while one beyond it is.
-func (o *Observer) hasReportedSupply(segment grid.SegmentIndex, path []grid.SwitchIndex) bool {
-	index := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return o.Model.Switches[sw].Remote })
-	return !o.Draft.LacksVoltage(segment) || index >= 0 && o.Draft.IsClosed(path[index]) &&
-		!slices.ContainsFunc(o.Model.Switches[path[index]].Segments[:], o.Draft.LacksVoltage)
-}
-
 // holdDroppedSegments holds the dead ones of droppedSegments, whatever began their outages.
 func (o *Observer) holdDroppedSegments() {
+	for _, sw := range o.cutOffSwitches {
+		if !o.Draft.IsClosed(sw) {
+			o.holdCutOffSegments(sw)
+		}
+	}
+	o.cutOffSwitches = nil
 	for _, index := range o.droppedSegments {
 		if segment := grid.SegmentIndex(index); !isOriginSettled(o.Draft.Segment(segment)) {
 			o.HoldSegment(segment)

@@ -44,7 +44,7 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.ReissueGrants(sw)
 	}
 	if !isClosed && previous.Closed && !isCandidate {
-		o.holdCutOffSegments(sw)
+		o.cutOffSwitches = append(o.cutOffSwitches, sw)
 	}
 	o.putSighting(sw, sighting)
 	o.Draft.EndOutdatedAttestations(sw)

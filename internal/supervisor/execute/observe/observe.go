@@ -45,6 +45,8 @@ type Observer struct {
 	loopChanges []grid.SegmentIndex
 	// droppedSegments lists the segments that people's opens have cut off since the last Step.
 	droppedSegments []int32
+	// cutOffSwitches lists the switches for which holdCutOffSegments is due, once the supply has been derived.
+	cutOffSwitches []grid.SwitchIndex
 	// inferences holds the silent switches to examine, each at least until its time in inferUntil.
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration

@@ -1,11 +1,13 @@
 package observe_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -62,6 +64,20 @@ func TestLateMarkOfAnOpenInADeadTimeHoldsTheFarSide(t *testing.T) {
 	f.AdvanceTime(30 * time.Second)
 	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.ExpectHeld("a3 a4")
+}
+
+func TestOpenOfABackfeedHoldsEveryFeederOfTheLostSource(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.ShareSource, leadertest.ExtendOnlyBackup, func(network *grid.Network) {
+		network.Switches = slices.DeleteFunc(network.Switches, func(r grid.SwitchRecord) bool { return r.ID == "ab" })
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "ac", From: "a4", To: "c1", NormallyOpen: true},
+			grid.SwitchRecord{ID: "bc", From: "b2", To: "c1", NormallyOpen: true})
+	})
+	f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.AdvanceTime(time.Second)
+	f.MoveByHand("ac", "closed")
+	f.MoveByHand("ac", "open")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectHeld("a1 a2 a3 a4 b1 b2")
 }
 
 func TestExplainedLockoutIsNotHeld(t *testing.T) {

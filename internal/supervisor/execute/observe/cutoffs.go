@@ -1,0 +1,70 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// A trip or a lost source may explain an outage that only a person's open prolongs. These holds cover that.
+
+// holdCutOffSegments follows the report of a person's open of sw. If one side has supply, or may regain it with no
+// command, only that open keeps the other side dead. So that side is held, whatever began its outage.
+func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex) {
+	device := &o.Model.Switches[sw]
+	conducts := func(other grid.SwitchIndex) bool {
+		return other != sw && (o.Draft.IsClosed(other) || o.Draft.MayReclose(other))
+	}
+	mayBeTrip := !device.Remote && device.IsProtective() // The supply side of a blown fuse is live too.
+	for _, side := range device.Segments {
+		path := o.Walker.FindSupplyPath(conducts, side)
+		if (path != nil || o.Model.Segments[side].Source != grid.None) && (o.MayRegainSupply(side) ||
+			!mayBeTrip && o.hasReportedSupply(side, path) && !o.hasCommandedClose(path, device.Across(side))) {
+			behind := o.FindInterruptedWith(sw, conducts)
+			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](behind)...)
+			return
+		}
+	}
+}
+
+// hasCommandedClose reports that a command has closed a switch of path in the present outage of segment. A lockout
+// preceded it, so the supply would not have returned by itself.
+func (o *Observer) hasCommandedClose(path []grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	record := o.Draft.Segment(segment)
+	return record.Dead && slices.ContainsFunc(path, func(sw grid.SwitchIndex) bool {
+		events := o.Draft.Observation(sw).Events
+		return len(events) > 0 && events[len(events)-1].Cause == switchio.CauseCommand &&
+			o.Draft.Switch(sw).ClosedFromMs >= record.DeadBeforeMs
+	})
+}
+
+// holdBackfedFeeders follows a person's open of sw. If sw fed the bus of a lost source, the loss that follows seems to
+// come from that source on its other feeders.
+func (o *Observer) holdBackfedFeeders(sw grid.SwitchIndex) {
+	if !o.Draft.HasLostSource() {
+		return
+	}
+	sides, isLost := o.Model.Switches[sw].Segments, func(breaker grid.SwitchIndex) bool {
+		return o.Draft.IsSourceLost(o.GetBreakerSource(breaker))
+	}
+	for side, segment := range sides {
+		source := o.FindSource(sides[1-side])
+		breakers := o.Walker.WalkClosed(o.Draft.IsClosed, segment).Breakers
+		if source != grid.None && !o.Draft.IsSourceLost(source) && len(breakers) == 1 && isLost(breakers[0]) {
+			bus := o.Model.Sources[o.GetBreakerSource(breakers[0])].Segment
+			for _, backfed := range o.Walker.ListSuppliedSegments(o.Draft.IsClosed, bus)[1:] {
+				o.holdPossiblyDeadSegment(backfed)
+			}
+		}
+	}
+}
+
+// hasReportedSupply reports that segment is logged as live, or that the nearest controller of its supply path is.
+// A segment with no sensor stays logged as dead while one beyond it is.
+func (o *Observer) hasReportedSupply(segment grid.SegmentIndex, path []grid.SwitchIndex) bool {
+	index := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return o.Model.Switches[sw].Remote })
+	return !o.Draft.LacksVoltage(segment) || index >= 0 && o.Draft.IsClosed(path[index]) &&
+		!slices.ContainsFunc(o.Model.Switches[path[index]].Segments[:], o.Draft.LacksVoltage)
+}
