@@ -8,12 +8,11 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
 | commit | what | seeds |
 | --- | --- | --- |
-| `e2f1adbd` | A shown fault is cleared: after an early open mark of its fuse, in an unmarked loop with an indicator that misses, and one not traced | 44000579, 44000755, 46000859 |
-| `e2f1adbd` | The same, behind a fuse that a crew pulled with no mark, or with latched flags beside a fuse. These are probably stated limits. | 31021226, 31032232, and with `--devices dnp3` 31120372 |
+| `e2f1adbd` | A shown fault is cleared behind a fuse that a crew pulled with no mark, or with latched flags beside a fuse. These are probably stated limits. | 31021226, 31032232, and with `--devices dnp3` 31120372 |
 | `e2f1adbd` | A plan moves a switch beside a switching order, after an open mark with no open | 42003262 |
-| `e2f1adbd` | The estimate excludes a true position, or a true cold load | 31031455, 44000148, and with `--devices dnp3` 31130910 |
-| `e2f1adbd` | A blown fuse is not listed | 42003454, 42003922, and with `--devices dnp3` 31130846, 31130993 |
-| `e2f1adbd` | A restriction changes with no new observation, or the hold of a lateral ends | 42002834, 42003932, 46000315, 88200234, and with `--devices dnp3` 31120096 |
+| `e2f1adbd` | The estimate excludes a true position, or a true cold load | 31130910 with `--devices dnp3` |
+| `e2f1adbd` | A blown fuse is not listed | 42003454, and with `--devices dnp3` 31130846, 31130993 |
+| `e2f1adbd` | A restriction rises after a new cabinet, or the hold of a lateral ends | 42003932, 46000315 |
 | `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
 | `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
@@ -24,11 +23,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
   | failure | seeds |
   | --- | --- |
-  | A shown fault is cleared | 61089654, 61168378 |
-  | The estimate excludes a true position | 61088424, 61146550 |
-  | A blown fuse is not listed | 61161081, and with `--ordinary --practices` 62001211 |
-  | A restriction falls with no new observation | 61127528, 61172112, and with `--ordinary --practices` 62001779 |
-  | A restriction rises with none | 61096618, 61098030, 61119031, 61148549, 61190044 |
+  | A restriction falls with no new observation | 61172112 |
   | Queries are refused | 61090257 |
   | A plan shows as applied late | 61025846, 61191770 |
 
@@ -39,7 +34,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
-- At `e2f1adbd`, the default seeds 43003068 and 45000116 strand load, and are not traced. [Recounts again](bugs/recounts-again.md) sorts fifteen earlier ones.
+- At `e2f1adbd`, the default seeds 43003068 and 45000116 strand load, and are not traced. So does 88200234, whose restriction no longer changes. [Recounts again](bugs/recounts-again.md) sorts fifteen earlier ones.
 - At `ad86bd73`, default seed 34001030 raised a silent segment from unproved to in zone after a model change. It passes now, but its cause was not found, and it would not shrink.
 - With `--with fuses,new-cabinets,batteries`, the hold of a lateral ends with no release in seed 33000151, near `e2f1adbd`.
 - A failover in a reclosing sequence can strand load.
@@ -55,6 +50,8 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
 | --- | --- | --- |
 | 37001657 at `79fc47fe`, 50001083 at `3b0b9c26`, 42000270, 42000862 and 43450469 at `4c09f4e0` | A close overloads a feeder or a source. | The limit of an open mark that precedes its move, with load behind it that is dead or has no sensor. |
 | 31031999 at `ec42ee67` | A line test meets a located fault. | The limit of a fuse that blows together with a trip above it. The breaker has no indicator, so one fault on the trunk beside that fuse gives the same readings. |
+| 44000755 at `e2f1adbd` | A shown fault is cleared. | A second fault in an unmarked loop masks it. A line test finds it, and its segment stays `faulted`. |
+| 740001680 at `4c912f05` | A failed test omits a segment that it reached. | A crew closes a tie while its uplink is down, and opens it once its battery is empty, so no report shows either move. |
 | 31030836 at `ec42ee67` | A hold ends with no release. | An early open mark held live segments, and their voltage ended the hold. Both commits waited for a majority until after the real open, whose outage was then not restored. |
 | 31031079 at `ec42ee67` | The same | A found fault ends the hold of a second segment behind the same open fuse, as in seed 38300302 below. No close reaches it. |
 
