@@ -55,7 +55,7 @@ demands the close. In B it holds a hidden fault, which the close and three reclo
 
 This is no conflict as the contract words it. The tie could open by itself in a dead time, which every generated network
 has room for: the last is 12 to 18 s, and an open takes at most 10 s. So the auditor still demands the close, and the
-case `unblockable-recloser-strands-load` is still expected to fail.
+case `silent-backup-recloser-strands-load` is still expected to fail.
 
 | option | why it was not built |
 | --- | --- |
