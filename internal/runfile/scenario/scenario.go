@@ -67,6 +67,8 @@ type Switching struct {
 	CommandLifetimeS float64 `json:"command_lifetime_s,omitzero" input:"positive"`
 	// Devices is DevicesDNP3, or else DevicesNative or empty.
 	Devices string `json:"devices,omitzero"`
+	// DNP3 applies only with DevicesDNP3.
+	DNP3 DNP3Behavior `json:"dnp3,omitzero"`
 }
 
 // GetSourceLossDelay returns how long a source must be dead before automation acts on it.

@@ -42,7 +42,7 @@ func startAdapterLink(l *Loop, switches dnp3cabinet.Plant, setup *SwitchSetup) (
 		Loop:       l,
 		plant:      switches,
 		index:      index,
-		device:     dnp3cabinet.NewSwitch(points),
+		device:     dnp3cabinet.NewSwitch(points, setup.Settings.Devices),
 		socketPath: setup.AdapterSocketPath,
 	}
 	switches.Attach(0, index) // The first poll needs a reading.
@@ -106,7 +106,7 @@ func (a *adapterLink) HandlePlantReading(now time.Duration, r *plant.SwitchReadi
 	if r.Reading.IsReplay {
 		return
 	}
-	if a.device.HandlePlantReading(now, &r.Reading); a.isAttachDue {
+	if a.device.HandlePlantReading(now, r); a.isAttachDue {
 		a.isAttachDue = false
 		a.sendFrame(switchio.ControllerFrame{Attach: true})
 	}

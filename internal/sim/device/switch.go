@@ -79,7 +79,8 @@ func (p *switchProcess) connectDevices(setup *SwitchSetup) (err error) {
 	case setup.AdapterSocketPath != "":
 		p.cabinets, err = startAdapterLink(p.Loop, p.devices, setup)
 	case len(setup.PointMaps) > 0:
-		p.cabinets, err = dnp3cabinet.New(p.devices, setup.PointMaps, setup.AdapterSenseTime, rand.Uint64())
+		p.cabinets, err = dnp3cabinet.New(
+			p.devices, setup.PointMaps, setup.Settings.Devices, setup.AdapterSenseTime, rand.Uint64())
 	default:
 		return nil
 	}

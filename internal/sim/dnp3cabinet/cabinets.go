@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/adapter"
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/switchio"
@@ -23,8 +24,7 @@ type Plant interface {
 	Request(now time.Duration, index grid.SwitchIndex, request switchio.Request)
 }
 
-// Cabinets stands between the plant's switches and their controllers. A cabinet's stream has no delay and loses
-// nothing.
+// Cabinets stands between the plant's switches and their controllers. A cabinet's stream loses nothing.
 type Cabinets struct {
 	plant     Plant
 	senseTime time.Duration
@@ -48,7 +48,8 @@ type cabinet struct {
 
 // New returns the cabinets of the switches in pointMaps, which holds results of FormatPointMap.
 func New(
-	switches Plant, pointMaps map[grid.SwitchIndex][]byte, senseTime time.Duration, seed uint64,
+	switches Plant, pointMaps map[grid.SwitchIndex][]byte, behavior scenario.DNP3Behavior, senseTime time.Duration,
+	seed uint64,
 ) (*Cabinets, error) {
 	c := &Cabinets{
 		plant: switches, senseTime: senseTime, random: rand.New(rand.NewPCG(seed, 0x646e_7033)),
@@ -62,7 +63,7 @@ func New(
 		if least := adapter.GetMinSenseTime(points, 0); senseTime < least {
 			return nil, fmt.Errorf("the sense time is %v, expected at least %v for an adapter", senseTime, least)
 		}
-		c.cabinets[index] = &cabinet{index: index, points: points, device: NewSwitch(points), timerAt: never}
+		c.cabinets[index] = &cabinet{index: index, points: points, device: NewSwitch(points, behavior), timerAt: never}
 	}
 	return c, nil
 }
@@ -91,7 +92,7 @@ func (c *Cabinets) HandlePlantReading(now time.Duration, r *plant.SwitchReading)
 	if own == nil || r.Reading.IsReplay {
 		return
 	}
-	if own.device.HandlePlantReading(now, &r.Reading) {
+	if own.device.HandlePlantReading(now, r) {
 		// Only a corrupt state can make it fail.
 		own.adapter, _ = adapter.New(adapter.Config{
 			Map: own.points, SenseTime: c.senseTime, ClockID: fmt.Sprint(r.Reading.Cabinet), Seed: c.random.Uint64(),

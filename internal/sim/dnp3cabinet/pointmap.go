@@ -46,8 +46,9 @@ func FormatPointMap(device *grid.Switch, switching *scenario.Switching) []byte {
 		device.GetCloseTime(scenario.Milliseconds(switching.CloseMS)))
 	content, err := json.MarshalIndent(record{
 		"format": pointmap.Format, "switch": device.ID, "master_address": 1, "outstation_address": 10,
-		"report_ms": scenario.DNP3ReportMS, "select_timeout_ms": 1000, "travel_ms": travelTime.Milliseconds() + 1,
-		"clearing_ms": switching.TripMS + clearingMarginMS, "unsolicited": true, "inputs": inputs, "controls": controls,
+		"report_ms": switching.DNP3.GetReportTime().Seconds() * 1000, "select_timeout_ms": 1000,
+		"travel_ms": travelTime.Milliseconds() + 1, "unsolicited": !switching.DNP3.PolledOnly,
+		"clearing_ms": switching.TripMS + clearingMarginMS, "inputs": inputs, "controls": controls,
 	}, "", " ")
 	if err != nil {
 		panic(fmt.Sprintf("encode the point map of switch %q: %v", device.ID, err)) // Only an unsupported type fails.

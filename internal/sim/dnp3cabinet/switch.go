@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/adapter/pointmap"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/dnp3device"
+	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -33,11 +35,18 @@ type Switch struct {
 	lastMove switchio.Request
 	block    switchio.Request
 	requests []switchio.Request
+
+	behavior  scenario.DNP3Behavior
+	indicator indicator
+	// The position is intermediate while isTravelling, and until handTravelEnd unless that is never.
+	isTravelling  bool
+	handTravelEnd time.Duration
+	responses     []delayedBytes
 }
 
 // NewSwitch returns the outstation of a switch. It needs a reading of the plant before its first poll.
-func NewSwitch(points *pointmap.Map) *Switch {
-	s := &Switch{}
+func NewSwitch(points *pointmap.Map, behavior scenario.DNP3Behavior) *Switch {
+	s := &Switch{behavior: behavior, indicator: indicator{riseAt: never, coveredUntil: -1}, handTravelEnd: never}
 	s.Device = dnp3device.New(points, s.operateControl)
 	return s
 }
@@ -50,21 +59,24 @@ func convertState(isOn bool) pointmap.State {
 }
 
 // HandlePlantReading sets the signals, and reports whether the cabinet's electronics have restarted.
-func (s *Switch) HandlePlantReading(now time.Duration, reading *switchio.Reading) (hasRestarted bool) {
+func (s *Switch) HandlePlantReading(now time.Duration, sensed *plant.SwitchReading) (hasRestarted bool) {
+	reading := &sensed.Reading
+	s.followFaultFlow(now, sensed.FaultFlow)
 	event, previous := reading.Event, s.plantEvent
 	hasRestarted = reading.Cabinet != s.plantCabinet
 	s.plantEvent, s.plantCabinet = event, reading.Cabinet
 	if hasRestarted {
 		s.ResetFlags(now)
 	} else if event.Sequence != previous.Sequence {
-		if event.Passage != switchio.NoPassage {
+		if event.Passage != switchio.NoPassage && now > s.indicator.coveredUntil {
 			s.SetSignal(now, flagsByPassage[event.Passage], pointmap.On)
 		}
 		if previous.Closed && !event.Closed && event.Cause == switchio.CauseProtection {
 			s.SetSignal(now, pointmap.Tripped, pointmap.On)
 		}
 	}
-	s.SetPosition(now, convertState(event.Closed))
+	s.followTravel(now, sensed, &previous)
+	s.showPosition(now)
 	s.SetSignal(now, pointmap.FromVoltage, convertState(event.Live[0]))
 	s.SetSignal(now, pointmap.ToVoltage, convertState(event.Live[1]))
 	s.SetSignal(now, pointmap.InSequence, convertState(reading.Reclose == switchio.RecloseInSequence))
@@ -99,7 +111,7 @@ func (s *Switch) operateControl(now time.Duration, name pointmap.ControlName) {
 	var request switchio.Request
 	switch name {
 	case pointmap.ResetFault:
-		s.ResetFlags(now)
+		s.resetFlags(now)
 		return
 	case pointmap.BlockReclosing, pointmap.UnblockReclosing:
 		request = s.block

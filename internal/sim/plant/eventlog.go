@@ -67,7 +67,8 @@ func (s *Switches) Attach(index grid.SwitchIndex) {
 		h.Reading.Outcome, h.Reading.Moving = switchio.OutcomeCancelled, false
 	}
 	for _, event := range h.Events[:max(len(h.Events)-1, 0)] {
-		s.output.Readings = append(s.output.Readings, SwitchReading{index, switchio.Reading{Cabinet: h.Reading.Cabinet, Event: event, IsReplay: true}})
+		replay := switchio.Reading{Cabinet: h.Reading.Cabinet, Event: event, IsReplay: true}
+		s.output.Readings = append(s.output.Readings, SwitchReading{Switch: index, Reading: replay})
 	}
 	s.advanceReading(h)
 }

@@ -97,6 +97,10 @@ type SwitchState struct {
 	CurrentA float32
 	// Flow is the direction in which the switch supplies load, if it does.
 	Flow switchio.Direction
+	// FaultFlow is the direction of a fault current, and IsCollapsed marks a live side whose voltage that has removed.
+	// Both are zero unless Settings.Devices shows them.
+	FaultFlow   switchio.Direction
+	IsCollapsed [2]bool
 	// IsSourceLost marks a side that is the bus of a lost source.
 	IsSourceLost [2]bool
 	// ProtectionFailureCount is the number of protection_fail events in force.

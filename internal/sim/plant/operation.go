@@ -77,4 +77,5 @@ func (t *transaction) updateSupply() {
 	for _, tree := range trees {
 		t.updateCurrents(tree)
 	}
+	t.updateFaultFlows()
 }

@@ -70,9 +70,11 @@ func newTransaction(settings *Settings, acquire *Acquire, plantTime time.Duratio
 		t.time = max(t.time, feeder.State.Clock+clockStep)
 	}
 	switch t.operation.Kind {
-	case OperationStartMove, OperationFault, OperationEndFault, OperationRepair,
-		OperationStartReclose, OperationEndSequence, OperationBlock, OperationBattery, OperationProtectionFail:
+	case OperationStartMove, OperationStartReclose, OperationEndSequence, OperationBlock, OperationBattery,
+		OperationProtectionFail:
 		t.isLocal = true
+	case OperationFault, OperationEndFault, OperationRepair:
+		t.isLocal = !settings.Devices.SensesFaultCurrent()
 	case OperationTrip:
 		t.isLocal = t.findDueFault() == nil
 	}

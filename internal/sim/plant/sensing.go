@@ -41,7 +41,12 @@ func (s *Switches) HandleSense(now time.Duration, sense Sense) {
 	if sense.State != nil {
 		s.followBattery(now, h, sense.State.Battery)
 	}
+	flow := h.getFlaggedFlow()
+	applyFaultFlow(&sense)
 	changed := h.applySense(&sense)
+	if h.getFlaggedFlow() != flow {
+		s.emitReading(h)
+	}
 	if s.settings.SenseTime == 0 {
 		s.changes.Push(now, change{h, &sense, changed})
 		return
@@ -78,17 +83,31 @@ func (h *hostedSwitch) applySense(sense *Sense) (changed quantitySet) {
 		changed[quantityContacts] = reclosing.State != previous.State || sense.IsBlockWritten || sense.HasFailedRecloseTest
 		changed[quantityCurrent], h.actual = sense.State.CurrentA != h.actual.CurrentA, *sense.State
 	}
-	switch {
-	case h.Indicator == grid.IndicatorNone:
-		sense.Passage = switchio.NoPassage
-	case h.Indicator == grid.IndicatorUndirected && sense.Passage != switchio.NoPassage:
-		sense.Passage = switchio.Undirected
-	}
+	sense.Passage = h.convertPassage(sense.Passage)
 	changed[quantityIndicators] = sense.Sag || sense.Passage != switchio.NoPassage
 	if sense.Moved != switchio.CauseNone || sense.Outcome != switchio.OutcomeNone {
 		changed[quantityContacts] = true
 	}
 	return changed
+}
+
+// convertPassage returns what the switch's kind of indicator shows of a current in that direction.
+func (h *hostedSwitch) convertPassage(direction switchio.Direction) switchio.Direction {
+	switch {
+	case h.Indicator == grid.IndicatorNone:
+		return switchio.NoPassage
+	case h.Indicator == grid.IndicatorUndirected && direction != switchio.NoPassage:
+		return switchio.Undirected
+	}
+	return direction
+}
+
+// getFlaggedFlow returns the value of SwitchReading.FaultFlow.
+func (h *hostedSwitch) getFlaggedFlow() switchio.Direction {
+	if h.holds[ConditionIndicatorMiss] > 0 {
+		return switchio.NoPassage
+	}
+	return h.convertPassage(h.actual.FaultFlow)
 }
 
 // getFalsePassage returns what a defective indicator flags when a side loses

@@ -14,6 +14,8 @@ type Settings struct {
 	SenseTime time.Duration
 	// HasNoInterlocks makes every switch move whatever its voltages are.
 	HasNoInterlocks bool
+	// Devices is zero with native switches.
+	Devices scenario.DNP3Behavior
 	// TravelSpread is the largest share by which a travel is shorter than its nominal time.
 	TravelSpread float64
 	// Seed drives the sensing delays and the travel times.
@@ -42,7 +44,8 @@ func NewSettings(s *scenario.Scenario, seed uint64) Settings {
 		ColdLoadHold:   scenario.Seconds(s.Load.ColdLoad.HoldS),
 	}
 	if s.Switching.Devices == scenario.DevicesDNP3 {
-		settings.SenseTime, settings.HasNoInterlocks = scenario.Milliseconds(scenario.DNP3ReportMS), true
+		settings.SenseTime, settings.HasNoInterlocks = s.Switching.DNP3.GetReportTime(), true
+		settings.Devices = s.Switching.DNP3
 	}
 	for _, point := range s.Load.Profile {
 		settings.Profile = append(settings.Profile, ProfileStep{scenario.Seconds(point.AtS), point.Scale})

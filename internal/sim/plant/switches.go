@@ -46,6 +46,8 @@ type SwitchSetup struct {
 type SwitchReading struct {
 	Switch  grid.SwitchIndex
 	Reading switchio.Reading
+	// FaultFlow is what the indicator would flag of the fault current that flows now, with no delay.
+	FaultFlow switchio.Direction
 }
 
 // SwitchOutput is the result of Switches.Flush.
@@ -132,7 +134,7 @@ func (s *Switches) ListSetups() (setups []SwitchSetup) {
 
 func (s *Switches) emitReading(h *hostedSwitch) {
 	if !h.isAttachDeferred {
-		s.output.Readings = append(s.output.Readings, SwitchReading{h.Index, h.Reading})
+		s.output.Readings = append(s.output.Readings, SwitchReading{h.Index, h.Reading, h.getFlaggedFlow()})
 	}
 }
 
@@ -238,6 +240,8 @@ func (s *Switches) ChangeCondition(change ConditionChange) {
 	if local := h.holds[ConditionLocal] > 0; local != h.Reading.Local {
 		h.Reading.Local = local
 		s.advanceReading(h)
+	} else if h.actual.FaultFlow != switchio.NoPassage {
+		s.emitReading(h)
 	}
 }
 

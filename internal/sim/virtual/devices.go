@@ -18,7 +18,8 @@ func (s *simulation) createDevices() {
 		return
 	}
 	var err error
-	s.cabinets, err = dnp3cabinet.New(s.plant, pointMaps, scenario.Milliseconds(s.scenario.Switching.SenseMS), s.Seed)
+	switching := &s.scenario.Switching
+	s.cabinets, err = dnp3cabinet.New(s.plant, pointMaps, switching.DNP3, scenario.Milliseconds(switching.SenseMS), s.Seed)
 	if err != nil {
 		s.fail(err)
 		return
