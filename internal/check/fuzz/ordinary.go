@@ -32,7 +32,9 @@ func DrawOrdinary(seed uint64, excluded []string) (*Case, error) {
 	return (&Search{Excluded: excluded, IsOrdinary: true}).DrawCase(seed)
 }
 
-func listAllFeatures() []feature { return slices.Concat(features, ordinaryFeatures, practiceFeatures) }
+func listAllFeatures() []feature {
+	return slices.Concat(features, ordinaryFeatures, practiceFeatures, deviceFeatures)
+}
 
 // IsOrdinaryFeature reports whether only DrawOrdinary draws the feature with that name.
 func IsOrdinaryFeature(name string) bool {

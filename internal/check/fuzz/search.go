@@ -93,6 +93,8 @@ func (s *Search) Run(ctx context.Context) (*Report, error) {
 func (s *Search) DrawCase(seed uint64) (*Case, error) {
 	drawn, err := drawFeatures(seed, s.Excluded, func(f feature) float64 {
 		switch {
+		case !s.HasDNP3Devices && isDeviceFeature(f.name):
+			return 0
 		case slices.Contains(s.Required, f.name):
 			return 1
 		case s.IsSingleFault:

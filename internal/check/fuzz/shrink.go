@@ -111,6 +111,13 @@ func (s *shrinker) simplifySettings(ctx context.Context) (isSmaller bool) {
 		func(c *Case) { c.Scenario.Radio = reference.Radio },
 		func(c *Case) { c.Scenario.Switching = reference.Switching },
 		func(c *Case) { c.Scenario.Switching.TravelSpread = 0 },
+		func(c *Case) { c.Scenario.Switching.DNP3 = reference.Switching.DNP3 },
+		func(c *Case) { c.Scenario.Switching.DNP3.VoltageCollapse = false },
+		func(c *Case) { c.Scenario.Switching.DNP3.EarlyFlags = false },
+		func(c *Case) { c.Scenario.Switching.DNP3.RoundTripMS = 0 },
+		func(c *Case) {
+			c.Scenario.Switching.DNP3.ShowsTravel, c.Scenario.Switching.DNP3.HandTravelMS = false, 0
+		},
 		func(c *Case) { c.Scenario.LineTestMismatch = nil },
 		func(c *Case) { c.Scenario.Load = reference.Load },
 		func(c *Case) { c.Scenario.ReplicaSites, c.Scenario.SiteRoundTripMS = nil, 0 },
