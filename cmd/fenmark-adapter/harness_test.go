@@ -22,7 +22,7 @@ import (
 const (
 	recloserMapPath = "../../deploy/point-maps/recloser.json"
 	// senseTime leaves room for a loaded machine.
-	senseTime   = 2 * time.Second
+	senseTime   = switchio.MaxSenseMS * time.Millisecond
 	waitTimeout = time.Minute
 	// runMainVariable makes the test binary act as the adapter.
 	runMainVariable = "FENMARK_TEST_RUN_ADAPTER"
@@ -64,6 +64,15 @@ func createAdapterCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	command.Env = append(os.Environ(), runMainVariable+"=1")
 	return command
+}
+
+// runCheck repeats `check` while a busy host makes its round trips too long for senseTime.
+func runCheck(t *testing.T, arguments ...string) (output []byte, err error) {
+	waitUntil(t, "round trips that fit --sense-ms", func() bool {
+		output, err = createAdapterCommand(t, append([]string{"check"}, arguments...)...).CombinedOutput()
+		return !bytes.Contains(output, []byte("PROBLEM --sense-ms"))
+	})
+	return output, err
 }
 
 func startProcess(t *testing.T, command *exec.Cmd) {

@@ -48,9 +48,7 @@ func TestAdapterDrivesIndependentOutstation(t *testing.T) {
 			mapPath := filepath.Join(t.TempDir(), "map.json")
 			checkError(t, os.WriteFile(mapPath, fmt.Appendf(nil, independentMap, isUnsolicited), 0o600))
 			arguments := []string{"--map", mapPath, "--device", "tcp://" + address}
-			if output, err := createAdapterCommand(
-				t,
-				append([]string{"check"}, arguments...)...).CombinedOutput(); err != nil {
+			if output, err := runCheck(t, arguments...); err != nil {
 				t.Fatalf("check ended with %v: %s", err, output)
 			}
 			c := startCabinet(t, arguments...)

@@ -15,6 +15,7 @@ import (
 	"fenmark.example/fenmark/internal/adapter/host"
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/exitstatus"
 )
 
@@ -28,9 +29,6 @@ const usage = `Usage:
 
 // gcPercent keeps the heap near 1 MiB.
 const gcPercent = 25
-
-// maxSenseMS keeps a reading fresh enough for a query.
-const maxSenseMS = 2500
 
 func main() {
 	config := host.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
@@ -76,11 +74,12 @@ func main() {
 		return
 	}
 	config.SenseTime = time.Duration(*senseMS) * time.Millisecond
-	if least := adapter.GetMinSenseTime(config.Map, 0); *senseMS > maxSenseMS || !isCheck && config.SenseTime < least {
+	if least := adapter.GetMinSenseTime(config.Map, 0); *senseMS > switchio.MaxSenseMS ||
+		!isCheck && config.SenseTime < least {
 		exitstatus.ExitOnError(
 			exitstatus.BadInput,
 			fmt.Errorf("--sense-ms is %d, expected %d to %d for the report_ms of %s",
-				*senseMS, least.Milliseconds(), maxSenseMS, *mapPath),
+				*senseMS, least.Milliseconds(), switchio.MaxSenseMS, *mapPath),
 		)
 	}
 	config.Dial, err = host.NewDialer(*device, files)

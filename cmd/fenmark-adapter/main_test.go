@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -119,10 +120,10 @@ func TestKilledAndPausedProcess(t *testing.T) {
 func TestCheckPrintsEachPointWithItsQuality(t *testing.T) {
 	t.Parallel()
 	server := startDevice(t)
-	arguments := append([]string{"check"}, serveTCP(t, server)...)
+	arguments := serveTCP(t, server)
 	expectOutput := func(expectsSuccess bool, pattern string) {
 		t.Helper()
-		output, err := createAdapterCommand(t, arguments...).CombinedOutput()
+		output, err := runCheck(t, arguments...)
 		if (err == nil) != expectsSuccess || !regexp.MustCompile(pattern).Match(output) {
 			t.Fatalf("ended with %v, expected %q in:\n%s", err, pattern, output)
 		}
@@ -144,5 +145,24 @@ func TestDeviceWithAnotherAuthorityIsRefused(t *testing.T) {
 		arguments...).CombinedOutput(); err == nil ||
 		!strings.Contains(string(output), "x509") {
 		t.Fatalf("ended with %v: %s", err, output)
+	}
+}
+
+func TestCheckRefusesASenseTimeThatTheControllerRefuses(t *testing.T) {
+	command := createAdapterCommand(t, append([]string{"check"}, serveTCP(t, startDevice(t))...)...)
+	command.Args = append(command.Args, "--sense-ms", "1501")
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "to 1500") {
+		t.Fatalf("ended with %v: %s", err, output)
+	}
+}
+
+func TestSwitchMovesWhileItsStateCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	c := startCabinet(t, serveTCP(t, startDevice(t))...)
+	statePath := filepath.Join(c.directory, "adapter.state")
+	checkError(t, unix.Prlimit(c.process.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	c.moveSwitch(switchio.Request{Close: true})
+	if _, err := os.Stat(statePath); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("the outdated %s gives %v, expected no such file", statePath, err)
 	}
 }

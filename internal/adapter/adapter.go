@@ -53,6 +53,8 @@ type Output struct {
 	NewCabinetReason string
 	// Readings can end with switchio.ResetReading.
 	Readings []switchio.Reading
+	// Warning is a message for the log.
+	Warning error
 	// ClosesDevice ends the device's stream. The runtime then opens another, and calls SetConnected.
 	ClosesDevice bool
 	DeviceBytes  []byte
@@ -72,8 +74,7 @@ type Adapter struct {
 	isAttached  bool
 	isAttachDue bool
 	// problem tells why the latest poll renewed no lease.
-	problem   string
-	pollCount int
+	problem string
 
 	association association
 	image       image
@@ -97,7 +98,7 @@ func New(config Config, now time.Duration) (*Adapter, error) {
 		random: rand.New(rand.NewPCG(config.Seed, 0)), problem: "the device has not answered yet",
 		master: master.New(master.Config{
 			MasterAddress: points.MasterAddress, OutstationAddress: points.OutstationAddress,
-			ResponseTimeout: ResponseTimeout,
+			ResponseTimeout: ResponseTimeout, StaleReadCount: maxStaleSequenceCount,
 		}),
 		image: newImage(points), evidence: newEvidence(),
 	}

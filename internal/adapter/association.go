@@ -2,6 +2,7 @@ package adapter
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/dnp3/application"
@@ -31,7 +32,9 @@ type association struct {
 	pollSentAt, roundTrip time.Duration
 	// hasSelected means that a select has followed the latest poll.
 	hasSelected bool
-	indications application.Indications
+	// hasPolledEvents means that an event has arrived since the latest poll was sent.
+	hasPolledEvents bool
+	indications     application.Indications
 }
 
 // SetConnected tells the adapter that a stream to the device has opened or ended.
@@ -61,7 +64,8 @@ func (a *Adapter) handleResponse(now time.Duration, response *master.Response) {
 		a.evidence.mayLackTrip = true
 	}
 	if a.durable.FlaggedUntil == 0 && response.Indications&application.DeviceRestart != 0 {
-		a.durable.FlaggedUntil, a.isStateDue = never, true // No adapter has reset a flag since that restart.
+		// An adapter clears that indication before its first control, so none has reset a flag or begun a move since.
+		a.durable.FlaggedUntil, a.durable.BusyUntil, a.isStateDue = never, 0, true
 	}
 	if response.Err != nil {
 		a.problem, s.isSynchronized = "unreadable response: "+response.Err.Error(), false
@@ -69,21 +73,22 @@ func (a *Adapter) handleResponse(now time.Duration, response *master.Response) {
 		return
 	}
 	a.applyValues(now, response.Values)
+	s.hasPolledEvents = s.hasPolledEvents || slices.ContainsFunc(response.Values, isEvent)
 	provedAt := never
 	switch {
+	case response.IsDropped:
+		s.nextPollAt = now
 	case response.Request == application.Read && response.IsFinal:
 		s.isSynchronized, s.isRestartResetDue = true, response.Indications&application.DeviceRestart != 0
 		s.isEnableDue = s.isEnableDue || s.isRestartResetDue && a.points.IsUnsolicited
 		s.roundTrip = now - s.pollSentAt
-		if a.pollCount++; a.pollCount <= maxStaleSequenceCount {
-			s.nextPollAt = now
-		} else if a.checkPoll(now) {
+		if a.checkPoll(now) {
 			provedAt = response.SentAt - a.points.ReportTime
 		}
 	case response.Request == application.Select:
 		a.handleSelectResponse(now, response)
 	case response.Request == application.Operate && a.selected != nil:
-		a.selected.IsAnswered, a.selected = true, nil
+		a.handleOperateResponse(response)
 	}
 	a.publishChanges(now, provedAt)
 }
@@ -97,6 +102,9 @@ func (a *Adapter) checkPoll(now time.Duration) bool {
 		a.problem = a.evidence.lossReason
 	case s.indications&application.EventsPending != 0:
 		a.problem, s.nextPollAt = "the device holds events that it has not sent", now
+	case !s.hasPolledEvents:
+		// The device has none left to repeat. If its clock stands still, a later event can equal an earlier one.
+		a.image.recentEvents = nil
 	}
 	return a.problem == ""
 }
@@ -116,7 +124,7 @@ func (a *Adapter) sendNextRequest(now time.Duration) {
 	case s.isSynchronized && a.sendControl(now):
 	case now >= a.getPollTime():
 		s.nextPollAt = now + (a.config.SenseTime-2*a.points.ReportTime)/pollsPerBudget
-		s.pollSentAt, s.hasSelected = now, false
+		s.pollSentAt, s.hasSelected, s.hasPolledEvents = now, false, false
 		clear(a.image.polled)
 		a.master.SendRequest(now, application.Read, pollObjects)
 	}

@@ -30,7 +30,7 @@ func (a *Adapter) sampleLoad(now time.Duration) float32 {
 	e, amps := &a.evidence, a.points.GetCurrentA(a.image.values)
 	faultTime := a.points.ClearingTime + 2*a.config.SenseTime
 	lowestAmps := a.loadMeter.addSample(currentSample{now, amps}, now-faultTime)
-	if flaggedUntil := e.getFlaggedUntil(); e.isFlagged() || now-flaggedUntil <= faultTime && e.returnedAt < e.flaggedAt {
+	if flaggedUntil := e.getFlaggedUntil(); e.isFlagged() || now-flaggedUntil <= faultTime && e.isPassageOpen {
 		return float32(lowestAmps)
 	}
 	return float32(amps)

@@ -27,7 +27,7 @@ type change struct {
 	isTrip bool
 	// timeMS is the device's time of the change.
 	timeMS uint64
-	// heldSince is when a change was seen that a flag may yet explain, or never.
+	// heldSince is when a change was seen whose meaning depends on what the device may yet report, or never.
 	heldSince time.Duration
 	// absentAt is the latest time as of which a poll has shown the device without the change.
 	absentAt time.Duration
@@ -53,6 +53,10 @@ type evidence struct {
 	provedAt, polledAt time.Duration
 	// The latest times of a passage, of a change of a fault flag, and of a loss and a return of voltage.
 	passedAt, flaggedAt, lostAt, returnedAt time.Duration
+	// isPassageOpen means that the latest passage belongs to the latest supply.
+	isPassageOpen bool
+	// lostAtMS is the device's time of the latest recorded loss.
+	lostAtMS uint64
 	// trippedAt is the time of a rise of `tripped` that no open has followed yet.
 	trippedAt time.Duration
 	// clearedAt is when a fault flag last fell while current could pass. It may have hidden a passage until then.
@@ -132,16 +136,22 @@ func (a *Adapter) collectChanges(now time.Duration) {
 		switch {
 		case state == pointmap.Undetermined || c.isOn == e.isOn[name]:
 			continue
-		case c.isOn:
+		case c.isOn && c.timeMS > e.latestFlag.firstRoseAtMS+uint64(a.points.ReportTime.Milliseconds()):
 			e.latestFlag = latestFlag{}
+		case c.isOn:
 		case name == pointmap.Closed && now-e.trippedAt <= a.config.SenseTime:
 			c.isTrip, e.trippedAt = true, never
 		}
 		// A loss of voltage and an open mean something else with a flag, which the device may report after them.
-		if !c.isOn && (name != pointmap.Closed || !a.isMovingTo(false)) {
+		// So does a close with no return of voltage.
+		if !c.isOn && (name != pointmap.Closed || !a.isMovingTo(false)) ||
+			c.isClose() && e.isOn[pointmap.FromVoltage] != e.isOn[pointmap.ToVoltage] {
 			c.heldSince = now
 		}
 		e.isOn[name], e.pending = c.isOn, append(e.pending, c)
+	}
+	if !e.isDeadOnASide() {
+		e.releaseSupplySigns()
 	}
 }
 
@@ -154,8 +164,7 @@ func (e *evidence) takeSettledChanges(provedAt time.Duration) (settled []change)
 		settled, e.pending = e.pending, nil
 		return settled
 	}
-	isRise := func(c change) bool { return c.isOn && !c.isPassage() }
-	if !slices.ContainsFunc(e.pending[:count], change.isHeld) || slices.ContainsFunc(e.pending, isRise) {
+	if !slices.ContainsFunc(e.pending[:count], change.isHeld) {
 		return nil
 	}
 	var rest []change
@@ -165,6 +174,10 @@ func (e *evidence) takeSettledChanges(provedAt time.Duration) (settled []change)
 		} else {
 			rest = append(rest, c)
 		}
+	}
+	// The flags could then belong to another loss, or the return to an earlier sign of supply.
+	if slices.ContainsFunc(rest, func(c change) bool { return c.isOn }) || hasRepeatedLoss(e.pending) {
+		return nil
 	}
 	e.pending = rest
 	return settled
@@ -203,6 +216,8 @@ func (a *Adapter) publishChanges(now, provedAt time.Duration) {
 		a.problem, provedAt = string(name)+" is between its states, or its phases disagree", never
 		if !a.points.HasSignal(name) {
 			a.problem = string(name) + " is not mapped, and the switch is not closed"
+		} else if name != pointmap.Closed && !a.hasLease(now) {
+			a.loseEvidence(a.problem) // A residual voltage may hide an outage.
 		}
 	}
 	if e.polledAt = max(e.polledAt, provedAt); e.isLost {
@@ -243,6 +258,8 @@ func (a *Adapter) updateStatus() {
 	if block := a.durable.Block; block != nil && block.Control == pointmap.UnblockReclosing {
 		r.RecloseBlocked = r.RecloseBlocked && !block.IsOperated // That operate may take effect at any moment.
 	}
+	// So may one of an earlier process that left no record.
+	r.RecloseBlocked = r.RecloseBlocked && a.evidence.provedAt >= a.durable.BusyUntil-a.points.TravelTime
 	r.Moving = a.durable.Move != nil || a.evidence.provedAt < a.durable.BusyUntil
 	switch {
 	case isOn(pointmap.Lockout):
@@ -259,6 +276,7 @@ func (a *Adapter) updateStatus() {
 // recordChanges makes an event of each change, with the flags first.
 func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 	e, r := &a.evidence, &a.durable.Reading
+	changes = a.insertHiddenSupply(changes)
 	if name := a.findLastingPassage(now, changes); name != "" {
 		changes = append(changes, a.createChange(name, true))
 	}
@@ -270,7 +288,7 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 	for _, c := range changes {
 		if c.isPassage() {
 			event := a.beginEvent(now)
-			e.passedAt, event.Passage, event.HasSag = now, passagesBySignal[c.signal], true
+			e.passedAt, e.isPassageOpen, event.Passage, event.HasSag = now, true, passagesBySignal[c.signal], true
 			a.recordEvent(event)
 		}
 	}
@@ -283,10 +301,11 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 		case side < 0:
 			continue
 		case c.isOn:
+			e.isPassageOpen = e.isPassageOpen && e.passedAt == now && e.lostAt != now
 			e.returnedAt, event.Live[side] = now, true
 		default:
 			// No device reports a sag, and a loss without one would count as no trip's.
-			e.lostAt, event.Live[side], event.HasSag = now, false, true
+			e.lostAt, e.lostAtMS, event.Live[side], event.HasSag = now, c.timeMS, false, true
 			event.LossCounts[side] = r.Event.LossCounts[side] + 1
 		}
 		a.recordEvent(event)

@@ -192,6 +192,16 @@ func TestPossibleGapInTheHistoryBeginsANewCabinet(t *testing.T) {
 			f.advanceTime(500 * ms)
 			loseBothSides(f)
 		},
+		"residual voltage": func(f *fixture) {
+			point := f.points.Signals[pointmap.FromVoltage].Points[0]
+			signal := f.points.Signals[pointmap.FromVoltage]
+			signal.Points = append(signal.Points, f.points.Signals[pointmap.ToVoltage].Points...) // As a second phase.
+			f.points.Signals[pointmap.FromVoltage], f.points.Signals[pointmap.ToVoltage] = signal, signal
+			for _, number := range []float64{0, 1} {
+				f.device.SetValue(f.now, application.Value{Point: point, Number: number, Quality: application.Online, IsEvent: true})
+				f.advanceTime(time.Second)
+			}
+		},
 		"flag that is never reset": func(f *fixture) {
 			delete(f.points.Controls, pointmap.ResetFault)
 			f.setSignal(pointmap.FaultForward, pointmap.On)
@@ -249,11 +259,13 @@ func TestEventsOutliveTheProcess(t *testing.T) {
 	})
 }
 
-func TestDamagedStateIsRefused(t *testing.T) {
+func TestDamagedStateBeginsANewCabinet(t *testing.T) {
 	f := createFixture(t, "recloser", false)
 	f.config.SavedState[20] ^= 1
-	if _, err := New(f.config, f.now); err == nil {
-		t.Fatal("expected an error")
+	f.restartAdapter()
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(2); !f.reading.Moving {
+		t.Fatalf("got %+v, expected that an earlier move may be under way", f.reading)
 	}
 }
 

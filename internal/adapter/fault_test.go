@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/adapter/pointmap"
+	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -228,5 +229,61 @@ func TestLeastSenseTimeSuffices(t *testing.T) {
 			}
 			f.expectCabinetCount(1)
 		}
+	}
+}
+
+func TestSupplyThatShowsNoVoltageIsALossWithItsPassage(t *testing.T) {
+	for name, supplyFault := range map[string]func(*fixture){
+		"own close": func(f *fixture) { f.device.SetPosition(f.now, pointmap.On) },
+		"shot of another switch": func(f *fixture) {
+			f.closeAndSupply()
+			loseBothSides(f)
+			f.advanceTime(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := createFixture(t, "recloser", false)
+			supplyFault(f)
+			lossCount := f.reading.Event.LossCounts[1]
+			f.beginFault(pointmap.FaultForward)
+			f.advanceTime(100 * ms)
+			f.endFault()
+			f.advanceTime(time.Second)
+			if f.expectCabinetCount(1); f.reading.Event.LossCounts[1] != lossCount+1 ||
+				f.groupLastLoss(1).Passage != switchio.Forward {
+				t.Fatalf("got %+v, expected one more loss, with a passage", f.events)
+			}
+		})
+	}
+}
+
+func TestFlagThatComesWithTheReturnOfVoltageBelongsToTheNextLoss(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.device.SetPosition(f.now, pointmap.On)
+	f.beginFault(pointmap.FaultForward)
+	f.setSignal(pointmap.ToVoltage, pointmap.On)
+	f.advanceTime(80 * ms)
+	f.tripRecloser()
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(1); f.groupLastLoss(1).Passage != switchio.Forward || f.countPassages() != 1 {
+		t.Fatalf("got %+v, expected a loss with one passage", f.events)
+	}
+}
+
+func TestStoppedDeviceClockHidesNoOutage(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	stoppedAt := f.now
+	for range 2 {
+		for _, number := range []float64{0, 1} {
+			f.device.OnChange(f.now, pointmap.FromVoltage, pointmap.Off+pointmap.State(number))
+			f.device.SetValue(stoppedAt, application.Value{
+				Point: f.points.Signals[pointmap.FromVoltage].Points[0], Number: number, Quality: application.Online,
+				IsEvent: true,
+			})
+		}
+		f.advanceTime(time.Second)
+	}
+	if f.expectCabinetCount(1); len(f.events) != 5 {
+		t.Fatalf("got %+v, expected two outages", f.events)
 	}
 }

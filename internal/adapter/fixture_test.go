@@ -174,6 +174,23 @@ func (f *fixture) countLosses(name pointmap.SignalName, after, until time.Durati
 	return count
 }
 
+// countSupplySigns returns how often, since about the time after, the switch has closed or set a flag while the side
+// name had no voltage.
+func (f *fixture) countSupplySigns(name pointmap.SignalName, after time.Duration) (count uint32) {
+	for _, sign := range append([]pointmap.SignalName{pointmap.Closed}, flagSignals...) {
+		for _, c := range f.history[sign] {
+			index := slices.IndexFunc(f.history[name], func(level levelChange) bool { return level.at > c.at })
+			if index < 0 {
+				index = len(f.history[name])
+			}
+			if c.state == pointmap.On && c.at > after-f.config.SenseTime && f.history[name][index-1].state != pointmap.On {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // checkTruth asserts that a valid reading is true and counts every loss, and that no move is late or repeated.
 func (f *fixture) checkTruth() {
 	f.t.Helper()
@@ -185,7 +202,7 @@ func (f *fixture) checkTruth() {
 			first := f.events[0]
 			count := r.Event.LossCounts[side] - first.LossCounts[side]
 			if !f.wasTrue(name, r.Event.Live[side]) || count < f.countLosses(name, first.Time, f.now-f.config.SenseTime) ||
-				count > f.countLosses(name, first.Time-f.config.SenseTime, f.now) {
+				count > f.countLosses(name, first.Time-f.config.SenseTime, f.now)+f.countSupplySigns(name, first.Time) {
 				f.t.Fatalf("at %v the %s of %+v is wrong, with %d losses: %v", f.now, name, r, count, f.history[name])
 			}
 		}

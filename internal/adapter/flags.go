@@ -28,13 +28,13 @@ var flagSignals = []pointmap.SignalName{pointmap.Fault, pointmap.FaultForward, p
 // latestFlag follows the fault flag that rose last. A flag that is reset under fault current may rise again at once,
 // and that is still one passage.
 type latestFlag struct {
-	// signal is "" once voltage has returned or the switch has closed.
+	// signal is "" once a later return of voltage or close has begun another supply.
 	signal pointmap.SignalName
 	roseAt time.Duration
 	// hasRelatched means that the latest rise continued an earlier one.
 	hasRelatched bool
-	// fellAtMS is the device's time of the latest fall.
-	fellAtMS uint64
+	// The device's times of the first rise, and of the latest fall.
+	firstRoseAtMS, fellAtMS uint64
 }
 
 // collectFlagChange follows a rise or a fall of one of flagSignals.
@@ -48,10 +48,14 @@ func (a *Adapter) collectFlagChange(now time.Duration, name pointmap.SignalName,
 		e.collectTrip(now)
 	case name == pointmap.Tripped:
 	case isOn:
-		isContinued := name == flag.signal && a.mayBeRelatching(now, a.image.eventTimeMS)
-		if *flag = (latestFlag{signal: name, roseAt: now, hasRelatched: isContinued}); !isContinued {
-			e.pending = append(e.pending, a.createChange(name, true))
+		if flag.hasRelatched = name == flag.signal && a.mayBeRelatching(now, a.image.eventTimeMS); !flag.hasRelatched {
+			c := a.createChange(name, true)
+			if *flag = (latestFlag{signal: name, firstRoseAtMS: c.timeMS}); e.isDeadOnASide() {
+				c.heldSince = now // The device may report a return of voltage after it.
+			}
+			e.pending = append(e.pending, c)
 		}
+		flag.roseAt = now
 		e.flaggedAt = now
 	default:
 		if e.flaggedAt = now; name == flag.signal {
@@ -106,10 +110,15 @@ func (a *Adapter) resumeFlags(now time.Duration) {
 	}
 }
 
+// getOverlapTime returns for how long after a flag a loss of voltage may be due to the same current.
+func (a *Adapter) getOverlapTime() time.Duration {
+	return max(a.points.ClearingTime+a.config.SenseTime, exitWindowCount*switchio.GetGroupWindow(a.config.SenseTime))
+}
+
 // findAmbiguity tells why the fault flags do not show whether current passed at a loss of voltage, or returns "".
 func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	e, window, last := &a.evidence, a.config.SenseTime, &a.durable.Reading.Event
-	overlapTime := max(a.points.ClearingTime+window, exitWindowCount*switchio.GetGroupWindow(window))
+	overlapTime := a.getOverlapTime()
 	hasPassage, hasReturn := slices.ContainsFunc(changes, change.isPassage), slices.ContainsFunc(changes, change.isReturn)
 	isCutOff := last.Live == [2]bool{} || last.Closed && last.Live != [2]bool{true, true} && e.returnedAt < e.lostAt
 	switch {
@@ -118,7 +127,7 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	case hasPassage && hasRepeatedLoss(changes):
 		return "voltage was lost twice with one rise of a fault flag"
 	case hasPassage || !slices.ContainsFunc(changes, change.isLoss):
-	case now-e.passedAt <= window && e.returnedAt < e.passedAt && !hasReturn: // The same trip.
+	case now-e.passedAt <= window && e.isPassageOpen && !hasReturn: // The same trip.
 	case e.isFlagged() || now-e.flaggedAt <= window:
 		return "voltage was lost while a fault flag was still set"
 	case now-e.passedAt <= overlapTime && e.lostAt < e.passedAt:

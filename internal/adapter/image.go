@@ -39,6 +39,8 @@ func newImage(points *pointmap.Map) image {
 	return image{signals: signals, values: pointmap.Values{}, polled: pointmap.Values{}}
 }
 
+func isEvent(value application.Value) bool { return value.IsEvent }
+
 func isEventSignal(name pointmap.SignalName) bool {
 	return slices.Contains(pointmap.EventSignals, name)
 }

@@ -215,3 +215,19 @@ func (a *Adapter) handleSelectResponse(now time.Duration, response *master.Respo
 		a.endOperation(o, switchio.OutcomeNoMotion)
 	}
 }
+
+// handleOperateResponse ends an operation that the device has refused. A later move is then not taken for its own.
+func (a *Adapter) handleOperateResponse(response *master.Response) {
+	o := a.selected
+	if o.IsAnswered, a.selected = true, nil; len(response.Controls) != 1 || o.HasMoved {
+		return
+	}
+	// Any other status may come from a device that has acted in part.
+	switch response.Controls[0].Status {
+	case application.StatusLocal:
+		a.endOperation(o, switchio.OutcomeLocal)
+	case application.StatusTimeout, application.StatusNoSelect:
+		a.endOperation(o, switchio.OutcomeExpired)
+	default:
+	}
+}

@@ -1,11 +1,13 @@
 package adapter
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func TestCloseIsReadBackWithItsEpoch(t *testing.T) {
@@ -14,8 +16,8 @@ func TestCloseIsReadBackWithItsEpoch(t *testing.T) {
 		epoch := f.requests[0].Epoch
 		f.advanceTime(4 * time.Second)
 		f.expectOutcome(switchio.OutcomeDone, true, 1)
-		if f.expectCabinetCount(1); f.reading.Event.Epoch != epoch || f.reading.Event.Cause != switchio.CauseCommand {
-			f.t.Fatalf("the event is %+v, expected the epoch %d", f.reading.Event, epoch)
+		if f.expectCabinetCount(1); f.events[1].Epoch != epoch || f.events[1].Cause != switchio.CauseCommand {
+			f.t.Fatalf("the event is %+v, expected the epoch %d", f.events[1], epoch)
 		}
 	})
 }
@@ -105,7 +107,11 @@ func TestOperateThatIsLostOrLateNeverCloses(t *testing.T) {
 				f.advanceTime(15 * time.Second)
 				f.isLinkDown, f.delay = false, 2*ms
 				f.advanceTime(25 * time.Second)
-				f.expectOutcome(switchio.OutcomeNoMotion, false, 0)
+				expected := switchio.OutcomeNoMotion
+				if name == "device restart" { // The device answers that it has no selection.
+					expected = switchio.OutcomeExpired
+				}
+				f.expectOutcome(expected, false, 0)
 			})
 		})
 	}
@@ -142,6 +148,16 @@ func TestAdapterWithNoStateWaitsOutAnEarlierMove(t *testing.T) {
 	f.restartAdapter()
 	if f.advanceTime(5 * time.Second); !f.reading.Moving || !f.reading.Event.Closed {
 		t.Fatalf("got %+v, expected a closed switch that may still move", f.reading)
+	}
+}
+
+func TestRestartedDeviceHasNoEarlierMove(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.device.Restart()
+	f.config.SavedState = nil
+	f.restartAdapter()
+	if f.advanceTime(time.Second); !f.isKnown() || f.reading.Moving {
+		t.Fatalf("got %+v, expected a switch at rest", f.reading)
 	}
 }
 
@@ -205,4 +221,31 @@ func TestUnblockInFlightOutlivesTheProcess(t *testing.T) {
 	if f.advanceTime(2 * time.Second); !f.reading.RecloseBlocked || f.reading.BlockOutcome != switchio.OutcomeExpired {
 		t.Fatalf("got %+v, expected the block to stand", f.reading)
 	}
+}
+
+func TestMoveAfterARefusedOperateIsAPersons(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.sendOperate(f.device.ResetStream) // That ends the selection.
+	f.advanceTime(100 * ms)
+	f.expectOutcome(switchio.OutcomeExpired, false, 0)
+	if f.closeAndSupply(); f.reading.Event.Cause != switchio.CauseManual {
+		t.Fatalf("the event is %+v, expected a close by hand", f.reading.Event)
+	}
+}
+
+func TestLateOperateClosesIfTheSelectTimeoutIsLongerThanMapped(t *testing.T) {
+	knownbug.ExpectFailure(t, "device-settings-unchecked", func() error {
+		f := createFixture(t, "recloser", false)
+		mapped := f.points.SelectTimeout
+		f.points.SelectTimeout = 10 * time.Second
+		f.device.Restart()
+		f.points.SelectTimeout = mapped
+		f.advanceTime(time.Second)
+		f.sendOperate(func() { f.delay = 5 * time.Second })
+		f.device.Receive(f.now+f.delay, f.toDevice[len(f.toDevice)-1].data)
+		if len(f.device.Operations) > 0 {
+			return errors.New("the switch closed 3 s after the command's deadline")
+		}
+		return nil
+	})
 }

@@ -15,6 +15,8 @@ import (
 // stateVersion is the first byte of a saved state. A gob of durableState follows, and then a CRC-32 of both.
 const stateVersion = 1
 
+var errDamagedState = errors.New("the saved state has a wrong checksum")
+
 // durableState outlives the process.
 type durableState struct {
 	ClockID string
@@ -43,7 +45,7 @@ func decodeState(data []byte, state *durableState) error {
 	size := len(data) - crc32.Size
 	switch {
 	case size < 1 || binary.LittleEndian.Uint32(data[size:]) != crc32.ChecksumIEEE(data[:size]):
-		return errors.New("the saved state has a wrong checksum")
+		return errDamagedState
 	case data[0] != stateVersion:
 		return fmt.Errorf("the saved state has format version %d, expected %d", data[0], stateVersion)
 	}
@@ -52,7 +54,10 @@ func decodeState(data []byte, state *durableState) error {
 
 func (a *Adapter) restoreState(now time.Duration) error {
 	if a.config.SavedState != nil {
-		if err := decodeState(a.config.SavedState, &a.durable); err != nil {
+		// An adapter with no state assumes the worst of an earlier one.
+		if err := decodeState(a.config.SavedState, &a.durable); errors.Is(err, errDamagedState) {
+			a.output.Warning = fmt.Errorf("starting with no state: %w", err)
+		} else if err != nil {
 			return err
 		}
 	}

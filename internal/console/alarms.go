@@ -118,8 +118,8 @@ func (s surveyor) addLimitationAlarms() {
 		for _, sw := range switches {
 			ids = append(ids, s.model.Switches[sw].ID)
 		}
-		text := fmt.Sprintf("The model lacks %v for %s, so automation is disabled there", limitations, wording.JoinNames(ids))
-		if limitations&switchio.Recloses != 0 {
+		text := fmt.Sprintf("The %s, so automation is disabled there", limitations.DescribeMismatch(wording.JoinNames(ids)))
+		if limitations&(switchio.Recloses|switchio.HidesReclosing) != 0 {
 			text += ", and no tag within reach of the reclosing is confirmed"
 		}
 		s.addAlarm(grid.None, &fenmarkv1.Alarm{

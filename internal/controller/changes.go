@@ -59,6 +59,7 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	case hasLost:
 		c.scheduleReport(now+c.drawDelay(deferral/4, deferral), urgencyRoutine)
 	case s.Local != previous.Local, s.Reclose != previous.Reclose, s.RecloseBlocked != previous.RecloseBlocked,
+		previous.Moving && !s.Moving && s.Limitations&switchio.CompletesMoves != 0, // Its position is known again.
 		s.OnBattery != previous.OnBattery && s.Event.Sequence == previous.Event.Sequence:
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:

@@ -232,5 +232,10 @@ func (r *reference) isCoveredBy(other history) bool {
 	}
 	// A baseline can be ahead of a new cabinet's numbers, and then covers none of the losses that it has yet to report.
 	first := min(other.findFirstUnsettled(), len(other.Losses))
+	// A supply that met a bolted fault may have shown at r alone, so an earlier outage of other settles nothing.
+	if r.mayBeCollapse && (r.index > 0 || r.SupplyUntil != Never) && index < first {
+		first = other.findLastingSupply()
+		return first > 0 && index < first
+	}
 	return first > 0 && index < first || r.index == 0 && index > 0 && index < len(other.Losses)
 }

@@ -243,7 +243,7 @@ func (w writer) checkDeclaredDevices(feeder grid.FeederIndex) *fenmarkv1.Refusal
 		return nil
 	}
 	return refuseUnsafe(advice.Advise("Have an engineer correct the model or the point map."),
-		"the device of switch %s needs %v in the model", model.Switches[sw].ID, w.leader.GetUndeclaredLimitations(sw))
+		"the %s", w.leader.GetUndeclaredLimitations(sw).DescribeMismatch("switch "+model.Switches[sw].ID))
 }
 
 func (w writer) operateSwitch(r *fenmarkv1.OperateSwitchRequest) (action, *fenmarkv1.Refusal) {

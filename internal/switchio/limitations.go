@@ -19,6 +19,9 @@ const (
 	LimitationBits = iota
 )
 
+// HidesReclosing is no device's report. It marks one that shows no reclosing, although the model gives it some.
+const HidesReclosing Limitations = 1 << LimitationBits
+
 var limitationFields = [LimitationBits]string{
 	`"indicator": "undirected"`, `"indicator": "none"`, `"latched_flags": true`, `"interlock": "start"`,
 	`"kind": "recloser"`, `"reclose_s"`,
@@ -30,6 +33,14 @@ func (l Limitations) If(condition bool) Limitations {
 		return l
 	}
 	return 0
+}
+
+// DescribeMismatch tells what the model or the point map of the named switches lacks, if l is undeclared.
+func (l Limitations) DescribeMismatch(switchNames string) string {
+	if l&HidesReclosing != 0 {
+		return `point map lacks the inputs of reclosing for ` + switchNames + `, where the model has "reclose_s"`
+	}
+	return "model lacks " + l.String() + " for " + switchNames
 }
 
 // String lists the fields of a network file that declare l.

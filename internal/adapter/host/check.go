@@ -27,7 +27,8 @@ type survey struct {
 	values     pointmap.Values
 	roundTrips []time.Duration
 	// indications is the union over all responses.
-	indications application.Indications
+	indications   application.Indications
+	hasReadEvents bool
 }
 
 // CheckDevice reads a device's static values, and prints each mapped point, the delay and what is missing.
@@ -128,8 +129,10 @@ func surveyDevice(connection io.ReadWriter, points *pointmap.Map) (*survey, erro
 	s := &survey{values: pointmap.Values{}}
 	// A device answers no read while it waits for the confirmation of an unsolicited response.
 	m.SendRequest(posix.ReadClock(), application.DisableUnsolicited, application.EncodeClasses(1, 2, 3))
-	for timer := time.NewTimer(0); len(s.roundTrips) < checkPollCount; {
-		if m.IsIdle() {
+	for timer := time.NewTimer(0); !s.hasReadEvents; {
+		if m.IsIdle() && len(s.roundTrips) == checkPollCount { // An event that cannot be parsed would block every poll.
+			m.SendRequest(posix.ReadClock(), application.Read, application.EncodeClasses(1, 2, 3))
+		} else if m.IsIdle() {
 			m.SendRequest(posix.ReadClock(), application.Read, application.EncodeClasses(0))
 		}
 		if _, err := connection.Write(m.TakeOutput()); err != nil {
@@ -157,6 +160,9 @@ func (s *survey) addResponses(responses []master.Response) error {
 	for _, response := range responses {
 		if response.Err != nil {
 			return fmt.Errorf("unreadable response: %w", response.Err)
+		}
+		if s.hasReadEvents = len(s.roundTrips) == checkPollCount && response.Request == application.Read; s.hasReadEvents {
+			return nil
 		}
 		s.indications |= response.Indications
 		for _, value := range response.Values {

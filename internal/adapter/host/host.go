@@ -55,6 +55,7 @@ type host struct {
 	attachment    switchio.SwitchFrame
 	loggedProblem string
 	streamError   error
+	hasSaveFailed bool
 }
 
 // Run serves the switch until an error makes that unsafe.
@@ -114,10 +115,12 @@ func (h *host) flushMachine() error {
 	now := posix.ReadClock()
 	output := h.machine.Flush(now)
 	if output.State != nil {
-		err := renameio.WriteFile(h.getStatePath(), output.State, 0o600, renameio.WithTempDir(h.StateDirectory))
-		if err := errors.Join(err, h.directory.Sync()); err != nil {
+		if err := h.saveState(output.State); err != nil {
 			return err
 		}
+	}
+	if output.Warning != nil {
+		h.Logger.Warn(output.Warning.Error(), "path", h.getStatePath())
 	}
 	// A write fails only on a broken stream, whose reader then reports its end.
 	if output.ClosesDevice {
@@ -135,6 +138,22 @@ func (h *host) flushMachine() error {
 	}
 	h.logProblem(h.machine.GetProblem(now))
 	return nil
+}
+
+// saveState replaces the state file. If that fails, as on a full disk, it removes the file instead: a later process is
+// safe with no state, but not with an outdated one.
+func (h *host) saveState(state []byte) error {
+	saveErr := renameio.WriteFile(h.getStatePath(), state, 0o600, renameio.WithTempDir(h.StateDirectory))
+	if saveErr != nil {
+		if err := os.Remove(h.getStatePath()); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return errors.Join(saveErr, err)
+		}
+		if !h.hasSaveFailed {
+			h.Logger.Warn("the state is not saved, so a restart will begin a new event history", "error", saveErr)
+		}
+	}
+	h.hasSaveFailed = saveErr != nil
+	return h.directory.Sync()
 }
 
 func closeStream(s **stream) {

@@ -65,6 +65,8 @@ type cabinet struct {
 	// hidesFirstCause drops the cause of the position with which the present cabinet starts.
 	hidesFirstCause bool
 	Limitations     switchio.Limitations
+	lastReading     switchio.Reading
+	dipCount        uint32
 }
 
 // emptyStore is empty at each boot, unless isKept.
@@ -184,6 +186,7 @@ func (f *Fixture) RunTick() {
 			if c.hidesFirstCause && reading.Event.Sequence == 0 {
 				reading.Event.Cause, reading.Event.Epoch = switchio.CauseNone, 0
 			}
+			c.addDips(&reading)
 			c.HandleReading(f.Now-c.ClockStart, reading)
 		}
 	}

@@ -84,9 +84,16 @@ func buildLayouts() map[ObjectType]layout {
 	for _, group := range []uint8{33, 42, 43} {
 		addGroup(group, kindIgnored, true, analogEvents)
 	}
-	addGroup(50, kindIgnored, false, variations{1: addTime(layout{}), 3: addTime(layout{})})
+	addGroup(50, kindIgnored, false, variations{
+		1: addTime(layout{}), 2: addTime(plain32), 3: addTime(layout{}), 4: addTime(bits32),
+	})
 	addGroup(groupCommonTime, kindIgnored, false, variations{1: addTime(layout{}), 2: addTime(layout{})})
 	addGroup(52, kindIgnored, false, variations{1: plain16, 2: plain16})
+	addGroup(102, kindIgnored, false, variations{1: flags})
+	// A security statistic has flags, an association of 2 bytes and a count of 4.
+	statistic := layout{hasFlags: true, numberSize: 6}
+	addGroup(121, kindIgnored, false, variations{1: statistic})
+	addGroup(122, kindIgnored, true, variations{1: statistic, 2: addTime(statistic)})
 	return table
 }
 

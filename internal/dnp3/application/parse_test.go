@@ -26,6 +26,10 @@ var valueCases = map[string]struct {
 		{Point: Point{Binary, 3}, Number: 1, Quality: Online}, {Point: Point{Binary, 4}, Quality: Online},
 		{Point: Point{Binary, 5}, Number: 1, Quality: Online},
 	}},
+	"time and interval, and a security statistic": {
+		"32 04 00 00 00 000000000000 00000000 00  7a 02 17 01 00 01 0000 05000000 010000000000  01 02 00 07 07 81",
+		[]Value{{Point: Point{Binary, 7}, Number: 1, Quality: Online}},
+	},
 	"packed double bit": {"03 01 01 0001 0101 09", []Value{
 		{Point: Point{DoubleBit, 256}, Number: DoubleBitOff, Quality: Online},
 		{Point: Point{DoubleBit, 257}, Number: DoubleBitOn, Quality: Online},

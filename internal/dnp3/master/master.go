@@ -25,6 +25,8 @@ type Config struct {
 	ResponseTimeout time.Duration
 	// KeepsEvents confirms no fragment that has an event, so that the outstation keeps it for another master.
 	KeepsEvents bool
+	// StaleReadCount is how many of the first reads may get a response that was meant for an earlier master.
+	StaleReadCount int
 }
 
 // Response is one fragment from the outstation.
@@ -36,6 +38,8 @@ type Response struct {
 	IsFinal     bool
 	Indications application.Indications
 	application.Objects
+	// IsDropped means that the objects of a read were left unconfirmed, so that the next read returns its events again.
+	IsDropped bool
 	// Err tells why the objects are missing. Such a fragment is not confirmed, and ends its request.
 	Err error
 }
@@ -53,6 +57,9 @@ type Master struct {
 	isOutstanding    bool
 	// isUnanswered stays set after a timeout, since the response may still come.
 	isUnanswered bool
+	// staleReadCount reads, from the present one on, may get the response to another request with their number.
+	// Its confirmation would make the outstation discard the events of a later response.
+	staleReadCount int
 	// expectedSequence is that of the response's next fragment.
 	expectedSequence application.Sequence
 	expectsFirst     bool
@@ -63,7 +70,10 @@ type Master struct {
 // New returns a master with no request outstanding.
 func New(config Config) *Master {
 	station := link.Station{IsMaster: true, LocalAddress: config.MasterAddress, RemoteAddress: config.OutstationAddress}
-	return &Master{station: station, responseTimeout: config.ResponseTimeout, keepsEvents: config.KeepsEvents}
+	return &Master{
+		station: station, responseTimeout: config.ResponseTimeout, keepsEvents: config.KeepsEvents,
+		staleReadCount: config.StaleReadCount,
+	}
 }
 
 // IsIdle reports whether a request may be sent.
@@ -78,10 +88,12 @@ func (m *Master) ResetStream() {
 // SendRequest starts a request. After one that failed, the next must be a Read.
 //
 // A Read that follows an unanswered Read keeps its sequence number and its Response.SentAt. So however long
-// a link delays, the 4-bit number cannot wrap around and make an old response pass for a new one.
+// a link delays, the 4-bit number cannot wrap around and make an old response pass for a new one. Its response is dropped.
 func (m *Master) SendRequest(now time.Duration, function application.Function, objects []byte) {
 	if !m.isUnanswered || m.function != application.Read || function != application.Read {
 		m.sequence, m.sentAt = m.sequence.Next(), now
+	} else {
+		m.staleReadCount = max(m.staleReadCount, 1)
 	}
 	m.function, m.deadline, m.isOutstanding, m.isUnanswered = function, now+m.responseTimeout, true, true
 	m.expectedSequence, m.expectsFirst = m.sequence, true
@@ -129,8 +141,13 @@ func (m *Master) Receive(now time.Duration, data []byte) (responses []Response) 
 			if responses = append(responses, response); response.Err == nil {
 				m.lastUnsolicited = encoded
 			}
-		case f.Function == application.Response && !f.IsUnsolicited && m.isOutstanding &&
-			f.Sequence == m.expectedSequence && f.IsFirst == m.expectsFirst:
+		case f.Function != application.Response || f.IsUnsolicited || !m.isOutstanding ||
+			f.Sequence != m.expectedSequence || f.IsFirst != m.expectsFirst:
+		case m.function == application.Read && m.staleReadCount > 0:
+			m.staleReadCount, m.isOutstanding, m.isUnanswered = m.staleReadCount-1, false, false
+			responses = append(responses,
+				Response{Request: m.function, SentAt: m.sentAt, Indications: f.Indications, IsDropped: true})
+		default:
 			response := m.acceptFragment(&f, m.function)
 			response.SentAt = m.sentAt
 			m.isOutstanding, m.isUnanswered = !f.IsFinal && response.Err == nil, false

@@ -137,3 +137,27 @@ func TestOperateNeedsAnImmediateAndTimelySelect(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedReadConfirmsNoUnseenEvent(t *testing.T) {
+	p := newPair()
+	var delayed []byte
+	for eventCount := range 2 {
+		p.addEvents(eventCount + 1)
+		p.SendRequest(p.now, application.Read, allClasses)
+		delayed = append(delayed, p.deliverRequest()...)
+		if eventCount == 0 {
+			p.now += timeout
+			_ = p.CheckTimeout(p.now)
+		}
+	}
+	responses := p.Receive(p.now, delayed)
+	p.deliverRequest()
+	for _, response := range append(responses, p.exchangeRequest(application.Read, allClasses)...) {
+		for _, value := range response.Values {
+			if value.IsEvent && value.Number == 2 {
+				return
+			}
+		}
+	}
+	t.Fatal("the second event never arrived")
+}

@@ -15,9 +15,10 @@ func SelectUndeclared(reported switchio.Limitations, device *grid.Switch) switch
 	if reported == 0 || !device.Remote {
 		return 0
 	}
-	return reported &^ (switchio.LacksDirection.If(device.Indicator != grid.IndicatorDirectional) |
-		switchio.LacksIndicator.If(device.Indicator == grid.IndicatorNone) |
-		switchio.LatchesFlags.If(device.LatchedFlags || device.Indicator == grid.IndicatorNone) |
-		switchio.CompletesMoves.If(device.Interlock == grid.InterlockStart) |
-		switchio.Trips.If(device.IsProtective()) | switchio.Recloses.If(device.HasReclosing()))
+	isHidden := device.HasReclosing() && reported&switchio.Recloses == 0
+	return switchio.HidesReclosing.If(isHidden) | reported&^(switchio.LacksDirection.If(device.Indicator != grid.IndicatorDirectional)|
+		switchio.LacksIndicator.If(device.Indicator == grid.IndicatorNone)|
+		switchio.LatchesFlags.If(device.LatchedFlags || device.Indicator == grid.IndicatorNone)|
+		switchio.CompletesMoves.If(device.Interlock == grid.InterlockStart)|
+		switchio.Trips.If(device.IsProtective())|switchio.Recloses.If(device.HasReclosing()))
 }

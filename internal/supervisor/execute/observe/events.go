@@ -14,7 +14,7 @@ import (
 // recordEvents logs the events of sw that follow those in the draft.
 func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 	record := o.Draft.Switch(sw)
-	if record.Cabinet != link.Status.Cabinet {
+	if record.Cabinet != link.Status.Cabinet || o.hasMissedOutage(sw, link) {
 		o.startRecord(sw)
 		return
 	}

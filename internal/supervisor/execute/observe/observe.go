@@ -62,6 +62,8 @@ type Observer struct {
 	// passages holds the switches that fault current has passed and left live.
 	passages    term.Timers[grid.SwitchIndex]
 	unconfirmed unconfirmedSupplies
+	// alignments holds the switches that lack an outage which a neighbour has recorded.
+	alignments term.Timers[grid.SwitchIndex]
 	// sags holds the breakers whose sag awaits its examination, and lastSags the latest such sag of each.
 	sags     term.Timers[grid.SwitchIndex]
 	lastSags map[grid.SwitchIndex]sag
@@ -102,6 +104,7 @@ func New(t *term.Term) *Observer {
 func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 	if link := o.Links.Link(sw); link.IsHeard() {
 		o.recordEvents(sw, link)
+		o.watchAlignment(sw)
 		o.recordSequence(sw, &link.Status)
 		o.recordSourceLoss(sw)
 		o.noteSag(sw, link)
@@ -130,6 +133,7 @@ func (o *Observer) Step() []Outcome {
 	o.logClockSteps()
 	o.examineInherited(inheritedCountPerStep, o.RecordStatus)
 	o.revokeLostTests()
+	o.alignments.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), o.reviewAlignment)
 	o.dueSources.RunDue(o.Now, nil, o.reviewSource)
 	o.deriveSupply()
 	o.recheckUnconfirmed()
@@ -152,7 +156,7 @@ func (o *Observer) NextDeadline() time.Duration {
 		return o.Now
 	}
 	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(),
-		o.unconfirmed.rechecks.GetDeadline(), o.openMarks.GetDeadline(),
+		o.unconfirmed.rechecks.GetDeadline(), o.openMarks.GetDeadline(), o.alignments.GetDeadline(),
 		o.dueSources.GetDeadline(), o.sags.GetDeadline(), o.Judge.NextDeadline())
 }
 

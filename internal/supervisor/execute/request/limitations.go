@@ -63,5 +63,5 @@ func (h *Handler) FindUndeclaredDevice(segments []grid.SegmentIndex,
 // segments that may be joined to segment.
 func (h *Handler) mayBeReclosedUnblocked(segment grid.SegmentIndex) bool {
 	joined := h.Walker.WalkClosed(h.Draft.MayConduct, segment).Segments
-	return h.FindUndeclaredDevice(joined, switchio.Recloses) != grid.None
+	return h.FindUndeclaredDevice(joined, switchio.Recloses|switchio.HidesReclosing) != grid.None
 }

@@ -88,3 +88,12 @@ func TestModelKeepsTheReclosingThatATagHasBlocked(t *testing.T) {
 	f.AdvanceTime(5 * time.Second)
 	f.ApplyModelEdit(removeReclosing)
 }
+
+func TestDeviceThatShowsNoReclosingDisablesItsFeeder(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"))
+	reportLimitations(f, "a-cb", switchio.Trips|switchio.Recloses)
+	leadertest.ExpectEqual(t, "the mode with reclosing shown", getMode(f, "a"), state.Automatic)
+	reportLimitations(f, "a-cb", switchio.Trips)
+	f.SendWrite(&fenmarkv1.SetModeRequest{Feeder: "a", Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "the inputs of reclosing")
+	leadertest.ExpectEqual(t, "the mode", getMode(f, "a"), state.Disabled)
+}

@@ -1,0 +1,58 @@
+package adapter
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/adapter/pointmap"
+)
+
+// A supply that meets a bolted fault shows no voltage. The supervisor judges only losses of voltage, so it would learn
+// nothing of that fault, and close onto it again. The adapter therefore records such a supply as a return and a loss.
+
+// minDeadTimeMS is shorter than any recloser's dead time. A flag that follows a loss sooner is late, and no new shot.
+const minDeadTimeMS = 200
+
+func (c change) isClose() bool { return c.signal == pointmap.Closed && c.isOn }
+
+// isDeadOnASide reports that a side has no voltage, pending changes included.
+func (e *evidence) isDeadOnASide() bool {
+	return !e.isOn[pointmap.FromVoltage] || !e.isOn[pointmap.ToVoltage]
+}
+
+// releaseSupplySigns ends the wait of each pending close and flag for a return of voltage.
+func (e *evidence) releaseSupplySigns() {
+	for index := range e.pending {
+		if c := &e.pending[index]; c.isOn {
+			c.heldSince = never
+		}
+	}
+}
+
+// insertHiddenSupply adds a return and a loss for each side that changes prove to have been supplied with no voltage.
+// A close onto a live side proves that, and so does fault current.
+func (a *Adapter) insertHiddenSupply(changes []change) []change {
+	e, last := &a.evidence, &a.durable.Reading.Event
+	hadVoltage, closeIndex := last.Live, slices.IndexFunc(changes, change.isClose)
+	hasCurrent := false
+	for _, c := range changes {
+		switch {
+		case c.isReturn():
+			hadVoltage[slices.Index(voltageSignals, c.signal)] = true
+		case c.isPassage():
+			hasCurrent = hasCurrent || closeIndex >= 0 || c.timeMS > e.lostAtMS+minDeadTimeMS
+		case c.isTrip: // Unless a recent loss or a passage stands for its current.
+			hasCurrent = hasCurrent || c.timeMS > e.lostAtMS+minDeadTimeMS &&
+				(e.passedAt < e.lostAt-a.config.SenseTime || c.heldSince-e.passedAt > a.getOverlapTime())
+		}
+	}
+	if hasCurrent && (last.Closed || closeIndex >= 0) || closeIndex >= 0 && hadVoltage != [2]bool{} {
+		for _, isOn := range []bool{false, true} {
+			for side, name := range voltageSignals {
+				if !hadVoltage[side] {
+					changes = slices.Insert(changes, closeIndex+1, a.createChange(name, isOn))
+				}
+			}
+		}
+	}
+	return changes
+}
