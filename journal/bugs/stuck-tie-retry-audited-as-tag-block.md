@@ -6,5 +6,7 @@
   switch writes none.
 - **Fix.** A step of a running plan counts as such a move if the trace shows that its switch was stuck. It lasts until
   the plan ends, and at most one lifetime and `close_ms`.
+- **Second cause.** The tester's script still failed 1 of 2 runs. A retry's block began 30 ms before the deadline, its plan
+  was seen 3 ms after it, and the run ended before that block did. A later block now need not end if the run does within 10 s.
 - **Cost.** None.
 - **Test.** `TestCloseThatAStuckSwitchIgnoresMayTakeOverTheBlockOfATag`.

@@ -107,6 +107,10 @@ func TestTagNeedsRecloseBlocks(t *testing.T) {
 			run(both + "4 tag_released a3 live_line\n5 unblock cbA\n5 unblock sA2\n12 block cbA\n20 unblock cbA")},
 		{"a later block that stays", `"cbA" was still blocked`,
 			run(both + "4 tag_released a3 live_line\n5 unblock cbA\n5 unblock sA2\n12 block cbA")},
+		{"a later block just before the end", "",
+			run(both + "4 tag_released a3 live_line\n5 unblock cbA\n5 unblock sA2\n12 block cbA\n21 end")},
+		{"a later block that lasts the limit", `"cbA" was still blocked`,
+			run(both + "4 tag_released a3 live_line\n5 unblock cbA\n5 unblock sA2\n12 block cbA\n23 end")},
 		{"another tag stands", "", run(both + "3 tag_confirmed a4\n4 tag_released a3 live_line")},
 	})
 }

@@ -200,8 +200,8 @@ func (d *runData) listIgnoredMoves(index grid.SwitchIndex) (moves []*trace.Recor
 }
 
 // isLaterBlock reports a block that serves another purpose than a tag that was released at releasedAt, such as a move:
-// it began after every command for that tag had expired, and it ends.
+// it began after every command for that tag had expired, and it ends, unless the run does within tagLimit of its start.
 func (d *runData) isLaterBlock(index grid.SwitchIndex, block interval, releasedAt time.Duration) bool {
 	expiry := d.timeline.majority.unreachable.findGapEnd(releasedAt, d.getCommandLifetime(index)+admissionSlack)
-	return block.start > expiry && block.end != forever
+	return block.start > expiry && (block.end != forever || block.start+tagLimit >= d.end)
 }
