@@ -96,12 +96,12 @@ func (r *replay) listNeighbours(segment grid.SegmentIndex) (switches []grid.Swit
 	return slices.Compact(switches)
 }
 
-// listSwitchesBeyondTies returns the neighbours of both sides of each open switch among those of g, if g has supply.
-// For a do-not-energize tag, only a switch with no controller counts.
+// listSwitchesBeyondTies returns the neighbours of both sides of each open switch among those of g. For a
+// do-not-energize tag, only a switch with no controller counts, and only if the tag has supply.
 func (r *replay) listSwitchesBeyondTies(g *tag) (switches []grid.SwitchIndex) {
 	for _, index := range g.neighbours {
 		device := &r.model.Switches[index]
-		if !r.hasReclosing || !r.segments[g.segment].live || r.switches[index].closed || device.Remote && !g.isLiveLine {
+		if !r.hasReclosing || r.switches[index].closed || !g.isLiveLine && (device.Remote || !r.segments[g.segment].live) {
 			continue
 		}
 		for _, side := range device.Segments {
