@@ -29,7 +29,8 @@ const (
 	NoDoubt Doubt = iota
 	// BehindCandidate: a switch on its supply path may have cleared a lateral incident.
 	BehindCandidate
-	// BehindOrder: an open switching order may have moved a switch of its zone, or given it a supply.
+	// BehindOrder: an open switching order may have moved a switch of its zone. Or it counts as dead, and only such a
+	// switch, or an unproved open mark, separates it from a source.
 	BehindOrder
 	// Contradicted: it counts as live, and the recorded positions join it to a segment that is sensed dead.
 	Contradicted
@@ -101,9 +102,10 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 		v.walker.FindSupplyPath(v.current.IsClosed, start) != nil
 	mayReturn := v.current.HasLostSource() &&
 		slices.ContainsFunc(v.walker.ListSupplySegments(v.current.IsClosed, start), v.current.IsLostSourceSegment)
-	isClosedByHand := func(sw grid.SwitchIndex) bool { return v.current.IsClosed(sw) || v.current.IsUnsettled(sw) }
-	mayBeSuppliedByOrder := v.current.CountOrders() > 0 && len(sensed) < len(z.Segments) &&
-		(slices.ContainsFunc(z.OpenJoints, v.current.IsUnsettled) || v.walker.FindSupplyPath(isClosedByHand, start) != nil)
+	mayConduct := func(sw grid.SwitchIndex) bool { return v.current.IsClosed(sw) || v.current.MayBeClosedByHand(sw) }
+	mayBeSuppliedByHand := (v.current.CountOrders() > 0 || v.current.HasUnprovedOpens()) && len(sensed) < len(z.Segments) &&
+		slices.ContainsFunc(z.Segments, v.current.IsDead) &&
+		(slices.ContainsFunc(z.OpenJoints, v.current.IsUnsettled) || v.walker.FindSupplyPath(mayConduct, start) != nil)
 	for _, segment := range z.Segments {
 		answer := Answer{Doubt: common, Switch: grid.None}
 		switch isDead := v.current.IsDead(segment); {
@@ -112,7 +114,7 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 		case slices.Contains(sensed, segment):
 		case isDead && isJoined:
 			answer.Doubt = JoinedToSource
-		case isDead && mayBeSuppliedByOrder:
+		case isDead && mayBeSuppliedByHand:
 			answer.Doubt = BehindOrder
 		}
 		v.answers[segment] = answer

@@ -140,3 +140,13 @@ func TestLateMarkOfAnotherSwitchWithdrawsAProofByReadings(t *testing.T) {
 	markOpen(f, "a34")
 	leadertest.ExpectEqual(t, "whether a23 is unproved after it", isOpenUnproved(f, "a23"), true)
 }
+
+func TestLateralBehindAnUnprovedOpenMarkIsNotCalledDead(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"))
+	getSupply := func() fenmarkv1.Supply { return f.NewStateAdvisor().Supply.GetSupply(f.Model.GetSegmentOfBus("x")).Supply }
+	markOpen(f, "s-x")
+	leadertest.ExpectEqual(t, "the supply after the mark", getSupply(), fenmarkv1.Supply_SUPPLY_UNKNOWN)
+	f.MoveByHand("s-x", scenario.PositionOpen)
+	f.ReleaseHold("a3")
+	leadertest.ExpectEqual(t, "the supply after its attestation", getSupply(), fenmarkv1.Supply_SUPPLY_DEAD)
+}

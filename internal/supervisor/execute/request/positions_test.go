@@ -186,3 +186,27 @@ func TestEffectsOfAnAttestationCanBeSelected(t *testing.T) {
 	selected := advice.SelectAttestationEffects(f.Response.Message.(*fenmarkv1.WriteResponse).Effects, request.OpenFuses)
 	f.ExpectMatch(fmt.Sprint(selected), "Ignores your attestation of s-x.*Records s-y as open")
 }
+
+func TestLaterOrderExtendsTheBlocksOfADeadTag(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb"), leadertest.RemoveController("ab"))
+	f.OpenSwitch("a34")
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.ExpectBlocked("")
+	f.OpenOrder("close ab")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectBlocked("b-cb")
+}
+
+func TestTagThatAnOrderMayJoinToALostSourceWaits(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"))
+	f.OpenSwitch("a34")
+	id := f.OpenOrder("close ab")
+	f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"b"}})
+	f.AdvanceTime(time.Second)
+	f.SendWrite(&fenmarkv1.PlaceTagRequest{Bus: "a4"}, "")
+	f.AdvanceTime(2 * time.Second)
+	isConfirmed := func() bool { return f.GetTerm().Draft.Tags()[0].Confirmed }
+	leadertest.ExpectEqual(t, "whether the tag is confirmed", isConfirmed(), false)
+	f.SendWrite(&fenmarkv1.CancelOrderRequest{Id: id}, "")
+	f.WaitUntil(isConfirmed)
+}
