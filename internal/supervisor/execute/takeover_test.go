@@ -69,7 +69,7 @@ func TestTakeoverCancelsTheCommandsInItsLog(t *testing.T) {
 func TestTakeoverBlocksReclosingOnlyBehindATieThatStaysUnverified(t *testing.T) {
 	for hiddenTie, expected := range map[string]string{"": "a-cb", "ac": "a-cb c-cb"} {
 		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
-		f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a2"))
+		f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a2"})
 		takeOver(f, hiddenTie).RunBothClusters(leadertest.SettleTime)
 		f.ExpectBlocked(expected)
 		leadertest.ExpectEqual(t, "the number of changes of a block", f.CountRecords(func(r trace.Record) bool {
