@@ -14,7 +14,7 @@ func TestSecondLeaderAfterAnUnprovedElectionBlocksNoFurtherRecloser(t *testing.T
 		model.Switches[feeder.Breaker].RecloseS, model.Switches[feeder.Breaker].ResetS = []float64{2}, 30
 	}
 	played.DurationS, played.Switching.CloseMS, played.Events = 40, 15000, []scenario.Event{
-		{AtS: 1, Type: scenario.Tag, Bus: "a2", Kind: scenario.TagLiveLine},
+		{AtS: 1, Type: scenario.Tag, Bus: "a2"},
 		{AtS: 5, ForS: 1, Type: scenario.ReplicaKill, Replicas: []scenario.ReplicaSelector{0, 1}},
 		{AtS: 5, ForS: 4, Type: scenario.ReplicaKill, Replicas: []scenario.ReplicaSelector{2}},
 		{AtS: 15, Type: scenario.ReplicaKill, Replicas: []scenario.ReplicaSelector{scenario.Leader}},
