@@ -15,28 +15,30 @@ a block.
 | Let the limit on applied plans grow by a slow link's drawn delay | Accepted | The radio records the draw without its queues. Any report within 0.5 s of the move counts, even if an earlier one was prompt. |
 | Count a stuck switch's close as a move that needs a block | Accepted | Each plan restarts the limit once, for a bounded time, and only while the plant has the switch stuck. |
 | Let a recloser on its battery keep its block after a tag's release | Rejected, then accepted | An open recloser could keep a block for ever. "Let only a closed recloser on its battery keep its block" corrects that. It remains an exception to the 10 s. |
-| Let the block of a loop outlast a tag nearby | Rejected | Every open recloser with supply on both sides counted as part of a loop, and could keep a block for ever. |
+| Let the block of a loop outlast a tag nearby | Rejected, then accepted | Every open recloser with supply on both sides counted as part of a loop, and could keep a block for ever. "Let only a conducting device keep the block of a loop" corrects that. |
+| Excuse the hold of a source that no switch can report on | Accepted | Its design was reviewed first. A stuck breaker, an open one, a brief contact or a release each ends the excuse, and the backfeed in the other history is still forbidden. |
+| Audit the end of a block beyond a tag's tie | Accepted | It excuses a block only for a tag that needs it, and newly checks that such a block ends. |
+| Audit the hold of a person's open with no voltage | Rejected in part | For a move by hand it adds the safety check too. For a lockout by hand it excuses every wait and forbids no close, so a real close of the crew's recloser passes. |
+
+Two defects were planted in the supervisor: no reading proves an open mark, and no release attests one. The corrected
+auditor failed each in a written case. In 250 drawn cases, `fuzz` found only the first, twice.
 
 ## Changes that only add checks
 
 These were read and accepted: "Fail a test or a fuzz case on a refused lowering", "Require a bus or a feeder in a
-return_to_normal event", "Check the possible positions and a tag's blocks against the plant", and each removal of an
-expected failure. In the check of possible positions, any earlier fault in the network exempts the open mark of every
-fuse.
+return_to_normal event", "Check the possible positions and a tag's blocks against the plant", "Count a tester that
+one transfer provides", "Have follow_advice attest only a true open mark, and record it", "Record the cause of a lockout
+by hand in the trace", and each removal of an expected failure. In the check of possible positions, any earlier fault in the network
+exempts the open mark of every fuse.
 
 ## Existing tests
 
 | commit | verdict | reason |
 | --- | --- | --- |
 | Reschedule each search for a transfer that is skipped | Rejected, then accepted | It cut the workload of a test of a fault's cost from 40 feeders to 24. The test passes with 40, and has them again. |
-| Let an open mark mean either position until it is proved | Accepted | Eight tests gain the release that now attests a mark, and keep their assertions. |
+| Let an open mark mean either position until it is proved | Accepted | Nine tests gain the release that now attests a mark, and keep their assertions. |
 | Keep the adapter safe on devices that behave like real ones | Accepted | A restarted adapter must now report an unknown inhibit version. |
 | Block the reclosers beyond a tag's ties before a crew closes one | Accepted | The tests expect more blocks. One now places its tag after the order, and so no longer shows that an order extends the blocks of an earlier tag. |
 | Revise lateral incidents and failed tests by late evidence | Accepted | A segment that no controller has reported stays in the list of outages. |
 | Expect the fourth release's own state of a marked lateral | Accepted | The earlier releases keep their expectation. |
-
-## What the checks miss
-
-- The auditor knows none of the holds after a person's open in a dead time or a loss of the source. It fails the correct
-  hold as late, and passes a backfeed.
-- The limit on a tag's blocks covers only its own feeder, although a tag now blocks its neighbours too.
+| Give the monitor's tests a proof with which to end a hold | Accepted | The monitor again sees the end that each test makes. |
