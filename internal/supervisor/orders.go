@@ -30,9 +30,11 @@ func (s *Supervisor) ListOrders(now time.Duration) *fenmarkv1.ListOrdersResponse
 			Overdue:   state.IsOverdue(order, s.Committed.EstimateWallMS(now)),
 		}
 		for _, step := range order.Steps {
-			device := &model.Switches[step.Switch]
+			device, sw := &model.Switches[step.Switch], grid.SwitchIndex(step.Switch)
+			isTakenBack := s.Committed.IsStepTakenBack(sw) && step.Close != s.Committed.IsClosed(sw)
 			described.Steps = append(described.Steps, &fenmarkv1.Order_Step{
-				Switch: device.ID, Position: toPosition(step.Close), Manual: !device.Remote, Marked: step.Marked,
+				Switch: device.ID, Position: toPosition(step.Close), Manual: !device.Remote,
+				Marked: step.Marked && !isTakenBack,
 			})
 		}
 		for _, segment := range state.ConvertIndexes[grid.SegmentIndex](order.Segments) {
@@ -145,9 +147,9 @@ func (w writer) listFinalMoves(
 		case device.Remote || slices.ContainsFunc(order.Steps[index+1:], func(later *statepb.OrderStep) bool {
 			return later.Switch == step.Switch
 		}):
-		case w.draft.IsUnsettled(sw) || stated[step.Switch] != nil:
+		case w.draft.HasUnmarkedStep(sw) || stated[step.Switch] != nil:
 			moves = append(moves, cmp.Or(stated[step.Switch], step))
-		case w.draft.IsClosed(sw) != step.Close:
+		case w.draft.IsStepTakenBack(sw):
 			return nil, refuseInvalid("the latest mark of switch %q contradicts its last step in order %d; "+
 				"state its position in positions (--position)", device.ID, order.Id)
 		}

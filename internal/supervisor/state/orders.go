@@ -79,11 +79,27 @@ func (s *State) IsUnderOrder(segment grid.SegmentIndex) bool {
 // FindSwitchOrder returns the open order that has a step for sw, or nil.
 func (s *State) FindSwitchOrder(sw grid.SwitchIndex) *statepb.Order { return s.orders.bySwitch[sw] }
 
-// IsOrdered reports that people may move sw under an open order: one of its steps is not marked.
+// IsOrdered reports that people may move sw under an open order: one of its steps is not marked, or a later mark has
+// taken its last step back.
 func (s *State) IsOrdered(sw grid.SwitchIndex) bool {
+	return s.HasUnmarkedStep(sw) || s.IsStepTakenBack(sw)
+}
+
+// HasUnmarkedStep reports that an open order has a step for sw which has never been marked.
+func (s *State) HasUnmarkedStep(sw grid.SwitchIndex) bool {
 	return slices.ContainsFunc(s.orders.bySwitch[sw].GetSteps(), func(step *statepb.OrderStep) bool {
 		return step.Switch == int32(sw) && !step.Marked
 	})
+}
+
+// IsStepTakenBack reports that the last step for sw in an open order was marked, and that a later mark contradicts it.
+func (s *State) IsStepTakenBack(sw grid.SwitchIndex) bool {
+	for _, step := range slices.Backward(s.orders.bySwitch[sw].GetSteps()) {
+		if step.Switch == int32(sw) {
+			return step.Marked && step.Close != s.IsClosed(sw)
+		}
+	}
+	return false
 }
 
 // IsUnsettled reports that sw is ordered and has no controller, so that it counts as in either position.

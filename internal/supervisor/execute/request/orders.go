@@ -103,7 +103,9 @@ func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
 		order = order.CloneVT()
 		order.Steps[index].Marked = true
 		h.Draft.PutOrder(order)
-		h.WakeAllAreas() // It may free a reservation.
+	}
+	if order != nil {
+		h.WakeAllAreas() // It may free a reservation, or renew one.
 	}
 }
 

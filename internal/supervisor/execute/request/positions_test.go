@@ -210,3 +210,16 @@ func TestTagThatAnOrderMayJoinToALostSourceWaits(t *testing.T) {
 	f.SendWrite(&fenmarkv1.CancelOrderRequest{Id: id}, "")
 	f.WaitUntil(isConfirmed)
 }
+
+func TestCorrectedMarkLeavesItsStepOpen(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"))
+	f.OpenSwitch("a34")
+	id := f.OpenOrder("close ab")
+	f.MarkPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	markOpen(f, "ab")
+	leadertest.ExpectEqual(t, "whether the step is marked", listOrders(f)[0].Steps[0].Marked, false)
+	f.CloseSwitch("a34", "join two supplies")
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.ExpectTagSupply("unknown")
+	f.SendWrite(&fenmarkv1.CompleteOrderRequest{Id: id}, "contradicts its last step")
+}
