@@ -9,7 +9,7 @@
   spreads each device's factor along the supply paths of the state that it checks.
 - **Cost.** That walk took 1.2% of the CPU of a simulated storm, so it is skipped where the longest sequence adds at most
   1.5%. A source still needs room for all its feeders' recloses at once, which is more than the search asks.
-- **Result.** With the released product, the corrected search took the failed seeds from 78 to 56. Of those, 14 passed
+- **Result.** With the released product, the corrected search took the failed seeds from 78 to 61. Of those, 14 passed
   with no reserve at all, and 13 pass with the narrow one.
 - **Wrong guess.** Whole runs of one storm took 4 to 9% more CPU after the change, with or without the walk. They had
   diverged, and one had 8% more planner runs. Only a profile measured the walk.
