@@ -143,7 +143,9 @@ func TestLateMarkOfAnotherSwitchWithdrawsAProofByReadings(t *testing.T) {
 
 func TestLateralBehindAnUnprovedOpenMarkIsNotCalledDead(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"))
-	getSupply := func() fenmarkv1.Supply { return f.NewStateAdvisor().Supply.GetSupply(f.Model.GetSegmentOfBus("x")).Supply }
+	getSupply := func() fenmarkv1.Supply {
+		return f.NewStateAdvisor().Supply.GetSupply(f.Model.GetSegmentOfBus("x")).Supply
+	}
 	markOpen(f, "s-x")
 	leadertest.ExpectEqual(t, "the supply after the mark", getSupply(), fenmarkv1.Supply_SUPPLY_UNKNOWN)
 	f.MoveByHand("s-x", scenario.PositionOpen)
