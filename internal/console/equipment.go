@@ -101,7 +101,7 @@ func (s feederSurveyor) addBlockAlarm(sw grid.SwitchIndex) {
 // addUnownedBlockAlarm raises an alarm for a reclose block that the supervisor will not end: a person has set it at
 // the switch, or its log entry was lost, as in a restore from a backup.
 func (s feederSurveyor) addUnownedBlockAlarm(sw grid.SwitchIndex) {
-	if id := s.model.Switches[sw].ID; s.links.isRecloseBlocked(sw) && s.current.Switch(sw).RecloseBlock == nil {
+	if id := s.model.Switches[sw].ID; s.links.hasUnownedBlock(sw) && s.current.Switch(sw).RecloseBlock == nil {
 		s.addAlarm(&fenmarkv1.Alarm{
 			Id: "blocked/" + id, Priority: low, Kind: "reclosing_left_blocked", Switch: id,
 			Text: fmt.Sprintf("Reclosing is blocked at %s with no tag, so its next trip locks out", id),

@@ -102,6 +102,13 @@ func TestBlockThatNoRecordExplainsRaisesAnAlarm(t *testing.T) {
 	}
 }
 
+func TestSampleFromBeforeAnUnblockRaisesNoAlarm(t *testing.T) {
+	sample := replica.LinkSample{IsRecloseBlocked: true, HasBlockRecord: true}
+	if text := findAlarmText(generateModel(t, 8), &statepb.Entry{}, sample, "reclosing_left_blocked"); text != "" {
+		t.Errorf("the alarm is %q, expected none", text)
+	}
+}
+
 func TestDeadTimeRaisesNoAlarm(t *testing.T) {
 	model := generateModel(t, 8)
 	feeder := &model.Feeders[0]

@@ -40,9 +40,9 @@ type linkSurvey struct {
 	mismatched []grid.SwitchIndex
 	// undeclared holds the switches whose devices report limitations that the model omits, by those limitations.
 	undeclared map[switchio.Limitations][]grid.SwitchIndex
-	// blocked holds the switches that report their reclosing blocked.
-	blocked      []grid.SwitchIndex
-	lowBatteries []battery // ascending by switch
+	// blocked holds the switches that report their reclosing blocked, and unowned those with no block in the log then.
+	blocked, unowned []grid.SwitchIndex
+	lowBatteries     []battery // ascending by switch
 	// silenceBySubstation has the collectors with a silent or a routed controller.
 	silenceBySubstation map[grid.SubstationIndex]collectorSilence
 }
@@ -111,7 +111,9 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 		l.undeclared[limitations] = append(l.undeclared[limitations], sw)
 	}
 	if sample.IsRecloseBlocked {
-		l.blocked = append(l.blocked, sw)
+		if l.blocked = append(l.blocked, sw); !sample.HasBlockRecord {
+			l.unowned = append(l.unowned, sw)
+		}
 	}
 	if sample.HasBatteryDeadline && sample.BatteryRemaining < batteryWarningTime {
 		l.lowBatteries = append(l.lowBatteries, battery{sw, sample.BatteryRemaining})
@@ -156,6 +158,11 @@ func (l *linkSurvey) isRecloseBlocked(sw grid.SwitchIndex) bool {
 	return isFound
 }
 
+func (l *linkSurvey) hasUnownedBlock(sw grid.SwitchIndex) bool {
+	_, isFound := slices.BinarySearch(l.unowned, sw)
+	return isFound
+}
+
 // matchModel returns l, or an empty survey if the model has changed since l was taken.
 func (l *linkSurvey) matchModel(model *grid.Model) *linkSurvey {
 	if l.model != model {
@@ -189,8 +196,9 @@ func (l *linkSurvey) hasEmptyBattery(sw grid.SwitchIndex) bool {
 // visitChanges calls visit for each switch of which a feeder's survey reads something else in l than in previous.
 func (l *linkSurvey) visitChanges(previous *linkSurvey, visit func(grid.SwitchIndex)) {
 	visitDifferences(l.silent, previous.silent, visit, func(c silentController) (grid.SwitchIndex, int) { return c.sw, 0 })
-	visitDifferences(l.blocked, previous.blocked, visit,
-		func(sw grid.SwitchIndex) (grid.SwitchIndex, int) { return sw, 0 })
+	splitSwitch := func(sw grid.SwitchIndex) (grid.SwitchIndex, int) { return sw, 0 }
+	visitDifferences(l.blocked, previous.blocked, visit, splitSwitch)
+	visitDifferences(l.unowned, previous.unowned, visit, splitSwitch)
 	visitDifferences(l.lowBatteries, previous.lowBatteries, visit, func(b battery) (grid.SwitchIndex, int) {
 		return b.sw, b.countMinutes()
 	})

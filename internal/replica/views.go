@@ -114,6 +114,8 @@ type LinkSample struct {
 	BatteryRemaining                     time.Duration
 	// IsRouted means that the newest status came over a route, since the backhaul is lost.
 	IsRouted bool
+	// HasBlockRecord means that the log held a reclose block of the supervisor's when the sample was taken.
+	HasBlockRecord bool
 }
 
 // SampleLinks fills samples with one for each of switches.
@@ -127,6 +129,7 @@ func (r *Replica) SampleLinks(now time.Duration, switches []grid.SwitchIndex, sa
 			uplinkAge, downlinkAge, now - max(link.ReceivedAt, r.bootedAt), links.RoundTrip(sw),
 			r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw), links.GetUndeclaredLimitations(sw),
 			link.Status.Equipment.RecloseBlocked, hasDeadline, remaining, link.GetHopCount() > 0,
+			r.supervisor.Committed.Switch(sw).RecloseBlock != nil,
 		}
 	}
 }
