@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func setAllowance(f *leadertest.Fixture, source string, kw float64) {
@@ -175,4 +177,21 @@ func TestRefusedClosesTakeNoTurnAtTheUtilityAllowance(t *testing.T) {
 	setAllowance(f, "b", 1010)
 	setAllowance(f, "", 1e6)
 	f.ExpectMatch(f.GetNextAction(buses[refusedCount]).Text, "^Closing s-x64 passes")
+}
+
+func TestUtilityAllowanceServesSegmentsOfAllAreasByPriority(t *testing.T) {
+	setLoad := func(id string, kw, priority float64) func(*grid.Network) {
+		return changeBus(id, func(bus *grid.BusRecord) { bus.KW, bus.Priority = kw, &priority })
+	}
+	f := leadertest.StartFixture(t, removeTies, setLoad("a1", 100, 10), setLoad("a2", 900, 1), setLoad("b1", 800, 9))
+	cycleSources(f, "a", "b", "c")
+	setAllowance(f, "", 1100)
+	f.SetClosingStopped(false)
+	f.AdvanceTime(pickupTime)
+	knownbug.ExpectFailure(t, "allowance-serves-low-priority-first", func() error {
+		if f.GetSegment("b1").Dead && !f.GetSegment("a2").Dead {
+			return errors.New("a2 of priority 1 has supply, while b1 of priority 9 waits")
+		}
+		return nil
+	})
 }
