@@ -9,7 +9,9 @@ A lockout can be sensed before the loss of supply that caused it, so the switch 
 The first fix held only what closed switches joined to it. A second tester (a model) showed that the lockout lets the grants open first, so the hold now crosses their opens.
 Having the simulated switch report the open was rejected, since a real device reports nothing either.
 
-**Limit.** A record that lacks the start of the sequence, or a block that was being set, explains the lockout, since either may have caused it.
+The same tester showed that compaction can leave a record that seems to begin with a recent reclose. A status that showed the dead time now proves the unused shot too (`TestLockoutByHandIsHeldAfterACompaction`).
+
+**Limit.** A block that was being set explains the lockout. So does a record that lacks the start of the sequence, if this leader saw no status of the dead time.
 
 **Cost.** A device with fewer shots than its `reclose_s` is held at every lockout.
 

@@ -55,6 +55,8 @@ type Observer struct {
 	overflows term.Timers[grid.SwitchIndex]
 	// eventsRequestedAt is when the omitted events of a new cabinet were first requested.
 	eventsRequestedAt map[grid.SwitchIndex]time.Duration
+	// seenDeadTimes holds the sequence number of the latest status that showed a switch in a dead time.
+	seenDeadTimes map[grid.SwitchIndex]uint64
 	// lockoutsSeenAt holds the cabinet time of the first status that showed a lockout which settleLockout has yet to judge.
 	lockoutsSeenAt map[grid.SwitchIndex]time.Duration
 	// openMarks holds the switches whose open mark the readings may prove.
@@ -92,6 +94,7 @@ func New(t *term.Term) *Observer {
 	return &Observer{
 		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{}, sharedLosses: map[grid.SegmentIndex]*sharedLoss{},
 		termView: view, revocableLostTests: map[grid.SegmentIndex]bool{},
+		seenDeadTimes:     map[grid.SwitchIndex]uint64{},
 		lockoutsSeenAt:    map[grid.SwitchIndex]time.Duration{},
 		eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:              wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},

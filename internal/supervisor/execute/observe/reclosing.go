@@ -15,6 +15,9 @@ import (
 func (o *Observer) recordSequence(sw grid.SwitchIndex, status *fieldlink.Status) {
 	defer o.noteDeadTime(sw)
 	record, isInSequence := o.Draft.Switch(sw), status.Equipment.Reclose == switchio.RecloseInSequence
+	if isInSequence {
+		o.noteSeenDeadTime(sw, status)
+	}
 	if isInSequence == record.InSequence || !o.IsLogged(sw) && !isInSequence ||
 		status.Cabinet == record.Cabinet && status.Sequence < record.Sequence ||
 		record.Inferred != nil && o.Links.Link(sw).SampledAfter < o.ToLocalTime(record.Inferred.LogTimeMs) {
@@ -22,6 +25,9 @@ func (o *Observer) recordSequence(sw grid.SwitchIndex, status *fieldlink.Status)
 	}
 	if !isInSequence && !o.settleLockout(sw, status) {
 		return
+	}
+	if !isInSequence {
+		delete(o.seenDeadTimes, sw)
 	}
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.InSequence = isInSequence })
 	if !o.Draft.IsClosed(sw) && !isInSequence {

@@ -50,6 +50,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.Judge.RecordReplacement(sw)
 	}
 	delete(o.eventsRequestedAt, sw)
+	delete(o.seenDeadTimes, sw)
 	var finalSets []*estimate.FailedSet
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++

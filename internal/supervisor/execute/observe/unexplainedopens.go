@@ -50,6 +50,16 @@ func (o *Observer) holdInferredOpen(sw grid.SwitchIndex, start *switchio.Event) 
 	}
 }
 
+// noteSeenDeadTime follows a status in a sequence. An open switch then had a shot left, however little its record holds.
+// An adapter may learn of a lockout up to SenseTime after its trip.
+func (o *Observer) noteSeenDeadTime(sw grid.SwitchIndex, status *fieldlink.Status) {
+	events := o.Draft.Observation(sw).Events
+	if !status.Closed && o.IsLogged(sw) && len(events) > 0 &&
+		(!o.Model.Switches[sw].LatchedFlags || status.Time-events[len(events)-1].Time > o.Settings.SenseTime) {
+		o.seenDeadTimes[sw] = status.Sequence
+	}
+}
+
 // settleLockout follows a status that shows the end of the sequence of sw. If nothing explains a lockout, it holds sw
 // and the dead segments behind it. It returns false while a late sensor may still explain one.
 func (o *Observer) settleLockout(sw grid.SwitchIndex, status *fieldlink.Status) (isSettled bool) {
@@ -92,7 +102,7 @@ func (o *Observer) findUnexplainedLockout(
 		return grid.From, false
 	}
 	deadTimeStart, hasShot := o.FindUnusedShot(sw)
-	if !hasShot {
+	if !hasShot && (deadTimeStart == 0 || o.seenDeadTimes[sw] < events[deadTimeStart].Sequence) {
 		return grid.From, false
 	}
 	// The loss on the load side may be sensed before or after the trip.

@@ -9,15 +9,17 @@ import (
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // startSecondDeadTime returns a fixture in which the recloser a12 has failed one of its two shots onto a fault in a3.
 func startSecondDeadTime(t *testing.T, prepare func(*leadertest.Fixture)) *leadertest.Fixture {
-	f := leadertest.StartFixture(t, leadertest.AddReclosing("a12"))
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a12"), leadertest.AddLateralOfKindFuse("a2", "x"))
 	prepare(f)
+	earlierCount := f.CountCause(trace.CauseProtection)
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
 	f.AdvanceTime(3 * time.Second)
-	f.ExpectTripsAndFailedTests(2, 0)
+	f.ExpectTripsAndFailedTests(earlierCount+2, 0)
 	return f
 }
 
@@ -78,6 +80,20 @@ func TestOpenOfABackfeedHoldsEveryFeederOfTheLostSource(t *testing.T) {
 	f.MoveByHand("ac", "open")
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectHeld("a1 a2 a3 a4 b1 b2")
+}
+
+func TestLockoutByHandIsHeldAfterACompaction(t *testing.T) {
+	f := startSecondDeadTime(t, func(f *leadertest.Fixture) {
+		removeFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+		f.AdvanceTime(time.Second)
+		removeFault()
+		f.AdvanceTime(time.Minute)
+		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "x"})
+		f.AdvanceTime(26 * time.Second)
+	})
+	f.MoveByHand("a12", "open")
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether a12 is held", f.GetSwitch("a12").Held, true)
 }
 
 func TestExplainedLockoutIsNotHeld(t *testing.T) {

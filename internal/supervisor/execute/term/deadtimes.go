@@ -80,7 +80,7 @@ func (t *Term) IsDeadManualSwitch(sw grid.SwitchIndex) bool {
 }
 
 // FindUnusedShot reports that the record of sw, which is open, proves that a shot was left after its last trip or
-// failed test. deadTimeStart is the index of that event.
+// failed test. deadTimeStart is the index of that event, or 0 if the record lacks it.
 func (t *Term) FindUnusedShot(sw grid.SwitchIndex) (deadTimeStart int, hasShot bool) {
 	events, device := t.Draft.Observation(sw).Events, &t.Model.Switches[sw]
 	// tripCount is an upper bound, unlike the result of countFailedShots.
@@ -96,10 +96,10 @@ func (t *Term) FindUnusedShot(sw grid.SwitchIndex) (deadTimeStart int, hasShot b
 				return deadTimeStart, tripCount > 0 && tripCount <= len(device.ListDeadTimes())
 			}
 			if isFirst || event.Cause != switchio.CauseReclose {
-				return 0, false
+				return deadTimeStart, false
 			}
 		case isFirst:
-			return 0, false
+			return deadTimeStart, false
 		case event.TestFailed || wasClosed && !event.Closed:
 			if tripCount++; tripCount == 1 {
 				deadTimeStart = index
@@ -107,5 +107,5 @@ func (t *Term) FindUnusedShot(sw grid.SwitchIndex) (deadTimeStart int, hasShot b
 			trippedAt = event.Time
 		}
 	}
-	return 0, false
+	return deadTimeStart, false
 }
