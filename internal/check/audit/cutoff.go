@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -59,8 +60,8 @@ func (r *replay) holdCutOffSegments(index grid.SwitchIndex, h *hold) {
 	})
 }
 
-// holdLockoutByHand allows a hold on a switch that a person has locked out in a dead time, and on what its next shot
-// would have supplied. No reading has that cause, and a block or a lost event can explain the lockout too.
+// holdLockoutByHand holds a switch that a person has locked out in a dead time, and allows a hold on what its next shot
+// would have supplied. No reading has that cause, so the first hold is certain only if nothing else explains the lockout.
 func (r *replay) holdLockoutByHand(index grid.SwitchIndex, record *trace.Record) {
 	if r.switches[index].hold.isStanding() {
 		return
@@ -68,4 +69,21 @@ func (r *replay) holdLockoutByHand(index grid.SwitchIndex, record *trace.Record)
 	h := &hold{reportedAt: r.timeline.findContactEnd(index, r.now), opened: record, requestedAt: forever, isUncertain: true}
 	r.holdSwitch(index, h, nil)
 	r.holdSegments(r.listCutOffSegments(index), hold{reportedAt: h.reportedAt, isUncertain: true})
+	if sequence := r.switches[index].sequence; sequence != nil {
+		r.setTimer(h.reportedAt, func() { h.isUncertain = r.mayExplainLockout(index, sequence.start) })
+	}
+}
+
+// mayExplainLockout reports what could have ended the sequence of a switch that began at start, or have hidden its dead
+// time: a block, a change of voltage on its supply side, an operator's write, a failure, or an adapter.
+func (r *replay) mayExplainLockout(index grid.SwitchIndex, start time.Duration) bool {
+	device := &r.model.Switches[index]
+	hasKeptSupply := func(side grid.SegmentIndex) bool {
+		return r.segments[side].outage == nil && r.segments[side].energizedAt < start
+	}
+	return device.LatchedFlags || !slices.ContainsFunc(device.Segments[:], hasKeptSupply) ||
+		slices.ContainsFunc(r.records, func(record trace.Record) bool {
+			return record.T <= r.now && (record.Type == trace.TypeFailureStart || record.Type == trace.TypeOperator ||
+				record.Type == trace.TypeBattery || record.Type == trace.TypeRecloseBlock && record.Switch == device.ID)
+		})
 }

@@ -17,3 +17,15 @@ func TestOpenInDeadTimeHoldsWhatItCutsOff(t *testing.T) {
 	afterLockout := "10 fault a1\n10.1 trip cbA\n10.1 lockout cbA\n10.5 manual sA2 open\n"
 	expectBlocked(t, run("", afterLockout).audit(t), "a4", "")
 }
+
+func TestLockoutByHandHoldsTheSwitch(t *testing.T) {
+	const deadTime, closed = "10 fault a2\n10.1 trip cbA\n", "10.6 grant sA1\n10.7 grant sA2\n20 close cbA"
+	run := func(script string) story { return story{network: reclosingA, script: deadTime + script} }
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"closed again", "opened by hand", run("10.5 lockout cbA manual\n" + closed)},
+		{"no cause", "", run("10.5 lockout cbA\n" + closed)},
+		{"blocked", "", run("10.5 lockout cbA manual\n10.5 block cbA\n" + closed)},
+	})
+	expectBlocked(t, run("10.5 lockout cbA manual").audit(t), "a1", "held by an operator")
+	expectBlocked(t, run("10.5 lockout cbA").audit(t), "a1", "")
+}

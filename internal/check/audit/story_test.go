@@ -152,6 +152,9 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		record.Delay = scenario.Seconds(parseNumber(arguments[1]))
 	case "lockout":
 		record.Type, record.Switch = trace.TypeLockout, arguments[0]
+		if len(arguments) > 1 {
+			record.Cause = trace.Cause(arguments[1])
+		}
 	case "grant_close":
 		move(trace.Closed, trace.CauseGrant)
 	case "manual":
