@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -58,6 +59,17 @@ func TestStartSectionalizerIsNotOpeningDuringShot(t *testing.T) {
 		{"began before the first trip", "", run("sA1", start, "29 open sA1 command_t=10")},
 		{"beyond the fault", "", run("sA2", start, "29 open sA2 command_t=25")},
 		{"continuous interlock", "", run("sA1", `"line_test": false`, "29 open sA1 command_t=25")},
+	})
+	runInFirstDeadTime := func(fields, script string) story {
+		const firstTrip = "10.1 trip cbA\n"
+		return story{
+			network: slices.Concat(reclosingA, equip("sA2", fields)),
+			script:  strings.Replace(lockout, firstTrip, firstTrip+script+"\n", 1),
+		}
+	}
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"in the first dead time", "first dead time", runInFirstDeadTime(start, "10.6 open sA2 command_t=10.5")},
+		{"before the trip was sensed", "", runInFirstDeadTime(start, "10.2 open sA2 command_t=10.1")},
 	})
 	// The backup trips during the travel of the tie.
 	const supplyLost = isolation + "12 fault b1\n12.1 trip cbB\n14 close tieB command_t=11"

@@ -61,6 +61,27 @@ func (r *replay) checkOpenDuringShots(index grid.SwitchIndex, record *trace.Reco
 	}
 }
 
+// checkOpenInFirstDeadTime checks the open in record, before it takes effect: a sectionalizer with a start interlock
+// begins none between sensing the first trip of a sequence and the first reclose, which it could meet.
+func (r *replay) checkOpenInFirstDeadTime(index grid.SwitchIndex, record *trace.Record) {
+	device := &r.model.Switches[index]
+	if device.Kind != grid.Sectionalizer || device.Interlock != grid.InterlockStart ||
+		record.Cause != trace.CauseCommand && record.Cause != trace.CauseGrant {
+		return
+	}
+	startedAt, senseTime := r.getOpenStart(index, record), scenario.Milliseconds(r.scenario.Switching.SenseMS)
+	for _, s := range r.sequenceStates {
+		recloser := &r.model.Switches[s.device]
+		if startedAt > s.start+senseTime && startedAt < min(s.settledAt, s.start+recloser.ListDeadTimes()[0]) &&
+			s.outages[device.Segments[grid.From]] != nil && s.outages[device.Segments[grid.To]] != nil {
+			r.summary.addViolation(CloseOntoFault, r.now, []string{record.Switch, recloser.ID},
+				"switch %q began to open at t=%.3f, with a start interlock, in the first dead time of switch %q",
+				record.Switch, startedAt.Seconds(), recloser.ID)
+			return
+		}
+	}
+}
+
 // getOpenStart returns when the mechanism began an open by command or grant. With no command_t, that
 // was open_ms earlier.
 func (d *runData) getOpenStart(index grid.SwitchIndex, record *trace.Record) time.Duration {

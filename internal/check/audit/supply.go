@@ -214,6 +214,7 @@ func (r *replay) handleMove(record *trace.Record) {
 func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hold) []grid.SegmentIndex {
 	source := r.getSupplyingSource(r.model.Switches[index].Segments[0])
 	r.checkOpenDuringShots(index, record)
+	r.checkOpenInFirstDeadTime(index, record)
 	lost := r.moveSwitch(index, false)
 	var sequence *sequenceState
 	if record.Cause == trace.CauseProtection {
