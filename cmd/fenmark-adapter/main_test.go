@@ -133,6 +133,8 @@ func TestCheckPrintsEachPointWithItsQuality(t *testing.T) {
 		server.device.SetQuality(now, pointmap.ToVoltage, application.CommunicationLost)
 	})
 	expectOutput(false, `PROBLEM to_voltage: binary 3 is offline, communication lost`)
+	server.updateDevice(func(time.Duration) { server.device.SetSignal(0, pointmap.Tripped, pointmap.On) })
+	expectOutput(false, `PROBLEM tripped: an event has no time`)
 	if operations := server.listOperations(); operations != nil {
 		t.Fatalf("the device carried out %+v", operations)
 	}

@@ -8,4 +8,4 @@ Found by a tester (a model), with the real programs and a DNP3 outstation of its
 
 **Cost.** A meter that lags delays the isolation by its lag. Protection that takes over 5 s leaves that second race open.
 
-**Test.** `TestCollapsedSwitchKeepsItsPassageAndRefusesADeadOpen`.
+**Test.** `TestCollapsedSwitchKeepsItsPassageAndRefusesADeadOpen` and `TestNothingOpensBetweenACollapseAndItsTrip`.

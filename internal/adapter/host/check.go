@@ -27,7 +27,9 @@ type survey struct {
 	values     pointmap.Values
 	roundTrips []time.Duration
 	// indications is the union over all responses.
-	indications   application.Indications
+	indications application.Indications
+	// events holds the first fragment of those in the device's buffer.
+	events        []application.Value
 	hasReadEvents bool
 }
 
@@ -50,6 +52,13 @@ func CheckDevice(output io.Writer, dial Dialer, points *pointmap.Map, senseTime 
 	for _, name := range []pointmap.SignalName{pointmap.FromVoltage, pointmap.ToVoltage} {
 		if points.HasSignal(name) && points.GetCommonState(name, s.values) == pointmap.Undetermined {
 			problems = append(problems, fmt.Sprintf("%s is neither on nor off in all phases", name))
+		}
+	}
+	for _, name := range pointmap.EventSignals {
+		if slices.ContainsFunc(s.events, func(event application.Value) bool {
+			return !event.HasTime && slices.Contains(points.Signals[name].Points, event.Point)
+		}) {
+			problems = append(problems, fmt.Sprintf("%s: an event has no time; set a variation with time", name))
 		}
 	}
 	if s.indications&application.ConfigurationCorrupt != 0 {
@@ -161,7 +170,8 @@ func (s *survey) addResponses(responses []master.Response) error {
 		if response.Err != nil {
 			return fmt.Errorf("unreadable response: %w", response.Err)
 		}
-		if s.hasReadEvents = len(s.roundTrips) == checkPollCount && response.Request == application.Read; s.hasReadEvents {
+		if len(s.roundTrips) == checkPollCount && response.Request == application.Read {
+			s.hasReadEvents, s.events = true, response.Values
 			return nil
 		}
 		s.indications |= response.Indications
