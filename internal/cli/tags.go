@@ -95,7 +95,8 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 			}
 		}
 		// The write's other effects predate the confirmation.
-		placed.Effects = append(advice.SelectAttestationEffects(placed.Effects, c.OpenFuse), advice.DescribeProtection(tag)...)
+		placed.Effects = append(advice.SelectAttestationEffects(placed.Effects, c.OpenFuse),
+			advice.DescribeProtection(tag)...)
 		if tag.SupplyUnknown {
 			// If the orders cannot be read, the tag is still confirmed, and still warns that it may be live.
 			orders, _ := api.ListOrders(ctx, &fenmarkv1.ListOrdersRequest{})

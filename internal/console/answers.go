@@ -146,7 +146,8 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 			}
 			answers[q.feeder], isRenewed[q.feeder] = renewed, true
 		}
-		reason := plan.Reason{Cause: segment.Cause, Detail: segment.Detail, MarkedSwitch: segment.NextAction.GetSwitch()}
+		reason := plan.Reason{Cause: segment.Cause, Detail: segment.Detail,
+			MarkedSwitch: segment.NextAction.GetSwitch()}
 		answers[q.feeder].byQuery[q.leaderQuery] = leaderAnswer{reason, segment.NextAction, input.provedAt, q.inputs}
 	}
 	return answers, err

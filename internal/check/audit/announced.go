@@ -25,7 +25,8 @@ func (e Evidence) MustAllowClosed(index grid.SwitchIndex, now time.Duration) boo
 	})
 }
 
-// isUnderUnmarkedStep reports an order for the switch that has been answered, and that no write may have marked or ended.
+// isUnderUnmarkedStep reports an order for the switch that has been answered, and that no write may have
+// marked or ended.
 func (e Evidence) isUnderUnmarkedStep(index grid.SwitchIndex, now time.Duration) bool {
 	o := &e.timeline.operations
 	return slices.ContainsFunc(o.steps, func(step *orderStep) bool {

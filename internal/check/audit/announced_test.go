@@ -19,11 +19,14 @@ func TestClosedPositionMustBeAllowedUntilAnOpenMarkIsAttested(t *testing.T) {
 		{"early mark", time.Minute, true, story{network: manual, events: earlyMark, script: "5.1 operator 0"}},
 		{"before the release", 15 * time.Second, true, story{network: manual, events: release, script: releaseAnswers}},
 		{"after the release", time.Minute, false, story{network: manual, events: release, script: releaseAnswers}},
-		{"refused release", time.Minute, true, story{network: manual, events: release, script: releaseAnswers + " refused"}},
-		{"unannounced close", time.Minute, false, story{network: manual, script: "3 manual sA2 open\n8 manual sA2 closed"}},
+		{"refused release", time.Minute, true,
+			story{network: manual, events: release, script: releaseAnswers + " refused"}},
+		{"unannounced close", time.Minute, false,
+			story{network: manual, script: "3 manual sA2 open\n8 manual sA2 closed"}},
 	} {
 		model, played, records := c.build(t)
-		if actual := NewEvidence(model, played, records).MustAllowClosed(model.SwitchByID["sA2"], c.at); actual != c.expected {
+		if actual := NewEvidence(model, played, records).
+			MustAllowClosed(model.SwitchByID["sA2"], c.at); actual != c.expected {
 			t.Errorf("%s: MustAllowClosed = %t, expected %t", c.name, actual, c.expected)
 		}
 	}

@@ -101,7 +101,8 @@ func (r *replay) listNeighbours(segment grid.SegmentIndex) (switches []grid.Swit
 func (r *replay) listSwitchesBeyondTies(g *tag) (switches []grid.SwitchIndex) {
 	for _, index := range g.neighbours {
 		device := &r.model.Switches[index]
-		if !r.hasReclosing || r.switches[index].closed || !g.isLiveLine && (device.Remote || !r.segments[g.segment].live) {
+		if !r.hasReclosing || r.switches[index].closed ||
+			!g.isLiveLine && (device.Remote || !r.segments[g.segment].live) {
 			continue
 		}
 		for _, side := range device.Segments {

@@ -4,10 +4,12 @@ import "testing"
 
 func TestBlockBeyondATieEndsWithTheTagThatNeedsIt(t *testing.T) {
 	run := func(script string) story {
-		return story{network: equip("cbB", `"reclose_s": [1]`), events: makeTag(1, "a3", `, "kind": "live_line", "for_s": 29`),
+		return story{network: equip("cbB", `"reclose_s": [1]`),
+			events: makeTag(1, "a3", `, "kind": "live_line", "for_s": 29`),
 			script: "1.5 block cbB\n2 tag_confirmed a3 live_line\n" + script}
 	}
-	const ownTag, release = "3 tag_confirmed b1 live_line\n4 tag_released b1 live_line\n", "30 tag_released a3 live_line\n"
+	const ownTag, release = "3 tag_confirmed b1 live_line\n4 tag_released b1 live_line\n",
+		"30 tag_released a3 live_line\n"
 	const late = `"cbB" was still blocked`
 	otherKind := run("")
 	otherKind.events, otherKind.script = makeTag(1, "a3", `, "for_s": 29`),

@@ -58,7 +58,9 @@ func (c comparison) checkPathsOfTag(tag *statepb.Tag, segment grid.SegmentIndex,
 	}
 	for _, sw := range c.model.Segments[segment].Switches {
 		far := c.model.Switches[sw].Across(segment)
-		isVisited := func(other grid.SwitchIndex) bool { return slices.Contains(c.model.Switches[other].Segments[:], far) }
+		isVisited := func(other grid.SwitchIndex) bool {
+			return slices.Contains(c.model.Switches[other].Segments[:], far)
+		}
 		if c.switches[sw].isClosed && !slices.ContainsFunc(path, isVisited) {
 			c.checkPathsOfTag(tag, far, append(slices.Clip(path), sw))
 		}
@@ -66,7 +68,9 @@ func (c comparison) checkPathsOfTag(tag *statepb.Tag, segment grid.SegmentIndex,
 }
 
 func (c comparison) checkBlocksOnPath(tag *statepb.Tag, path []grid.SwitchIndex) {
-	exemptions := []exemption{func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayLoseEntries(0, at) }}
+	exemptions := []exemption{func(evidence audit.Evidence, at time.Duration) bool {
+		return evidence.MayLoseEntries(0, at)
+	}}
 	for _, sw := range path {
 		switch {
 		case !c.model.Switches[sw].Remote:

@@ -27,7 +27,8 @@ type OpenMarkError struct {
 }
 
 func (e *OpenMarkError) Error() string {
-	return fmt.Sprintf("no reading and no person has confirmed the open mark of %s, and if it is still closed: %v", e.id, e.cause)
+	return fmt.Sprintf("no reading and no person has confirmed the open mark of %s, and if it is still closed: %v",
+		e.id, e.cause)
 }
 
 var errMarkedLoop = errors.New("the close makes a loop or joins two supplies")
@@ -44,7 +45,9 @@ func (v markedView) IsOrdered(sw grid.SwitchIndex) bool {
 
 // checkOpenMarks extends the check of a close, which may energize those segments if every open mark is true, to the
 // states in which some are not. Its error names the first mark that is needed for the refusal.
-func (c *Checker) checkOpenMarks(view View, sw grid.SwitchIndex, energized []grid.SegmentIndex, peakScale float64) error {
+func (c *Checker) checkOpenMarks(
+	view View, sw grid.SwitchIndex, energized []grid.SegmentIndex, peakScale float64,
+) error {
 	if !view.HasUnprovedOpens() {
 		return nil
 	}

@@ -68,7 +68,8 @@ func (c *Checker) checkOrders(
 			return nil, fmt.Errorf("a manual switch of an open switching order may be closed: %w", err)
 		}
 	}
-	if err := c.checkReservations(orderedView{withClosed: withClosed{view, sw}}, reach.Segments, peakScale); err != nil {
+	after := orderedView{withClosed: withClosed{view, sw}}
+	if err := c.checkReservations(after, reach.Segments, peakScale); err != nil {
 		return nil, fmt.Errorf("with the load that is reserved for an open switching order, %w", err)
 	}
 	return reach.Segments, nil

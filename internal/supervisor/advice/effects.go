@@ -40,7 +40,8 @@ func (a *Advisor) PredictTag(segment grid.SegmentIndex) Effects {
 		return buildWarning("Segment %s may be LIVE: %s closes a switch onto it, which the tag cannot stop. %s",
 			id, NameOrder(a.findSupplyingOrder(segment)), liveTagAdvice)
 	case a.MayGainSupply(segment) && a.walker.FindSupplyPath(a.current.MayBeClosed, segment) == nil:
-		return buildWarning("Segment %s may be LIVE: only an open mark that nothing has confirmed separates it from a source. %s",
+		return buildWarning("Segment %s may be LIVE: only an open mark that nothing has confirmed "+
+			"separates it from a source. %s",
 			id, liveTagAdvice)
 	case a.MayGainSupply(segment):
 		return buildWarning("Segment %s may be LIVE: a close onto it is under way, which the tag cannot stop. %s", id, liveTagAdvice)

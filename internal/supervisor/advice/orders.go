@@ -87,7 +87,8 @@ func (a *Advisor) warnOfTaggedSteps(order *statepb.Order) (effects Effects) {
 			warnings = append(warnings, a.warnOfLiveLineTags(a.findUnsuppliedSideWith(sw, isClosed))...)
 		}
 		for _, warning := range warnings {
-			effects = append(effects, buildWarning("Step %d (%s): %s", index+1, NameOrderStep(a.model, step), warning.Text)...)
+			effects = append(effects,
+				buildWarning("Step %d (%s): %s", index+1, NameOrderStep(a.model, step), warning.Text)...)
 		}
 		positions[sw] = step.Close
 	}

@@ -49,7 +49,8 @@ func (a *Advisor) findReturnObstacle(sw grid.SwitchIndex) string {
 		return fmt.Sprintf("switch %s cannot move, since %s", device.ID, reason.Detail)
 	}
 	if tie := a.findManualTie(sw); tie != grid.None {
-		return fmt.Sprintf("a crew must open %s, which has no controller, before %s can close", a.model.Switches[tie].ID, device.ID)
+		return fmt.Sprintf("a crew must open %s, which has no controller, before %s can close",
+			a.model.Switches[tie].ID, device.ID)
 	}
 	if order := a.findInterruptedOrder(sw); order != nil {
 		return fmt.Sprintf("opening %s would interrupt the zone of %s", device.ID, NameOrder(order))
@@ -74,8 +75,9 @@ func (a *Advisor) findManualTie(sw grid.SwitchIndex) grid.SwitchIndex {
 func (a *Advisor) adviseOnManualTie(switches []grid.SwitchIndex) *fenmarkv1.NextAction {
 	for _, sw := range switches {
 		if tie := a.findManualTie(sw); tie != grid.None {
-			return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_OPEN, tie, "Have a crew open %s by hand, which interrupts "+
-				"its customers. Record that and release their hold, so that automation closes their normal supply.")
+			return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_OPEN, tie,
+				"Have a crew open %s by hand, which interrupts "+
+					"its customers. Record that and release their hold, so that automation closes their normal supply.")
 		}
 	}
 	return nil

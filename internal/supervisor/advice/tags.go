@@ -73,7 +73,8 @@ func PredictIgnoredAttestation(id string) Effects {
 // SelectAttestationEffects returns those of effects that say what became of the attestation of the switches with ids.
 func SelectAttestationEffects(effects Effects, ids []string) (selected Effects) {
 	keep := func(expected Effects) (isPresent bool) {
-		isPresent = slices.ContainsFunc(effects, func(effect *fenmarkv1.Effect) bool { return effect.Text == expected[0].Text })
+		isPresent = slices.ContainsFunc(effects,
+			func(effect *fenmarkv1.Effect) bool { return effect.Text == expected[0].Text })
 		if isPresent {
 			selected = append(selected, expected...)
 		}

@@ -19,7 +19,8 @@ type Outcome struct {
 }
 
 type conversion struct {
-	// gainingFeeders holds the ids of the feeders that gain reclosing, and walker is for base. gainsReclosing sets both.
+	// gainingFeeders holds the ids of the feeders that gain reclosing, and walker is for base.
+	// gainsReclosing sets both.
 	gainingFeeders map[string]bool
 	walker         *topology.Walker
 

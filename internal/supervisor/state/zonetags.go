@@ -50,7 +50,8 @@ func (s *State) MayReachTag(tag *statepb.Tag, sw grid.SwitchIndex) bool {
 }
 
 // ListReachedTags returns the tags for which MayReachTag lets a supply of segments, which are distinct, go on to the
-// tag's own segment. It omits those on segments, and those beyond a switch for which mayPass(switch, far side) is false.
+// tag's own segment. It omits those on segments, and those beyond a switch for which
+// mayPass(switch, far side) is false.
 func (s *State) ListReachedTags(
 	walker *topology.Walker, segments []grid.SegmentIndex, mayPass func(grid.SwitchIndex, grid.SegmentIndex) bool,
 ) (tags []*statepb.Tag) {
@@ -72,7 +73,8 @@ func (s *State) ListReachedTags(
 	return tags
 }
 
-// FindZoneTag returns a tag that blocks segment across a fuse or an open mark, or nil. It prefers a do-not-energize tag.
+// FindZoneTag returns a tag that blocks segment across a fuse or an open mark, or nil. It prefers a
+// do-not-energize tag.
 func (s *State) FindZoneTag(segment grid.SegmentIndex) *statepb.Tag {
 	if len(s.segmentTags) == 0 {
 		return nil
@@ -86,7 +88,8 @@ func (s *State) FindZoneTag(segment grid.SegmentIndex) *statepb.Tag {
 	if !first.GetLiveLine() {
 		return first
 	}
-	return cmp.Or(s.searchZoneTags(segment, nil, func(tag *statepb.Tag) bool { return !tag.LiveLine && isReached(tag) }), first)
+	return cmp.Or(s.searchZoneTags(segment, nil,
+		func(tag *statepb.Tag) bool { return !tag.LiveLine && isReached(tag) }), first)
 }
 
 // searchZoneTags returns the first tag that isMatch selects beyond the fuses and open marks of segment, or nil.

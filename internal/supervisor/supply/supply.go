@@ -103,7 +103,8 @@ func (v *View) examineZone(start grid.SegmentIndex) {
 	mayReturn := v.current.HasLostSource() &&
 		slices.ContainsFunc(v.walker.ListSupplySegments(v.current.IsClosed, start), v.current.IsLostSourceSegment)
 	mayConduct := func(sw grid.SwitchIndex) bool { return v.current.IsClosed(sw) || v.current.MayBeClosedByHand(sw) }
-	mayBeSuppliedByHand := (v.current.CountOrders() > 0 || v.current.HasUnprovedOpens()) && len(sensed) < len(z.Segments) &&
+	mayBeSuppliedByHand := (v.current.CountOrders() > 0 || v.current.HasUnprovedOpens()) &&
+		len(sensed) < len(z.Segments) &&
 		slices.ContainsFunc(z.Segments, v.current.IsDead) &&
 		(slices.ContainsFunc(z.OpenJoints, v.current.IsUnsettled) || v.walker.FindSupplyPath(mayConduct, start) != nil)
 	for _, segment := range z.Segments {

@@ -28,7 +28,8 @@ func (b *Blocker) FindCloseExposure(
 		return Exposure{}
 	}
 	exposure := b.FindSupplyExposure(b.Walker, isClosed, sw, b.Model.Switches[sw].Across(target))
-	others := slices.Concat(b.listSwitchesBeyond(isClosed, sw, target), b.listOtherSupplies(sw, b.Model.Switches[sw].Across(target)))
+	others := slices.Concat(b.listSwitchesBeyond(isClosed, sw, target),
+		b.listOtherSupplies(sw, b.Model.Switches[sw].Across(target)))
 	exposure.Required = append(exposure.Required, b.selectUntested(others)...)
 	return exposure
 }

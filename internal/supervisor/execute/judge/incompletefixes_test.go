@@ -12,7 +12,8 @@ import (
 )
 
 func TestCompactionOfAClosedMarkKeepsALocatedFault(t *testing.T) {
-	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a3-a4:manual | false | fault a4, open a2-a3, repair a2, release a2, wait - 5s")
+	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a3-a4:manual | false | "+
+		"fault a4, open a2-a3, repair a2, release a2, wait - 5s")
 	p.ReportRepair("a3")
 	p.MarkPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.AdvanceTime(3 * time.Second)

@@ -11,7 +11,8 @@ import (
 )
 
 func TestClosedMarkKeepsALocatedFault(t *testing.T) {
-	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual | false | fault a3, open a2-a3, repair a2, release a2, wait - 5s")
+	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual | false | "+
+		"fault a3, open a2-a3, repair a2, release a2, wait - 5s")
 	p.ExpectOutages("a3:faulted")
 	p.MarkPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.AdvanceTime(3 * time.Second)
@@ -130,7 +131,8 @@ func TestEarlyClosedMarkKeepsAFailedTest(t *testing.T) {
 }
 
 func TestCompactionKeepsAClosedMarkTowardASuspect(t *testing.T) {
-	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a3-a4:manual | false | fault a4, open a2-a3, repair a2, release a2, repair a3, wait - 5s")
+	p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote a2-a3:manual a3-a4:manual | false | "+
+		"fault a4, open a2-a3, repair a2, release a2, repair a3, wait - 5s")
 	p.MarkPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.AdvanceTime(2 * leadertest.CompactionTime)
 	p.ExpectOutages("a4:faulted")

@@ -42,7 +42,8 @@ func (v zoneView) getClosedUntil(sw grid.SwitchIndex) time.Duration {
 	}
 	isReleasedLater := v.untilMS != 0 && fromMS > v.untilMS || v.BoundLocalTime(fromMS) > v.until
 	switch {
-	case (v.Draft.MayBeClosed(sw) || v.Draft.IsUnsettled(sw)) && (record.Unverified || record.InSequence || !isReleasedLater):
+	case (v.Draft.MayBeClosed(sw) || v.Draft.IsUnsettled(sw)) &&
+		(record.Unverified || record.InSequence || !isReleasedLater):
 		return v.Now
 	case record.ClosedUntilMs != 0:
 		return v.ToLocalTime(record.ClosedUntilMs)

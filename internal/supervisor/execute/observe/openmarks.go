@@ -19,7 +19,8 @@ func (o *Observer) ProveOpen(sw grid.SwitchIndex) {
 func (o *Observer) settleOpenMark(sw grid.SwitchIndex, mark statepb.Switch_OpenMark) {
 	o.setOpenMark(sw, mark)
 	o.noteFreedCapacity(sw)
-	for _, segment := range o.Walker.WalkClosed(o.Draft.MayBeClosedByHand, o.Model.Switches[sw].Segments[:]...).Segments {
+	sides := o.Model.Switches[sw].Segments
+	for _, segment := range o.Walker.WalkClosed(o.Draft.MayBeClosedByHand, sides[:]...).Segments {
 		o.WakeSegment(segment)
 	}
 	o.WakeSwitch(sw)
@@ -97,7 +98,8 @@ func (o *Observer) examineOpenMark(sw grid.SwitchIndex) {
 			// A report that follows the mark also covers each close by hand that a later mark has recorded.
 			markedAt := o.ToLocalTime(o.Draft.Switch(sw).Inferred.GetLogTimeMs())
 			sensedAt := max(first.changedBefore, second.changedBefore, markedAt) + o.Settings.SenseTime
-			awaited := slices.DeleteFunc([]grid.SwitchIndex{first.sensor, second.sensor}, func(sensor grid.SwitchIndex) bool {
+			sensors := []grid.SwitchIndex{first.sensor, second.sensor}
+			awaited := slices.DeleteFunc(sensors, func(sensor grid.SwitchIndex) bool {
 				return o.IsStatusDated(sensor) && o.Links.Link(sensor).SampledAfter > sensedAt
 			})
 			if len(awaited) == 0 {

@@ -51,7 +51,8 @@ func TestLoadBehindAnUnprovedOpenMarkCounts(t *testing.T) {
 	for _, parent := range []string{"b1", "a4"} {
 		t.Run(parent, func(t *testing.T) {
 			f := leadertest.StartFixture(t, leadertest.RateBackup(2600), leadertest.AddLateral(parent, "x"),
-				leadertest.RemoveController("s-x"), func(network *grid.Network) { network.Buses[len(network.Buses)-1].KW = 1000 })
+				leadertest.RemoveController("s-x"),
+				func(network *grid.Network) { network.Buses[len(network.Buses)-1].KW = 1000 })
 			f.MoveByHand("s-x", scenario.PositionOpen)
 			markOpen(f, "s-x")
 			f.PlayFault("a3")

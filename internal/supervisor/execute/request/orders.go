@@ -109,8 +109,8 @@ func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
 	}
 }
 
-// noteOrderChange renews the plans and the reclose blocks that depend on order. Its reservations can bind a dead area on any feeder
-// of the sources around it.
+// noteOrderChange renews the plans and the reclose blocks that depend on order. Its reservations can bind a
+// dead area on any feeder of the sources around it.
 func (h *Handler) noteOrderChange(order *statepb.Order) {
 	for _, segment := range order.Segments {
 		h.DueFeeders.Schedule(h.Model.Segments[segment].Feeder, h.Now)

@@ -107,7 +107,8 @@ func TestPatrolReportStopsAtTheSwitchOfAnOrder(t *testing.T) {
 }
 
 func TestFuseOnASectionThatAnOrderHasMovedIsACandidate(t *testing.T) {
-	f := startWithManualTransfer(t, leadertest.AddLateralOfKindFuse("a4", "x"), leadertest.AddLateralOfKindFuse("b1", "y"))
+	f := startWithManualTransfer(t, leadertest.AddLateralOfKindFuse("a4", "x"),
+		leadertest.AddLateralOfKindFuse("b1", "y"))
 	transferUnderOrder(f)
 	f.PlayFault("x")
 	isCandidate := f.GetTerm().Draft.MayHaveTripped(f.Model.SwitchByID["s-x"])
@@ -153,9 +154,11 @@ func TestSegmentThatAnOrderMayBackfeedIsNotCalledDead(t *testing.T) {
 		leadertest.AddLateralOfKindFuse("a3", "x"))
 	f.OpenSwitch("a12")
 	segment := f.Model.GetSegmentOfBus("x")
-	leadertest.ExpectEqual(t, "the supply", f.NewStateAdvisor().Supply.GetSupply(segment).Supply, fenmarkv1.Supply_SUPPLY_DEAD)
+	leadertest.ExpectEqual(t, "the supply", f.NewStateAdvisor().Supply.GetSupply(segment).Supply,
+		fenmarkv1.Supply_SUPPLY_DEAD)
 	f.OpenOrder("close ab")
-	leadertest.ExpectEqual(t, "the supply", f.NewStateAdvisor().Supply.GetSupply(segment).Supply, fenmarkv1.Supply_SUPPLY_UNKNOWN)
+	leadertest.ExpectEqual(t, "the supply", f.NewStateAdvisor().Supply.GetSupply(segment).Supply,
+		fenmarkv1.Supply_SUPPLY_UNKNOWN)
 }
 
 func TestReturnNamesTheManualTieThatACrewMustOpen(t *testing.T) {
@@ -179,11 +182,13 @@ func TestReturnNamesTheManualTieThatACrewMustOpen(t *testing.T) {
 }
 
 func TestEffectsOfAnAttestationCanBeSelected(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"), leadertest.AddLateralOfKindFuse("x", "y"))
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a3", "x"),
+		leadertest.AddLateralOfKindFuse("x", "y"))
 	f.MarkPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	request := &fenmarkv1.PlaceTagRequest{Bus: "y", OpenFuses: []string{"s-x", "s-y"}}
 	f.SendWrite(request, "")
-	selected := advice.SelectAttestationEffects(f.Response.Message.(*fenmarkv1.WriteResponse).Effects, request.OpenFuses)
+	selected := advice.SelectAttestationEffects(f.Response.Message.(*fenmarkv1.WriteResponse).Effects,
+		request.OpenFuses)
 	f.ExpectMatch(fmt.Sprint(selected), "Ignores your attestation of s-x.*Records s-y as open")
 }
 

@@ -82,7 +82,8 @@ func (v *planView) blameMarks(reasons map[grid.SegmentIndex]plan.Reason) map[gri
 			marks = append(marks, v.findMarkBefore(segment, isMatch))
 		}
 	}
-	marks = append(slices.DeleteFunc(marks, func(sw grid.SwitchIndex) bool { return sw == grid.None }), v.listReservedMarks()...)
+	marks = append(slices.DeleteFunc(marks, func(sw grid.SwitchIndex) bool { return sw == grid.None }),
+		v.listReservedMarks()...)
 	if len(waiting) == 0 || len(marks) == 0 {
 		return nil
 	}
@@ -92,11 +93,13 @@ func (v *planView) blameMarks(reasons map[grid.SegmentIndex]plan.Reason) map[gri
 	for _, segments := range v.iteratePickups(v.planPickups(plan.Options{}).Steps) {
 		// A mark beside the pickup is the likeliest to matter.
 		adjacent := v.Draft.ListUnprovedOpens(segments)
-		mark := marks[max(0, slices.IndexFunc(marks, func(sw grid.SwitchIndex) bool { return slices.Contains(adjacent, sw) }))]
+		mark := marks[max(0, slices.IndexFunc(marks,
+			func(sw grid.SwitchIndex) bool { return slices.Contains(adjacent, sw) }))]
 		for _, segment := range segments {
 			if id := v.Model.Switches[mark].ID; slices.Contains(waiting, segment) {
 				blamed[segment] = plan.Reason{Segment: segment, Cause: causeOpenMark, MarkedSwitch: id,
-					Detail: fmt.Sprintf("its supply is safe only if %s is open, and no reading or person has confirmed that mark", id)}
+					Detail: fmt.Sprintf("its supply is safe only if %s is open, and no reading or "+
+						"person has confirmed that mark", id)}
 			}
 		}
 	}

@@ -82,7 +82,8 @@ func (v *planView) blameReservations(reasons map[grid.SegmentIndex]plan.Reason) 
 	v.ignoresOrders = false
 	for segment, reason := range reasons {
 		isSame := func(other plan.Reason) bool { return other.Segment == segment }
-		if (reason.Cause == plan.CauseLimit || reason.Cause == plan.CauseAllowance) && !slices.ContainsFunc(unrestored, isSame) {
+		if (reason.Cause == plan.CauseLimit || reason.Cause == plan.CauseAllowance) &&
+			!slices.ContainsFunc(unrestored, isSame) {
 			reason.Cause = causeOrder
 			reason.Detail = "with the load that is reserved for an open switching order, " + reason.Detail
 			reasons[segment] = reason
