@@ -44,3 +44,28 @@ These were rejected by reading, and not built.
 
 `IsOpenMarkContradicted` stays in admission. It covers a false attestation and a close with no mark, which no
 announced position does.
+
+## Cost
+
+`fenmark bench hurricane --mode simulate --runs 2 --seed 530001`, on a shared machine. The second row is main with every
+change of the same day, so it does not isolate this one.
+
+| Code | restore_s p50, p90 | Avoidable minutes | Worst stranded kW | Needless operations for each momentary outage |
+| --- | --- | --- | --- | --- |
+| `ec8eac45` | 28.3, 61.3 | 1.19% | 11,140 | 0.037 |
+| With possible positions | 27.8, 59.0 | 1.12% | 11,120 | 0.053 |
+
+`ice-days` and the operators' writes were not measured.
+
+## Open
+
+- **`order-tie-leaves-zone-unproved`.** An order's tie is a second possible supply, so an undirected indicator gets no
+  direction, and a healthy zone needs a line test or a repair report. The other feeder's unbroken supply proves that the
+  tie was open. To use that, the count must await that feeder's reports, or the late report of a loop's second trip would
+  clear a fault. That was not built.
+- **`late-open-mark-needs-needless-attestation`.** Only readings after a mark prove it. If an outage precedes a late mark,
+  the earlier difference of the voltages is not used.
+- The count rule and lateral incidents read an order's positions, but still take an open mark as open. A sensor behind an
+  early mark makes both sides suspects by an older rule. With none, the far side has no switch that automation could close.
+- A tag behind an open mark and a closed motor switch keeps the near side dead with the cause `close_refused`. The planner
+  does not open that motor switch.
