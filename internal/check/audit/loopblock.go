@@ -54,7 +54,8 @@ func (r *replay) mayLieOnLoop(index grid.SwitchIndex, t time.Duration) bool {
 	return suppliedCount == len(sides)
 }
 
-// isAnnouncedClosedAt reports a switch under an open order at time t, or with a closed mark that no open one has replaced.
+// isAnnouncedClosedAt reports a switch under an open order at time t, or with a closed mark that no open one
+// has replaced.
 func (d *runData) isAnnouncedClosedAt(index grid.SwitchIndex, t time.Duration) bool {
 	operations := &d.timeline.operations
 	return slices.ContainsFunc(operations.steps, func(step *orderStep) bool {

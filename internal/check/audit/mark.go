@@ -52,7 +52,8 @@ func (o *operations) collectMarks(d *runData) {
 			w := &write{sentAt: record.SentT, answeredAt: record.T, isAccepted: true}
 			for _, step := range steps[record.ID] {
 				step.end = record.T
-				o.marks = append(o.marks, positionMark{w, step.index, !d.history.isClosedAt(step.index, record.SentT), true})
+				o.marks = append(o.marks, positionMark{w, step.index,
+					!d.history.isClosedAt(step.index, record.SentT), true})
 			}
 			delete(steps, record.ID)
 		}

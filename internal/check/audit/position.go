@@ -95,12 +95,13 @@ func (r *replay) findMissingOpen(index grid.SwitchIndex) (positionChange, bool) 
 // isBlownUnsensed reports an open recloser with no controller whose lateral has had no witness since it opened.
 // The readings then show only that some device has blown. A fuse needs no history, since a tag blocks its zone.
 func (r *replay) isBlownUnsensed(index grid.SwitchIndex) bool {
-	return !r.isFuse(index) && slices.ContainsFunc(r.model.Switches[index].Segments[:], func(side grid.SegmentIndex) bool {
-		return r.segments[side].parent == index &&
-			!slices.ContainsFunc(r.collectComponent(side, &variant{}), func(segment grid.SegmentIndex) bool {
-				return r.hasWitness(segment, r.switches[index].movedAt)
-			})
-	})
+	return !r.isFuse(index) && slices.ContainsFunc(r.model.Switches[index].Segments[:],
+		func(side grid.SegmentIndex) bool {
+			return r.segments[side].parent == index &&
+				!slices.ContainsFunc(r.collectComponent(side, &variant{}), func(segment grid.SegmentIndex) bool {
+					return r.hasWitness(segment, r.switches[index].movedAt)
+				})
+		})
 }
 
 // isAttestedByTag reports an open fuse that lies above a tag in its zone, and was open when that tag was requested.
@@ -190,9 +191,10 @@ func (r *replay) comparePositionsAt(h positionHistory, t time.Duration) (segment
 	for _, change := range h {
 		for _, side := range r.model.Switches[change.index].Segments {
 			if !slices.Contains(segments, side) {
-				segments = append(segments, r.collectSegments(side, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-					return wasClosed(index) || isClosed(index)
-				})...)
+				segments = append(segments, r.collectSegments(side,
+					func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+						return wasClosed(index) || isClosed(index)
+					})...)
 			}
 		}
 	}
@@ -238,7 +240,8 @@ func isSameSupply(h positionHistory, segment grid.SegmentIndex, real, other []*t
 		return slices.Equal(a.listPath(segment), b.listPath(segment)) &&
 			!slices.ContainsFunc(h, func(change positionChange) bool {
 				sides := a.model.Switches[change.index].Segments
-				return change.isClosed && !a.crosses(change.index) && a.contains(sides[grid.From]) && a.contains(sides[grid.To])
+				return change.isClosed && !a.crosses(change.index) && a.contains(sides[grid.From]) &&
+					a.contains(sides[grid.To])
 			})
 	})
 }

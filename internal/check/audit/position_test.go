@@ -20,13 +20,16 @@ func runPositionCases(t *testing.T, segment string, cases []positionCase) {
 			s := c.audit(t)
 			i := slices.IndexFunc(s.Stranded, func(dead DeadSegment) bool { return dead.Segment == segment })
 			if i < 0 {
-				t.Fatalf("stranded = %+v, blocked = %+v; expected segment %q to be stranded", s.Stranded, s.Blocked, segment)
+				t.Fatalf("stranded = %+v, blocked = %+v; expected segment %q to be stranded", s.Stranded, s.Blocked,
+					segment)
 			}
 			isLate := slices.ContainsFunc(s.Violations, func(v Violation) bool {
 				return v.Kind == TimeLimit && slices.Contains(v.Elements, segment)
 			})
-			if isExcused := s.Stranded[i].Undecidable == UnprovedPosition; isExcused != (c.promise != 0) || isLate == isExcused {
-				t.Fatalf("stranded = %+v, violations = %v; expected an excuse by promise %d", s.Stranded, s.Violations, c.promise)
+			if isExcused := s.Stranded[i].Undecidable == UnprovedPosition; isExcused != (c.promise != 0) ||
+				isLate == isExcused {
+				t.Fatalf("stranded = %+v, violations = %v; expected an excuse by promise %d", s.Stranded,
+					s.Violations, c.promise)
 			}
 			if c.promise != 0 && s.Counterexamples[0].Promise != c.promise {
 				t.Errorf("counterexample = %+v, expected promise %d", s.Counterexamples[0], c.promise)
@@ -39,7 +42,8 @@ var (
 	markLateralOpen = makeOperation(3, `"mark_switch", "switches": ["fx"], "mode": "open"`)
 	// sensorOnLateral adds a controller behind the lateral x of addLateral.
 	sensorOnLateral = []string{
-		`{"id": "sub2"}`, `{"id": "sub2"}, {"id": "y"}`, `{"id": "cbB",`, `{"id": "sy", "from": "x", "to": "y"}, {"id": "cbB",`,
+		`{"id": "sub2"}`, `{"id": "sub2"}, {"id": "y"}`, `{"id": "cbB",`,
+		`{"id": "sy", "from": "x", "to": "y"}, {"id": "cbB",`,
 	}
 )
 
@@ -151,7 +155,8 @@ func TestOnlyTheHolderAttestsForATagBehindAnOpenMark(t *testing.T) {
 		{"no tag", 0, run("")},
 		{"tag", 1, run("11.5 tag_confirmed x\n", tag)},
 		{"an operator's release", 1, run("11.5 tag_confirmed x\n20.1 operator 2\n", tag, release)},
-		{"tag is released", 0, run("11.5 tag_confirmed x\n40 tag_released x\n", strings.Replace(tag, "}", `, "for_s": 29}`, 1))},
+		{"tag is released", 0, run("11.5 tag_confirmed x\n40 tag_released x\n",
+			strings.Replace(tag, "}", `, "for_s": 29}`, 1))},
 	})
 	attested := run("11.5 tag_confirmed x\n", tag)
 	attested.network = addLateral("a4", fuse)

@@ -67,7 +67,8 @@ func (s *region) canRefute(h positionHistory, refuted []positionHistory) bool {
 				continue
 			}
 			histories := slices.DeleteFunc(dead.listPositionHistories(), func(other positionHistory) bool {
-				return slices.ContainsFunc(refuted, func(known positionHistory) bool { return slices.Equal(known, other) })
+				return slices.ContainsFunc(refuted,
+					func(known positionHistory) bool { return slices.Equal(known, other) })
 			})
 			if proof := searchPathsSafeIn(dead, histories, true); proof.results[0].path != nil || proof.isAbandoned() {
 				return true

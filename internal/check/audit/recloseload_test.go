@@ -17,21 +17,25 @@ func TestPathNeedsRoomOnlyForTheColdLoadOfOneCheckedReclose(t *testing.T) {
 		network []string
 		reason  string
 	}{
-		"no reclosing":               {limitFeederB(3500), ""},
-		"the backup recloses":        {slices.Concat(limitFeederB(3500), equip("cbB", long)), `feeder "B" at 400`},
-		"another source recloses":    {slices.Concat(limitFeederB(3500), equip("cbC", long)), ""},
-		"only the pickup is behind":  {slices.Concat(limitFeederB(3500), equip("tieB", `"kind": "recloser", `+long)), ""},
-		"each shot supplies":         {slices.Concat(limitFeederB(3500), equip("cbB", short+`, "line_test": false`)), ""},
+		"no reclosing":            {limitFeederB(3500), ""},
+		"the backup recloses":     {slices.Concat(limitFeederB(3500), equip("cbB", long)), `feeder "B" at 400`},
+		"another source recloses": {slices.Concat(limitFeederB(3500), equip("cbC", long)), ""},
+		"only the pickup is behind": {slices.Concat(limitFeederB(3500),
+			equip("tieB", `"kind": "recloser", `+long)), ""},
+		"each shot supplies": {slices.Concat(limitFeederB(3500),
+			equip("cbB", short+`, "line_test": false`)), ""},
 		"failed tests add up":        {slices.Concat(limitFeederB(3500), equip("cbB", short)), `feeder "B" at 390`},
 		"a sibling recloses":         {slices.Concat(throughC("6000"), equip("cbA", long)), ""},
 		"two feeders, one at a time": {slices.Concat(throughC("5500"), equip("cbA", long), equip("cbC", long)), ""},
-		"the source lacks room":      {slices.Concat(throughC("5000"), equip("cbC", long)), "no path is within the limits"},
+		"the source lacks room": {slices.Concat(throughC("5000"), equip("cbC", long)),
+			"no path is within the limits"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			script := isolation + "10.1 lockout cbA\n10.9 close cbA\n"
 			s := story{network: test.network, settings: steepRamp, script: script}.audit(t)
 			expectBlocked(t, s, "a4", test.reason)
-			isLate := slices.ContainsFunc(s.Violations, func(v Violation) bool { return slices.Contains(v.Elements, "a4") })
+			isLate := slices.ContainsFunc(s.Violations,
+				func(v Violation) bool { return slices.Contains(v.Elements, "a4") })
 			if isLate != (test.reason == "") {
 				t.Errorf("violations = %v, expected a4 to be late only if it is not blocked", s.Violations)
 			}
@@ -43,6 +47,7 @@ func TestRecloseThatOverloadsAfterAPickupIsStillAViolation(t *testing.T) {
 	runPromiseCases(t, Ratings, []promiseCase{{"reclose", `closing switch "cbB"`, story{
 		network:  slices.Concat(limitFeederB(2500), equip("cbB", `"reclose_s": [15]`)),
 		settings: `"load": {"cold_load": {"factor": 2, "ramp_s": 10}}`,
-		script:   isolation + "10.5 open sA3\n11 close tieB\n30 fault b1\n30.1 trip cbB\n31 fault_cleared b1\n45.5 reclose cbB",
+		script: isolation + "10.5 open sA3\n11 close tieB\n" +
+			"30 fault b1\n30.1 trip cbB\n31 fault_cleared b1\n45.5 reclose cbB",
 	}}})
 }

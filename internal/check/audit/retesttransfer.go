@@ -63,7 +63,8 @@ func (s *safeSearch) findTesterThrough(
 			side = s.model.Switches[tester].Across(side)
 			continue
 		}
-		found := retest{attempt{index: tester, target: side, isTest: true}, map[grid.SwitchIndex]bool{moved.root: false, tie: true}}
+		found := retest{attempt{index: tester, target: side, isTest: true},
+			map[grid.SwitchIndex]bool{moved.root: false, tie: true}}
 		transferred := *s.pathSearch
 		transferred.feeder, transferred.transfer = feeder, found.transfer
 		return found, s.mayInterrupt(s.listInterrupted(found)) && transferred.isRetestWithinLimits(found, closer)

@@ -34,7 +34,8 @@ func (s *safeSearch) findSilentSourceCounterexample() *Counterexample {
 	return &Counterexample{
 		Kind: SilentSource, T: s.now.Seconds(), Steps: s.listSteps(nil), Promise: ForbiddenMove.GetPromise(),
 		OpenedSource: SourceTime{s.model.Sources[state.lastSource].ID, state.outage.start.Seconds()},
-		Violation:    fmt.Sprintf("segment %q, which a person de-energized, is energized", s.model.SegmentID(segments[i])),
+		Violation: fmt.Sprintf("segment %q, which a person de-energized, is energized",
+			s.model.SegmentID(segments[i])),
 	}
 }
 

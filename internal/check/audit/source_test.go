@@ -131,9 +131,11 @@ func TestLostSourceIsUndecidableOnlyWhileNoSwitchOnItsBusCanReport(t *testing.T)
 	}{
 		"both breakers are silent": {story{events: silence(both), script: loss}, true},
 		"one reports":              {story{events: silence(`"cbA"`), script: loss}, false},
-		"they are only stuck":      {story{events: makeEvent("switch_stuck", `"switches": [`+both+`]`), script: loss}, false},
-		"silent after the report":  {story{events: silence(both), script: "10 source_lost t1\n16 failure_start 0"}, false},
-		"heard again":              {story{events: silence(both), script: loss + "40 failure_end 0"}, false},
+		"they are only stuck": {story{events: makeEvent("switch_stuck", `"switches": [`+both+`]`),
+			script: loss}, false},
+		"silent after the report": {story{events: silence(both), script: "10 source_lost t1\n16 failure_start 0"},
+			false},
+		"heard again": {story{events: silence(both), script: loss + "40 failure_end 0"}, false},
 		"heard briefly": {story{
 			events: silence(both) + ", " + silence(both), script: loss + "20 failure_end 0\n21 failure_start 1",
 		}, false},
@@ -143,7 +145,8 @@ func TestLostSourceIsUndecidableOnlyWhileNoSwitchOnItsBusCanReport(t *testing.T)
 		s := c.audit(t)
 		isLate := slices.ContainsFunc(s.Violations, func(v Violation) bool { return slices.Contains(v.Elements, "a4") })
 		if isLate == c.isExcused || (s.UndecidableKW > 0) != c.isExcused {
-			t.Errorf("%s: violations = %v and stranded = %+v, expected an excuse: %t", name, s.Violations, s.Stranded, c.isExcused)
+			t.Errorf("%s: violations = %v and stranded = %+v, expected an excuse: %t", name, s.Violations,
+				s.Stranded, c.isExcused)
 		}
 	}
 }

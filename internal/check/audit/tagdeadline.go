@@ -132,7 +132,8 @@ func (r *replay) checkBlocksEnd() {
 		unavailable := unite(d.timeline.switches[index].inoperable, d.timeline.majority.unreachable)
 		if device := &d.model.Switches[index]; device.BatteryS > 0 && !device.LineTest {
 			// Its battery may empty, and then only a block that is already set lets a close supply it.
-			dead := unite(deadPeriods[device.Segments[grid.From]]).intersect(unite(deadPeriods[device.Segments[grid.To]]))
+			from, to := deadPeriods[device.Segments[grid.From]], deadPeriods[device.Segments[grid.To]]
+			dead := unite(from).intersect(unite(to))
 			unavailable = unite(unavailable, dead.intersect(d.history.findClosedWithin(index, interval{0, forever})))
 		}
 		for _, period := range periods {
@@ -184,7 +185,8 @@ func (d *runData) listIgnoredMoves(index grid.SwitchIndex) (moves []*trace.Recor
 	for _, sightings := range d.timeline.operations.sightings {
 		position := trace.PositionOf(!d.history.isClosedAt(index, sightings[0].T))
 		first := slices.IndexFunc(sightings, func(s *trace.Record) bool {
-			return s.State == trace.PlanRunning && slices.Contains(s.Steps, trace.SwitchPosition{Switch: id, Position: position})
+			return s.State == trace.PlanRunning &&
+				slices.Contains(s.Steps, trace.SwitchPosition{Switch: id, Position: position})
 		})
 		if first < 0 || !stuck.contains(sightings[first].T) {
 			continue

@@ -13,13 +13,14 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// The operator attests only after the end of a case. An earlier attestation would also end a needless wait, and hide it.
+// The operator attests only after the end of a case. An earlier attestation would also end a needless wait, and
+// hide it.
 
 // maxAttestationRounds is how many successive next actions a wait may need.
 const maxAttestationRounds = 4
 
-// followNextActions continues a case that ends with waits beside unproved positions. In each round, the operator carries
-// out their next actions, and another quiet end follows. It returns the failures of those rounds.
+// followNextActions continues a case that ends with waits beside unproved positions. In each round, the
+// operator carries out their next actions, and another quiet end follows. It returns the failures of those rounds.
 func (c *Case) followNextActions(ctx context.Context, outcome *Outcome) (failures []*Failure, err error) {
 	for round := 0; ; round++ {
 		next, hasAction := c.extendScenario(), false
@@ -28,7 +29,8 @@ func (c *Case) followNextActions(ctx context.Context, outcome *Outcome) (failure
 			switch {
 			case !audit.AwaitsOperator(dead.Undecidable):
 			case outage.NextAction.GetText() != "" && dead.AwaitsTagHolder:
-			case round < maxAttestationRounds && next.addNextAction(outage.NextAction, c.Scenario.DurationS, outcome.Records):
+			case round < maxAttestationRounds &&
+				next.addNextAction(outage.NextAction, c.Scenario.DurationS, outcome.Records):
 				hasAction = true
 			default:
 				failures = append(failures, &Failure{KindStranded, fmt.Sprintf(
@@ -74,7 +76,8 @@ func (c *Case) addNextAction(action *fenmarkv1.NextAction, atS float64, records 
 		return false
 	}
 	if c.isClosedAfter(action.Switch, records) {
-		e.Action, e.Bus, e.Switches, e.Mode = scenario.ActionMarkSwitch, "", []string{action.Switch}, scenario.PositionClosed
+		e.Action, e.Bus, e.Switches, e.Mode = scenario.ActionMarkSwitch, "", []string{action.Switch},
+			scenario.PositionClosed
 	}
 	if !slices.ContainsFunc(c.Scenario.Events, func(other scenario.Event) bool { return reflect.DeepEqual(other, e) }) {
 		c.Scenario.Events = append(c.Scenario.Events, e)

@@ -114,12 +114,14 @@ func TestPlantConfirmsEachKindOfPositionHistory(t *testing.T) {
 		"tag": {"a5", pullAndMark + `, {"at_s": 7, "type": "tag", "bus": "x"}`, 1},
 		"blown recloser": {"a5", `{"at_s": 1, "type": "fault", "bus": "x"}, {"at_s": 7, "type": "tag", "bus": "x"},
 			{"at_s": 2, "type": "operator", "action": "mark_switch", "switches": ["bx"], "mode": "open"}`, 1},
-		"ordered close": {"b1", `{"at_s": 0, "type": "manual_switch", "switches": ["bx"], "position": "open"}, ` + order, 3},
+		"ordered close": {"b1", `{"at_s": 0, "type": "manual_switch", "switches": ["bx"], "position": "open"}, ` +
+			order, 3},
 	} {
 		c := makeLateralCase(t, test.trunk, test.events)
 		records, summary := runWaiting(t, c)
 		if len(summary.Counterexamples) != 1 || summary.Counterexamples[0].Promise != test.promise {
-			t.Errorf("%s: counterexamples = %+v, expected one of promise %d", name, summary.Counterexamples, test.promise)
+			t.Errorf("%s: counterexamples = %+v, expected one of promise %d", name, summary.Counterexamples,
+				test.promise)
 		}
 		if failure := c.findUnconfirmed(summary, records); failure != nil {
 			t.Errorf("%s: %v", name, failure)

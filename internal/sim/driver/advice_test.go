@@ -20,9 +20,11 @@ func TestAdviceAttestsOnlyATrueOpenMark(t *testing.T) {
 				return &fenmarkv1.WriteResponse{}
 			}
 			next := &fenmarkv1.NextAction{Kind: fenmarkv1.NextAction_KIND_RELEASE_HOLD, Bus: "x", Switch: "m"}
-			return &fenmarkv1.ListOutagesResponse{Segments: []*fenmarkv1.DeadSegment{{Cause: causeOpenMark, NextAction: next}}}
+			return &fenmarkv1.ListOutagesResponse{Segments: []*fenmarkv1.DeadSegment{{Cause: causeOpenMark,
+				NextAction: next}}}
 		}
-		h.ObserveRecord(0, trace.Record{Type: trace.TypeSwitch, Switch: "m", Position: position, Cause: trace.CauseManual})
+		h.ObserveRecord(0, trace.Record{Type: trace.TypeSwitch, Switch: "m", Position: position,
+			Cause: trace.CauseManual})
 		h.runUntil(3)
 		assertEqual(t, "releases", len(filterRequests[*fenmarkv1.ReleaseHoldRequest](h)), expectedCount)
 		assertEqual(t, "records of attestations", len(h.filterRecords(trace.TypeAttested)), expectedCount)

@@ -24,7 +24,8 @@ type SlowReport struct {
 // MakeRecord returns the report's trace record.
 func (s SlowReport) MakeRecord(model *grid.Model) trace.Record {
 	return trace.Record{
-		T: s.RecordedAt, Type: trace.TypeReportDelayed, Switch: model.Switches[s.Switch].ID, SentT: s.SentAt, Delay: s.Delay,
+		T: s.RecordedAt, Type: trace.TypeReportDelayed, Switch: model.Switches[s.Switch].ID, SentT: s.SentAt,
+		Delay: s.Delay,
 	}
 }
 
@@ -35,7 +36,8 @@ func (r *Radio) noteDelivery(p *packet, delay time.Duration) {
 	}
 	sender := r.getController(p.from.Index())
 	if p.sequence != sender.deliveredSequence && delay > maxUnrecordedDelay {
-		r.slowReports = append(r.slowReports, SlowReport{Switch: grid.SwitchIndex(p.from.Index()), SentAt: p.sentAt, Delay: delay})
+		r.slowReports = append(r.slowReports,
+			SlowReport{Switch: grid.SwitchIndex(p.from.Index()), SentAt: p.sentAt, Delay: delay})
 	}
 	sender.deliveredSequence = p.sequence
 }

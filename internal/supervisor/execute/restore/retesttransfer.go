@@ -52,7 +52,8 @@ func (v *planView) findTransferToTester(suspect grid.SegmentIndex) (opened, tie 
 	}
 	for _, joint := range v.Model.Segments[suspect].Switches {
 		supply := v.Model.Switches[joint].Across(suspect)
-		if v.Draft.IsDead(supply) || !v.isJoint(joint) || v.Draft.HasDefect(joint, true) || len(v.listTesters(supply)) > 0 {
+		if v.Draft.IsDead(supply) || !v.isJoint(joint) || v.Draft.HasDefect(joint, true) ||
+			len(v.listTesters(supply)) > 0 {
 			continue
 		}
 		for _, opened := range slices.Clone(v.Walker.FindSupplyPath(v.Draft.IsClosed, supply)) {
