@@ -40,6 +40,9 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [reclose-blocks](reclose-blocks.md) | Blocking reclosing for tags, waiting for the lockout, and what ordinary equipment still breaks. |
 | [dead-times](dead-times.md) | When to pick up load in a reclosing sequence, the designs that lost, and what keeps the storms from their targets. |
 | [per-phase-limits](per-phase-limits.md) | The per-phase load flow, and which cases the limit check solves. |
+| [possible-positions](possible-positions.md) | One answer for the positions of a switch, and what proves an open mark. |
+| [validated-verdicts](validated-verdicts.md) | One function lowers a verdict, with a proof. |
+| [indistinguishable-faults](indistinguishable-faults.md) | Faults that the readings do not locate, with their two histories. |
 
 ## Replication and the replica's runtime
 
@@ -65,6 +68,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [diverged-log](diverged-log.md) | A diverged replica sets its log aside, and rejoins. |
 | [sites](sites.md) | The voter, the takeover and its fencing, narrow links and rolling upgrades. |
 | [group](group.md) | Changing the group while it runs, and what a review of the takeover found. |
+| [history-ids](history-ids.md) | Telling two histories of one term apart. |
+| [remaining-losses](remaining-losses.md) | The ways to lose an acknowledged write that remain. |
 
 ## Field link
 
@@ -128,6 +133,10 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [review-of-the-last-changes](review-of-the-last-changes.md) | An independent review with doctored traces and shifted regression cases, and of the claims that a failure is unavoidable. |
 | [review-of-the-relaxed-checks](review-of-the-relaxed-checks.md) | An independent review of wider exemptions and of the riskiest changes, with four defects. |
 | [review-of-protocols](review-of-protocols.md) | An independent review of diverged logs, dead closes and the adapter. |
+| [unproved-positions-in-the-audit](unproved-positions-in-the-audit.md) | When a wait beside an open mark or an order is undecidable. |
+| [conflicts-in-the-fault-test](conflicts-in-the-fault-test.md) | Further demands that no supervisor can meet together. |
+| [release-under-the-corrected-checks](release-under-the-corrected-checks.md) | What the corrected checks gained, and what the product did. |
+| [review-of-corrected-checks](review-of-corrected-checks.md) | An independent review of each change to a checker. |
 
 ## Bugs
 

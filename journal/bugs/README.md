@@ -8,9 +8,13 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [abort-says-held-but-energizes](abort-says-held-but-energizes.md) | `plans abort` promised a hold that a released close defeated |
 | [aborted-return-closes-anyway](aborted-return-closes-anyway.md) | After an aborted return, a new plan closed the cancelled switch |
 | [absent-replica-hides-stalled-leader](absent-replica-hides-stalled-leader.md) | With a replica down, a leader that cannot commit keeps leading |
+| [adapter-leads](adapter-leads.md) | Smaller faults of the adapter |
+| [adapter-misses-outage](adapter-misses-outage.md) | The adapter missed an outage, and kept its history |
+| [adapter-restart-closes-onto-shown-fault](adapter-restart-closes-onto-shown-fault.md) | After an adapter's restart, a tie closed onto a shown fault |
 | [admin-token-lockout](admin-token-lockout.md) | Ctrl-C during `token add admin` locked the administrator out |
 | [advice-checks-only-first-manual-tie](advice-checks-only-first-manual-tie.md) | The next action checked only the first manual tie |
 | [advice-closes-manual-tie-onto-tag](advice-closes-manual-tie-onto-tag.md) | The next action closed a manual tie onto a tag |
+| [advised-closes-exceed-allowance](advised-closes-exceed-allowance.md) | Two advised closes by hand exceeded the utility's allowance together |
 | [advised-hand-close-assumes-line-test](advised-hand-close-assumes-line-test.md) | The check of a close by hand relied on a line test |
 | [advised-open-refused-by-proposed-plan](advised-open-refused-by-proposed-plan.md) | The advised open was refused, since a proposed plan held it |
 | [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
@@ -19,8 +23,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
 | [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
+| [allowance-ignores-order](allowance-ignores-order.md) | A close exceeded a load allowance through the switch of an order |
 | [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks |
 | [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late behind one slow datagram (open) |
+| [attach-ignores-group](attach-ignores-group.md) | `attach` panicked once an added replica led, and joined a live cluster through its voter |
 | [audit-blames-commands-and-tags](audit-blames-commands-and-tags.md) | The audit reported five kinds of violation that were none |
 | [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
 | [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
@@ -29,14 +35,18 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [audit-matches-open-request-twice](audit-matches-open-request-twice.md) | The auditor required a hold that a person's close had ended |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
+| [backup-copies-incomplete-history](backup-copies-incomplete-history.md) | A backup replaced a complete history with an almost empty one |
 | [backup-isolation](backup-isolation.md) | The causes of late isolation, and opens behind a boundary that may be stuck |
 | [backup-lockout-starts-grant-open](backup-lockout-starts-grant-open.md) | A grant opened a motor switch during a shot |
 | [backup-needs-leaders-history](backup-needs-leaders-history.md) | `admin backup` saved no history while the leader's was damaged |
 | [backup-open-delays-restoration](backup-open-delays-restoration.md) | A backup open made restoration miss 30 s |
 | [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stayed off normal after all repairs |
+| [bad-indicator-clears-fault](bad-indicator-clears-fault.md) | The flag of an indicator that was marked bad cleared a fault |
 | [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | An indicator that was marked bad stranded healthy load |
 | [bad-indicator-on-side-branch](bad-indicator-on-side-branch.md) | A bad indicator made its branch a suspect of every trip on the feeder |
+| [blocks-outlast-their-close](blocks-outlast-their-close.md) | Automation kept the reclosing of a healthy feeder blocked |
 | [blown-fuse-raises-no-alarm](blown-fuse-raises-no-alarm.md) | A blown fuse raised no alarm if another lay further down the feeder |
+| [blown-fuses-not-listed](blown-fuses-not-listed.md) | Blown fuses were missing from the outages |
 | [branch-current-never-measured](branch-current-never-measured.md) | A sectionalizer's excess current was never measured |
 | [breaker-cycles-during-return](breaker-cycles-during-return.md) | A return to normal repeated a close that had no supply |
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
@@ -48,10 +58,13 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [certificates-from-a-clock-that-was-ahead](certificates-from-a-clock-that-was-ahead.md) | Certificates from a clock that was years ahead locked operators out |
 | [change-model-errors-lack-refusal](change-model-errors-lack-refusal.md) | `ChangeModel`'s errors lacked the `Refusal`, or its next action |
 | [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
+| [changed-substation-rejected-by-config](changed-substation-rejected-by-config.md) | `config.json` could not name a substation of a later model |
+| [checked-sense-time-does-not-work](checked-sense-time-does-not-work.md) | The `sense_ms` that `check` accepted did not work |
 | [clear-load-stays-off-after-backup-load-rises](clear-load-stays-off-after-backup-load-rises.md) | A failed line test beside a silent switch kept healthy load off |
 | [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
 | [cleared-lateral-becomes-suspect](cleared-lateral-becomes-suspect.md) | A cleared lateral with no sensor became a suspect again |
 | [clients-keep-trusting-retired-authority](clients-keep-trusting-retired-authority.md) | Clients kept trusting a retired authority |
+| [close-onto-bolted-fault-shows-no-voltage](close-onto-bolted-fault-shows-no-voltage.md) | Closes onto a bolted fault were repeated without end |
 | [close-released-to-replaced-cabinet](close-released-to-replaced-cabinet.md) | A close that was released to a replaced cabinet counted as a failed line test |
 | [close-through-live-line-tag](close-through-live-line-tag.md) | An automatic close drew its supply through a tagged segment |
 | [closed-mark-clears-outage-behind-silent-indicator](closed-mark-clears-outage-behind-silent-indicator.md) | A closed mark clears an outage behind a silent indicator |
@@ -76,6 +89,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [console-history-view](console-history-view.md) | The history view lost clicks, hid failures and misread filters |
 | [console-leftover-messages](console-leftover-messages.md) | The console kept messages that were no longer true |
 | [console-misstates-return](console-misstates-return.md) | The console promised moves that a return does not make |
+| [console-omits-what-it-knows](console-omits-what-it-knows.md) | Five answers of the console were false or incomplete |
 | [console-overstates-radio-outage](console-overstates-radio-outage.md) | A radio outage of 14 s was shown as 33 s |
 | [console-reason-reverses-line](console-reason-reverses-line.md) | A tag's reason could reverse the rest of an audit line |
 | [console-repair-queue-misstates-gain](console-repair-queue-misstates-gain.md) | The repair queue misstated what a repair restores |
@@ -83,17 +97,22 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [controller-needs-both-gateways-at-boot](controller-needs-both-gateways-at-boot.md) | A controller exited if one of its two gateways had no route at boot |
 | [copied-manifest-locks-out-admin](copied-manifest-locks-out-admin.md) | A restore with a replica's manifest locked the administrator out |
 | [corrected-forecast-blocks-restoration](corrected-forecast-blocks-restoration.md) | One mistyped forecast disabled restoration, even after its correction |
+| [corrected-mark-settles-order-step](corrected-mark-settles-order-step.md) | A corrected mark left an order's step settled |
 | [correction-invents-incident](correction-invents-incident.md) | A corrected outage got a new incident |
 | [counterexample-steps-break-nothing](counterexample-steps-break-nothing.md) | The steps of a counterexample broke nothing on the plant |
 | [crash-restart-forgets-fault](crash-restart-forgets-fault.md) | New cabinets erased part of a located fault |
 | [crash-restart-invents-faults](crash-restart-invents-faults.md) | New cabinets made healthy segments faulted |
 | [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | A segment behind a possible trip stays listed as held after its feeder returns |
 | [damaged-history-fails-client](damaged-history-fails-client.md) | One damaged history failed the command |
+| [damaged-old-entry-causes-crash-loop](damaged-old-entry-causes-crash-loop.md) | One flipped bit in a deleted entry ended a replica at every start |
+| [damaged-snapshot-stalls-start](damaged-snapshot-stalls-start.md) | A damaged snapshot kept a replica silent for 16 s for each megabyte |
 | [delayed-gateway-alarm-flaps](delayed-gateway-alarm-flaps.md) | A gateway that was 100 ms behind raised its alarm only now and then |
 | [delayed-gateway-still-used](delayed-gateway-still-used.md) | A gateway that was seconds behind stayed in use |
+| [delayed-report-clears-later-lateral-fault](delayed-report-clears-later-lateral-fault.md) | A delayed repair report cleared a later fault behind a fuse |
 | [delayed-reports-shift-outage](delayed-reports-shift-outage.md) | Delayed reports shifted an outage in the report |
 | [delayed-substation-link-never-rerouted](delayed-substation-link-never-rerouted.md) | A leader whose link to one substation was delayed let every command expire |
 | [delayed-write-commits-after-refusal](delayed-write-commits-after-refusal.md) | A refused close ran later |
+| [dialog-keeps-old-effect](dialog-keeps-old-effect.md) | A dialog confirmed an effect that no longer held |
 | [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
 | [distant-leader-hands-over-late](distant-leader-hands-over-late.md) | A distant leader kept leading for 11 s after the others' field links had returned |
 | [diverged-manifest-leader-refuses-writes](diverged-manifest-leader-refuses-writes.md) | A replica that refused every token stayed leader |
@@ -104,6 +123,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [doubtful-fuse-blamed-on-radio](doubtful-fuse-blamed-on-radio.md) | An outage behind two fuses was blamed on the radio |
 | [dropped-events-tighten-verdicts](dropped-events-tighten-verdicts.md) | Dropping events made verdicts stricter |
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
+| [earlier-events-strand-healthy-zones](earlier-events-strand-healthy-zones.md) | Earlier events left healthy zones unproved |
 | [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
 | [early-cut-divides-retest](early-cut-divides-retest.md) | An early cut divided the segments of a running retest |
@@ -111,14 +131,21 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
 | [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
 | [early-mark-erases-unproved-verdict](early-mark-erases-unproved-verdict.md) | An early closed mark erases an unproved verdict |
+| [early-open-mark-exposes-next-zone-tag](early-open-mark-exposes-next-zone-tag.md) | After an early open mark, automation energized a tag behind the next controller |
 | [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) | Two marks of a fuse left its fault unlisted |
+| [early-open-mark-overloads-backup](early-open-mark-overloads-backup.md) | A close after an early open mark overloaded a feeder, or could energize a fault |
+| [early-open-mark-shows-live-lateral-dead](early-open-mark-shows-live-lateral-dead.md) | A live lateral was called dead after an early open mark |
 | [early-tie-mark-hides-later-fault](early-tie-mark-hides-later-fault.md) | An early closed mark of a tie hides a later fault |
+| [effects-omit-customers](effects-omit-customers.md) | Two effects counted too few customers |
 | [election-raises-carried-verdict](election-raises-carried-verdict.md) | An election briefly made a segment behind a silent recloser need a line test |
 | [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
 | [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
 | [empty-disk-never-recovers-on-slow-link](empty-disk-never-recovers-on-slow-link.md) | A replica with an empty disk never recovered over a slow link |
+| [empty-recloser-battery-keeps-feeder-dead](empty-recloser-battery-keeps-feeder-dead.md) | An empty recloser battery kept a feeder dead after its source returned |
 | [empty-witnesses-block-recovery](empty-witnesses-block-recovery.md) | A restarted bare majority waits if five witnesses have lost their disks |
 | [empty-witnesses-count-toward-recovery](empty-witnesses-count-toward-recovery.md) | Witnesses with empty disks completed a recovery quorum |
+| [ended-attestation-stays-on-tag](ended-attestation-stays-on-tag.md) | A tag listed an attestation that a later mark had ended |
+| [equipment-change-clears-fault](equipment-change-clears-fault.md) | A change of a switch's equipment cleared a fault |
 | [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
 | [exit-into-lateral-clears-trunk](exit-into-lateral-clears-trunk.md) | Current that ended at a lateral's fuse cleared a faulted trunk |
 | [failed-close-keeps-return](failed-close-keeps-return.md) | A transfer whose close failed did not withdraw the return to normal |
@@ -130,33 +157,47 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [failed-probe-counts-as-tested](failed-probe-counts-as-tested.md) | A probe that tested nothing counted as the one test |
 | [failed-recloser-clears-fault-behind-it](failed-recloser-clears-fault-behind-it.md) | A recloser that failed to trip cleared the fault behind it |
 | [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
+| [failed-test-extents-and-positions](failed-test-extents-and-positions.md) | Wrong extents of failed tests, and a closed switch proved open |
 | [failed-transfer-starts-no-pause](failed-transfer-starts-no-pause.md) | A transfer whose close failed started no pause |
+| [failed-write-exits-with-no-restart](failed-write-exits-with-no-restart.md) | systemd never restarted a program that had panicked |
 | [failover-clears-suspect-beside-silent-controller](failover-clears-suspect-beside-silent-controller.md) | A new leader counted a silent controller as a sensor |
 | [failover-discards-shared-load-floor](failover-discards-shared-load-floor.md) | After a failover, a returning meter discards measured load, and a pickup overloads the feeder |
 | [failover-forgets-load-of-dead-feeder](failover-forgets-load-of-dead-feeder.md) | After a failover, a tripped feeder of an overloaded source stayed dead |
+| [failover-forgets-source-losses](failover-forgets-source-losses.md) | A failover forgot ended losses of sources, or repeated one |
 | [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
 | [failover-reexamines-explained-passage](failover-reexamines-explained-passage.md) | A failover makes cleared segments suspect behind a marked fuse |
+| [false-fuse-alarms](false-fuse-alarms.md) | Intact fuses counted as blown |
+| [false-mark-of-candidate-exposes-tag](false-mark-of-candidate-exposes-tag.md) | A false open mark of a candidate recloser let automation energize a tag |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
 | [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
+| [fault-current-counts-as-load](fault-current-counts-as-load.md) | Fault current was logged as load |
 | [faults-behind-fuses](faults-behind-fuses.md) | Faults behind fuses |
 | [feeder-tags-exhaust-memory](feeder-tags-exhaust-memory.md) | Views of a feeder with many tags exhausted a replica's memory |
 | [finished-plan-stays-failed](finished-plan-stays-failed.md) | A plan whose steps were all reached stays `failed` |
+| [finished-takeover-blocks-tag](finished-takeover-blocks-tag.md) | After `finish-takeover`, a silent closed switch still blocked every tag behind it |
 | [first-forecast-arrives-late](first-forecast-arrives-late.md) | A run blamed the supervisor for a forecast that it had not received |
 | [first-format-copy-syncs-to-one-replica](first-format-copy-syncs-to-one-replica.md) | After an upgrade, an older copy revived a token through a single replica |
 | [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
 | [first-start-ignores-witnesses](first-start-ignores-witnesses.md) | Two initial disks started a second history |
+| [first-trip-opens-switches-before-reclose](first-trip-opens-switches-before-reclose.md) | A first trip started the isolation |
+| [flag-reset-holds-tripped-feeder](flag-reset-holds-tripped-feeder.md) | The later trips of a sequence counted as opens by hand |
+| [flipped-table-version-panics-replica](flipped-table-version-panics-replica.md) | One flipped bit in a table's footer panicked the replica |
 | [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answered `unknown` just after a new cluster was ready |
 | [forced-retire-erases-every-witness](forced-retire-erases-every-witness.md) | Key files from after `key retire --force` erased every controller's state |
 | [forecast-below-measured-load](forecast-below-measured-load.md) | A forecast below the measured load let a pickup overload a feeder |
+| [forecast-counts-as-measured-load](forecast-counts-as-measured-load.md) | A forecast counted as measured load, and relief dropped customers for it |
 | [forecast-future-step-applies-now](forecast-future-step-applies-now.md) | A forecast that starts in the future applied at once |
 | [forecast-raised-in-outage-excuses-cold-load](forecast-raised-in-outage-excuses-cold-load.md) | A feeder's live part confirmed a raised forecast for its dead part |
 | [forgotten-leader-replaces-secured-log](forgotten-leader-replaces-secured-log.md) | The leader of a forgotten term replaced acknowledged entries |
+| [forked-replica-blocks-proof](forked-replica-blocks-proof.md) | A forked replica that kept reporting ruled out another's recovery |
 | [full-remote-tie-hides-manual-supply](full-remote-tie-hides-manual-supply.md) | A remote tie with no headroom hid the advice for every other supply |
 | [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
 | [fuse-blown-just-before-trip-stays-unlisted](fuse-blown-just-before-trip-stays-unlisted.md) | A fuse that blew just before a trip stayed unlisted |
 | [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
 | [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |
 | [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that was pulled during another feeder's fault held nothing |
+| [fuse-saving-invents-avoided-minutes](fuse-saving-invents-avoided-minutes.md) | A fuse-saving trip earned avoided minutes |
+| [fuse-strands-load-after-takeover](fuse-strands-load-after-takeover.md) | After a takeover, one fuse kept healthy load dead until a patrol |
 | [fuse-trip-after-earlier-outage-counts-as-clear](fuse-trip-after-earlier-outage-counts-as-clear.md) | A crew was advised to replace a fuse onto its fault |
 | [fuse-trip-after-tie-mark-omits-segment](fuse-trip-after-tie-mark-omits-segment.md) | A blown fuse left a dead segment with no sensor unlisted |
 | [fuse-trip-at-operator-open](fuse-trip-at-operator-open.md) | A fuse that blew just before an operator's open was not listed |
@@ -170,6 +211,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [go-client-overwrites-key-header](go-client-overwrites-key-header.md) | The Go client replaced a key in the caller's header |
 | [grant-cuts-pickup-short](grant-cuts-pickup-short.md) | Admission did not check a pickup that a grant's open cuts short |
 | [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
+| [group-of-two-never-recovers](group-of-two-never-recovers.md) | A group of two elected no leader after one lost its disk |
 | [group-resize-disables-local-isolation](group-resize-disables-local-isolation.md) | A backup restored into a new cluster left local isolation off |
 | [hand-close-discards-measured-load](hand-close-discards-measured-load.md) | A close by hand discarded measured load, and a pickup overloaded the backup |
 | [hand-close-in-fault-hides-grant-open](hand-close-in-fault-hides-grant-open.md) | After a close by hand during a fault, the estimate excluded an open under a grant |
@@ -257,6 +299,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
 | [large-sense-time-accepted](large-sense-time-accepted.md) | Settings that cannot work were accepted |
 | [late-answers](late-answers.md) | Plans that were shown late or as failed, and versions that fell |
+| [late-fuse-report-voids-repair](late-fuse-report-voids-repair.md) | A fuse that was replaced during a radio outage stranded its zone |
 | [late-heartbeat-completes-move](late-heartbeat-completes-move.md) | The heartbeat that completed a move lowered a verdict, and was not logged |
 | [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
 | [late-majority](late-majority.md) | Why a reachable majority was late or refused queries in 16 of 225,000 seeds |
@@ -267,6 +310,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [late-open-mark-misses-silent-lateral](late-open-mark-misses-silent-lateral.md) | A late open mark reinstated no fault in a lateral whose sensor was silent |
 | [late-open-mark-widens-failed-test](late-open-mark-widens-failed-test.md) | A late open mark leaves a failed test too wide |
 | [late-passage-behind-open-mark-locates-no-fault](late-passage-behind-open-mark-locates-no-fault.md) | A late passage behind an open mark locates no fault |
+| [late-records-misdate-interruptions](late-records-misdate-interruptions.md) | Late records left four errors in the report |
 | [late-replica-misses-majority-suspend](late-replica-misses-majority-suspend.md) | A replica that resumed late showed a stale position as fresh |
 | [late-report-after-new-cabinets](late-report-after-new-cabinets.md) | A late report cleared nothing once a cabinet had been replaced |
 | [late-report-leaves-live-lateral-faulted](late-report-leaves-live-lateral-faulted.md) | A late report left a live lateral faulted |
@@ -285,17 +329,23 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [light-load-overload-admitted](light-load-overload-admitted.md) | A restoration overloaded a feeder at light load |
 | [limit-advice-omits-open-that-fits](limit-advice-omits-open-that-fits.md) | A manual tie that could carry part of an outage was advised against for all of it |
 | [line-test-meets-located-fault](line-test-meets-located-fault.md) | Two more line tests met a located fault |
+| [line-tests-against-located-faults](line-tests-against-located-faults.md) | Line tests met located faults |
 | [list-plans-deposes-leader](list-plans-deposes-leader.md) | Viewers that listed the plans deposed the leader |
 | [listed-segment-is-live](listed-segment-is-live.md) | An outage's row did not say that its segment may be live |
+| [live-line-tag-misses-silent-recloser](live-line-tag-misses-silent-recloser.md) | A live-line tag was confirmed while a silent recloser was not blocked |
+| [live-line-tag-on-lateral-refuses-close](live-line-tag-on-lateral-refuses-close.md) | A live-line tag behind a fuse barred an operator's close |
 | [live-load-behind-open-mark](live-load-behind-open-mark.md) | Admission ignored live load behind an open mark |
 | [live-part-replaces-feeder-measurement](live-part-replaces-feeder-measurement.md) | After a trip, the live part replaces the measurement of the whole feeder |
 | [load-draws](load-draws.md) | What the fuzzer's new load draws found |
 | [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment |
+| [lockout-by-hand-is-not-held](lockout-by-hand-is-not-held.md) | Automation closed a recloser that a crew had locked out by hand |
 | [logged-anchor-weaker-than-status](logged-anchor-weaker-than-status.md) | A verdict alternates although its anchors are logged |
 | [logged-minority-change-undoes-revocation](logged-minority-change-undoes-revocation.md) | A change that had reached one replica outranked a majority's revocation |
+| [logged-open-taken-for-a-move](logged-open-taken-for-a-move.md) | An open that was logged and then failed looked done |
 | [long-forecast-stalls-every-leader](long-forecast-stalls-every-leader.md) | One valid forecast stalled each leader in turn |
 | [long-history-export-times-out](long-history-export-times-out.md) | `history -o` exported nothing of a long history |
 | [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
+| [loop-block-audited-as-tag-block](loop-block-audited-as-tag-block.md) | The auditor took the block of a loop for one that outlasts its tag |
 | [lost-close-proves-recloser-open](lost-close-proves-recloser-open.md) | A close that the log had lost left a closed recloser counted as open |
 | [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a possible loss of entries, healthy segments with no line test stayed dead |
 | [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
@@ -340,7 +390,9 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [model-change-strands-witness-set](model-change-strands-witness-set.md) | A model change removed the witnesses, and a majority acknowledged nothing |
 | [model-change-upstream-drops-hold](model-change-upstream-drops-hold.md) | A model change on the live side ended a hold |
 | [model-diff-crashes-replicas](model-diff-crashes-replicas.md) | `admin model diff` crashed a majority of the replicas |
+| [monitored-recloser-energizes-confirmed-tag](monitored-recloser-energizes-confirmed-tag.md) | A recloser that was monitored only energized a confirmed tag |
 | [moved-controller-loses-local-isolation](moved-controller-loses-local-isolation.md) | A controller that moved to another gateway lost its local isolation |
+| [narrowband-delay-fails-applied-limit](narrowband-delay-fails-applied-limit.md) | The audit applied promise 4's 5 s to a report that the radio still held |
 | [near-step-excuses-measured-load](near-step-excuses-measured-load.md) | A near forecast step excuses cold load on measured load |
 | [neighbouring-gateways-forward-in-loop](neighbouring-gateways-forward-in-loop.md) | Neighbouring gateways forwarded peer datagrams to each other for ever |
 | [new-cabinet-after-inferred-trip](new-cabinet-after-inferred-trip.md) | A new cabinet's late report of a trip cleared the fault |
@@ -363,8 +415,11 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [offline-backup-tail-hides-lost-tag](offline-backup-tail-hides-lost-tag.md) | After the restore of an offline backup, a switch with a lost tag opened |
 | [offline-certificate-revives-token](offline-certificate-revives-token.md) | `rotate-certificate --offline` from an older cluster directory revived a revoked token |
 | [offline-rotation-revokes-nothing](offline-rotation-revokes-nothing.md) | `rotate-certificate --offline` told the running majority nothing |
+| [old-cabinet-disk-opens-tagged-switch](old-cabinet-disk-opens-tagged-switch.md) | An old cabinet disk let a grant open a tagged switch |
 | [old-cluster-grant-defeats-tag](old-cluster-grant-defeats-tag.md) | A grant of an earlier cluster opened a switch under a confirmed tag |
+| [old-disk-exits-after-restore](old-disk-exits-after-restore.md) | A replica on an old disk exited once its group had grown and been restored |
 | [old-disk-revives-token](old-disk-revives-token.md) | One old disk and one stopped replica revived a revoked token |
+| [old-incident-report-clears-new-fuse](old-incident-report-clears-new-fuse.md) | A report with an earlier incident ended the search for a later blown fuse |
 | [old-outage-proves-manual-switch-open](old-outage-proves-manual-switch-open.md) | A closed switch with no controller was inferred open |
 | [older-key-file-no-commands](older-key-file-no-commands.md) | A controller that returned to a valid older key file could not be commanded |
 | [one-fault-probed-twice](one-fault-probed-twice.md) | One fault could be probed twice |
@@ -376,14 +431,26 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-by-hand-counts-as-trip](open-by-hand-counts-as-trip.md) | A person's outage counted as a trip or a lost source, and was backfed |
 | [open-by-hand-with-trips-in-loop](open-by-hand-with-trips-in-loop.md) | The auditor expected held load of a loop to be restored |
 | [open-cuts-fault-before-trip](open-cuts-fault-before-trip.md) | The auditor demanded the isolation of a fault that nothing had sensed |
+| [open-in-brief-outage-is-backfed](open-in-brief-outage-is-backfed.md) | Automation backfed what a person had cut off in a dead time or a loss of the source |
 | [open-in-dead-time-clears-fault](open-in-dead-time-clears-fault.md) | An open by hand in a dead time cleared the fault behind it |
 | [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
+| [open-with-empty-battery-is-not-held](open-with-empty-battery-is-not-held.md) | Automation closed a switch that a crew had opened while its battery was empty |
+| [opendss-line-ratings-and-voltage-limit](opendss-line-ratings-and-voltage-limit.md) | Line ratings and voltage limits of a script were ignored |
+| [opendss-secondary-generation-hides-phase-load](opendss-secondary-generation-hides-phase-load.md) | One-phase generation on a secondary hid load from its phase |
+| [opendss-settings-ignored](opendss-settings-ignored.md) | The OpenDSS import ignored or misread settings |
+| [opendss-source-ratings](opendss-source-ratings.md) | Sources ignored the ratings that they share |
 | [operator-close-runs-after-majority-returns](operator-close-runs-after-majority-returns.md) | An operator's close ran 41 s late, when the majority returned |
 | [operator-open-backfed-before-its-report](operator-open-backfed-before-its-report.md) | An operator's open was backfed before its report |
 | [operator-open-never-times-out](operator-open-never-times-out.md) | An operator's open to a silent controller stayed `running` |
 | [operator-open-reported-with-dead-close](operator-open-reported-with-dead-close.md) | An operator's open held nothing if it was reported together with a later close |
+| [order-backfeed-shows-live-suspect-dead](order-backfeed-shows-live-suspect-dead.md) | A segment that an order's tie backfed was called dead |
+| [order-check-omits-tags](order-check-omits-tags.md) | Opening an order warned of no do-not-operate or live-line tag |
+| [order-exposes-live-line-tag](order-exposes-live-line-tag.md) | A reclose energized a live-line tag on a section that an order had moved |
+| [order-hides-blown-fuse](order-hides-blown-fuse.md) | A blown fuse on a section that an order had moved was never listed |
+| [order-hides-fault-behind-its-tie](order-hides-fault-behind-its-tie.md) | After an order, automation closed onto a fault behind that order's tie |
+| [order-misdirects-blocks-of-untested-close](order-misdirects-blocks-of-untested-close.md) | Under an order, a close with no line test blocked only the former supply |
 | [orders-share-a-switch](orders-share-a-switch.md) | Simultaneous orders lost or shared a switch |
 | [original-disk-beside-diverged-replica](original-disk-beside-diverged-replica.md) | Two diverged replicas blocked the election, and the status advised a harmful restore |
 | [other-fuse-leaves-reclosed-lateral-unproved](other-fuse-leaves-reclosed-lateral-unproved.md) | Other fuse leaves reclosed lateral unproved |
@@ -392,6 +459,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [outage-without-majority-confirms-later-forecast](outage-without-majority-confirms-later-forecast.md) | A segment that lost supply with no majority confirmed a later forecast step |
 | [outages-omit-suspect-of-possible-trip](outages-omit-suspect-of-possible-trip.md) | The outages omit the suspect of a possible trip after a mark |
 | [outdated-replica-revives-field-key](outdated-replica-revives-field-key.md) | A revoked field key worked through a replica with an outdated manifest |
+| [overlapping-closes-exceed-excepted-limit](overlapping-closes-exceed-excepted-limit.md) | Two overlapping closes exceeded a limit that the normal state breaks too |
 | [overload-check-omits-cold-load](overload-check-omits-cold-load.md) | The check for silent overloads reported one that the plant did not have |
 | [overload-during-switching](overload-during-switching.md) | An overload had no alarm while its feeder was being switched |
 | [overload-on-possible-loop](overload-on-possible-loop.md) | A feeder that might be part of a loop raised no overload alarm |
@@ -401,15 +469,20 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [passage-proves-upstream-switch-open](passage-proves-upstream-switch-open.md) | Fault current proved a silent switch on its supply side open |
 | [passed-line-test-proves-nothing](passed-line-test-proves-nothing.md) | K25: a segment that had passed a line test stayed a suspect |
 | [past-forecast-peak-strands-repaired-segment](past-forecast-peak-strands-repaired-segment.md) | A past forecast peak kept a repaired segment dead |
+| [patrol-report-crosses-ordered-switch](patrol-report-crosses-ordered-switch.md) | A patrol's report cleared the far side of an order's switch |
 | [pending-close-joins-two-trips](pending-close-joins-two-trips.md) | A pending close joined two trips, and cleared a shown fault |
 | [pending-return-undoes-later-switching](pending-return-undoes-later-switching.md) | An old return to normal undid an operator's later transfer |
+| [pickup-through-marked-order-switch](pickup-through-marked-order-switch.md) | Automation supplied further load through an order's switch once its step was marked |
 | [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
+| [plan-beside-order](plan-beside-order.md) | A plan moved a switch beside an order, after an open mark with no open |
 | [plan-changes-within-one-version](plan-changes-within-one-version.md) | A plan showed as running and then as applied at one version |
 | [plan-timeline-ends-at-running](plan-timeline-ends-at-running.md) | A list of events ended with a plan still running |
 | [pooled-buffers-exhaust-memory](pooled-buffers-exhaust-memory.md) | 200 viewers still end a leader that has 2 GiB and 99,000 tags |
+| [positions-excluded-across-manual-switches](positions-excluded-across-manual-switches.md) | The estimate excluded an open beyond a manual switch |
 | [pre-votes-of-replica-that-receives-nothing](pre-votes-of-replica-that-receives-nothing.md) | A replica that received nothing kept the other two from electing a leader |
 | [printed-command-takes-id-for-flag](printed-command-takes-id-for-flag.md) | A printed command failed for an id that starts with "-" |
 | [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
+| [probe-energizes-held-segment](probe-energizes-held-segment.md) | A probe energized a held segment |
 | [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
 | [proposal-alternates-between-ties](proposal-alternates-between-ties.md) | A proposal alternated between two equal ties |
 | [provision-writes-undelivered-key](provision-writes-undelivered-key.md) | `provision` wrote a key generation that no replica had |
@@ -417,9 +490,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
+| [reclose-cold-load-limits-pickups](reclose-cold-load-limits-pickups.md) | The search for a path and promise 3 disagreed about a reclose's cold load |
 | [reclose-from-overlooked-switch](reclose-from-overlooked-switch.md) | A switch that the leader had overlooked could still reclose |
-| [recounts-again](recounts-again.md) | More wrong estimates, each with a cause of its own |
 | [recounts](recounts.md) | Why the count rule failed four times as many seeds as the old estimator, and its pooled p99 |
+| [recounts-again](recounts-again.md) | More wrong estimates, each with a cause of its own |
 | [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
 | [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
 | [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
@@ -428,6 +502,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [refuted-leads-on-the-field](refuted-leads-on-the-field.md) | Suspected bugs of the replicas and the field that break no promise |
 | [regained-controller-keeps-tag-confirmed](regained-controller-keeps-tag-confirmed.md) | A tag stayed confirmed when its switch gained a controller |
 | [relayed-controller-never-polled-again](relayed-controller-never-polled-again.md) | A relayed controller that fell silent was never polled again |
+| [release-covers-later-outage](release-covers-later-outage.md) | An earlier release freed a later open by hand |
 | [release-hold-crosses-open-tie](release-hold-crosses-open-tie.md) | A release crossed an open tie |
 | [relief-margin-outlasts-spike](relief-margin-outlasts-spike.md) | The margin of a repeated relief kept a segment dead after the load had fallen |
 | [relief-oscillates-on-picked-up-load](relief-oscillates-on-picked-up-load.md) | Relief dropped a grown load, and restoration picked it up again without end |
@@ -436,6 +511,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [removal-proves-log-complete](removal-proves-log-complete.md) | Removing a replica that was down proved that no entry was lost |
 | [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
 | [removed-detoured-controller-defeats-tag](removed-detoured-controller-defeats-tag.md) | A removed controller opened its switch under a confirmed tag |
+| [removed-replicas-accept-revocation](removed-replicas-accept-revocation.md) | A revocation that only removed replicas stored exited 0 |
 | [removed-sensor-invents-suspect](removed-sensor-invents-suspect.md) | Removing a dead segment's only sensor made it unproved |
 | [removed-switch-counts-as-unknown](removed-switch-counts-as-unknown.md) | The client recorded a removed switch as unknown |
 | [removed-tie-closed-by-hand](removed-tie-closed-by-hand.md) | The check of positions ignored a close by hand of a removed tie |
@@ -445,6 +521,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [reordered-marks-alternate-verdict](reordered-marks-alternate-verdict.md) | A verdict alternates after two marks arrive in the wrong order |
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
 | [repair-clears-fault-behind-failed-recloser](repair-clears-fault-behind-failed-recloser.md) | A found fault cleared another behind a failed recloser |
+| [repair-effect-promises-hold](repair-effect-promises-hold.md) | A repair report said that its lateral stayed held, and had it energized |
 | [repair-queue-omits-advisory-backup](repair-queue-omits-advisory-backup.md) | The repair queue omitted customers, and gave no reason for a low figure |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
 | [repair-report-clears-later-fault-of-new-cabinet](repair-report-clears-later-fault-of-new-cabinet.md) | An earlier repair report cleared a later fault, which was then energized again and again |
@@ -466,8 +543,11 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [replacement-takes-used-address](replacement-takes-used-address.md) | `replace-replica --address` accepted another replica's address |
 | [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
+| [report-forgets-long-repair](report-forgets-long-repair.md) | The report forgot a fault whose repair took over 10 minutes |
 | [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
 | [report-to-epoch-reports-to-now](report-to-epoch-reports-to-now.md) | `report --to 1970-01-01` reported up to now |
+| [restart-delays-forecast-and-due-time](restart-delays-forecast-and-due-time.md) | A restore delayed the forecast by the backup's age |
+| [restart-holds-tripped-segment](restart-holds-tripped-segment.md) | A restart of the replicas held a segment that a trip had de-energized |
 | [restarted-leader-answers-unknown](restarted-leader-answers-unknown.md) | A restarted leader answers `unknown` for 15 s |
 | [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
 | [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
@@ -484,19 +564,22 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [restore-signs-with-retired-authority](restore-signs-with-retired-authority.md) | A restore signed the manifest with a retired authority |
 | [restore-stops-isolation](restore-stops-isolation.md) | After a restore, no fault was isolated and no switch could be opened |
 | [restore-twice-reuses-tag-ids](restore-twice-reuses-tag-ids.md) | Two restores of one backup gave out the same ids |
+| [restore-with-new-cabinet-closes-opened-switch](restore-with-new-cabinet-closes-opened-switch.md) | After a restore with new cabinets, automation closed a switch that a person had opened |
 | [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
 | [resupplied-possible-trip-stays-held](resupplied-possible-trip-stays-held.md) | A resupplied possible trip stayed held |
-| [retests-cycle-one-switch](retests-cycle-one-switch.md) | Retests close one switch four times |
 | [retests](retests.md) | Suspects that no line test could reach, a voltage bound that was too wide, and needless cuts |
+| [retests-cycle-one-switch](retests-cycle-one-switch.md) | Retests close one switch four times |
 | [retired-key-chooses-echoed-stamp](retired-key-chooses-echoed-stamp.md) | A retired key chose the stamp that dates a status |
 | [retired-key-still-commands-switches](retired-key-still-commands-switches.md) | A retired field key still commanded every switch |
+| [return-advice-loops-on-manual-tie](return-advice-loops-on-manual-tie.md) | A return to normal asked for itself without end |
 | [return-after-replaced-fuse-strands-load](return-after-replaced-fuse-strands-load.md) | A return to normal soon after a fuse's replacement strands load |
 | [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
 | [return-approves-close-behind-dead-tie](return-approves-close-behind-dead-tie.md) | A return loaded an advisory backup through a tie that was dead when the plan was made |
 | [return-approves-close-from-tie](return-approves-close-from-tie.md) | A return to normal approved a close that drew from a tie |
 | [return-close-restores-through-tie](return-close-restores-through-tie.md) | After a trip in mid-transfer, a return's close restored load through a tie with no approval |
+| [return-event-without-feeder-is-refused](return-event-without-feeder-is-refused.md) | A `return_to_normal` event with no feeder did nothing |
 | [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
 | [return-leaves-transfers](return-leaves-transfers.md) | A return to normal left switches off normal, with no notice |
 | [return-loads-advisory-backup](return-loads-advisory-backup.md) | One feeder's return approved new load on an advisory backup |
@@ -505,6 +588,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [return-undoes-neighbour-switching](return-undoes-neighbour-switching.md) | Returning one feeder undid an operator's switching on another |
 | [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
 | [returning-sensor-clears-trip-suspect](returning-sensor-clears-trip-suspect.md) | A returning sensor clears the suspect of a possible trip |
+| [reused-address-stops-gateways](reused-address-stops-gateways.md) | A removed replica's address, given to another, stopped the gateways |
 | [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
 | [revocation-silences-detoured-neighbour](revocation-silences-detoured-neighbour.md) | A controller with no uplink and no valid peer key stayed silent |
 | [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
@@ -512,15 +596,18 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [rotation-keeps-removed-controller-grant](rotation-keeps-removed-controller-grant.md) | During a key rotation, a removed controller with no uplink kept its grant |
 | [rotation-silences-detoured-controller](rotation-silences-detoured-controller.md) | With two key generations, a controller with no uplink can fall silent |
 | [runtime-stalls](runtime-stalls.md) | Priorities in the event loop, and long turns that caused elections |
+| [same-term-histories](same-term-histories.md) | Two histories that reached the same term lost acknowledged writes |
 | [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
 | [second-election-on-slow-disks](second-election-on-slow-disks.md) | Plans showed as applied late on slow disks, or through a lossy leader |
 | [second-fuse-hides-first-fuse](second-fuse-hides-first-fuse.md) | A second blown fuse hid the first |
 | [second-silent-meter-discards-measured-load](second-silent-meter-discards-measured-load.md) | A second silent meter discarded the measured load |
 | [second-trip-after-blown-fuse](second-trip-after-blown-fuse.md) | An earlier passage kept a late report from clearing a segment |
+| [sectionalizer-opens-under-fault-current](sectionalizer-opens-under-fault-current.md) | A sectionalizer was opened as dead under fault current |
 | [seed-400196089](seed-400196089.md) | Automation energized a crew's outage just after new cabinets |
 | [sensorless-outage-dated-late](sensorless-outage-dated-late.md) | An outage of a segment with no sensor was dated from the radio's return |
 | [series-fuses-strand-their-supply](series-fuses-strand-their-supply.md) | Two possible trips in series stranded the segment before them |
 | [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
+| [shown-faults-cleared](shown-faults-cleared.md) | Shown faults counted as clear |
 | [silence-across-marks-leaves-lateral-unproved](silence-across-marks-leaves-lateral-unproved.md) | Silence across both marks left a healthy lateral unproved |
 | [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
 | [silent-breaker-trip-omits-first-segment](silent-breaker-trip-omits-first-segment.md) | The faulted first segment behind a silent breaker was not listed |
@@ -533,6 +620,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
 | [slow-disk-schedule-delays-result](slow-disk-schedule-delays-result.md) | A command's result came 5 s late after the disks had recovered |
 | [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
+| [slow-open-by-hand-is-not-held](slow-open-by-hand-is-not-held.md) | Automation closed a switch that a crew had cranked open |
 | [slow-queries-retain-pooled-buffers](slow-queries-retain-pooled-buffers.md) | Slow uploads retained large pooled buffers |
 | [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan was shown late after a slow recovery and a handover |
 | [small-event-pages-exhaust-memory](small-event-pages-exhaust-memory.md) | Short pages of the history exhausted a replica's memory |
@@ -547,12 +635,14 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
 | [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended |
 | [storm-outages-held-as-a-persons](storm-outages-held-as-a-persons.md) | A storm's outages were held as a person's |
+| [stream-skips-events-after-old-disk](stream-skips-events-after-old-disk.md) | A resumed stream skipped an acknowledged write |
 | [stuck-joint-never-retested](stuck-joint-never-retested.md) | A tie that had once been stuck was never used for a retest |
 | [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
 | [stuck-opens-cancel-proposal](stuck-opens-cancel-proposal.md) | Retries of two stuck opens cancelled an advisory proposal |
 | [stuck-retry-cancels-approved-plan](stuck-retry-cancels-approved-plan.md) | The retry of a stuck switch cancels a plan as soon as it is approved |
 | [stuck-retry-replaces-proposed-plan](stuck-retry-replaces-proposed-plan.md) | The retry of a stuck close replaces the proposed plan |
 | [stuck-tie-hides-overload](stuck-tie-hides-overload.md) | A stuck tie's retry hid an overload |
+| [stuck-tie-retry-audited-as-tag-block](stuck-tie-retry-audited-as-tag-block.md) | The auditor took a stuck tie's retry for a block that outlasts its tag |
 | [stuck-tie-voids-measurement](stuck-tie-voids-measurement.md) | A stuck tie's retries kept a feeder from being measured |
 | [stuck-ties-starve-working-tie](stuck-ties-starve-working-tie.md) | Two stuck ties starved a working one |
 | [substation-gateways-break-local-isolation](substation-gateways-break-local-isolation.md) | With a gateway for each substation, controllers beside a tie could not isolate |
@@ -563,17 +653,27 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stayed dead although the auditor found a safe way to it |
 | [suspend-misdates-cold-load](suspend-misdates-cold-load.md) | A suspend of the replicas shortened or ended a cold load |
 | [suspend-shortens-dead-time](suspend-shortens-dead-time.md) | After a suspend of every replica, a pickup had no cold load |
+| [switch-release-frees-other-segments](switch-release-frees-other-segments.md) | "Release the hold" on a switch left it held, and energized other segments |
 | [switch-state-listed-twice](switch-state-listed-twice.md) | `GetSwitchStates` listed a switch twice |
 | [sync-cannot-repair-bare-majority](sync-cannot-repair-bare-majority.md) | With a replica down, `admin sync` could not supersede a failed change |
 | [sync-supersedes-logged-revocation](sync-supersedes-logged-revocation.md) | `admin sync` superseded a confirmed revocation |
 | [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
 | [tag-calls-ordered-segment-dead](tag-calls-ordered-segment-dead.md) | A confirmed tag called a segment dead that an open order had supplied |
+| [tag-confirmed-behind-unfenced-tie](tag-confirmed-behind-unfenced-tie.md) | A tag was confirmed behind a tie that the earlier cluster could still close |
+| [tag-ignores-reclosing-gained-beyond-tie](tag-ignores-reclosing-gained-beyond-tie.md) | A tag stayed confirmed when the feeder that supplied it through a tie gained reclosing |
 | [tag-of-cluster-before-restore](tag-of-cluster-before-restore.md) | A tag of the cluster before a restore did not stop closing |
 | [tag-page-freezes-console](tag-page-freezes-console.md) | Thousands of tags freeze the console's list of tags |
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
 | [tag-relies-on-outdated-open](tag-relies-on-outdated-open.md) | A tag relied on an open that had not happened, or had ended |
+| [tag-warnings-missing-at-fuses](tag-warnings-missing-at-fuses.md) | Two warnings about a tag were missing behind a fuse |
+| [tags-place-omits-ignored-attestation](tags-place-omits-ignored-attestation.md) | `tags place` dropped the warning that an attestation was ignored |
+| [takeover-hides-earlier-stop](takeover-hides-earlier-stop.md) | A restore or a takeover hid an operator's stop of closing |
+| [takeover-refused-after-reversal](takeover-refused-after-reversal.md) | A takeover was refused after an interrupted reversal of `set-group` |
 | [takeover-sends-uncommitted-closes](takeover-sends-uncommitted-closes.md) | A takeover sent closes that had never committed |
+| [temporary-fault-returns-at-open-mark](temporary-fault-returns-at-open-mark.md) | A cleared temporary fault returned at an open mark |
+| [third-close-strands-tied-lateral](third-close-strands-tied-lateral.md) | Three untested closes stranded a zone with a tied lateral |
 | [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
+| [tie-closed-beside-live-line-tag](tie-closed-beside-live-line-tag.md) | A crew's tie exposed a tag to a reclose |
 | [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |
 | [tie-mark-clears-suspect-beside-fuse](tie-mark-clears-suspect-beside-fuse.md) | An early closed mark of a tie clears the segment beside a possibly tripped fuse |
 | [tie-mark-erases-possible-trip-suspect](tie-mark-erases-possible-trip-suspect.md) | An early closed mark of a tie erased the suspect of a replaced fuse |
@@ -584,8 +684,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [time-limit-seeds](time-limit-seeds.md) | Late restoration and isolation in `fuzz`, by cause |
 | [transfer-open-explains-crew-outage](transfer-open-explains-crew-outage.md) | A transfer's open explained a crew's outage |
 | [transfer-repeats-close-without-supply](transfer-repeats-close-without-supply.md) | A transfer repeated its close while the new supply was dead |
+| [transfer-search-never-repeated](transfer-search-never-repeated.md) | A search for a transfer was never made |
 | [transfer-strands-load-behind-fuse](transfer-strands-load-behind-fuse.md) | A transfer dropped the load behind a replaced fuse, and did not restore it |
 | [transfer-strands-load-behind-silent-sectionalizer](transfer-strands-load-behind-silent-sectionalizer.md) | A transfer interrupted load that it could not supply again |
+| [travelling-switch-keeps-stale-position](travelling-switch-keeps-stale-position.md) | A travelling switch was answered as closed |
 | [trip-before-failure-is-seen](trip-before-failure-is-seen.md) | An operator's open stayed `failed`, although its switch had opened before anyone saw that |
 | [trip-beyond-open-tie-hides-blown-fuse](trip-beyond-open-tie-hides-blown-fuse.md) | A trip on another feeder explained a blown fuse's current |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
@@ -597,8 +699,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
 | [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop left a healthy segment unproved |
 | [unanswered-test-energizes-suspect](unanswered-test-energizes-suspect.md) | A switch with no line test closed onto the suspect of an unanswered test |
+| [unblock-raises-left-blocked-alarm](unblock-raises-left-blocked-alarm.md) | Every release of a tag raised a false `reclosing_left_blocked` |
 | [uncommitted-write-stops-all-closing](uncommitted-write-stops-all-closing.md) | A write that never committed stopped all closing |
 | [undated-outage-gets-full-cold-load](undated-outage-gets-full-cold-load.md) | An outage of seconds counted with the highest cold load |
+| [undecidable-despite-tester-on-third-feeder](undecidable-despite-tester-on-third-feeder.md) | A segment counted as undecidable, although a transfer let it be tested |
 | [undirected-flag-behind-unmarked-tie](undirected-flag-behind-unmarked-tie.md) | Undirected flags behind an unmarked tie blamed the wrong fuse |
 | [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
 | [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
@@ -633,9 +737,14 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [upgrade-test-depends-on-boot-id](upgrade-test-depends-on-boot-id.md) | The upgrade tests passed only until the machine restarted |
 | [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
 | [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After an upgrade, `admin sync` failed whenever a replica was down |
+| [upgraded-replicas-disagree-on-history](upgraded-replicas-disagree-on-history.md) | After an upgrade, a new replica had other events than its peers |
 | [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |
 | [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
 | [void-test-removes-another](void-test-removes-another.md) | The removal of a void test removed another |
+| [voltage-collapse-clears-shown-fault](voltage-collapse-clears-shown-fault.md) | A voltage collapse before the trip cleared the faulted zone |
+| [voltage-dip-misaligns-outage-counts](voltage-dip-misaligns-outage-counts.md) | After a dip at some switches, a breaker closed onto a shown fault |
+| [voter-blocks-key-retire](voter-blocks-key-retire.md) | The voter kept `key retire` refused |
+| [waiting-tags-stall-leader](waiting-tags-stall-leader.md) | Tags on silent feeders stalled every leader after a restart |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
 | [wall-clock-step-changes-durations](wall-clock-step-changes-durations.md) | A step of the wall clock changed the report |
 | [withdrawal-ends-backup-return](withdrawal-ends-backup-return.md) | Withdrawing one feeder's return ended a separate return of its backup |
@@ -644,3 +753,4 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [witness-set-takes-absent-controllers](witness-set-takes-absent-controllers.md) | A model change made witnesses of controllers that were not installed |
 | [witness-with-failed-disk-is-kept](witness-with-failed-disk-is-kept.md) | A witness that answered but could not save was never replaced |
 | [witnesses-lose-disks-after-answering](witnesses-lose-disks-after-answering.md) | Three intact replicas never elected a leader |
+| [zero-padded-id-releases-other-tag](zero-padded-id-releases-other-tag.md) | `tags release 010` released tag 8 |
