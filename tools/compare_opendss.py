@@ -17,6 +17,7 @@ import random
 import subprocess
 import sys
 import tempfile
+from typing import Any
 
 MAX_VOLTAGE_ERROR_PU = 0.002
 MAX_CURRENT_ERROR = 0.01
@@ -25,30 +26,32 @@ CASE_DIRECTORY = pathlib.Path(__file__).parent.parent / "internal/importer/testd
 BUS_NAMES = ["n1", "n2", "n3", "n4"]
 LINE_NAMES = ["head", "span", "far"]
 
+Solution = dict[str, dict[str, list[float]]]
+
 
 class EngineError(Exception):
     pass
 
 
 class Engine:
-    def __init__(self, library_path):
+    def __init__(self, library_path: str) -> None:
         self.library = ctypes.CDLL(library_path, mode=1)  # RTLD_LAZY
         self.library.DSS_Start(0)
         self.library.DSS_Set_AllowForms(0)
         self.library.DSS_Set_AllowEditor(0)
         self.library.Error_Get_Description.restype = ctypes.c_char_p
 
-    def run_command(self, text):
+    def run_command(self, text: str) -> None:
         self.library.Text_Set_Command(text.encode())
         if self.library.Error_Get_Number():
             raise EngineError(f"{text}: {self.library.Error_Get_Description().decode()}")
 
-    def get_array(self, function_name, element_type=ctypes.c_double):
+    def get_array(self, function_name: str, element_type: Any = ctypes.c_double) -> Any:
         pointer, sizes = ctypes.POINTER(element_type)(), (ctypes.c_int32 * 4)()
         getattr(self.library, function_name)(ctypes.byref(pointer), sizes)
         return pointer[: sizes[0]]
 
-    def solve_script(self, script):
+    def solve_script(self, script: str) -> Solution:
         """Returns the volts of BUS_NAMES and the amperes of LINE_NAMES, by phase."""
         for line in ["clear", *script.splitlines()]:
             if line.lower().startswith("solve"):
@@ -61,7 +64,8 @@ class Engine:
         self.solve_circuit()
         names = [name.decode() for name in self.get_array("Circuit_Get_AllNodeNames", ctypes.c_char_p)]
         volts = dict(zip(names, self.get_array("Circuit_Get_AllBusVmag")))
-        solution = {"volts": {b: [round(volts.get(f"{b}.{p}", 0), 2) for p in (1, 2, 3)] for b in BUS_NAMES}, "amps": {}}
+        bus_volts = {bus: [round(volts.get(f"{bus}.{phase}", 0), 2) for phase in (1, 2, 3)] for bus in BUS_NAMES}
+        solution: Solution = {"volts": bus_volts, "amps": {}}
         for name in LINE_NAMES:
             self.library.Circuit_SetActiveElement(f"line.{name}".encode())
             amps = self.get_array("CktElement_Get_CurrentsMagAng")[::2]
@@ -70,7 +74,7 @@ class Engine:
             raise EngineError("the voltages are not finite")
         return solution
 
-    def solve_circuit(self):
+    def solve_circuit(self) -> None:
         for class_name in ("load", "generator", "pvsystem", "storage"):
             self.run_command(f"batchedit {class_name}..* vminpu=0.5 vmaxpu=9")
         self.run_command("solve")
@@ -129,8 +133,8 @@ COMMANDS = [
 SPUR = "New Line.spur bus1=n2 bus2=spur switch=yes\nNew Reactor.spur bus1=spur kv=12.47 kvar=400"
 
 
-def generate_script(generator):
-    def draw_properties(choices):
+def generate_script(generator: random.Random) -> str:
+    def draw_properties(choices: str) -> list[str]:
         words = generator.sample(choices.split(), generator.randint(1, min(5, len(choices.split()))))
         return [f"{word.split('=')[0]}={generator.choice(word.split('=')[1].split('|'))}" for word in words]
 
@@ -145,7 +149,7 @@ def generate_script(generator):
     return "\n".join(lines + edits) + "\n"
 
 
-def compare_import(fenmark_path, script, expected, directory):
+def compare_import(fenmark_path: str, script: str, expected: Solution, directory: pathlib.Path) -> tuple[str, str]:
     """Returns an outcome and its details."""
     (directory / "case.dss").write_text(script)
     network_path = directory / "network.json"
@@ -172,7 +176,7 @@ def compare_import(fenmark_path, script, expected, directory):
     return "matches", ""
 
 
-def record_cases(engine, directory):
+def record_cases(engine: Engine, directory: pathlib.Path) -> None:
     base, rows = (directory / "base.dss").read_text(), []
     for case in (directory / "cases.txt").read_text().split("\n\n"):
         name = case.splitlines()[0].removeprefix("! ")
@@ -180,7 +184,7 @@ def record_cases(engine, directory):
     (directory / "expected.json").write_text("{\n" + ",\n".join(rows) + "\n}\n")
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("library")
     parser.add_argument("fenmark", nargs="?")
@@ -190,8 +194,10 @@ def main():
     arguments = parser.parse_args()
     engine = Engine(arguments.library)
     if arguments.record:
-        return record_cases(engine, arguments.record)
-    base, counts = (CASE_DIRECTORY / "base.dss").read_text(), collections.Counter()
+        record_cases(engine, arguments.record)
+        return 0
+    base = (CASE_DIRECTORY / "base.dss").read_text()
+    counts: collections.Counter[str] = collections.Counter()
     with tempfile.TemporaryDirectory() as directory:
         for seed in range(arguments.seed, arguments.seed + arguments.count):
             script = generate_script(random.Random(seed))
