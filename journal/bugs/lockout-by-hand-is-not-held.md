@@ -10,6 +10,7 @@ The first fix held only what closed switches joined to it. A second tester (a mo
 Having the simulated switch report the open was rejected, since a real device reports nothing either.
 
 The same tester showed that compaction can leave a record that seems to begin with a recent reclose. A status that showed the dead time now proves the unused shot too (`TestLockoutByHandIsHeldAfterACompaction`).
+A third tester showed that this must cover a new cabinet whose record lacks the trip (`TestLockoutByHandIsHeldWithACabinetFromTheDeadTime`).
 
 **Limit.** A block that was being set explains the lockout. So does a record that lacks the start of the sequence, if this leader saw no status of the dead time.
 

@@ -54,8 +54,11 @@ func (o *Observer) holdInferredOpen(sw grid.SwitchIndex, start *switchio.Event) 
 // An adapter may learn of a lockout up to SenseTime after its trip.
 func (o *Observer) noteSeenDeadTime(sw grid.SwitchIndex, status *fieldlink.Status) {
 	events := o.Draft.Observation(sw).Events
-	if !status.Closed && o.IsLogged(sw) && len(events) > 0 &&
-		(!o.Model.Switches[sw].LatchedFlags || status.Time-events[len(events)-1].Time > o.Settings.SenseTime) {
+	switch {
+	case status.Closed || !o.IsLogged(sw) || len(events) == 0:
+	case o.Model.Switches[sw].LatchedFlags && status.Time-events[len(events)-1].Time <= o.Settings.SenseTime:
+		o.Contacts.RequestStatus(sw, telemetry.Lengthen(o.Settings.SenseTime), false)
+	default:
 		o.seenDeadTimes[sw] = status.Sequence
 	}
 }
@@ -102,7 +105,10 @@ func (o *Observer) findUnexplainedLockout(
 		return grid.From, false
 	}
 	deadTimeStart, hasShot := o.FindUnusedShot(sw)
-	if !hasShot && (deadTimeStart == 0 || o.seenDeadTimes[sw] < events[deadTimeStart].Sequence) {
+	// The record of a new cabinet may begin within the dead time.
+	seenSequence, wasSeen := o.seenDeadTimes[sw]
+	if !hasShot && (!wasSeen || seenSequence < events[deadTimeStart].Sequence ||
+		events[len(events)-1].Sequence-events[deadTimeStart].Sequence >= uint64(len(events)-deadTimeStart)) {
 		return grid.From, false
 	}
 	// The loss on the load side may be sensed before or after the trip.

@@ -96,6 +96,16 @@ func TestLockoutByHandIsHeldAfterACompaction(t *testing.T) {
 	leadertest.ExpectEqual(t, "whether a12 is held", f.GetSwitch("a12").Held, true)
 }
 
+func TestLockoutByHandIsHeldWithACabinetFromTheDeadTime(t *testing.T) {
+	f := startSecondDeadTime(t, func(*leadertest.Fixture) {})
+	f.ReplaceCabinets("a12")
+	f.AdvanceTime(900 * time.Millisecond)
+	f.MoveByHand("a12", "open")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectTripsAndFailedTests(2, 0)
+	leadertest.ExpectEqual(t, "whether a12 is held", f.GetSwitch("a12").Held, true)
+}
+
 func TestExplainedLockoutIsNotHeld(t *testing.T) {
 	for name, causeLockout := range map[string]func(*leadertest.Fixture){
 		"last shot": func(*leadertest.Fixture) {},
