@@ -13,8 +13,8 @@ import (
 type OpenMarks interface {
 	HasUnprovedOpens() bool
 	IsOpenUnproved(grid.SwitchIndex) bool
-	// LacksVoltage is IsDead, but also holds for the segment of a lost source.
-	LacksVoltage(grid.SegmentIndex) bool
+	// MayLackVoltage reports that nothing shows a supply of the segment, which lies beyond the marked switch.
+	MayLackVoltage(grid.SwitchIndex, grid.SegmentIndex) bool
 	// CheckFaults is the part of CheckEnergize that concerns faults and failed line tests.
 	CheckFaults(grid.SwitchIndex, []grid.SegmentIndex) error
 }
@@ -31,7 +31,7 @@ func (e *OpenMarkError) Error() string {
 		e.id, e.cause)
 }
 
-var errMarkedLoop = errors.New("the close makes a loop or joins two supplies")
+var errMarkedLoop = errors.New("the close may make a loop, join two supplies or reach a fault")
 
 // markedView lets each switch for which isUnproved holds be in either position, like one of an order.
 type markedView struct {
@@ -79,7 +79,8 @@ func (c *Checker) checkMarkedStates(
 	view markedView, sw grid.SwitchIndex, energized []grid.SegmentIndex, peakScale float64,
 ) error {
 	reach := c.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return other != sw && (c.mayConduct(view.View, other) || view.LacksVoltage(far) && view.isUnproved(other))
+		return other != sw && (c.mayConduct(view.View, other) ||
+			view.IsOpenUnproved(other) && view.MayLackVoltage(other, far) && view.isUnproved(other))
 	}, energized[0])
 	if reach.IsSupplied() || reach.HasLoop {
 		return errMarkedLoop

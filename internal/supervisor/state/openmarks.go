@@ -37,8 +37,32 @@ func (s *State) ListUnprovedOpens(segments []grid.SegmentIndex) (switches []grid
 	return switches
 }
 
+// IsUnmarkedJoint reports a closed switch with no controller whose position has never rested on a mark. A closed mark
+// may precede its close by any time, and so outlast its sighting.
+func (s *State) IsUnmarkedJoint(sw grid.SwitchIndex) bool {
+	device, record := &s.Model.Switches[sw], &s.switches[sw]
+	return !device.Remote && !device.NormallyOpen && s.MustConduct(sw) && record.Inferred == nil &&
+		record.SightingDroppedMs == 0
+}
+
+// MayHideFault reports that a fault which was placed on the dead side of the unproved open sw may lie in far, its other
+// side. That counts as live, and so is no suspect, but only a closed mark joins it to a sensor.
+func (s *State) MayHideFault(walker *topology.Walker, sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	near := s.Model.Switches[sw].Across(far)
+	if s.IsDead(far) || s.Model.Segments[far].Source != grid.None || !s.IsDead(near) ||
+		s.segments[near].Condition != statepb.Condition_CONDITION_REPAIRED && !s.HoldsKnownFault(near) {
+		return false
+	}
+	joined := walker.WalkClosed(s.IsUnmarkedJoint, far)
+	return !joined.IsSupplied() && !slices.ContainsFunc(joined.Segments, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(s.Model.Segments[member].Switches, func(other grid.SwitchIndex) bool {
+			return s.Model.Switches[other].Remote
+		})
+	})
+}
+
 // FindUnprovedOpenBefore returns an unproved open of segment through which its supply may reach a dead segment that
-// isMatch selects, with no controller between them. It returns grid.None if there is none.
+// isMatch selects, with no controller between them, or for which MayHideFault holds. Otherwise it returns grid.None.
 func (s *State) FindUnprovedOpenBefore(
 	walker *topology.Walker, segment grid.SegmentIndex, isMatch func(grid.SegmentIndex) bool,
 ) grid.SwitchIndex {
@@ -47,7 +71,7 @@ func (s *State) FindUnprovedOpenBefore(
 			isOtherExit := other != sw && slices.Contains(s.Model.Switches[other].Segments[:], segment)
 			return !isOtherExit && s.MayBeClosedByHand(other) && s.IsDead(far)
 		}, segment).Segments[1:]
-		if slices.ContainsFunc(beyond, isMatch) {
+		if slices.ContainsFunc(beyond, isMatch) || s.MayHideFault(walker, sw, s.Model.Switches[sw].Across(segment)) {
 			return sw
 		}
 	}

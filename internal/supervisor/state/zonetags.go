@@ -32,13 +32,12 @@ func (d *Draft) EndOutdatedAttestations(sw grid.SwitchIndex) {
 	}
 }
 
-// isOpenByMark reports an open fuse, or another switch with no controller that a person has marked open.
+// isOpenByMark reports a switch with no controller that is recorded as open. A tie counts only while its mark is
+// unproved or recent, since open is its normal position.
 func (s *State) isOpenByMark(sw grid.SwitchIndex) bool {
 	device := &s.Model.Switches[sw]
-	if s.IsClosed(sw) {
-		return false
-	}
-	return device.Kind == grid.Fuse || s.IsOpenUnproved(sw) || !device.Remote && s.switches[sw].Inferred.GetByPerson()
+	return !device.Remote && !s.IsClosed(sw) &&
+		(!device.NormallyOpen || s.IsOpenUnproved(sw) || s.switches[sw].Inferred.GetByPerson())
 }
 
 // MayReachTag reports whether a supply on one side of sw counts as reaching the other, for tag.

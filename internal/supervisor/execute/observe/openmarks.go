@@ -29,7 +29,7 @@ func (o *Observer) settleOpenMark(sw grid.SwitchIndex, mark statepb.Switch_OpenM
 // withdrawSensedOpens precedes an open mark of sw, which may be late. Its open may then have caused the readings that
 // proved the mark of another switch.
 func (o *Observer) withdrawSensedOpens(sw grid.SwitchIndex) {
-	if !o.Draft.IsUnmovedJoint(sw) {
+	if !o.Draft.IsUnmarkedJoint(sw) {
 		return
 	}
 	for _, segment := range o.listSameVoltage(o.Model.Switches[sw].Segments[:]...) {
@@ -50,7 +50,9 @@ func (o *Observer) setOpenMark(sw grid.SwitchIndex, mark statepb.Switch_OpenMark
 
 // listSameVoltage returns starts, and the segments that certainly share their voltages.
 func (o *Observer) listSameVoltage(starts ...grid.SegmentIndex) []grid.SegmentIndex {
-	return o.Walker.WalkClosed(o.Draft.IsUnmovedJoint, starts...).Segments
+	return o.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return o.Draft.IsUnmarkedJoint(sw) && !o.Model.Switches[sw].IsProtective()
+	}, starts...).Segments
 }
 
 // watchOpenMarks has the unproved opens examined whose sides sw senses.

@@ -21,9 +21,9 @@ func (v manualView) IsOpenUnproved(sw grid.SwitchIndex) bool {
 	return v.admissionView.IsOpenUnproved(sw) && !slices.Contains(v.assumedClosed, sw)
 }
 
-// LacksVoltage implements admit.OpenMarks.
-func (v admissionView) LacksVoltage(segment grid.SegmentIndex) bool {
-	return v.IsDead(segment) || v.Draft.IsLostSourceSegment(segment)
+// MayLackVoltage implements admit.OpenMarks.
+func (v admissionView) MayLackVoltage(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	return v.IsDead(far) || v.Draft.IsLostSourceSegment(far) || v.Draft.MayHideFault(v.Walker, sw, far)
 }
 
 // CheckFaults implements admit.OpenMarks.

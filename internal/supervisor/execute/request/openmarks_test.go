@@ -153,3 +153,34 @@ func TestLateralBehindAnUnprovedOpenMarkIsNotCalledDead(t *testing.T) {
 	f.ReleaseHold("a3")
 	leadertest.ExpectEqual(t, "the supply after its attestation", getSupply(), fenmarkv1.Supply_SUPPLY_DEAD)
 }
+
+// markTransferEarly records that a3 has moved to feeder b, although no switch has. a3 has no sensor.
+func markTransferEarly(t *testing.T) *leadertest.CrewPlayer {
+	p := leadertest.StartAfterCrewSteps(t,
+		"a1-a2:remote a2-a3:manual b1-b2:remote a3-b2:manual-tie a2-b1:tie | false | wait - 1s")
+	p.MarkPosition("a3-b2", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	markOpen(p.Fixture, "a2-a3")
+	return p
+}
+
+func TestReadingThroughAnAgedClosedMarkProvesNoOpen(t *testing.T) {
+	p := markTransferEarly(t)
+	p.AdvanceTime(2 * leadertest.CompactionTime)
+	p.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a3"))
+	p.PlayFault("a1")
+	leadertest.ExpectEqual(t, "whether the open is unproved", isOpenUnproved(p.Fixture, "a2-a3"), true)
+	p.ReleaseHold("a2")
+	p.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the moves of a2-b1", countAutomaticMoves(p.Fixture, "a2-b1"), 0)
+}
+
+func TestSupplyByAClosedMarkHidesNoFaultBehindAnOpenMark(t *testing.T) {
+	p := markTransferEarly(t)
+	p.PlayFault("a3")
+	p.ReportFinding("a2", leadertest.NothingFound)
+	p.AdvanceTime(leadertest.SettleTime)
+	p.ExpectTripsAndFailedTests(1, 0)
+	p.CloseSwitch("a1-a2", "the open mark of a2-a3")
+	attestAsAdvised(p.Fixture, "a2", "a2-a3")
+	p.CheckError(p.CheckLoggedLive("a2"))
+}
