@@ -18,6 +18,9 @@ func listPlantTimes(records []trace.Record) map[string][]time.Duration {
 		switch r.Type {
 		case trace.TypeSwitch, trace.TypeLineTestFailed, trace.TypeLockout, trace.TypeRecloseBlock, trace.TypeSource,
 			trace.TypeBattery:
+			if r.Type == trace.TypeLockout {
+				r.Cause = "" // The replay repeats every lockout as an open by hand.
+			}
 			key := string(r.Type) + " " + r.Switch + r.Source + " " + string(r.Position) + " " + string(r.Cause)
 			times[key] = append(times[key], r.T)
 		default:
