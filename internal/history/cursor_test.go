@@ -2,12 +2,14 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // readToEnd returns the callers of the writes after cursor.
@@ -33,11 +35,12 @@ func (f fixture) resumeCursor(earlier *Cursor) *Cursor {
 	return cursor
 }
 
-func TestStreamReturnsToTheVersionsThatTheLogReuses(t *testing.T) {
+// createDivergedRecorders returns two replicas whose logs share 2 entries. The third entry of intact is a write by bob.
+func createDivergedRecorders(t *testing.T) (intact, diverged fixture) {
 	lost := buildStories(2)
 	surviving := append(slices.Clone(lost[:2]), newWriteEntry("bob", originMS+5000))
 	surviving = append(surviving, slices.Repeat([]*statepb.Entry{{WallMs: originMS + 6000}}, len(lost))...)
-	intact, diverged := createRecorder(t, 0), createRecorder(t, 1)
+	intact, diverged = createRecorder(t, 0), createRecorder(t, 1)
 	for i, entry := range surviving {
 		intact.ObserveEntry(intact.Model, uint64(i+1), intact.encodeEntry(entry))
 	}
@@ -47,7 +50,11 @@ func TestStreamReturnsToTheVersionsThatTheLogReuses(t *testing.T) {
 	})
 	check(t, intact.saveEvents())
 	diverged.applyEntries(lost, 0)
+	return intact, diverged
+}
 
+func TestStreamReturnsToTheVersionsThatTheLogReuses(t *testing.T) {
+	intact, diverged := createDivergedRecorders(t)
 	cursor, err := diverged.OpenCursor(0, "")
 	check(t, err)
 	diverged.readToEnd(cursor)
@@ -62,4 +69,19 @@ func TestStreamReturnsToTheVersionsThatTheLogReuses(t *testing.T) {
 			t.Errorf("the identity %q is accepted", identity)
 		}
 	}
+}
+
+func TestStreamThatResumesWithNoLogIdentitySkipsNoEvent(t *testing.T) {
+	intact, diverged := createDivergedRecorders(t)
+	earlier, err := diverged.OpenCursor(0, "")
+	check(t, err)
+	diverged.readToEnd(earlier)
+	cursor, err := intact.OpenCursor(earlier.Version, "")
+	check(t, err)
+	knownbug.ExpectFailure(t, "resume-without-log-identity-skips-events", func() error {
+		if callers := intact.readToEnd(cursor); !slices.Contains(callers, "bob") {
+			return fmt.Errorf("the callers after version %d are %q, expected bob", earlier.Version, callers)
+		}
+		return nil
+	})
 }

@@ -1,19 +1,23 @@
 package execute_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
-// upgradeFromFormat restores the present state as that log format held it, changed by edit, and replaces every cabinet.
-func upgradeFromFormat(f *leadertest.Fixture, format uint32, edit func(*statepb.Segment)) {
+// takeBackupOfFormat returns the present state as that log format held it, changed by edit.
+func takeBackupOfFormat(f *leadertest.Fixture, format uint32, edit func(*statepb.Segment)) replication.Snapshot {
 	f.T.Helper()
 	backup := f.TakeBackup()
 	snapshot, err := state.Decode(backup.Data)
@@ -33,6 +37,13 @@ func upgradeFromFormat(f *leadertest.Fixture, format uint32, edit func(*statepb.
 	}
 	backup.Data, err = snapshot.MarshalVT()
 	f.CheckError(err)
+	return backup
+}
+
+// upgradeFromFormat restores the result of takeBackupOfFormat, and replaces every cabinet.
+func upgradeFromFormat(f *leadertest.Fixture, format uint32, edit func(*statepb.Segment)) {
+	f.T.Helper()
+	backup := takeBackupOfFormat(f, format, edit)
 	for _, device := range f.Model.Switches {
 		f.ReplaceCabinets(device.ID)
 	}
@@ -87,4 +98,38 @@ func TestEarlierForecastWithOnlyFutureStepsKeepsTheConfiguredScale(t *testing.T)
 	leadertest.ExpectEqual(t, "the number of steps", len(settings.Forecast), 2)
 	leadertest.ExpectEqual(t, "the first step", [2]float64{settings.Forecast[0].AtS, settings.Forecast[0].Scale},
 		[2]float64{0, 1})
+}
+
+// Format 1 logged a condition only for a fault that was located in one segment.
+func TestUpgradeFromFormat1TestsNoFaultThatWasLocatedInAZone(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.MakeManual("a23", ""))
+	f.PlayFault("a2")
+	f.ExpectOutages("a2:faulted a3:faulted")
+	upgradeFromFormat(f, 1, func(record *statepb.Segment) { record.Condition = statepb.Condition_CONDITION_NONE })
+	f.ExpectTripsAndFailedTests(1, 0)
+	f.SetClosingStopped(false)
+	f.AdvanceTime(leadertest.SettleTime)
+	knownbug.ExpectFailure(t, "first-release-upgrade-forgets-zone-fault", func() error {
+		if count := f.CountRecords(leadertest.IsFailedTest); count > 0 {
+			return fmt.Errorf("%d line tests met the fault in a2, expected 0", count)
+		}
+		return nil
+	})
+}
+
+// A snapshot of format 2 has the same record for a released segment as for one whose hold ended by inference.
+func TestUpgradeFromACompactedLogOfFormat2KeepsARelease(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.MoveByHand("a34", scenario.PositionOpen)
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.ReleaseHold("a4")
+	f.ExpectDead("a4")
+	f.ExpectHeld("")
+	f.RestoreBackup(takeBackupOfFormat(f, 2, func(*statepb.Segment) {}))
+	knownbug.ExpectFailure(t, "upgrade-reinstates-released-hold", func() error {
+		if f.GetSegment("a4").Held {
+			return errors.New("a4 is held after the upgrade, expected released")
+		}
+		return nil
+	})
 }

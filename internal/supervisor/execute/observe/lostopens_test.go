@@ -1,6 +1,7 @@
 package observe_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func resumeClosing(f *leadertest.Fixture) {
@@ -134,4 +136,42 @@ func TestLostCloseBeforeAnUnrecordedOpenHoldsTheSwitch(t *testing.T) {
 			f.ExpectDead("")
 		})
 	}
+}
+
+// checkDeadSwitchStaysOpen opens a34 as an operator while a fault in a1 leaves it dead, and then repairs that fault.
+// With losesOpen, the replica starts in between on a disk from before the open.
+func checkDeadSwitchStaysOpen(t *testing.T, losesOpen bool) error {
+	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.RemoveController("ab"))
+	removeFault := f.PlayFault("a1")
+	oldStore, restoreOthers := f.Store.Clone(), f.CutRadio("a-cb", "a12", "a23", "b-cb", "c-cb")
+	f.OpenSwitch("a34")
+	leadertest.ExpectEqual(t, "the number of moves of a34", f.CountMovesOf("a34"), 1)
+	restoreWitness := f.CutRadio("a34") // This only witness of the lost entries would prevent the election.
+	if losesOpen {
+		f.Store = oldStore
+	}
+	f.RestartReplica()
+	restoreOthers()
+	f.WaitUntil(func() bool { return f.Replica.GetActiveLeader() != nil })
+	restoreWitness()
+	f.AdvanceTime(time.Minute)
+	leadertest.ExpectEqual(t, "the stop of closing", f.GetTerm().Committed.Policy().ClosingStopped, losesOpen)
+	resumeClosing(f)
+	removeFault()
+	f.RepairAndReturn("a1")
+	f.CheckError(f.CheckLoggedLive("a3"))
+	if f.GetSwitch("a34").Closed {
+		return errors.New("automation has closed a34, expected held open")
+	}
+	return nil
+}
+
+func TestOpenOfADeadSwitchHoldsItAfterARestart(t *testing.T) {
+	if err := checkDeadSwitchStaysOpen(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOpenOfADeadSwitchHoldsItAfterAStartOnAnOldDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "lost-open-holds-nothing", func() error { return checkDeadSwitchStaysOpen(t, true) })
 }
