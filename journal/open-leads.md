@@ -23,12 +23,13 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
   | failure | seeds |
   | --- | --- |
-  | A restriction falls with no new observation | 61172112 |
   | Queries are refused | 61090257 |
   | A plan shows as applied late | 61025846, 61191770 |
 
 - Near `4c912f05`, 9 of the 8,000 default seeds from 750000001 strand load or restore it late. Two do so in 2 of 10 runs each, against none before the validated verdicts, and are not traced:
   750002783 has a new cabinet after two repairs, and 750002888 has an indicator that is marked bad between three faults.
+- At `89e22c59`, a restriction falls with no new observation in seed 90001105 of `--ordinary --practices`. Its shrunk case has 13 events and fails in 2 of 24 runs, so it is no regression case.
+  The case `restriction-falls-without-observation` has the same symptom. Neither is traced.
 - In `blackout`, 334 to 712 plans show as applied late, against at most 92 at `bf84d1c9`. The cause is not traced.
 - At `7d5d3ccf`, in seed 41400472 of `--ordinary --practices`, a crew closes a switch while the dead close of a retest travels, and that close completes onto the fault.
 - At `7d5d3ccf`, the [DNP3 storm](dnp3-adapter.md#storms) of seed 13 never plans a clear segment that has a supply at two switches.
