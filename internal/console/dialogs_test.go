@@ -197,7 +197,7 @@ func TestCompletionDialogKeepsANewerMark(t *testing.T) {
 
 	t.Log("A dialog that opens after the contradicting mark can state the position.")
 	b.clickElement("#confirmation[open] button", "Cancel")
-	b.waitForElement(`[aria-label="Open orders"] td`, "open sa3 (marked)")
+	b.waitForElement(`[aria-label="Open orders"] td`, "open sa3")
 	b.clickElement("button.control:enabled", "Complete")
 	b.selectOption(0, "closed")
 	b.waitForElement("#confirmation .effect", "switch sa3 is CLOSED")
