@@ -9,7 +9,7 @@ import (
 // A supply that meets a bolted fault shows no voltage. The supervisor judges only losses of voltage, so it would learn
 // nothing of that fault, and close onto it again. The adapter therefore records such a supply as a return and a loss.
 
-// minDeadTimeMS is shorter than any recloser's dead time. A flag that follows a loss sooner is late, and no new shot.
+// minDeadTimeMS is shorter than any recloser's dead time. A trip that follows a loss sooner belongs to it.
 const minDeadTimeMS = 200
 
 func (c change) isClose() bool { return c.signal == pointmap.Closed && c.isOn }
@@ -39,7 +39,7 @@ func (a *Adapter) insertHiddenSupply(changes []change) []change {
 		case c.isReturn():
 			hadVoltage[slices.Index(voltageSignals, c.signal)] = true
 		case c.isPassage():
-			hasCurrent = hasCurrent || closeIndex >= 0 || c.timeMS > e.lostAtMS+minDeadTimeMS
+			hasCurrent = true
 		case c.isTrip: // Unless a recent loss or a passage stands for its current.
 			hasCurrent = hasCurrent || c.timeMS > e.lostAtMS+minDeadTimeMS &&
 				(e.passedAt < e.lostAt-a.config.SenseTime || c.heldSince-e.passedAt > a.getOverlapTime())

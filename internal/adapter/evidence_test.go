@@ -167,7 +167,8 @@ func TestPossibleGapInTheHistoryBeginsANewCabinet(t *testing.T) {
 			point := f.points.Signals[pointmap.FaultReverse].Points[0]
 			f.device.SetValue(f.now, application.Value{Point: point, Number: 1, Quality: application.Online})
 		},
-		"flag long after the loss": func(f *fixture) {
+		"flag long after the loss and the open": func(f *fixture) {
+			f.device.SetPosition(f.now, pointmap.Off)
 			loseBothSides(f)
 			f.advanceTime(100 * ms)
 			f.setSignal(pointmap.FaultForward, pointmap.On)

@@ -235,6 +235,11 @@ func TestLeastSenseTimeSuffices(t *testing.T) {
 func TestSupplyThatShowsNoVoltageIsALossWithItsPassage(t *testing.T) {
 	for name, supplyFault := range map[string]func(*fixture){
 		"own close": func(f *fixture) { f.device.SetPosition(f.now, pointmap.On) },
+		"flag long after the loss": func(f *fixture) {
+			f.closeAndSupply()
+			loseBothSides(f)
+			f.advanceTime(100 * ms)
+		},
 		"shot of another switch": func(f *fixture) {
 			f.closeAndSupply()
 			loseBothSides(f)

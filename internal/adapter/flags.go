@@ -120,9 +120,8 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	e, window, last := &a.evidence, a.config.SenseTime, &a.durable.Reading.Event
 	overlapTime := a.getOverlapTime()
 	hasPassage, hasReturn := slices.ContainsFunc(changes, change.isPassage), slices.ContainsFunc(changes, change.isReturn)
-	isCutOff := last.Live == [2]bool{} || last.Closed && last.Live != [2]bool{true, true} && e.returnedAt < e.lostAt
 	switch {
-	case hasPassage && !hasReturn && isCutOff:
+	case hasPassage && !hasReturn && last.Live == [2]bool{}:
 		return "a fault flag rose more than report_ms after the loss of voltage"
 	case hasPassage && hasRepeatedLoss(changes):
 		return "voltage was lost twice with one rise of a fault flag"

@@ -6,6 +6,10 @@ Found by `fuzz --devices dnp3 --ordinary --practices --with voltage-collapse`: 7
 
 **Fix.** The adapter records a close onto a live side, a flag or a trip with no voltage as a return and a loss. That alone left 4 of 250 seeds. The switches beyond the fault see no such supply, and their settled outage then covered the new loss. So for a device with `latched_flags`, only a lasting supply of another switch covers a loss. A flag that arrives together with the return of voltage now belongs to the next loss; before, each shot of an early flag ended the history.
 
+A first version took a flag within 200 ms of a loss for a late one, and ended the history. That erased a second fault during a collapse (seed 54200211), so a closed switch now records each such flag as a supply. A dead side beside a live one also proved a silent switch open during a collapse (seed 54000246); that difference must now outlast a trip.
+
+**Still open.** A zone is judged while the collapsed fault still burns. A second fault that begins before the trip is then cleared until its flag is reported (`fault-during-collapse-is-cleared`), or for good if it lies nearer the source, where one flag covers both (seed 54000170). A zone behind a silent switch learns nothing of a supply that met a bolted fault (seed 54000060).
+
 **Cost.** A close whose far side stays dead, and a flag beside a dead side, are reported one `report_ms` later.
 
-**Test.** `TestSupplyThatShowsNoVoltageIsALossWithItsPassage`, `TestFlagThatComesWithTheReturnOfVoltageBelongsToTheNextLoss`, and the cases `close-onto-bolted-fault-shows-no-voltage` and `backfeed-onto-bolted-fault`.
+**Test.** `TestSupplyThatShowsNoVoltageIsALossWithItsPassage`, `TestFlagThatComesWithTheReturnOfVoltageBelongsToTheNextLoss`, `TestCollapseProvesNoOpenBeforeItsTripIsDue`, and the cases `close-onto-bolted-fault-shows-no-voltage` and `backfeed-onto-bolted-fault`.

@@ -95,9 +95,14 @@ func isDeadBesideLive(l *timeline.Timeline, t timeline.Terminal) bool {
 	if l.IsSource(t.GetFarSegment()) && !timeline.IsDeadPhase(l.GetSegment(t.GetNearSegment()).Phase) {
 		return false // This saves reading the other breakers.
 	}
+	margin := timeline.OverlapMargin
+	if t.Device.LatchedFlags { // Until its trip, a bolted fault shows as no voltage behind a closed switch.
+		margin = max(margin, l.Settings.MaxTripTime)
+	}
 	return slices.ContainsFunc(listSpans(l, t.GetNearSegment(), timeline.IsDeadPhase), func(dead span) bool {
 		return slices.ContainsFunc(listSpans(l, t.GetFarSegment(), timeline.IsLivePhase), func(live span) bool {
-			return l.IsBeforeBy(dead.start, live.end, timeline.OverlapMargin) &&
+			return l.IsBeforeBy(dead.start, live.end, margin) &&
+				(!t.Device.LatchedFlags || l.IsBeforeBy(live.start, live.end, margin)) &&
 				l.IsBeforeBy(live.start, dead.end, timeline.OverlapMargin) &&
 				!l.MayHaveClosedSince(t.Switch, dead.end) && !l.MayHaveClosedSince(t.Switch, live.end)
 		})
