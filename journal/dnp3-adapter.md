@@ -106,3 +106,18 @@ Other plans change the samples by more than the adapter's delay, so those runs d
 ## Not built
 
 Line tests, and a device's fault counter, which would count what a flag merges.
+
+## Devices that behave like real ones
+
+The simulated outstation gained `switching.dnp3`. With a collapse forced in `--ordinary --practices` (seeds from 54000001), 71 of 600 seeds
+closed onto a shown fault, and then 4 of 250 after [the first fix](bugs/close-onto-bolted-fault-shows-no-voltage.md). That sweep was not repeated after the later ones.
+With the default draws, 384 new seeds from 54200001 gave 59 failures: one close onto a fault, since fixed, five wrong estimates, and otherwise mostly late or stranded load.
+Three of those five omit a blown fuse from the outages (54200187, 54200233, 54200298; not traced). In 54200235 a fuse blew 59 ms before a trip.
+With ideal devices, the release failed 66 of 600.
+
+The six storms of seeds 541 to 546 were run twice on real processes. At a load average near 120 all missed promise 6, and seed 546 restarted 48 records.
+Near 50, that seed restarted none and kept every promise, as did the release. Seed 543 fails in simulation too, with 37 violations against the release's 42. The others were not traced.
+
+Six outstations built on opendnp3, with its default database but timed event variations, passed `check` and restored a feeder after a
+lockout, both polled and unsolicited. With its default variations, which have no time, each change ends the history. Accepting such events was not built:
+the filter of repeats and the rule for a flag that rises again both use the device's times.
