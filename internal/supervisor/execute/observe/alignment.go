@@ -84,3 +84,14 @@ func (o *Observer) reviewAlignment(sw grid.SwitchIndex) {
 		o.RecordStatus(sw)
 	}
 }
+
+// mayRestartRecord reports that sw has been sampled since the last change of segment. A real device beyond a bolted
+// fault senses none of its shots. Its record is kept until it has shown that no current passed it in those.
+func mayRestartRecord(t *termView, sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	sampledAfter, changedBefore := t.Links.Link(sw).SampledAfter, t.Times[segment].ChangedBefore
+	if !t.Model.Switches[sw].LatchedFlags {
+		return sampledAfter > changedBefore
+	}
+	return sampledAfter > changedBefore+2*switchio.GetGroupWindow(t.Settings.SenseTime) &&
+		t.FindAwaitedLockout(segment) == grid.None
+}

@@ -92,7 +92,7 @@ func (s Surveyor) SurveyArea(e *estimate.Estimate, area []grid.SegmentIndex) (su
 				examine(sw)
 			case !t.Contacts.IsSilent(sw) && !e.IsDead(segment):
 				survey.sensors = append(survey.sensors, sw)
-			case !e.IsCurrent(sw, segment) && t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > t.Times[segment].ChangedBefore && e.IsMisaligned(sw):
+			case !e.IsCurrent(sw, segment) && t.IsLogged(sw) && mayRestartRecord(t, sw, segment) && e.IsMisaligned(sw):
 				survey.misaligned = append(survey.misaligned, sw)
 			}
 			for _, supplier := range listSilentSuppliers(t, t.Model.Switches[sw].Across(segment)) {
