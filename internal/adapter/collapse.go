@@ -46,11 +46,9 @@ func (a *Adapter) insertHiddenSupply(changes []change) []change {
 		}
 	}
 	if hasCurrent && (last.Closed || closeIndex >= 0) || closeIndex >= 0 && hadVoltage != [2]bool{} {
-		for _, isOn := range []bool{false, true} {
-			for side, name := range voltageSignals {
-				if !hadVoltage[side] {
-					changes = slices.Insert(changes, closeIndex+1, a.createChange(name, isOn))
-				}
+		for side, name := range voltageSignals {
+			if !hadVoltage[side] { // The loss follows any return of the other side, which belongs to the same supply.
+				changes = append(slices.Insert(changes, closeIndex+1, a.createChange(name, true)), a.createChange(name, false))
 			}
 		}
 	}

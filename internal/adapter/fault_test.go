@@ -292,3 +292,18 @@ func TestStoppedDeviceClockHidesNoOutage(t *testing.T) {
 		t.Fatalf("got %+v, expected two outages", f.events)
 	}
 }
+
+func TestShotThatShowsOnOneSideKeepsTheHistory(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.closeAndSupply()
+	loseBothSides(f)
+	f.advanceTime(time.Second)
+	f.setSignal(pointmap.FaultForward, pointmap.On)
+	f.setSignal(pointmap.FromVoltage, pointmap.On)
+	f.advanceTime(80 * ms)
+	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(1); f.groupLastLoss(0).Passage != switchio.Forward {
+		t.Fatalf("got %+v, expected a passage with the last loss", f.events)
+	}
+}
