@@ -207,5 +207,8 @@ func (l *Leader) GetClearTime(segment grid.SegmentIndex) uint64 {
 	return l.observer.Judge.GetClearTime(segment)
 }
 
+// GetLogTimeMS implements modelchange.EventReader.
+func (l *Leader) GetLogTimeMS() uint64 { return term.RoundUpMS(l.Draft().LogTime(l.Now)) }
+
 // ListPendingPassages returns the switches whose events may yet show a lateral incident.
 func (l *Leader) ListPendingPassages() []grid.SwitchIndex { return l.observer.ListPendingPassages() }

@@ -50,6 +50,8 @@ type EventReader interface {
 	ListPendingPassages() []grid.SwitchIndex
 	// GetClearTime returns the present log time if no sign of a supply of the dead segment awaits its proof, or else 0.
 	GetClearTime(segment grid.SegmentIndex) uint64
+	// GetLogTimeMS returns the present log time, rounded up.
+	GetLogTimeMS() uint64
 }
 
 // Convert translates current, whose model must be Base, for the log entry at index.
@@ -129,6 +131,7 @@ func (c *conversion) convertSwitches() {
 		if exists {
 			record = c.current.Switch(earlier).CloneVT()
 			record.Replaced = nil // Its outage numbers may shift.
+			c.recordEarlierEquipment(&c.base.Switches[earlier], device, record)
 		}
 		c.convertReclosing(device, record)
 		switch wasRemote := exists && c.base.Switches[earlier].Remote; {

@@ -1,14 +1,34 @@
 package modelchange
 
 import (
+	"cmp"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// The count rule reads a switch's events by its indicator and its protection in the present model. A change of those
-// may record new equipment, or correct the model, so the earlier events are then read by neither.
+// The count rule reads a switch's events by its indicator and its protection. A change of those may record new
+// equipment, or correct the model. So it ends the counts of the logged outages, and one that is reported later is read
+// by the weaker of both models.
+
+// recordEarlierEquipment dates, in record, each property of before that weakens its evidence and that after lacks.
+func (c *conversion) recordEarlierEquipment(before, after *grid.Switch, record *statepb.Switch) {
+	if !after.Remote {
+		return
+	}
+	earlier := cmp.Or(record.EarlierEquipment, &statepb.EarlierEquipment{})
+	recordEnd := func(untilMS *uint64, hasEnded bool) {
+		if hasEnded {
+			*untilMS, record.EarlierEquipment = c.events.GetLogTimeMS(), earlier
+		}
+	}
+	recordEnd(&earlier.NoIndicatorUntilMs,
+		before.Indicator == grid.IndicatorNone && after.Indicator != grid.IndicatorNone)
+	recordEnd(&earlier.LatchedFlagsUntilMs, before.LatchedFlags && !after.LatchedFlags)
+	recordEnd(&earlier.FuseSavingUntilMs, before.FuseSaving && !after.FuseSaving)
+	recordEnd(&earlier.ProtectiveUntilMs, before.IsProtective() && !after.IsProtective())
+}
 
 // findChangedSensors sets isRecounted and sensorVerdicts.
 func (c *conversion) findChangedSensors() {

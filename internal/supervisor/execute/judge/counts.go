@@ -50,8 +50,8 @@ func (x *examination) applyCounts() {
 		result = count{verdict: inZone, reason: evidence.EntryLeftOver}
 	}
 	// A mark lowers no verdict. A suspect that it adds holds a fault only if an indicator is wrong.
-	if slices.ContainsFunc(x.inputs, func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }) &&
-		result.verdict < pending {
+	isMarkedBad := func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }
+	if (x.hasBadIndicator || slices.ContainsFunc(x.inputs, isMarkedBad)) && result.verdict < pending {
 		if marked := x.countPassages(zoneView{usesMarks: true}); marked.verdict >= inZone {
 			result = count{verdict: doubtful, reason: marked.reason}
 		} else if marked.verdict == pending {
@@ -166,7 +166,7 @@ func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 	}
 	openedAt := x.ToLocalTime(x.next.Restriction.OpenedMs) - 2*time.Millisecond
 	view.reader, view.since, view.until, view.inputs = x.reader, min(openedAt, x.sharedAfter), x.Now, &x.inputs
-	view.raisedMS = x.next.Restriction.RaisedMs
+	view.raisedMS, view.hasBadIndicator = x.next.Restriction.RaisedMs, &x.hasBadIndicator
 	view.lostBefore = max(z.EnergizedBy, x.ToLocalTime(x.next.Restriction.RaisedMs))
 	for range 2 {
 		members := view.listMembers(member{segment: x.segment, fuse: grid.None})

@@ -2,6 +2,7 @@ package judge_test
 
 import (
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
@@ -44,4 +45,61 @@ func TestMissingIndicatorClearsNothingBehindIt(t *testing.T) {
 		f.ExpectDead("a1 a2")
 		f.ExpectTripsAndFailedTests(1, 0)
 	}
+}
+
+// reportAfterModelEdit applies edit after playEvents, and before any controller has reported those events.
+func reportAfterModelEdit(f *leadertest.Fixture, edit func(*grid.Network), playEvents func()) {
+	var ids []string
+	for _, device := range f.Model.Switches {
+		if device.Remote {
+			ids = append(ids, device.ID)
+		}
+	}
+	restoreRadio := f.CutRadio(ids...)
+	playEvents()
+	f.ApplyModelEdit(edit)
+	restoreRadio()
+	f.AdvanceTime(leadertest.CompactionTime)
+}
+
+func TestAddedIndicatorClearsNoUnreportedFault(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, setIndicator("a23", "none"))
+	reportAfterModelEdit(f, setIndicator("a23", "directional"), func() { f.PlayFault("a3") })
+	f.ExpectTripsAndFailedTests(1, 0)
+	f.ExpectDead("a2 a3")
+}
+
+func TestAddedIndicatorLocatesALaterFault(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, setIndicator("a23", "none"))
+	f.ApplyModelEdit(setIndicator("a23", "directional"))
+	f.PlayFault("a2")
+	f.ExpectDead("a2")
+}
+
+func TestEndOfFuseSavingClearsNoUnreportedLateral(t *testing.T) {
+	setFuseSaving := func(savesFuses bool) func(*grid.Network) {
+		return leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.FuseSaving = savesFuses })
+	}
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a1", "x"), leadertest.AddLateral("x", "y"),
+		leadertest.AddReclosing("a-cb"), leadertest.RemoveLineTests, setFuseSaving(true))
+	reportAfterModelEdit(f, setFuseSaving(false), func() {
+		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "x"})
+		f.AdvanceTime(300 * time.Millisecond)
+		f.MoveByHand("a-cb", scenario.PositionOpen)
+		f.AdvanceTime(leadertest.SettleTime)
+	})
+	leadertest.ExpectEqual(t, "the verdict of x", f.GetVerdict("x"), estimate.Faulted)
+}
+
+func TestEndOfLatchedFlagsClearsNoUnreportedOutage(t *testing.T) {
+	setLatchedFlags := func(isLatched bool) func(*grid.Network) {
+		return leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.LatchedFlags = isLatched })
+	}
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, setLatchedFlags(true),
+		leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
+	reportAfterModelEdit(f, setLatchedFlags(false), func() {
+		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+		f.PlayFault("a3")
+	})
+	leadertest.ExpectEqual(t, "the verdict of a2", f.GetVerdict("a2"), estimate.Unproved)
 }

@@ -56,6 +56,8 @@ type examination struct {
 	hasEmptyRecord bool
 	// hasAddedEvents means that an input has added an event in this step.
 	hasAddedEvents bool
+	// hasBadIndicator means that a count has read an indicator which may have been marked bad at its losses.
+	hasBadIndicator bool
 
 	// proofs lists what has been applied to next, in order.
 	proofs  []state.Proof
@@ -114,7 +116,9 @@ func (x *examination) hasSilenceEnded() bool {
 	restriction := x.next.Restriction
 	if !restriction.ImposedBySilence || x.keepsDoubt ||
 		len(x.sides) < len(x.Draft.Laterals.ListOuterSwitches(x.Model, x.segment)) ||
-		slices.ContainsFunc(x.sides, func(s side) bool { return len(s.Losses) < 2 || x.Draft.Switch(s.sw).IndicatorBad }) {
+		slices.ContainsFunc(x.sides, func(s side) bool {
+			return len(s.Losses) < 2 || x.getEquipment(s.sw, x.boundUnsettledLosses(s.sw, x.segment)).isMarkedBad
+		}) {
 		return false
 	}
 	imposedAt := x.ToLocalTime(restriction.ImposedMs) + switchio.GetGroupWindow(x.Settings.SenseTime)

@@ -44,7 +44,7 @@ func (x *examination) isProtectedByFuse(z *evidence.Zone, result *count) bool {
 		for len(suppliers) == 1 && x.countPassagesSince(&suppliers[0], since) == 1 {
 			t := &suppliers[0]
 			if t.HasTripped() || t.ListBeyond == nil {
-				return t.HasTripped() && !x.Model.Switches[t.Switch].FuseSaving
+				return t.HasTripped() && !x.getEquipment(grid.SwitchIndex(t.Switch), since).savesFuses
 			}
 			suppliers = listSuppliers(t.ListBeyond())
 		}

@@ -6,6 +6,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -383,9 +384,16 @@ func (j *Judge) ImposeUntilReported(segment grid.SegmentIndex, verdict statepb.R
 }
 
 // MarkIndicator sets whether the indicator of sw is ignored. The mark applies to the present outages too, and neither
-// it nor its removal lowers a verdict.
+// it nor its removal lowers a verdict. After its removal, it still applies to each loss that may precede that.
 func (j *Judge) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
-	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
+	earlier := j.Draft.Switch(sw).EarlierEquipment
+	if !isBad {
+		earlier = cmp.Or(earlier.CloneVT(), &statepb.EarlierEquipment{})
+		earlier.MarkedBadUntilMs = term.RoundUpMS(j.StampLogTime())
+	}
+	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.IndicatorBad, record.EarlierEquipment = isBad, earlier
+	})
 	for _, segment := range slices.Clone(j.readers[sw]) {
 		j.hasNewMarks[segment] = true
 		j.NoteSegment(segment)

@@ -39,7 +39,7 @@ func (x *examination) hasUncountedLatch(z *evidence.Zone) bool {
 // another at the same time. That is one of a switch further out or, in a loop, of the other supply. The exit of one
 // would then seem to balance the entry of both. An adapter ends its history if an earlier flag could hide a passage.
 func (v latchView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) bool {
-	if !v.Model.Switches[sw].LatchedFlags && !v.hasLimitation(sw, switchio.LatchesFlags) {
+	if !v.getEquipment(sw, v.since).hasLatchedFlags && !v.hasLimitation(sw, switchio.LatchesFlags) {
 		return false
 	}
 	if own := v.listRecentLosses(sw, near); len(own) > 0 && !v.mayHaveFed(sw, near, own) {
@@ -88,7 +88,7 @@ func (v latchView) countPossibleTrips(sw grid.SwitchIndex, start grid.SegmentInd
 func (v zoneView) mayHaveFed(sw grid.SwitchIndex, segment grid.SegmentIndex, losses []evidence.Loss) bool {
 	exit := switchio.Forward + switchio.Direction(v.Model.Switches[sw].SideOf(segment))
 	return slices.ContainsFunc(losses, func(loss evidence.Loss) bool {
-		return !v.hasIndicator(sw) ||
+		return !v.getEquipment(sw, v.since).hasIndicator ||
 			slices.ContainsFunc(loss.Passages, func(p evidence.Passage) bool {
 				return p.Direction != exit && p.Direction != switchio.NoPassage
 			})

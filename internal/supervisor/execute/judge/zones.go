@@ -7,7 +7,6 @@ import (
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
 // zoneView presents the network as it may have been at some time between two local times. The logged positions cover
@@ -29,6 +28,8 @@ type zoneView struct {
 	matchesByTime bool
 	// inputs collects the switches that have been read.
 	inputs *[]grid.SwitchIndex
+	// hasBadIndicator is set once a terminal has been built whose indicator may have been marked bad at its losses.
+	hasBadIndicator *bool
 }
 
 // getClosedUntil returns the latest local time at which sw may have been closed, or evidence.Never.
@@ -141,19 +142,21 @@ func (v zoneView) buildTerminal(
 	v.addInput(sw)
 	device, far := &v.Model.Switches[sw], near
 	far.segment = device.Across(near.segment)
+	equipment := v.getEquipment(sw, min(v.since, v.boundUnsettledLosses(sw, near.segment)))
+	*v.hasBadIndicator = *v.hasBadIndicator || equipment.isMarkedBad
+	ignoresFlags := v.usesMarks && equipment.isMarkedBad
 	t := evidence.Terminal{
 		Switch: int(sw), Side: int(device.SideOf(near.segment)), Segment: int(near.segment), Section: near.section,
 		FarSegment: int(far.segment), IsAtSource: v.isSource(far.segment), IsNumbered: true,
 		Fuse: int(near.fuse), IsDetached: near.isDetached, Report: v.getReportAt(sw, v.lostBefore),
-		MayCollapse:  device.LatchedFlags,
-		HasIndicator: v.hasIndicator(sw) && (!v.usesMarks || !v.Draft.Switch(sw).IndicatorBad),
-		IsProtective: device.IsProtective() || v.hasLimitation(sw, switchio.Trips), IsSilent: v.Contacts.IsSilent(sw),
+		MayCollapse: equipment.hasLatchedFlags, HasIndicator: equipment.hasIndicator && !ignoresFlags,
+		IsProtective: equipment.isProtective, IsSilent: v.Contacts.IsSilent(sw),
 		ClosedUntil: v.getClosedUntil(sw), SupplyUntil: evidence.Never, ProtectionUntil: evidence.Never,
 	}
 	if replaced := v.getReplacedReport(sw, v.raisedMS); replaced != nil && !v.holdsLoss(&t) {
 		t.Report = replaced
 	}
-	if t.Report != nil && v.usesMarks && v.Draft.Switch(sw).IndicatorBad {
+	if t.Report != nil && ignoresFlags {
 		t.Report = t.Report.DropFlags()
 	}
 	if v.wasClosed(sw) {
@@ -174,15 +177,6 @@ func (v zoneView) buildTerminal(
 		}
 	}
 	return t
-}
-
-// hasLimitation reports that the device of sw has told of limitation, and that the model lacked one of its own then.
-func (r reader) hasLimitation(sw grid.SwitchIndex, limitation switchio.Limitations) bool {
-	return switchio.Limitations(r.Draft.Switch(sw).ReportedLimitations)&limitation != 0
-}
-
-func (r reader) hasIndicator(sw grid.SwitchIndex) bool {
-	return r.Model.Switches[sw].Indicator != grid.IndicatorNone && !r.hasLimitation(sw, switchio.LacksIndicator)
 }
 
 // holdsLoss reports that t.Report has a loss that may precede v.lostBefore. Its cabinet has then sensed the outage.

@@ -799,6 +799,8 @@ type Switch struct {
 	ReportedLimitations uint32 `protobuf:"varint,230,opt,name=reported_limitations,json=reportedLimitations,proto3" json:"reportedLimitations,omitempty"`
 	// For a switch with no controller that is recorded as open.
 	OpenMark Switch_OpenMark `protobuf:"varint,650,opt,name=open_mark,json=openMark,proto3" json:"openMark,omitempty"`
+	// Absent until a good mark or a change of the model lets its events prove more than before.
+	EarlierEquipment *EarlierEquipment `protobuf:"bytes,660,opt,name=earlier_equipment,json=earlierEquipment,proto3" json:"earlierEquipment,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -1071,6 +1073,65 @@ func (x *Switch) GetOpenMark() Switch_OpenMark {
 		return x.OpenMark
 	}
 	return Switch_OPEN_MARK_UNSPECIFIED
+}
+
+func (x *Switch) GetEarlierEquipment() *EarlierEquipment {
+	if x != nil {
+		return x.EarlierEquipment
+	}
+	return nil
+}
+
+// EarlierEquipment dates the end of each property that weakens the evidence of a switch, since an event may be
+// reported long after it happened. Each field is a log time after the last moment with that property, or 0.
+type EarlierEquipment struct {
+	unknownFields       []byte
+	MarkedBadUntilMs    uint64 `protobuf:"varint,1,opt,name=marked_bad_until_ms,json=markedBadUntilMs,proto3" json:"markedBadUntilMs,omitempty"`
+	NoIndicatorUntilMs  uint64 `protobuf:"varint,2,opt,name=no_indicator_until_ms,json=noIndicatorUntilMs,proto3" json:"noIndicatorUntilMs,omitempty"`
+	LatchedFlagsUntilMs uint64 `protobuf:"varint,3,opt,name=latched_flags_until_ms,json=latchedFlagsUntilMs,proto3" json:"latchedFlagsUntilMs,omitempty"`
+	FuseSavingUntilMs   uint64 `protobuf:"varint,4,opt,name=fuse_saving_until_ms,json=fuseSavingUntilMs,proto3" json:"fuseSavingUntilMs,omitempty"`
+	ProtectiveUntilMs   uint64 `protobuf:"varint,5,opt,name=protective_until_ms,json=protectiveUntilMs,proto3" json:"protectiveUntilMs,omitempty"`
+}
+
+func (x *EarlierEquipment) Reset() {
+	*x = EarlierEquipment{}
+}
+
+func (*EarlierEquipment) ProtoMessage() {}
+
+func (x *EarlierEquipment) GetMarkedBadUntilMs() uint64 {
+	if x != nil {
+		return x.MarkedBadUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierEquipment) GetNoIndicatorUntilMs() uint64 {
+	if x != nil {
+		return x.NoIndicatorUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierEquipment) GetLatchedFlagsUntilMs() uint64 {
+	if x != nil {
+		return x.LatchedFlagsUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierEquipment) GetFuseSavingUntilMs() uint64 {
+	if x != nil {
+		return x.FuseSavingUntilMs
+	}
+	return 0
+}
+
+func (x *EarlierEquipment) GetProtectiveUntilMs() uint64 {
+	if x != nil {
+		return x.ProtectiveUntilMs
+	}
+	return 0
 }
 
 // ReplacedRecord holds the events of a cabinet that has been replaced, or has restarted.
@@ -4247,6 +4308,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.RemovedController = protobuf_go_lite.CloneVTValue(m.RemovedController)
 	r.RecloseBlock = protobuf_go_lite.CloneVTValue(m.RecloseBlock)
 	r.Replaced = protobuf_go_lite.CloneVTValue(m.Replaced)
+	r.EarlierEquipment = protobuf_go_lite.CloneVTValue(m.EarlierEquipment)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4254,6 +4316,26 @@ func (m *Switch) CloneVT() *Switch {
 }
 
 func (m *Switch) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *EarlierEquipment) CloneVT() *EarlierEquipment {
+	if m == nil {
+		return (*EarlierEquipment)(nil)
+	}
+	r := new(EarlierEquipment)
+	r.MarkedBadUntilMs = m.MarkedBadUntilMs
+	r.NoIndicatorUntilMs = m.NoIndicatorUntilMs
+	r.LatchedFlagsUntilMs = m.LatchedFlagsUntilMs
+	r.FuseSavingUntilMs = m.FuseSavingUntilMs
+	r.ProtectiveUntilMs = m.ProtectiveUntilMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *EarlierEquipment) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -5554,6 +5636,18 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.EarlierEquipment != nil {
+		size, err := m.EarlierEquipment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.OpenMark != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenMark))
 		i--
@@ -5822,6 +5916,63 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Index != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EarlierEquipment) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EarlierEquipment) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EarlierEquipment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ProtectiveUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ProtectiveUntilMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FuseSavingUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FuseSavingUntilMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LatchedFlagsUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LatchedFlagsUntilMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.NoIndicatorUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.NoIndicatorUntilMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.MarkedBadUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MarkedBadUntilMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -9210,6 +9361,25 @@ func (m *Switch) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReportedLimitations)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OpenMark)
+	if m.EarlierEquipment != nil {
+		l = m.EarlierEquipment.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *EarlierEquipment) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MarkedBadUntilMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.NoIndicatorUntilMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LatchedFlagsUntilMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FuseSavingUntilMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ProtectiveUntilMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -10983,6 +11153,108 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			var _v uint64
 			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			m.OpenMark = Switch_OpenMark(_v)
+			if err != nil {
+				return err
+			}
+		case 660:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierEquipment", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.EarlierEquipment == nil {
+				m.EarlierEquipment = &EarlierEquipment{}
+			}
+			if err := m.EarlierEquipment.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EarlierEquipment) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EarlierEquipment: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EarlierEquipment: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkedBadUntilMs", wireType)
+			}
+			m.MarkedBadUntilMs = 0
+			m.MarkedBadUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoIndicatorUntilMs", wireType)
+			}
+			m.NoIndicatorUntilMs = 0
+			m.NoIndicatorUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatchedFlagsUntilMs", wireType)
+			}
+			m.LatchedFlagsUntilMs = 0
+			m.LatchedFlagsUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FuseSavingUntilMs", wireType)
+			}
+			m.FuseSavingUntilMs = 0
+			m.FuseSavingUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtectiveUntilMs", wireType)
+			}
+			m.ProtectiveUntilMs = 0
+			m.ProtectiveUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
