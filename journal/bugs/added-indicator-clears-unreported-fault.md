@@ -12,11 +12,15 @@ were read by the new model. The same held when `latched_flags` or `fuse_saving` 
 those to the losses that may precede its time (`judge/equipment.go`), as it does [a bad mark](good-mark-lets-late-flag-clear-fault.md). Each property has its own time, so
 successive changes need no merging, and nothing has to expire.
 
+The examination of lateral incidents had the same mistake: after a late report it named a healthy lateral as faulted, and left out the blown fuse behind the added indicator.
+It now asks whether the indicator was usable at the moment of the current (`Timeline.HadUsableIndicator`). So do the origin of an outage and the test for a fuse that may have blown.
+
 Refusing the change until the controller has reported was not built: one broken radio would block the change.
 
 **Cost.** A fault so soon after the change that its time bounds cannot order the two is judged by the weaker model.
 
-**Left open.** Lateral incidents and the origin of an outage still read the present model. So does the count rule for the protection of switches beyond the zone.
+**Left open.** Outside the count rule, `latched_flags`, `fuse_saving` and protection are still those of the present model, and so is the indicator for a mark on a lateral and for a sag
+at a breaker with no indicator. The count rule takes the protection of switches beyond the zone from the present model.
 
 **Tests.** `TestAddedIndicatorClearsNoUnreportedFault`, `TestEndOfFuseSavingClearsNoUnreportedLateral`, `TestEndOfLatchedFlagsClearsNoUnreportedOutage`,
-`TestAddedIndicatorLocatesALaterFault`. The end of a switch's protection has no test.
+`TestAddedIndicatorLocatesALaterFault`, `TestAddedIndicatorExcludesOnlyTheFusesOfLaterPassages`. The end of a switch's protection, the origin and the possibly blown fuse have no test.

@@ -15,7 +15,8 @@ status does not say which of its events followed the mark.
 
 **Cost.** A fault so soon after the mark that its time bounds cannot order the two is judged as with a bad indicator.
 
-**Left open.** A good mark that an earlier release logged has no time. The origin of an outage, lateral incidents and the inference of a silent switch's trip still read the present mark.
+**Left open.** A good mark that an earlier release logged has no time. Outside the count rule, a late false flag can still count as fault current: for a lateral incident, for the trip of a
+silent switch, and at the border of an outage whose origin is examined (the readers of `HasBadIndicator`).
 
 **Tests.** `TestLateFalseFlagClearsNothingAfterAGoodMark` (one switch or the whole feeder silent, each with and without a restart: all four had a second trip before the fix),
 `TestIndicatorIsTrustedForAFaultAfterItsGoodMark`.

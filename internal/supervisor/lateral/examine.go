@@ -349,9 +349,9 @@ func isSuperseded(t timeline.Terminal, index int, indexes []int) bool {
 		)
 }
 
-// hasIndicated reports that the switch of t has a good indicator, and has recorded the time of c.
+// hasIndicated reports that the switch of t had a good indicator at the time of c, and has recorded that time.
 func (x Examiner) hasIndicated(t timeline.Terminal, c current) bool {
-	return t.HasUsableIndicator() && x.timeline.IsCompleteBeyond(t.Switch, c.moment)
+	return x.timeline.HadUsableIndicator(t.Switch, c.moment) && x.timeline.IsCompleteBeyond(t.Switch, c.moment)
 }
 
 // isPassageAtOpen reports that event index is fault current into the segment of t, sensed together with the start of

@@ -154,7 +154,7 @@ func (f *Finder) judgeCurrent(moment timeline.Moment, chains []supplyChain) (hig
 		isRecorded := false
 		for index, t := range chain {
 			switch {
-			case !t.HasUsableIndicator():
+			case !f.HadUsableIndicator(t.Switch, moment):
 			case f.CountFaultCurrents(t.Switch, moment, 0) > 0:
 				isRecorded, highest = true, max(highest, f.traceCurrent(moment, chain, index))
 			case !t.IsSilent && !f.IsCompleteBeyond(t.Switch, moment):
@@ -182,7 +182,7 @@ func (f *Finder) traceCurrent(moment timeline.Moment, chain supplyChain, index i
 			return t.Switch != entry.Switch && t.Switch != chain[0].Switch
 		case count > 0:
 			unexplainedCount -= count
-		case !t.IsSilent && t.HasUsableIndicator():
+		case !t.IsSilent && f.HadUsableIndicator(t.Switch, moment):
 			isAwaited = isAwaited || t.MayBeClosed() && !f.IsCompleteBeyond(t.Switch, moment)
 		case t.Device.IsProtective() && f.MayHaveJoined(t.Switch) && f.hasLossWithSag(t.GetFarSegment(), moment):
 			unexplainedCount--

@@ -199,7 +199,8 @@ func mayHaveBlown(l *timeline.Timeline, segment grid.SegmentIndex) bool {
 		return startsInOutage || s.Phase > max(l.FindLastingSupply(s), s.FirstPhase)+1 ||
 			l.AreApart(l.DatePhase(s, s.Phase), lostAt, 0) ||
 			(c.MayBeClosed() || c.WasEverClosed()) &&
-				(!loss.IsFinal || !c.HasUsableIndicator() || loss.HasTripped || loss.EntryCount+loss.ExitCount > 0)
+				(!loss.IsFinal || !l.HadUsableIndicator(c.Switch, lostAt) || loss.HasTripped ||
+					loss.EntryCount+loss.ExitCount > 0)
 	}) || mayHaveTwoFaults(l, segment, lostAt)
 }
 

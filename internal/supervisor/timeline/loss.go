@@ -29,6 +29,12 @@ func (s *Switch) HasUsableIndicator() bool {
 	return s.Device.Remote && s.Device.Indicator != grid.IndicatorNone && !s.HasBadIndicator
 }
 
+// HadUsableIndicator reports that s has a usable indicator, and provably had it at moment.
+func (l *Timeline) HadUsableIndicator(s *Switch, moment Moment) bool {
+	return s.HasUsableIndicator() &&
+		(s.IndicatorUnusableUntil == 0 || l.IsBefore(NewLogInstant(s.IndicatorUnusableUntil), moment))
+}
+
 // ReadLoss returns what t sensed at the start of a dead phase. isRecorded is false if its record lacks that.
 func (l *Timeline) ReadLoss(t Terminal, phase int) (loss Loss, isRecorded bool) {
 	*l.work += len(t.Events)

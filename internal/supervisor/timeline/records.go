@@ -79,6 +79,8 @@ type SwitchRecord struct {
 	// HasLineTest is that of the model too. A switch that only reports one may test a line, but is not relied on to.
 	HasLineTest, ReportsLineTest bool
 	HasBadIndicator              bool
+	// IndicatorUnusableUntil, unless 0, follows the last time at which the indicator was marked bad or was absent.
+	IndicatorUnusableUntil time.Duration
 	// MayHaveTripped means that it is an unmarked candidate of a lateral incident, and HasBlown that it is the only one.
 	MayHaveTripped, HasBlown bool
 	// ExaminedSequence is that of the last event whose passage has been examined for a lateral incident.

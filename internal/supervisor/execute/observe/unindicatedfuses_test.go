@@ -48,3 +48,25 @@ func TestMarkRestrictsLateralOnlyIfNoIndicatorCoversIt(t *testing.T) {
 		leadertest.ExpectEqual(t, "the verdict of y after its report", f.GetVerdict("y"), estimate.Clear)
 	}
 }
+
+func TestAddedIndicatorExcludesOnlyTheFusesOfLaterPassages(t *testing.T) {
+	startFixture := func() *leadertest.Fixture {
+		return leadertest.StartFixture(t, leadertest.AddFusedLateral("a1", "w"), leadertest.AddFusedLateral("a2", "x"),
+			removeIndicator("a12"))
+	}
+	addIndicator := leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.Indicator = "directional" })
+	f := startFixture()
+	restoreRadio := f.CutRadio("a-cb", "a12")
+	f.PlayFault("x")
+	f.ApplyModelEdit(addIndicator)
+	restoreRadio()
+	f.AdvanceTime(leadertest.CompactionTime)
+	f.ExpectOutages("w:possible_trip x:possible_trip")
+
+	f = startFixture()
+	f.ApplyModelEdit(addIndicator)
+	f.PlayFault("w")
+	f.AdvanceTime(leadertest.CompactionTime)
+	leadertest.ExpectEqual(t, "the verdict of x", f.GetVerdict("x"), estimate.Clear)
+	f.CheckError(f.CheckLoggedDead("w"))
+}

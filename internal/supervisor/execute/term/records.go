@@ -24,6 +24,9 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs), ClosedSince: FromMS(logged.ClosedSinceMs),
 	}
 	record.ExaminedSequence, record.ClosedUntil = logged.ExaminedSequence, FromMS(logged.ClosedUntilMs)
+	if earlier := logged.EarlierEquipment; earlier != nil {
+		record.IndicatorUnusableUntil = FromMS(max(earlier.MarkedBadUntilMs, earlier.NoIndicatorUntilMs))
+	}
 	if record.IsUnsettled = r.Draft.IsUnsettled(sw); record.IsUnsettled {
 		record.OrderedAt = FromMS(r.Draft.FindSwitchOrder(sw).OpenedMs)
 	}
