@@ -248,6 +248,10 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 
 // recordExamination logs x, and reports whether it has changed the verdict.
 func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
+	if j.awaitsNewRecord(x) {
+		j.timers.Schedule(x.segment, j.Now+term.StepInterval)
+		return false
+	}
 	logged := *j.Draft.Segment(x.segment)
 	delete(j.hasNewMarks, x.segment)
 	delete(j.hasEmptyRecords, x.segment)

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -66,4 +68,14 @@ func (r reader) getReplacedReport(sw grid.SwitchIndex, raisedMS uint64) *evidenc
 	}
 	report.SampledAfter = min(report.SampledAfter, report.ReceivedAt)
 	return report
+}
+
+// awaitsNewRecord reports that x would clear an unproved segment by the end of a silence, although the controller that
+// has returned has a new cabinet, of which the log holds nothing yet.
+func (j *Judge) awaitsNewRecord(x *examination) bool {
+	return j.Draft.Segment(x.segment).Restriction.GetCounted() == unproved && x.next.Restriction.GetCounted() == cleared &&
+		slices.ContainsFunc(j.inputs[x.segment], func(sw grid.SwitchIndex) bool {
+			link := j.Links.Link(sw)
+			return link.IsHeard() && !j.Contacts.IsSilent(sw) && link.Status.Cabinet != j.Draft.Switch(sw).Cabinet
+		})
 }
