@@ -1841,7 +1841,11 @@ type SegmentDetail struct {
 	NextAction   *NextAction `protobuf:"bytes,16,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
 	// For a faulted segment: all the segments, itself included, in which that fault may lie.
 	FaultSegments []string `protobuf:"bytes,17,rep,name=fault_segments,json=faultSegments,proto3" json:"fault_segments,omitempty"`
-	Supply        Supply   `protobuf:"varint,30,opt,name=supply,proto3,enum=fenmark.v1.Supply" json:"supply,omitempty"`
+	// For a faulted segment: as in NextAction.
+	NeedsFinding bool `protobuf:"varint,18,opt,name=needs_finding,json=needsFinding,proto3" json:"needs_finding,omitempty"`
+	// The open switching order that covers it, or 0.
+	OrderId       uint64 `protobuf:"varint,19,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Supply        Supply `protobuf:"varint,30,opt,name=supply,proto3,enum=fenmark.v1.Supply" json:"supply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +1999,20 @@ func (x *SegmentDetail) GetFaultSegments() []string {
 	return nil
 }
 
+func (x *SegmentDetail) GetNeedsFinding() bool {
+	if x != nil {
+		return x.NeedsFinding
+	}
+	return false
+}
+
+func (x *SegmentDetail) GetOrderId() uint64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
 func (x *SegmentDetail) GetSupply() Supply {
 	if x != nil {
 		return x.Supply
@@ -2025,6 +2043,8 @@ type SwitchDetail struct {
 	PassageToward string `protobuf:"bytes,13,opt,name=passage_toward,json=passageToward,proto3" json:"passage_toward,omitempty"`
 	// For a held switch: the release that ends its hold. That names no switch if both sides are held, and need one each.
 	ReleaseAction *NextAction `protobuf:"bytes,14,opt,name=release_action,json=releaseAction,proto3" json:"release_action,omitempty"`
+	// The open switching order that has a step for it, or 0.
+	OrderId       uint64 `protobuf:"varint,15,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2155,6 +2175,13 @@ func (x *SwitchDetail) GetReleaseAction() *NextAction {
 		return x.ReleaseAction
 	}
 	return nil
+}
+
+func (x *SwitchDetail) GetOrderId() uint64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
 }
 
 type FeederLoading struct {
@@ -3717,7 +3744,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vfrom_leader\x18\f \x01(\bR\n" +
 	"fromLeader\x121\n" +
 	"\asummary\x18\r \x01(\v2\x17.fenmark.v1.AreaSummaryR\asummary\x12)\n" +
-	"\x06alarms\x18\x0e \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\"\xa1\x04\n" +
+	"\x06alarms\x18\x0e \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\"\xe1\x04\n" +
 	"\rSegmentDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
@@ -3737,8 +3764,10 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\rrejected_ties\x18\x0f \x03(\tR\frejectedTies\x127\n" +
 	"\vnext_action\x18\x10 \x01(\v2\x16.fenmark.v1.NextActionR\n" +
 	"nextAction\x12%\n" +
-	"\x0efault_segments\x18\x11 \x03(\tR\rfaultSegments\x12*\n" +
-	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\xd1\x03\n" +
+	"\x0efault_segments\x18\x11 \x03(\tR\rfaultSegments\x12#\n" +
+	"\rneeds_finding\x18\x12 \x01(\bR\fneedsFinding\x12\x19\n" +
+	"\border_id\x18\x13 \x01(\x04R\aorderId\x12*\n" +
+	"\x06supply\x18\x1e \x01(\x0e2\x12.fenmark.v1.SupplyR\x06supply\"\xec\x03\n" +
 	"\fSwitchDetail\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.fenmark.v1.SwitchStateR\x05state\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12!\n" +
@@ -3755,7 +3784,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\ato_live\x18\v \x01(\bR\x06toLive\x12\x1b\n" +
 	"\tcurrent_a\x18\f \x01(\x05R\bcurrentA\x12%\n" +
 	"\x0epassage_toward\x18\r \x01(\tR\rpassageToward\x12=\n" +
-	"\x0erelease_action\x18\x0e \x01(\v2\x16.fenmark.v1.NextActionR\rreleaseAction\"\x88\x01\n" +
+	"\x0erelease_action\x18\x0e \x01(\v2\x16.fenmark.v1.NextActionR\rreleaseAction\x12\x19\n" +
+	"\border_id\x18\x0f \x01(\x04R\aorderId\"\x88\x01\n" +
 	"\rFeederLoading\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1f\n" +
 	"\vpresent_kva\x18\x02 \x01(\x01R\n" +

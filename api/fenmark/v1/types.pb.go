@@ -743,10 +743,12 @@ type NextAction struct {
 	Holder    string   `protobuf:"bytes,9,opt,name=holder,proto3" json:"holder,omitempty"`
 	MoreBuses []string `protobuf:"bytes,10,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
 	// With KIND_MARK_OPEN: a crew inspects the switch, and the mark is the position that it finds.
-	NeedsInspection bool   `protobuf:"varint,11,opt,name=needs_inspection,json=needsInspection,proto3" json:"needs_inspection,omitempty"`
-	Source          string `protobuf:"bytes,40,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	NeedsInspection bool `protobuf:"varint,11,opt,name=needs_inspection,json=needsInspection,proto3" json:"needs_inspection,omitempty"`
+	// With KIND_REPORT_REPAIR: the laterals stay suspect unless the report states that the crew found a fault.
+	NeedsFinding  bool   `protobuf:"varint,12,opt,name=needs_finding,json=needsFinding,proto3" json:"needs_finding,omitempty"`
+	Source        string `protobuf:"bytes,40,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NextAction) Reset() {
@@ -852,6 +854,13 @@ func (x *NextAction) GetMoreBuses() []string {
 func (x *NextAction) GetNeedsInspection() bool {
 	if x != nil {
 		return x.NeedsInspection
+	}
+	return false
+}
+
+func (x *NextAction) GetNeedsFinding() bool {
+	if x != nil {
+		return x.NeedsFinding
 	}
 	return false
 }
@@ -2118,7 +2127,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\fCODE_INVALID\x10\x04\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x05\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x06\x12\x0f\n" +
-	"\vCODE_UNSAFE\x10\a\"\xca\x05\n" +
+	"\vCODE_UNSAFE\x10\a\"\xef\x05\n" +
 	"\n" +
 	"NextAction\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fenmark.v1.NextAction.KindR\x04kind\x12\x12\n" +
@@ -2135,7 +2144,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"more_buses\x18\n" +
 	" \x03(\tR\tmoreBuses\x12)\n" +
-	"\x10needs_inspection\x18\v \x01(\bR\x0fneedsInspection\x12\x16\n" +
+	"\x10needs_inspection\x18\v \x01(\bR\x0fneedsInspection\x12#\n" +
+	"\rneeds_finding\x18\f \x01(\bR\fneedsFinding\x12\x16\n" +
 	"\x06source\x18( \x01(\tR\x06source\"\xf0\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
