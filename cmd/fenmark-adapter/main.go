@@ -17,6 +17,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/exitstatus"
+	"fenmark.example/fenmark/internal/util/input"
 )
 
 const usage = `Usage:
@@ -35,7 +36,8 @@ func main() {
 	var files host.TLSFiles
 	mapPath := flag.String("map", "", "point map `file` (required)")
 	device := flag.String("device", "", "`address`: tcp://HOST:PORT, tls://HOST:PORT or serial:PATH?baud=RATE")
-	senseMS := flag.Uint("sense-ms", 0, "the controller's and the supervisor's sense_ms, in `milliseconds`")
+	senseMS := new(input.DecimalFlag)
+	flag.Var(senseMS, "sense-ms", "the controller's and the supervisor's sense_ms, in `milliseconds`")
 	flag.StringVar(&files.Certificate, "tls-cert", "", "the adapter's certificate `file`")
 	flag.StringVar(&files.Key, "tls-key", "", "the adapter's key `file`")
 	flag.StringVar(&files.Authority, "tls-ca", "", "`file` of the authority that signed the device's certificate")

@@ -16,6 +16,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/exitstatus"
+	"fenmark.example/fenmark/internal/util/input"
 	"fenmark.example/fenmark/internal/util/posix"
 )
 
@@ -32,7 +33,8 @@ func main() {
 	})
 	flag.StringVar(&config.SwitchSocket, "switch", "", "`path` of the Unix socket of the switch (required)")
 	flag.StringVar(&config.StateDirectory, "state", "", "`directory` for each controller's state file (required)")
-	flag.IntVar(&config.ReplicaCount, "replicas", 3, "`number` of supervisor replicas")
+	config.ReplicaCount = 3
+	flag.Var((*input.DecimalFlag)(&config.ReplicaCount), "replicas", "`number` of supervisor replicas")
 	senseMS := flag.Float64("sense-ms", 40, "the longest delay, in `milliseconds`, with which a switch senses a change")
 	isControlled := flag.Bool("control", false, "take stop, start, pause and resume commands from the socket on standard input, and exit when it closes")
 	flag.Parse()

@@ -5,11 +5,21 @@ import (
 	"regexp"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 )
 
 // formatNextAction returns the action's sentence, with the command that carries it out.
 func formatNextAction(next *fenmarkv1.NextAction) string {
+	if next.NeedsFinding { // Only the crew knows which of the two is true.
+		found := proto.CloneOf(next)
+		if len(next.MoreBuses) > 0 {
+			found.Bus, found.MoreBuses = "FAULTED_BUS", append([]string{next.Bus}, next.MoreBuses...)
+		}
+		return fmt.Sprintf("next: %s (fenmark %s) or (fenmark %s)", next.Text,
+			buildRepairCommand(found, " --found"), buildRepairCommand(next, " --nothing-found"))
+	}
 	if command := buildCommand(next); command != "" {
 		return fmt.Sprintf("next: %s (fenmark %s)", next.Text, command)
 	}
@@ -42,8 +52,17 @@ func formatArgument(id, flags string) string {
 	return quoteWord(id) + flags
 }
 
+// buildRepairCommand returns the repair report of next, which begins with flags.
+func buildRepairCommand(next *fenmarkv1.NextAction, flags string) string {
+	for _, id := range next.MoreBuses {
+		flags += formatFlag("--also", id)
+	}
+	flags += fmt.Sprint(" --return-to-normal --incident ", next.Id)
+	return "outages repair " + formatArgument(next.Bus, flags)
+}
+
 func buildCommand(next *fenmarkv1.NextAction) string {
-	sw, area, moreBuses := formatArgument(next.Switch, ""), "", ""
+	sw, area := formatArgument(next.Switch, ""), ""
 	if next.Feeder != "" {
 		area = formatFlag("--feeder", next.Feeder)
 	} else if next.Substation != "" {
@@ -52,13 +71,10 @@ func buildCommand(next *fenmarkv1.NextAction) string {
 	if next.Source != "" {
 		area = formatFlag("--source", next.Source)
 	}
-	for _, id := range next.MoreBuses {
-		moreBuses += formatFlag("--also", id)
-	}
 	return map[fenmarkv1.NextAction_Kind]string{
 		fenmarkv1.NextAction_KIND_PLACE_TAG:      "tags place" + formatFlag("--bus", next.Bus) + " --reason CREW",
 		fenmarkv1.NextAction_KIND_RELEASE_TAG:    fmt.Sprint("tags release ", next.Id),
-		fenmarkv1.NextAction_KIND_REPORT_REPAIR:  "outages repair " + formatArgument(next.Bus, fmt.Sprintf("%s --return-to-normal --incident %d", moreBuses, next.Id)),
+		fenmarkv1.NextAction_KIND_REPORT_REPAIR:  buildRepairCommand(next, ""),
 		fenmarkv1.NextAction_KIND_RELEASE_HOLD:   "outages release-hold " + formatArgument(next.Bus, ""),
 		fenmarkv1.NextAction_KIND_APPROVE_PLAN:   fmt.Sprintf("plans approve %d --version %d", next.Id, next.Version),
 		fenmarkv1.NextAction_KIND_ABORT_PLAN:     fmt.Sprint("plans abort ", next.Id),

@@ -17,3 +17,16 @@ func TestPrintedCommandTakesNoIDForAFlag(t *testing.T) {
 		}
 	}
 }
+
+func TestPrintedRepairStatesAFindingInAZoneWithFuses(t *testing.T) {
+	next := &fenmarkv1.NextAction{
+		Kind: fenmarkv1.NextAction_KIND_REPORT_REPAIR, Text: "Report.", Bus: "a", MoreBuses: []string{"b"}, Id: 7,
+		NeedsFinding: true,
+	}
+	const expected = "next: Report. " +
+		"(fenmark outages repair FAULTED_BUS --found --also a --also b --return-to-normal --incident 7) or " +
+		"(fenmark outages repair a --nothing-found --also b --return-to-normal --incident 7)"
+	if actual := formatNextAction(next); actual != expected {
+		t.Errorf("the next action is %q, expected %q", actual, expected)
+	}
+}

@@ -146,11 +146,15 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 			}
 			answers[q.feeder], isRenewed[q.feeder] = renewed, true
 		}
-		reason := plan.Reason{Cause: segment.Cause, Detail: segment.Detail,
-			MarkedSwitch: segment.NextAction.GetSwitch()}
+		reason := convertAnswer(segment)
 		answers[q.feeder].byQuery[q.leaderQuery] = leaderAnswer{reason, segment.NextAction, input.provedAt, q.inputs}
 	}
 	return answers, err
+}
+
+// convertAnswer returns the leader's reason in a row of ListOutages.
+func convertAnswer(row *fenmarkv1.DeadSegment) plan.Reason {
+	return plan.Reason{Cause: row.Cause, Detail: row.Detail, MarkedSwitch: row.NextAction.GetSwitch()}
 }
 
 // selectDueQueries returns queries by segment id. Of the feeders that have had no answer, it prefers those with the

@@ -17,6 +17,9 @@ import (
 // restorationTime is how long automation has, from an outage or a new plan for it, before it needs a person.
 const restorationTime = 10 * time.Second
 
+// explanationTimeout is how long the report of a trip may follow that of the outage which it explains.
+const explanationTimeout = 3 * time.Second
+
 // outageRow is the dead segments of one alarm. They share a feeder.
 type outageRow struct {
 	// fault is nil for healthy segments, which share reason.
@@ -49,6 +52,9 @@ func (s feederSurveyor) surveyOutages() {
 		if row.fault != nil {
 			s.describeFault(alarm, row, isRecent)
 			s.summary.FaultCount++
+		} else if s.awaitsExplanation(row) {
+			row.reason = advice.Reason{Cause: advice.CauseLocating, Detail: "reports of its cause are awaited"}
+			s.describeOutage(alarm, row, true)
 		} else {
 			s.describeOutage(alarm, row, isRecent)
 		}
@@ -71,6 +77,20 @@ func (s feederSurveyor) surveyOutages() {
 		}
 	}
 	s.summary.IncidentCount = int32(len(s.incidents))
+}
+
+// awaitsExplanation reports that the outage of each segment of row is unexplained, and under explanationTimeout old.
+func (s feederSurveyor) awaitsExplanation(row *outageRow) bool {
+	for _, segment := range row.segments {
+		record := s.current.Segment(segment)
+		awaitedUntil := time.UnixMilli(record.DeadSinceWallMs).Add(explanationTimeout)
+		if record.Held || !s.current.IsOutageUnexplained(segment) || row.reason.Cause != advice.CauseUnproved ||
+			!s.wallTime.Before(awaitedUntil) {
+			return false
+		}
+		s.expireBy(awaitedUntil)
+	}
+	return true
 }
 
 // isUnobserved reports that every controller which senses the voltage of segment is silent.

@@ -130,9 +130,11 @@ func (input *rankingInput) buildState(settings supervisor.Settings, now time.Tim
 		LoadScale: input.loadScale, TransferColdFactor: settings.ColdLoad.GetFactor(closeDelay + term.BlockedTimeout),
 		MeasuredScales: map[grid.SegmentIndex]float64{}, ColdFactors: map[grid.SegmentIndex]float64{},
 		NeedsLineTest: map[grid.SegmentIndex]bool{}, RestrictedFeeders: map[grid.FeederIndex]bool{},
-		IsClosed:   input.isClosed,
-		IsOperable: func(sw grid.SwitchIndex) bool { return !input.isInoperable[sw] },
-		IsTagged:   func(segment grid.SegmentIndex) bool { return input.obstacles.ofSegments[segment].Cause != "" },
+		RecloseFactor: settings.ColdLoad.GetFactor(settings.GetMaxSequenceTime(input.model)),
+		AllowancesKW:  input.allowancesKW,
+		IsClosed:      input.isClosed,
+		IsOperable:    func(sw grid.SwitchIndex) bool { return !input.isInoperable[sw] },
+		IsTagged:      func(segment grid.SegmentIndex) bool { return input.obstacles.ofSegments[segment].Cause != "" },
 	}
 	for _, fault := range input.faults {
 		actual.Faults = append(actual.Faults, fault.segments)

@@ -24,6 +24,9 @@ var (
 	noPathObstacle = advice.RepairObstacle{
 		Cause: plan.CauseNoPath, Phrase: "a supply path that automation may close, within every limit, to",
 	}
+	allowanceObstacle = advice.RepairObstacle{
+		Cause: plan.CauseNoPath, Phrase: "a supply path that automation may close, within every limit and allowance, to",
+	}
 	reservationObstacle = advice.RepairObstacle{
 		Cause: advice.CauseOrder, Phrase: "the end of a switching order, which reserves the capacity behind",
 	}
@@ -80,13 +83,14 @@ func putObstacle[Key comparable](obstacles map[Key]advice.RepairObstacle, key Ke
 	}
 }
 
-// removeObstacles returns actual without the holds, modes and switch failures, which can end long before a repair does.
-// Tags stay, since they stand for other work. It returns nil if there is nothing to remove.
+// removeObstacles returns actual without the holds, modes, allowances and switch failures, which can end long before a
+// repair does. Tags stay, since they stand for other work. It returns nil if there is nothing to remove.
 func (o repairObstacles) removeObstacles(actual repair.State) *repair.State {
-	if len(o.ofSegments)+len(o.ofSwitches) == 0 {
+	if len(o.ofSegments)+len(o.ofSwitches)+len(actual.AllowancesKW) == 0 {
 		return nil
 	}
 	unobstructed := actual
+	unobstructed.AllowancesKW = nil
 	unobstructed.IsTagged = func(segment grid.SegmentIndex) bool {
 		return o.ofSegments[segment].Cause == advice.CauseTagged
 	}
@@ -126,7 +130,9 @@ func (input *rankingInput) describeWaiting(model *grid.Model, entry repair.Entry
 			found = append(found, obstacle)
 		}
 	}
-	if len(found) == 0 {
+	if len(found) == 0 && len(input.allowancesKW) > 0 {
+		addForSegments(entry.Unrestored, allowanceObstacle)
+	} else if len(found) == 0 {
 		addForSegments(entry.Unrestored, noPathObstacle)
 	}
 	addForSegments(entry.Pending, pendingObstacle)

@@ -2,6 +2,8 @@ package console
 
 import (
 	"context"
+	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -9,6 +11,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/repair"
+	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -95,6 +98,8 @@ type rankingSource struct {
 	model     *grid.Model
 	feeders   []*repairFacts
 	loadScale float64
+	// allowancesKW is as in repair.State.
+	allowancesKW map[grid.SourceIndex]float64
 	// logTime decides which cold loads have ended.
 	logTime time.Duration
 }
@@ -125,6 +130,7 @@ func (s *Service) getRanking(ctx context.Context) (*fenmarkv1.ListRepairsRespons
 
 func (source rankingSource) isSameAs(earlier rankingSource) bool {
 	return source.model == earlier.model && source.loadScale == earlier.loadScale &&
+		maps.Equal(source.allowancesKW, earlier.allowancesKW) &&
 		slices.EqualFunc(source.feeders, earlier.feeders, func(a, b *repairFacts) bool {
 			return reflect.DeepEqual(a, b) && !slices.ContainsFunc(a.loads, func(record *statepb.Segment) bool {
 				return term.GetHeldColdFactor(record, source.logTime) != term.GetHeldColdFactor(record, earlier.logTime)
@@ -155,6 +161,12 @@ func (s *Service) readRankingSource(ctx context.Context) (ranking, error) {
 
 func newRankingSource(current *state.State, parts []*feederSurvey, loadScale float64) rankingSource {
 	source := rankingSource{model: current.Model, loadScale: loadScale, logTime: term.FromMS(current.GetEntryTimeMS())}
+	source.allowancesKW = map[grid.SourceIndex]float64{}
+	for index := grid.SourceIndex(grid.None); int(index) < len(current.Model.Sources); index++ {
+		if kw := current.GetAllowanceKW(index); !math.IsInf(kw, 1) {
+			source.allowancesKW[index] = kw
+		}
+	}
 	for _, part := range parts {
 		source.feeders = append(source.feeders, part.repairs)
 	}
@@ -167,18 +179,26 @@ func (s *Service) rankRepairs(ctx context.Context, _ ranking) (ranking, error) {
 	if err != nil || !slices.ContainsFunc(result.source.feeders, func(f *repairFacts) bool { return len(f.faults) > 0 }) {
 		return result, err
 	}
-	model, input := result.source.model, result.source.combineFeeders()
-	if s.rankedModel != model {
+	if model := result.source.model; s.rankedModel != model {
 		s.rankedModel, s.ranker = model, repair.NewRanker(model)
 	}
-	for i, entry := range s.ranker.RankFaults(input.buildState(s.host.Settings, s.recorder.ReadClock())) {
+	result.response.Repairs = result.source.listRepairs(s.ranker, s.host.Settings, s.recorder.ReadClock())
+	return result, nil
+}
+
+// listRepairs ranks the faults of source, as if each were repaired at now.
+func (source rankingSource) listRepairs(
+	ranker *repair.Ranker, settings supervisor.Settings, now time.Time,
+) (repairs []*fenmarkv1.Repair) {
+	model, input := source.model, source.combineFeeders()
+	for i, entry := range ranker.RankFaults(input.buildState(settings, now)) {
 		ranked := input.faults[entry.Fault].describeRepair(model)
 		ranked.Rank, ranked.RestoredWeight, ranked.RestoredKw, ranked.RestoredCustomers = int32(i+1), entry.Weight, entry.KW, int32(entry.Customers)
 		input.describeWaiting(model, entry, ranked)
 		if entry.Partner >= 0 {
 			ranked.PairedSegment = model.SegmentID(input.faults[entry.Partner].segments[0])
 		}
-		result.response.Repairs = append(result.response.Repairs, ranked)
+		repairs = append(repairs, ranked)
 	}
-	return result, nil
+	return repairs
 }

@@ -31,7 +31,7 @@ interface Alarm {
 interface Repair { rank: number; restoredCustomers: number; restoredKw: number; restoredWeight: number; pairedSegment: string;
   waitingCustomers: number; obstacles: { cause: string; text: string }[] }
 interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[]; needsInspection: boolean;
-  source: string }
+  needsFinding: boolean; source: string }
 interface Order {
   id: string; holder: string; reason: string; dueUnixMs: string; overdue: boolean; segments: string[]; feeders: string[];
   steps: { switch: string; position: Position; manual: boolean; marked: boolean }[];
@@ -53,6 +53,7 @@ interface FeederDetail {
 interface SegmentDetail {
   id: string; feeder: string; supplier: string; customers: number; kw: number; dead: boolean; unknown: boolean; condition: string;
   held: boolean; tagged: boolean; incident: string; deadSinceUnixMs: string; cause: string; detail: string; rejectedTies: string[]; faultSegments: string[]; nextAction?: NextAction;
+  needsFinding: boolean; orderId: string;
 }
 interface SwitchState {
   id: string; position: Position; lastKnownPosition: Position; normalPosition: Position; commandedPosition: Position;
@@ -62,6 +63,7 @@ interface SwitchState {
 interface SwitchDetail {
   state: SwitchState; kind: string; fromSegment: string; toSegment: string; remote: boolean; inDoubt: boolean; tripped: boolean; held: boolean;
   statusAgeMs: number; fromLive: boolean; toLive: boolean; currentA: number; passageToward: string; releaseAction?: NextAction;
+  orderId: string;
 }
 interface FeederLoading { feeder: string; presentKva: number; reservedKva: number; limitKva: number }
 interface Plan { id: string; state: string; purpose: string; steps: Step[]; version: string; createdUnixMs: string; restores: { feeder: string; customers: number }[] }
@@ -123,7 +125,7 @@ interface Action {
   /** With this label, a reason is required. */
   reasonLabel?: string;
   /** Each is a list box, whose selected option adds to the request. Lists in it are concatenated. */
-  choices?: { label: string; options: { label: string; request: object }[] }[];
+  choices?: { label: string; isRequired?: boolean; options: { label: string; request: object }[] }[];
   /** A number that the operator enters, and the part of the request that it gives. */
   numberField?: { label: string; value?: number; buildRequest(value: number): object };
 }

@@ -95,6 +95,7 @@ const (
 	factRestricted
 	factMeasuredScale
 	factColdFactor
+	factAllowance
 )
 
 // mixHash is a bijection of hash for each value, in which each input bit changes about half of the output.
@@ -157,13 +158,22 @@ func (p *projection) digestFixedFacts() {
 	}
 	addValues(factMeasuredScale, p.state.MeasuredScales)
 	addValues(factColdFactor, p.state.ColdFactors)
+	for source, kw := range p.state.AllowancesKW {
+		if source != grid.None {
+			addValues(factAllowance, map[grid.SegmentIndex]float64{p.model.Sources[source].Segment: kw})
+		}
+	}
 }
 
 // planOutage returns the plan for outage in the present projection.
 func (p *projection) planOutage(outage []grid.SegmentIndex) plan.Result {
 	key := mixHash(mixHash(1, math.Float64bits(p.state.LoadScale)), math.Float64bits(p.state.TransferColdFactor))
+	key = mixHash(key, math.Float64bits(p.state.RecloseFactor))
 	if len(p.state.RestrictedFeeders) > 0 { // Only then does a search call isReturning.
 		key = mixHash(key, 1+uint64(len(p.liveBeforeRepairs)))
+	}
+	if len(p.state.AllowancesKW) > 0 {
+		key = mixHash(key, math.Float64bits(p.getUtilityHeadroomKW(outage)))
 	}
 	for _, segment := range outage {
 		key = mixHash(key, hashFact(0, segment))

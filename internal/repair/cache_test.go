@@ -89,6 +89,33 @@ func TestCachedPlansGiveTheRankingOfANewRanker(t *testing.T) {
 	}
 }
 
+func TestCachedPlansFollowTheAllowancesAndTheRecloseFactor(t *testing.T) {
+	s, random := newStorm(t, 8), rand.New(rand.NewPCG(1, 0))
+	ranker := NewRanker(s.model)
+	for _, feeder := range s.model.Feeders[:4] {
+		s.addFault(feeder.Segments[0])
+	}
+	var totalKW float64
+	for _, segment := range s.model.Segments {
+		totalKW += segment.KW
+	}
+	s.AllowancesKW = map[grid.SourceIndex]float64{}
+	for step := range 60 {
+		switch source := grid.SourceIndex(random.IntN(len(s.model.Sources)+1) - 1); random.IntN(4) {
+		case 0:
+			delete(s.AllowancesKW, source)
+		case 1:
+			s.RecloseFactor = 1 + random.Float64()
+		default:
+			s.AllowancesKW[source] = totalKW * random.Float64()
+		}
+		if actual, expected := ranker.RankFaults(s.State),
+			NewRanker(s.model).RankFaults(s.State); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("step %d: the ranking is %v, expected %v", step, actual, expected)
+		}
+	}
+}
+
 func TestSearchesAfterOneFaultDoNotGrowWithTheOpenFaults(t *testing.T) {
 	const maxSearchCount = 60
 	s := newStorm(t, 1600)

@@ -21,6 +21,8 @@ type projection struct {
 	walker *topology.Walker
 	closed []bool
 	live   []bool
+	// liveKW totals getKW over live. It is 0 with no allowance.
+	liveKW float64
 	// initiallyLive is live in the State, and liveBeforeRepairs is live after the plans that need no repair.
 	initiallyLive, liveBeforeRepairs []bool
 	// faultCounts holds the number of unrepaired faults of which each segment is a suspect.
@@ -58,6 +60,9 @@ func newProjection(r *Ranker, state State) *projection {
 func (p *projection) markLive(segment grid.SegmentIndex) {
 	if !p.live[segment] {
 		p.addSegmentFact(factLive, segment, 1)
+		if len(p.state.AllowancesKW) > 0 {
+			p.liveKW += p.getKW(segment)
+		}
 	}
 	p.live[segment] = true
 	for _, index := range p.model.Segments[segment].Switches {
@@ -98,6 +103,7 @@ func (p *projection) groupFaults() (groups [][]int) {
 
 func (p *projection) searchPlan(outage []grid.SegmentIndex) plan.Result {
 	options := plan.Options{PeakScale: p.state.LoadScale, MoveLiveLoad: true, WorkLimit: workLimit}
+	options.Allowances = p.buildAllowances(outage)
 	if slices.ContainsFunc(outage, p.needsLineTest) {
 		options.Conditions = &plan.Conditions{NeedsLineTest: p.needsLineTest}
 	}
@@ -217,5 +223,7 @@ func (p *projection) WarmScale(segment grid.SegmentIndex) float64 {
 	p.noteSegment(segment)
 	return max(p.state.LoadScale, p.state.MeasuredScales[segment])
 }
+
+func (p *projection) GetRecloseFactor(grid.SwitchIndex) float64 { return max(1, p.state.RecloseFactor) }
 
 func (p *projection) ForecastScales() []float64 { return nil }

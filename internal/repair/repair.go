@@ -24,10 +24,14 @@ type State struct {
 	// TransferColdFactor is that of a live segment after a transfer.
 	ColdFactors        map[grid.SegmentIndex]float64
 	TransferColdFactor float64
+	// RecloseFactor is the cold load for which the segments behind each reclosing switch need room. 0 selects 1.
+	RecloseFactor float64
 	// NeedsLineTest holds the dead segments that only a close with a line test may energize.
 	NeedsLineTest map[grid.SegmentIndex]bool
 	// RestrictedFeeders holds the feeders that are not in automatic mode. Only a return to normal moves their live load.
 	RestrictedFeeders map[grid.FeederIndex]bool
+	// AllowancesKW holds the load allowances by source, and that of the whole utility under grid.None.
+	AllowancesKW map[grid.SourceIndex]float64
 	// Unobstructed, if not nil, is this state without the obstacles that can end before a repair does.
 	// It decides the order, and this state the figures.
 	Unobstructed *State

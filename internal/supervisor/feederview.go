@@ -119,8 +119,8 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	described := &fenmarkv1.SegmentDetail{
 		Id: model.SegmentID(index), Feeder: GetFeederID(model, segment.Feeder), Customers: int32(segment.Customers), Kw: segment.KW,
 		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held,
-		Incident: state.GetIncident(record),
-		Tagged:   s.Committed.IsSegmentTagged(index), Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
+		Incident: state.GetIncident(record), OrderId: s.Committed.FindSegmentOrder(index).GetId(),
+		Tagged: s.Committed.IsSegmentTagged(index), Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
 	}
 	if described.Tagged && record.Dead {
 		described.Unknown = !s.isProvedDead(now, advisor, index)
@@ -135,6 +135,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 		described.DeadSinceUnixMs, described.NextAction = state.GetInterruptionStartMS(record), reason.NextAction
 		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
 		described.FaultSegments = advisor.ListIDs(advisor.FindFault(index))
+		described.NeedsFinding = advisor.NeedsFinding(index)
 		if advisor.HasUnsensedSupply(index) {
 			described.Detail = strings.TrimSuffix("it "+advice.UnsensedSupplyWarning+"; "+described.Detail, "; ")
 		}
@@ -149,6 +150,7 @@ func (s *Supervisor) describeSwitchDetail(now time.Duration, sw grid.SwitchIndex
 		State: s.DescribeSwitch(now, sw), Kind: device.Kind.String(), Remote: device.Remote,
 		FromSegment: model.SegmentID(device.Segments[grid.From]), ToSegment: model.SegmentID(device.Segments[grid.To]),
 		InDoubt: s.Committed.IsInDoubt(sw), Tripped: record.Tripped, Held: record.Held, StatusAgeMs: -1,
+		OrderId: s.Committed.FindSwitchOrder(sw).GetId(),
 	}
 	if !link.IsHeard() {
 		return described

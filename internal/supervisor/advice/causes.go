@@ -103,7 +103,7 @@ var supplyCauses = []string{plan.CauseLimit, plan.CauseAllowance, plan.CauseNoPa
 
 // CompleteReason returns the leader's answer if it adds to the Reason from the log.
 func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answer plan.Reason) Reason {
-	isPlanBlocked := logged.Cause == CauseRestoring && answer.Cause == causeRefused
+	isPlanBlocked := logged.Cause == CauseRestoring && (answer.Cause == causeRefused || answer.Cause == CauseLocating)
 	if logged.Cause != "" && slices.Contains(weakCauses, answer.Cause) && !isPlanBlocked {
 		return logged
 	}

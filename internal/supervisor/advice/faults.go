@@ -85,7 +85,7 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 		}
 	}
 	action := a.adviseReport(fault)
-	if z := zone.Find(a.model, a.current.IsClosed, fault[0]); z.HasFuse() {
+	if action.NeedsFinding {
 		action.Text += " If they found a fault, say so (`--found`), or the laterals stay suspect."
 	}
 	for _, segment := range fault {
@@ -113,8 +113,18 @@ func (a *Advisor) adviseReport(fault []grid.SegmentIndex) *fenmarkv1.NextAction 
 	ids := a.ListIDs(fault)
 	return &fenmarkv1.NextAction{
 		Kind: fenmarkv1.NextAction_KIND_REPORT_REPAIR, Bus: ids[0], MoreBuses: ids[1:], Id: a.current.Segment(fault[0]).Incident,
-		Text: fmt.Sprintf("Report %s repaired when the crew has finished.", a.NameSegments(fault)),
+		Text:         fmt.Sprintf("Report %s repaired when the crew has finished.", a.NameSegments(fault)),
+		NeedsFinding: a.NeedsFinding(fault[0]),
 	}
+}
+
+// NeedsFinding reports that segment holds a fault in a zone with fuses, so that its repair report must state a finding.
+func (a *Advisor) NeedsFinding(segment grid.SegmentIndex) bool {
+	if !a.holdsFault(segment) {
+		return false
+	}
+	z := zone.Find(a.model, a.current.IsClosed, segment)
+	return z.HasFuse()
 }
 
 // ExplainIsolation returns why a switch around fault may still be closed, or nil if all are open.

@@ -3,6 +3,7 @@ package advice
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -38,7 +39,15 @@ func (a *Advisor) ExplainPendingReturn(feeder grid.FeederIndex) string {
 	if text, action := a.ExplainLiveUnproved(feeder); action != nil {
 		return "a segment of the feeder needs a line test or a repair report (" + text + ")"
 	}
-	return "no transfer to the normal supply is admitted at present, as when that would break a limit"
+	text := "no transfer to the normal supply is admitted at present, as when that would break a limit"
+	source := a.model.Feeders[feeder].Source
+	if kw := a.current.GetAllowanceKW(source); !math.IsInf(kw, 1) {
+		text += fmt.Sprintf(" or the allowance of %s kW for %s", FormatKW(kw), NameSupplier(a.model.Sources[source].ID))
+	}
+	if kw := a.current.GetAllowanceKW(grid.None); !math.IsInf(kw, 1) {
+		text += fmt.Sprintf(" or the allowance of %s kW for %s", FormatKW(kw), NameSupplier(""))
+	}
+	return text
 }
 
 // findReturnObstacle returns a clause on what keeps a return to normal from moving sw, or "".

@@ -86,13 +86,20 @@ func (a *Advisor) explainClosedBreaker(breaker grid.SwitchIndex) (string, *fenma
 
 // blameSource changes reason, a completed Reason of segment, if the loss or the return of a source explains it better.
 func (a *Advisor) blameSource(segment grid.SegmentIndex, logged Reason, reason *Reason) {
+	lostSupply := logged.LostSupply
+	if feeder := a.model.Segments[segment].Feeder; reason.Cause == plan.CauseLimit && feeder != grid.None {
+		// Ties may supply the segments between this one and its own source.
+		if source := a.model.Feeders[feeder].Source; a.current.IsSourceLost(source) {
+			lostSupply = a.describeLoss(a.model.Sources[source].Segment)
+		}
+	}
 	switch {
 	case reason.Cause != plan.CauseLimit && reason.Cause != plan.CauseNoPath:
-	case logged.LostSupply != "":
+	case lostSupply != "":
 		if reason.NextAction.Kind == fenmarkv1.NextAction_KIND_UNSPECIFIED {
 			reason.NextAction = Advise("%s", sourceAdvice)
 		}
-		reason.Cause, reason.Detail = CauseSourceLost, logged.LostSupply+", and no neighbour can take it: "+reason.Detail
+		reason.Cause, reason.Detail = CauseSourceLost, lostSupply+", and no neighbour can take it: "+reason.Detail
 	case reason.Cause == plan.CauseLimit && a.current.Segment(segment).Origin == statepb.Origin_ORIGIN_SOURCE &&
 		reason.NextAction.Kind == fenmarkv1.NextAction_KIND_UNSPECIFIED:
 		reason.NextAction = Advise("%s", stagedReturnAdvice)
@@ -124,24 +131,53 @@ func (a *Advisor) ListLostSources() (lost []*fenmarkv1.LostSource) {
 	return lost
 }
 
-// AdviseOnReturnedSource returns a sentence and an action if source is back from a loss, and ties still supply some of
-// its feeders with no return to normal requested, or by a tie that a crew must open. Otherwise the action is nil.
+// AdviseOnReturnedSource returns a sentence and an action if source is back from a loss, and ties still supply load
+// that the loss moved. Otherwise the action is nil.
 func (a *Advisor) AdviseOnReturnedSource(index grid.SourceIndex) (string, *fenmarkv1.NextAction) {
 	if a.current.GetSourceLoss(index) == nil || a.current.IsSourceLost(index) {
 		return "", nil
 	}
 	source := &a.model.Sources[index]
-	open := slices.DeleteFunc(slices.Clone(a.model.Segments[source.Segment].Switches), func(sw grid.SwitchIndex) bool {
-		return a.current.Switch(sw).Tripped || a.current.IsDead(a.getHead(sw)) ||
-			!slices.Contains(a.current.ListUncoveredOpens(a.model.Switches[sw].Heads), sw) &&
-				(!a.current.IsReturning(sw) || a.findManualTie(sw) == grid.None)
-	})
+	var open []grid.SwitchIndex
+	needsRequest := false
+	for _, feeder := range source.Feeders {
+		for _, sw := range a.current.ListUncoveredOpens(feeder) {
+			if a.isOpenSinceLoss(sw, index) {
+				open, needsRequest = append(open, sw), true
+			}
+		}
+		for _, sw := range a.current.ListReturning(feeder) {
+			if a.model.Switches[sw].Feeder == feeder && a.isOpenSinceLoss(sw, index) {
+				open = append(open, sw)
+			}
+		}
+	}
 	if len(open) == 0 {
 		return "", nil
 	}
-	return fmt.Sprintf("Source %s has returned, and ties still supply the load of %s", source.ID, a.nameSwitches(open)),
-		cmp.Or(a.adviseOnManualTie(open), &fenmarkv1.NextAction{
-			Kind: fenmarkv1.NextAction_KIND_RETURN_SOURCE, Source: source.ID,
-			Text: "Once its supply is steady, return its feeders to normal. That briefly interrupts those customers.",
-		})
+	text := fmt.Sprintf("Source %s has returned, and ties still supply the load of %s", source.ID, a.nameSwitches(open))
+	if action := a.adviseOnManualTie(open); action != nil {
+		return text, action
+	}
+	if !needsRequest {
+		return text + ". Their return is requested: " + a.ExplainPendingReturn(a.model.Switches[open[0]].Feeder),
+			Advise("The return continues by itself once nothing prevents it.")
+	}
+	return text, &fenmarkv1.NextAction{
+		Kind: fenmarkv1.NextAction_KIND_RETURN_SOURCE, Source: source.ID,
+		Text: "Once its supply is steady, return its feeders to normal. That briefly interrupts those customers.",
+	}
+}
+
+// isOpenSinceLoss reports that sw is open between two live segments, and is a breaker of source that has not tripped,
+// or has a side whose last interruption was the loss of source.
+func (a *Advisor) isOpenSinceLoss(sw grid.SwitchIndex, source grid.SourceIndex) bool {
+	device, incident := &a.model.Switches[sw], a.current.GetSourceLoss(source).Incident
+	if a.current.IsClosed(sw) || a.current.Switch(sw).Tripped ||
+		slices.ContainsFunc(device.Segments[:], a.current.IsDead) {
+		return false
+	}
+	return device.Heads != grid.None || slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+		return a.current.Segment(side).LastInterruption.GetIncident() == incident
+	})
 }

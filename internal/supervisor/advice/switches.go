@@ -113,7 +113,11 @@ func (a *Advisor) AdviseOnHeldSwitch(sw grid.SwitchIndex) *fenmarkv1.NextAction 
 		a.current.IsDead(far) && !a.current.IsDead(side):
 		side = far
 	}
-	action := a.adviseOnSwitch(fenmarkv1.NextAction_KIND_RELEASE_HOLD, sw, "Release the hold on %s if automation may close it.")
+	format := "Release the hold on %s if automation may close it."
+	if !device.Remote {
+		format = "Release the hold on %s if it may be closed. It has no controller, so only a crew can close it."
+	}
+	action := a.adviseOnSwitch(fenmarkv1.NextAction_KIND_RELEASE_HOLD, sw, format)
 	action.Bus = a.model.SegmentID(side)
 	return action
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -66,11 +67,13 @@ func (p *Planner) explainUnrestored() []Reason {
 	return reasons
 }
 
-// explainComponent stores one Reason for all dead candidates that switching could join to start.
+// explainComponent stores one Reason for all dead candidates that switching could join to start. If several
+// allowances bind, each segment's Detail names that of its normal source.
 func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.SegmentIndex]Reason) {
 	reason := Reason{Cause: CauseNoPath, Detail: "no operable switch leads to a live segment"}
 	members := []grid.SegmentIndex{start}
 	shared[start] = reason
+	allowanceDetails := map[grid.SourceIndex]string{}
 	for i := 0; i < len(members); i++ {
 		for _, e := range p.segments.get(members[i]).edges {
 			across, sw := p.getSegment(e.across), &p.model.Switches[e.index]
@@ -97,12 +100,20 @@ func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.Segm
 				if cause, why = p.explainPickup(e.index); reason.Cause != cause && reason.Cause != CauseAllowance {
 					reason.Cause, reason.Detail = cause, why
 				}
+				if _, feeder := p.findDeadSide(e.index); cause == CauseAllowance {
+					allowanceDetails[p.model.Feeders[feeder].Source] = why
+				}
 			}
 			reason.RejectedTies = append(reason.RejectedTies, fmt.Sprintf("%s: %s", sw.ID, why))
 		}
 	}
 	for _, index := range members {
-		shared[index] = reason
+		// A neighbour's raised allowance goes to its own load first, and its ties have little room.
+		own := reason
+		if feeder := p.model.Segments[index].Feeder; feeder != grid.None {
+			own.Detail = cmp.Or(allowanceDetails[p.model.Feeders[feeder].Source], reason.Detail)
+		}
+		shared[index] = own
 	}
 }
 

@@ -43,14 +43,14 @@ export function buildTagRelease(id, holder, { caller, role }) {
 }
 
 /** @param {string[]} buses @param {string} incident @param {boolean} returnToNormal @returns {Action} */
-export function buildRepairReport(buses, incident, returnToNormal) {
+export function buildRepairReport(buses, incident, returnToNormal, needsFinding = false) {
   const [bus, ...moreBuses] = buses;
   return {
     label: returnToNormal ? "Repair and return" : "Report repair", title: `Report ${buses.join(", ")} repaired`, method: "ReportRepair", request: { bus, moreBuses, incident, returnToNormal },
     consequence: "You state that no fault is left there.",
     choices: [
-      { label: "The crew found", options: [
-        { label: "not stated", request: {} },
+      { label: "The crew found", isRequired: needsFinding, options: [
+        { label: needsFinding ? "select its finding" : "not stated", request: {} },
         ...buses.map((id) => ({
           label: `a fault in ${id}, and repaired it`, request: { finding: "FINDING_FOUND", bus: id, moreBuses: id === bus ? [] : [bus] },
         })),
@@ -188,7 +188,8 @@ export function convertNextAction(next, session) {
   switch (next.kind) {
     case "KIND_PLACE_TAG": return [buildSegmentTag(next.bus)];
     case "KIND_RELEASE_TAG": return buildTagRelease(next.id, next.holder, session);
-    case "KIND_REPORT_REPAIR": return [buildRepairReport([next.bus, ...next.moreBuses], next.id, true)];
+    case "KIND_REPORT_REPAIR":
+      return [buildRepairReport([next.bus, ...next.moreBuses], next.id, true, next.needsFinding)];
     case "KIND_RELEASE_HOLD": return [buildHoldRelease(next.bus, next.switch || next.bus)];
     case "KIND_APPROVE_PLAN": return [buildDecision(next.id, next.version, "Approve"), buildDecision(next.id, next.version, "Reject")];
     case "KIND_ABORT_PLAN": return [buildDecision(next.id, next.version, "Abort")];

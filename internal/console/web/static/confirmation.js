@@ -252,9 +252,11 @@ function renderDialog() {
   node("h2", null, action.title),
   node("div", null, selected.effects.map(({ text, warning }) => node("p.effect", { class: warning && "warning" }, text))),
   action.consequence && node("p", null, action.consequence),
-  action.choices?.map(({ label, options }, index) => node("label", null, label,
-    node("select", { id: `action-choice-${index}`, disabled: selected.isInDoubt || phase === "sending", onchange: () => showCheck(selected) },
-      options.map((option, value) => node("option", { value }, option.label))))),
+  action.choices?.map(({ label, options, isRequired }, index) => node("label", null, label,
+    node("select", { id: `action-choice-${index}`, required: Boolean(isRequired),
+      disabled: selected.isInDoubt || phase === "sending", onchange: () => showCheck(selected) },
+      options.map((option, value) =>
+        node("option", { value: isRequired && value === 0 ? "" : value }, option.label))))),
   action.numberField && node("label", null, action.numberField.label,
     node("input", {
       id: "action-number", type: "number", min: 0, step: "any", required: true,

@@ -1,7 +1,7 @@
 // The details and the controls of the selected segment or switch, and of plans.
 
 import { buildDecision, buildHoldRelease, buildLiveLineTag, buildMark, buildMove, buildProbe, buildRepairReport, buildSegmentTag, buildSwitchTag } from "./actions.js";
-import { getSegmentState, holdsFault, listSwitchNotes } from "./diagram.js";
+import { formatOrder, getSegmentState, holdsFault, listSwitchNotes } from "./diagram.js";
 import { createNode as node } from "./dom.js";
 import { formatClock, formatCount, formatEnum, formatQuantity } from "./format.js";
 import { getTagState } from "./tags.js";
@@ -13,7 +13,8 @@ const segmentTones = { faulted: "high", dead: "medium", unknown: "low", backfed:
 /** @param {SegmentDetail} segment @param {Tag[]} tags */
 export function renderSegmentChips(segment, tags) {
   const [state, label] = getSegmentState(segment), tagState = getTagState(tags.filter((tag) => tag.segment === segment.id));
-  return [renderChip(segmentTones[state] ?? "", label || "live"), tagState && renderChip(tagState.tone, tagState.label)];
+  return [renderChip(segmentTones[state] ?? "", label || "live"), tagState && renderChip(tagState.tone, tagState.label),
+    formatOrder(segment) && renderChip("notice", formatOrder(segment))];
 }
 
 /** @param {string} title @param {Child} chips @param {Child} description @param {(Action | false)[]} actions @param {Context} context */
@@ -48,15 +49,18 @@ function listOpenMarks(id, switches) {
 
 /** @param {Context} context @param {SegmentDetail} segment @param {FeederDetail} feeder */
 function renderSegmentControls(context, segment, { tags, switches }) {
-  const { id, dead, incident, faultSegments } = segment;
+  const { id, dead, incident, faultSegments, needsFinding } = segment;
   return renderElement(`Segment ${id}`, renderSegmentChips(segment, tags), [
     `${formatQuantity(segment.customers, "customer")}, ${formatCount(segment.kw)} kW. `,
     dead ? `${segment.unknown ? "Its voltage is unknown. It lost supply at" : "Dead since"} ${formatClock(segment.deadSinceUnixMs)}${segment.detail && `: ${segment.detail}`}.`
       : segment.supplier && `${segment.unknown ? "Its voltage is unknown. Last supplied" : "Supplied"} by ${segment.supplier}.`,
   ], [
     buildSegmentTag(id, listFusesAbove(id, switches), listOpenMarks(id, switches)), !dead && buildLiveLineTag(id),
-    dead && buildRepairReport([id], incident, false),
-    faultSegments.length > 1 ? { ...buildRepairReport(faultSegments, incident, true), label: `Repair all ${faultSegments.length} and return` } : dead && buildRepairReport([id], incident, true),
+    dead && buildRepairReport([id], incident, false, needsFinding),
+    faultSegments.length > 1
+      ? { ...buildRepairReport(faultSegments, incident, true, needsFinding),
+        label: `Repair all ${faultSegments.length} and return` }
+      : dead && buildRepairReport([id], incident, true, needsFinding),
     holdsFault(segment) && buildProbe(id), segment.held && buildHoldRelease(id, id),
   ], context);
 }

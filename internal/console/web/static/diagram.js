@@ -8,7 +8,11 @@ import { getTagState } from "./tags.js";
 /** @typedef {import("./layout.js").Cell} Cell */
 
 // Within a cell, the switch is centred at x = 0, and branches leave the conductor at branchX.
-const columnWidth = 156, rowHeight = 96, branchX = 116, switchRadius = 9, maxLabelLength = 13, maxFeederLength = 8;
+const columnWidth = 156, rowHeight = 108, branchX = 116, switchRadius = 9, maxLabelLength = 13, maxFeederLength = 8;
+/** A row begins this far above its conductor. */
+const rowTop = 46;
+/** A longer line under a switch would reach the tag of its segment. */
+const maxNoteLineLength = 9;
 /** The source takes only the right part of its cell. */
 const leftEdge = 20;
 /** A diagram up to this width shrinks to fit. A wider one scrolls, and also gets a miniature. */
@@ -28,8 +32,14 @@ export function getSegmentState(segment) {
   return segment.supplier && segment.supplier !== segment.feeder ? ["backfed", `via ${segment.supplier}`] : ["live", ""];
 }
 
+/** Names the open switching order of an element, or returns "". @param {{orderId: string}} element */
+export function formatOrder({ orderId }) {
+  return Number(orderId) > 0 ? `order ${orderId}` : "";
+}
+
 /** Lists what is abnormal about a switch, most important first. @param {SwitchDetail} device */
-export function listSwitchNotes({ state, inDoubt, tripped, held, remote }) {
+export function listSwitchNotes(device) {
+  const { state, inDoubt, tripped, held, remote } = device;
   const isKnown = state.position !== "POSITION_UNKNOWN";
   return /** @type {string[]} */ ([
     state.unblockedTagIds?.length > 0 && "block not confirmed", state.reclosing === "RECLOSING_IN_SEQUENCE" && "reclosing",
@@ -38,12 +48,19 @@ export function listSwitchNotes({ state, inDoubt, tripped, held, remote }) {
     isKnown && !tripped && state.position !== state.normalPosition && formatEnum(state.position), state.indicatorBad && "bad indicator",
     state.reclosing === "RECLOSING_LOCKED_OUT" && "locked out", state.reclosingBlocked && "reclosing blocked",
     state.onBattery && (state.batteryRemainingS === undefined ? "on battery" : `battery ${Math.ceil(state.batteryRemainingS / 60)} min`),
+    formatOrder(device),
   ].filter(Boolean));
 }
 
 /** Keeps the end of a long id, which is where ids differ. @param {string} text */
 function shortenLabel(text, maxLength = maxLabelLength) {
   return text.length > maxLength ? `…${text.slice(1 - maxLength)}` : text;
+}
+
+/** Breaks text into the lines under a switch. @param {string} text */
+function renderNote(text) {
+  const lines = text.match(new RegExp(`\\S(.{0,${maxNoteLineLength - 1}}|\\S*)( |$)`, "g")) ?? [];
+  return node("text.state", { y: 35 }, lines.map((line, index) => node("tspan", { x: 0, dy: index && 10 }, line)));
 }
 
 /** @param {Tag[]} tags Those on one element. @param {number} x @param {number} y */
@@ -73,7 +90,8 @@ function renderSegment({ segment, parent, children, row, isTie }, route, { feede
     parent && !isTie && node("text", { x: centre, y: -10 }, segment.customers > 0 ? `${formatCount(segment.customers)} cust.` : `${formatCount(segment.kw)} kW`),
     stateClass === "faulted" && !isTie && node("path.bolt", { d: "M108 -17l-12 19h7l-3 15 13-20h-7l5-14z" }),
     parent && node("text.state", { x: centre, y: isTie ? 23 : 18 }, stateClass === "backfed" ? `via ${shortenLabel(segment.supplier, maxFeederLength)}` : stateLabel),
-    renderTagSymbol(tags.filter((tag) => tag.segment === segment.id), centre, stateLabel || isTie ? 32 : 16));
+    formatOrder(segment) && node("text.state.order", { x: centre, y: -35 }, formatOrder(segment)),
+    renderTagSymbol(tags.filter((tag) => tag.segment === segment.id), centre + 8, stateLabel || isTie ? 32 : 16));
 }
 
 /** @param {Cell} cell @param {SwitchDetail} device @param {Route} route @param {Tag[]} tags */
@@ -89,7 +107,9 @@ function renderSwitch(cell, device, route, tags) {
   kind === "sectionalizer" ? node("circle.body", { r }) : node("rect.body", { x: -r, y: -r, width: 2 * r, height: 2 * r }),
   position === "doubt" && node("path.half", { d: "M-6 6L6 -6V6z" }),
   node("text.letter", { y: 4 }, position === "unknown" ? "?" : { breaker: "B", recloser: "R", fuse: "F" }[kind]),
-  node("text", { y: 23 }, shortenLabel(state.id)), node("text.state", { y: 35 }, notes[0], notes.indexOf("held") > 0 && ", held"),
+  node("text", { y: 23 }, shortenLabel(state.id)),
+  renderNote(notes.filter((note, index) => index === 0 || note === "held").join(", ")),
+  device.orderId !== "0" && node("rect.order", { x: -r - 4, y: -r - 4, width: 2 * r + 8, height: 2 * r + 8, rx: 4 }),
   device.passageToward && node("path.passage", { d: device.passageToward === cell.segment.id ? "M-11 -20h12v-4l10 6-10 6v-4h-12z" : "M11 -20h-12v-4l-10 6 10 6v-4h12z" }),
   renderTagSymbol(tags.filter((tag) => tag.switch === state.id), 0, device.passageToward ? -33 : -20));
 }
@@ -99,7 +119,7 @@ export function renderDiagram(feeder, route) {
   const cells = layOutFeeder(feeder);
   const width = columnWidth * Math.max(...cells.map((cell) => cell.column)) + branchX + 16 - leftEdge;
   const height = rowHeight * (1 + Math.max(...cells.map((cell) => cell.row)));
-  const viewBox = `${leftEdge} ${-rowHeight / 2} ${width} ${height}`;
+  const viewBox = `${leftEdge} ${-rowTop} ${width} ${height}`;
   const drawing = cells.map((cell) => node("g", { transform: `translate(${cell.column * columnWidth} ${cell.row * rowHeight})` },
     renderSegment(cell, route, feeder), cell.device && renderSwitch(cell, cell.device, route, feeder.tags)));
   return [
@@ -132,5 +152,6 @@ export function renderLegend() {
     Object.entries({ live: "live", backfed: "fed by a tie", dead: "dead", faulted: "fault", unknown: "unknown" }).map(([state, label]) => renderEntry(`segment ${state}`, label, line)),
     renderEntry("switch closed", "closed", body), renderEntry("switch open", "open", body),
     renderEntry("switch doubt abnormal", "in doubt", body, node("path.half", { d: "M-5 5L5 -5V5z" })),
+    renderEntry("switch", "under an order", node("rect.order", { x: -8, y: -8, width: 16, height: 16, rx: 4 })),
     renderEntry("switch", "fault current", node("path.passage", { d: "M-11 -2h12v-4l10 6-10 6v-4h-12z" })));
 }

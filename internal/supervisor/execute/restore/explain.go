@@ -92,9 +92,13 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 				reason.Detail += fmt.Sprintf(" (switch %s)", r.Model.Switches[sw].ID)
 			}
 		}
-		if refusal := v.findRefusal(member); refusal != "" && (isUnrestored || reason.Cause == causeRestoring) &&
+		if refusal := v.findRefusal(member); refusal != nil && (isUnrestored || reason.Cause == causeRestoring) &&
 			!v.segments[index].isExcluded {
-			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal
+			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal.Error()
+			estimated, isFound := errors.AsType[*estimate.Refusal](refusal)
+			if isFound && estimated.Verdict == estimate.Pending {
+				reason.Cause = causeLocating
+			}
 		}
 		if marked, isBlamed := blamed[member]; isBlamed && reason.Cause != causeStopped {
 			reason = marked
@@ -111,8 +115,8 @@ func (r *Restorer) FindExplanation(segment grid.SegmentIndex, validAt time.Durat
 }
 
 // findRefusal describes a close into the dead section of segment that admission
-// has just refused, or would for the lack of a reclose block. Otherwise it returns "".
-func (v *planView) findRefusal(segment grid.SegmentIndex) string {
+// has just refused, or would for the lack of a reclose block. Otherwise it returns nil.
+func (v *planView) findRefusal(segment grid.SegmentIndex) error {
 	for _, member := range v.FindDeadComponent(segment) {
 		for _, sw := range v.Model.Segments[member].Switches {
 			refusal := v.releaser.GetRefusal(sw)
@@ -120,11 +124,11 @@ func (v *planView) findRefusal(segment grid.SegmentIndex) string {
 				refusal = v.checkBlocks(sw)
 			}
 			if refusal != nil {
-				return fmt.Sprintf("the close of %s was not admitted: %v", v.Model.Switches[sw].ID, refusal)
+				return fmt.Errorf("the close of %s was not admitted: %w", v.Model.Switches[sw].ID, refusal)
 			}
 		}
 	}
-	return ""
+	return nil
 }
 
 // findCause returns the cause that takes precedence over the planner's, or "", and the switch that it concerns, or grid.None.
@@ -140,7 +144,7 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 	inDoubt := findSwitch(func(sw grid.SwitchIndex) bool {
 		return v.Contacts.IsSilent(sw) && (v.isUnexplained(sw) || v.Draft.IsInDoubt(sw))
 	})
-	held := findSwitch(func(sw grid.SwitchIndex) bool { return v.Draft.Switch(sw).Held })
+	held := findSwitch(func(sw grid.SwitchIndex) bool { return v.Draft.Switch(sw).Held && v.Model.Switches[sw].Remote })
 	silent := findSwitch(func(sw grid.SwitchIndex) bool { return v.Contacts.IsSilent(sw) && v.Draft.MayBeClosed(sw) })
 	switch recloser := v.FindAwaitedLockout(segment); {
 	case recloser != grid.None:

@@ -83,11 +83,10 @@ func (t *Term) AdoptSettings() {
 // combineSettings sets Settings from the configured and the logged ones, and returns the part that the radio contact needs.
 func (t *Term) combineSettings() contact.Settings {
 	t.Settings = t.configuredSettings.CombineWithLogged(t.Draft.Policy())
-	s, maxCloseTime, maxSequenceTime := &t.Settings, time.Duration(0), time.Duration(0)
+	s, maxCloseTime := &t.Settings, time.Duration(0)
 	for i := range t.Model.Switches {
 		if device := &t.Model.Switches[i]; device.Remote {
 			maxCloseTime = max(maxCloseTime, device.GetCloseTime(s.CloseTime))
-			maxSequenceTime = max(maxSequenceTime, s.GetSequenceTime(device))
 		}
 	}
 	t.closeDelay = s.getSettleDelay(s.GetMaxLifetimeExtension(), maxCloseTime)
@@ -96,6 +95,16 @@ func (t *Term) combineSettings() contact.Settings {
 	}
 	return contact.Settings{
 		CollectorKbitS: s.CollectorKbitS, SenseTime: s.SenseTime, OpenTime: s.GetOpenTime(), CloseTime: s.CloseTime,
-		MaxSequenceTime: maxSequenceTime,
+		MaxSequenceTime: s.GetMaxSequenceTime(t.Model),
 	}
+}
+
+// GetMaxSequenceTime returns the longest GetSequenceTime of a switch with a controller.
+func (s *Settings) GetMaxSequenceTime(model *grid.Model) (longest time.Duration) {
+	for i := range model.Switches {
+		if device := &model.Switches[i]; device.Remote {
+			longest = max(longest, s.GetSequenceTime(device))
+		}
+	}
+	return longest
 }
