@@ -9,9 +9,10 @@ A lockout can be sensed before the loss of supply that caused it, so the switch 
 The first fix held only what closed switches joined to it. A second tester (a model) showed that the lockout lets the grants open first, so the hold now crosses their opens.
 Having the simulated switch report the open was rejected, since a real device reports nothing either.
 
-The same tester showed that compaction can leave a record that seems to begin with a recent reclose. A status that showed the dead time now proves the unused shot too (`TestLockoutByHandIsHeldAfterACompaction`).
+The same tester showed that compaction can leave a record that seems to begin with a recent reclose. A status that showed the dead time now proves the unused shot too (`TestLockoutByHandIsHeldIfTheRecordLacksTheLastClose`).
 A third tester showed that this must cover a new cabinet whose record lacks the trip (`TestLockoutByHandIsHeldWithACabinetFromTheDeadTime`).
-With the radio down over the dead time, that proof is missing. A record that begins with fault current now dates no close. One that begins with a return of voltage may be the close itself, and is still open as `unseen-dead-time-hides-lockout-by-hand`. It needs the time of the last close in the log.
+With the radio down over the dead time, that proof is missing. A record that begins with fault current, or with a cabinet's first reading, now dates no close.
+One that begins with a return of voltage may be the close itself, and still explains the lockout. That is from reading: 15 timings of a source loss were all held. Ending it needs the time of the last close in the log.
 
 **Limit.** A block that was being set explains the lockout. So does a record that lacks the start of the sequence, if this leader saw no status of the dead time.
 

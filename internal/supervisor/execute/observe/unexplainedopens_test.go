@@ -1,7 +1,7 @@
 package observe_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +11,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // startSecondDeadTime returns a fixture in which the recloser a12 has failed one of its two shots onto a fault in a3.
@@ -84,39 +83,39 @@ func TestOpenOfABackfeedHoldsEveryFeederOfTheLostSource(t *testing.T) {
 	f.ExpectHeld("a1 a2 a3 a4 b1 b2")
 }
 
-// isLockoutHeldAfter plays a reclose, and a minute later the event with which the compacted record of a12 then begins.
-// 26 s after that, a crew locks a12 out in a dead time.
-func isLockoutHeldAfter(t *testing.T, event scenario.Event, isDeadTimeHeard bool) bool {
-	restoreRadio := func() {}
-	f := startSecondDeadTime(t, func(f *leadertest.Fixture) {
-		removeFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
-		f.AdvanceTime(time.Second)
-		removeFault()
-		f.AdvanceTime(time.Minute)
-		endEvent := f.BeginEvent(event)
-		f.AdvanceTime(time.Second)
-		endEvent()
-		if f.AdvanceTime(25 * time.Second); !isDeadTimeHeard {
-			restoreRadio = f.CutRadio("a12")
+// Each case plays a reclose, and a minute later the event with which the record of a12 then begins.
+// 25 s after that, a crew locks a12 out in a dead time.
+func TestLockoutByHandIsHeldIfTheRecordLacksTheLastClose(t *testing.T) {
+	playEvent := func(event scenario.Event) func(*leadertest.Fixture) {
+		return func(f *leadertest.Fixture) {
+			endEvent := f.BeginEvent(event)
+			f.AdvanceTime(time.Second)
+			endEvent()
 		}
-	})
-	f.MoveByHand("a12", "open")
-	restoreRadio()
-	f.AdvanceTime(leadertest.SettleTime)
-	return f.GetSwitch("a12").Held
-}
-
-func TestLockoutByHandIsHeldAfterACompaction(t *testing.T) {
-	blownFuse := scenario.Event{Type: scenario.Fault, Bus: "x"}
-	sourceLoss := scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}}
-	leadertest.ExpectEqual(t, "the hold with a heard dead time", isLockoutHeldAfter(t, sourceLoss, true), true)
-	leadertest.ExpectEqual(t, "the hold after a blown fuse", isLockoutHeldAfter(t, blownFuse, false), true)
-	knownbug.ExpectFailure(t, "unseen-dead-time-hides-lockout-by-hand", func() error {
-		if !isLockoutHeldAfter(t, sourceLoss, false) {
-			return errors.New("a12 is not held")
+	}
+	for name, beginRecord := range map[string]func(*leadertest.Fixture){
+		"blown fuse":  playEvent(scenario.Event{Type: scenario.Fault, Bus: "x"}),
+		"source loss": playEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}}),
+		"new cabinet": func(f *leadertest.Fixture) { f.ReplaceCabinets("a12") },
+	} {
+		for _, isRadioCut := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, isRadioCut=%t", name, isRadioCut), func(t *testing.T) {
+				restoreRadio := func() {}
+				f := startSecondDeadTime(t, func(f *leadertest.Fixture) {
+					playEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})(f)
+					f.AdvanceTime(time.Minute)
+					beginRecord(f)
+					if f.AdvanceTime(25 * time.Second); isRadioCut {
+						restoreRadio = f.CutRadio("a12")
+					}
+				})
+				f.MoveByHand("a12", "open")
+				restoreRadio()
+				f.AdvanceTime(leadertest.SettleTime)
+				leadertest.ExpectEqual(t, "whether a12 is held", f.GetSwitch("a12").Held, true)
+			})
 		}
-		return nil
-	})
+	}
 }
 
 func TestLockoutByHandIsHeldWithACabinetFromTheDeadTime(t *testing.T) {

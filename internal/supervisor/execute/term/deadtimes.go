@@ -91,8 +91,9 @@ func (t *Term) FindUnusedShot(sw grid.SwitchIndex) (deadTimeStart int, hasShot b
 		switch {
 		case event.Closed && !wasClosed:
 			hasReset := telemetry.Shorten(trippedAt-event.Time) > device.GetResetTime()+sequenceMargin
-			// A record that begins with the current of a later fault dates no close, and so explains no lockout.
-			hasReset = hasReset || index == 0 && (event.Passage != switchio.NoPassage || event.HasSag)
+			// The first reading of a cabinet and the current of a later fault date no close, and so explain no lockout.
+			hasReset = hasReset ||
+				index == 0 && (event.Sequence == 0 || event.Passage != switchio.NoPassage || event.HasSag)
 			// A trip soon after a close by a command or by hand locks out at once.
 			if hasReset || event.Cause == switchio.CauseNone || tripCount > 1 && event.Cause != switchio.CauseReclose {
 				return deadTimeStart, tripCount > 0 && tripCount <= len(device.ListDeadTimes())
