@@ -45,6 +45,16 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - `grid-return` at 25,000 feeders has 19 elections, opens only 15,700 breakers before the controllers stop, and cannot be audited. A first leader of that fleet can stall for 20 s ([measurements](lost-grid.md#what-stands-in-the-way)).
 
+## From reading the code
+
+None of these was reproduced, and none has a test.
+
+- Fault location judges a late report by the indicator mark and the equipment of its time. A late false flag can still open a lateral incident, imply a silent switch's trip or explain an outage's origin.
+  Those also take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
+- A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
+- An old disk of an adapter that is restored within one boot can continue an outdated event history.
+- A segment with no path from its own source names a neighbour's allowance, and that neighbour's own load may take the raised room first.
+
 ## No wrong answer
 
 These failures are stated limits, or errors of a check. The seeds need `--ordinary --practices`.

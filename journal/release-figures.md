@@ -39,6 +39,18 @@ The same simulated storms from seed 530001, at full size, each commit with its o
 In the two valid real runs of `hurricane-peak`, the first close followed the leader's kill by 1.9 and 55.9 s. The second looked like a stall, and was none: the first sampled loss of supply near
 the kill came 25 s after it, and was restored in 31 s. So that workload's kill says little about a failover.
 
+## The cost of unproved open marks and the new holds
+
+`fenmark bench hurricane --mode simulate --runs 12 --seed 530001`, each commit with its own auditor, once. The later commit includes every fix between the two, so no single change is measured.
+
+| commit | p50 / p90 / p99 | worst p99 of a run | avoidable minutes | needless operations | runs with a violation |
+| --- | --- | --- | --- | --- | --- |
+| `a1110f01` | 27.8 / 43.4 / 2,818 | 6,619 | 1.4% | 0.05 | 3 |
+| `1edb7cdc` | 28.0 / 44.3 / 3,480 | 6,093 | 1.3% | 0.06 | 4 |
+
+Segments that never return set the p99, and its rise is not traced. Seeds 530001 and 530008 miss the time limit, and 530002 and 530006 show a plan as applied late. None breaks safety.
+`ice-days` and the number of operators' writes were not measured.
+
 ## Real storms at `806c5750`
 
 Six runs each from seed 510001, with no violation, had a p50 / p99 of 0.87 / 2.54 s in `leader-kill`, 0.92 / 4.02 s in `sparse` and 0.25 / 0.65 s in `fibre`. One `leader-kill` had its first close after 0.93 s, and the others within 0.33 s.

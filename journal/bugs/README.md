@@ -11,15 +11,20 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [adapter-leads](adapter-leads.md) | Smaller faults of the adapter |
 | [adapter-misses-outage](adapter-misses-outage.md) | The adapter missed an outage, and kept its history |
 | [adapter-restart-closes-onto-shown-fault](adapter-restart-closes-onto-shown-fault.md) | After an adapter's restart, a tie closed onto a shown fault |
+| [added-indicator-clears-unreported-fault](added-indicator-clears-unreported-fault.md) | An indicator that the model gained before a trip was reported cleared the faulted segment |
 | [admin-token-lockout](admin-token-lockout.md) | Ctrl-C during `token add admin` locked the administrator out |
 | [advice-checks-only-first-manual-tie](advice-checks-only-first-manual-tie.md) | The next action checked only the first manual tie |
 | [advice-closes-manual-tie-onto-tag](advice-closes-manual-tie-onto-tag.md) | The next action closed a manual tie onto a tag |
+| [advice-ignores-lost-source](advice-ignores-lost-source.md) | Load behind a pickup was not blamed on its lost source |
+| [advice-lets-automation-close-fuse](advice-lets-automation-close-fuse.md) | The advice offered to let automation close a fuse |
 | [advised-closes-exceed-allowance](advised-closes-exceed-allowance.md) | Two advised closes by hand exceeded the utility's allowance together |
 | [advised-hand-close-assumes-line-test](advised-hand-close-assumes-line-test.md) | The check of a close by hand relied on a line test |
 | [advised-open-refused-by-proposed-plan](advised-open-refused-by-proposed-plan.md) | The advised open was refused, since a proposed plan held it |
+| [advised-repair-omits-finding](advised-repair-omits-finding.md) | The advised repair report left the zone dead |
 | [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
 | [advised-tie-takes-supply-from-blown-fuse](advised-tie-takes-supply-from-blown-fuse.md) | A crew was told to close a tie to a lateral whose fuse may have blown |
 | [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
+| [aged-closed-mark-proves-open-mark](aged-closed-mark-proves-open-mark.md) | A reading through an aged closed mark proved an open mark |
 | [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
 | [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
@@ -53,6 +58,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
 | [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | A bypass took the record of a removed controller |
+| [cabinet-flags-read-octal](cabinet-flags-read-octal.md) | Two flags of the cabinet programs read a leading zero as octal |
 | [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
 | [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
 | [certificates-from-a-clock-that-was-ahead](certificates-from-a-clock-that-was-ahead.md) | Certificates from a clock that was years ahead locked operators out |
@@ -112,6 +118,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [delayed-reports-shift-outage](delayed-reports-shift-outage.md) | Delayed reports shifted an outage in the report |
 | [delayed-substation-link-never-rerouted](delayed-substation-link-never-rerouted.md) | A leader whose link to one substation was delayed let every command expire |
 | [delayed-write-commits-after-refusal](delayed-write-commits-after-refusal.md) | A refused close ran later |
+| [diagram-overprints-and-omits-orders](diagram-overprints-and-omits-orders.md) | The diagram overprinted tags, and showed no order |
 | [dialog-keeps-old-effect](dialog-keeps-old-effect.md) | A dialog confirmed an effect that no longer held |
 | [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
 | [distant-leader-hands-over-late](distant-leader-hands-over-late.md) | A distant leader kept leading for 11 s after the others' field links had returned |
@@ -126,6 +133,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [earlier-events-strand-healthy-zones](earlier-events-strand-healthy-zones.md) | Earlier events left healthy zones unproved |
 | [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
+| [early-closed-mark-masks-open-mark](early-closed-mark-masks-open-mark.md) | A supply by an early closed mark hid a fault behind an open mark |
 | [early-cut-divides-retest](early-cut-divides-retest.md) | An early cut divided the segments of a running retest |
 | [early-fuse-mark-erases-possible-trip](early-fuse-mark-erases-possible-trip.md) | An early closed mark of a fuse erased its possible trip |
 | [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
@@ -144,6 +152,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [empty-recloser-battery-keeps-feeder-dead](empty-recloser-battery-keeps-feeder-dead.md) | An empty recloser battery kept a feeder dead after its source returned |
 | [empty-witnesses-block-recovery](empty-witnesses-block-recovery.md) | A restarted bare majority waits if five witnesses have lost their disks |
 | [empty-witnesses-count-toward-recovery](empty-witnesses-count-toward-recovery.md) | Witnesses with empty disks completed a recovery quorum |
+| [end-of-silence-clears-before-new-record](end-of-silence-clears-before-new-record.md) | The end of a silence cleared a segment before its new cabinet was logged |
 | [ended-attestation-stays-on-tag](ended-attestation-stays-on-tag.md) | A tag listed an attestation that a later mark had ended |
 | [equipment-change-clears-fault](equipment-change-clears-fault.md) | A change of a switch's equipment cleared a fault |
 | [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
@@ -209,6 +218,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
 | [go-client-cancel-without-key](go-client-cancel-without-key.md) | The Go client cancelled a key that it had just made up |
 | [go-client-overwrites-key-header](go-client-overwrites-key-header.md) | The Go client replaced a key in the caller's header |
+| [good-mark-lets-late-flag-clear-fault](good-mark-lets-late-flag-clear-fault.md) | After a good mark, a late flag from the time of the bad mark cleared a fault |
 | [grant-cuts-pickup-short](grant-cuts-pickup-short.md) | Admission did not check a pickup that a grant's open cuts short |
 | [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
 | [group-of-two-never-recovers](group-of-two-never-recovers.md) | A group of two elected no leader after one lost its disk |
@@ -455,6 +465,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [original-disk-beside-diverged-replica](original-disk-beside-diverged-replica.md) | Two diverged replicas blocked the election, and the status advised a harmful restore |
 | [other-fuse-leaves-reclosed-lateral-unproved](other-fuse-leaves-reclosed-lateral-unproved.md) | Other fuse leaves reclosed lateral unproved |
 | [other-version-shows-no-problem](other-version-shows-no-problem.md) | A replica of another version showed no problem |
+| [outage-names-neighbours-allowance](outage-names-neighbours-allowance.md) | An outage named a neighbour's allowance |
 | [outage-query-by-buses-deposes-leader](outage-query-by-buses-deposes-leader.md) | A list of outages by bus deposed the leader |
 | [outage-without-majority-confirms-later-forecast](outage-without-majority-confirms-later-forecast.md) | A segment that lost supply with no majority confirmed a later forecast step |
 | [outages-omit-suspect-of-possible-trip](outages-omit-suspect-of-possible-trip.md) | The outages omit the suspect of a possible trip after a mark |
@@ -522,6 +533,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
 | [repair-clears-fault-behind-failed-recloser](repair-clears-fault-behind-failed-recloser.md) | A found fault cleared another behind a failed recloser |
 | [repair-effect-promises-hold](repair-effect-promises-hold.md) | A repair report said that its lateral stayed held, and had it energized |
+| [repair-promises-load-that-cannot-fit](repair-promises-load-that-cannot-fit.md) | A repair promised customers that it did not restore |
 | [repair-queue-omits-advisory-backup](repair-queue-omits-advisory-backup.md) | The repair queue omitted customers, and gave no reason for a low figure |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
 | [repair-report-clears-later-fault-of-new-cabinet](repair-report-clears-later-fault-of-new-cabinet.md) | An earlier repair report cleared a later fault, which was then energized again and again |
@@ -586,6 +598,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [return-releases-hold-silently](return-releases-hold-silently.md) | A return to normal ended a switch's hold, and printed that holds apply |
 | [return-restores-advisory-neighbour](return-restores-advisory-neighbour.md) | One feeder's return restored an advisory neighbour |
 | [return-undoes-neighbour-switching](return-undoes-neighbour-switching.md) | Returning one feeder undid an operator's switching on another |
+| [returned-source-lacks-alarm](returned-source-lacks-alarm.md) | A returned source had no alarm while ties carried its load |
 | [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
 | [returning-sensor-clears-trip-suspect](returning-sensor-clears-trip-suspect.md) | A returning sensor clears the suspect of a possible trip |
 | [reused-address-stops-gateways](reused-address-stops-gateways.md) | A removed replica's address, given to another, stopped the gateways |
@@ -738,6 +751,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
 | [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After an upgrade, `admin sync` failed whenever a replica was down |
 | [upgraded-replicas-disagree-on-history](upgraded-replicas-disagree-on-history.md) | After an upgrade, a new replica had other events than its peers |
+| [urgent-alarms-flash](urgent-alarms-flash.md) | Urgent alarms flashed in normal work |
 | [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |
 | [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
 | [void-test-removes-another](void-test-removes-another.md) | The removal of a void test removed another |
