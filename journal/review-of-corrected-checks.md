@@ -18,18 +18,28 @@ a block.
 | Let the block of a loop outlast a tag nearby | Rejected, then accepted | Every open recloser with supply on both sides counted as part of a loop, and could keep a block for ever. "Let only a conducting device keep the block of a loop" corrects that. |
 | Excuse the hold of a source that no switch can report on | Accepted | Its design was reviewed first. A stuck breaker, an open one, a brief contact or a release each ends the excuse, and the backfeed in the other history is still forbidden. |
 | Audit the end of a block beyond a tag's tie | Accepted | It excuses a block only for a tag that needs it, and newly checks that such a block ends. |
-| Audit the hold of a person's open with no voltage | Rejected in part | For a move by hand it adds the safety check too. For a lockout by hand it excuses every wait and forbids no close, so a real close of the crew's recloser passes. |
+| Audit the hold of a person's open with no voltage | Rejected, then accepted | A lockout by hand excused every wait and forbade no close. "Require the hold of a lockout by hand that nothing else explains" corrects that, and fails all 4 traces of a real close of the crew's recloser. |
+| Count a live-line tag's ties in the audit whatever its supply | Accepted | A tag that is requested in a dead time needs those blocks too. |
+| Judge no later block that the end of the run cuts short | Accepted | It covers only a block that begins in the last 10 s. |
 
 Two defects were planted in the supervisor: no reading proves an open mark, and no release attests one. The corrected
 auditor failed each in a written case. In 250 drawn cases, `fuzz` found only the first, twice.
 
 ## Changes that only add checks
 
-These were read and accepted: "Fail a test or a fuzz case on a refused lowering", "Require a bus or a feeder in a
-return_to_normal event", "Check the possible positions and a tag's blocks against the plant", "Count a tester that
-one transfer provides", "Have follow_advice attest only a true open mark, and record it", "Record the cause of a lockout
-by hand in the trace", and each removal of an expected failure. In the check of possible positions, any earlier fault in the network
-exempts the open mark of every fuse.
+These were read and accepted, as was each added or removed expected failure:
+
+- Fail a test or a fuzz case on a refused lowering
+- Require a bus or a feeder in a return_to_normal event
+- Check the possible positions and a tag's blocks against the plant
+- Count a tester that one transfer provides
+- Have follow_advice attest only a true open mark, and record it
+- Record the cause of a lockout by hand in the trace
+- Audit an open of a start sectionalizer in a first dead time
+- Let the simulated outstation behave like a real device
+- Draw real devices' behaviour in fuzz --devices dnp3
+
+With the new features off, the last two leave the counters of 25 ordinary and 8 DNP3 seeds unchanged.
 
 ## Existing tests
 
@@ -42,3 +52,12 @@ exempts the open mark of every fuse.
 | Revise lateral incidents and failed tests by late evidence | Accepted | A segment that no controller has reported stays in the list of outages. |
 | Expect the fourth release's own state of a marked lateral | Accepted | The earlier releases keep their expectation. |
 | Give the monitor's tests a proof with which to end a hold | Accepted | The monitor again sees the end that each test makes. |
+| Test the blocks after a takeover with a do-not-energize tag, and the same after an unproved election | Accepted | A live-line tag now blocks beyond every tie, so only the other kind shows which ties are unverified. |
+| Judge supplies and outages that only some devices sense | Accepted | The adapter's fixture allows one more loss for each real close or flag beside a dead side. Its lower bound is unchanged. |
+
+## What the checks still miss
+
+- Any earlier failure or operator's write, anywhere, turns off the check of a lockout by hand.
+- Any earlier fault, anywhere, exempts every fuse's open mark from the check of possible positions.
+- An operator's open of a live switch above a recloser in its dead time holds the segments behind that recloser. The
+  auditor lacks that hold, and failed it as late in 5 of 500 scenarios.
