@@ -54,6 +54,9 @@ With the new features off, the last two leave the counters of 25 ordinary and 8 
 | Give the monitor's tests a proof with which to end a hold | Accepted | The monitor again sees the end that each test makes. |
 | Test the blocks after a takeover with a do-not-energize tag, and the same after an unproved election | Accepted | A live-line tag now blocks beyond every tie, so only the other kind shows which ties are unverified. |
 | Judge supplies and outages that only some devices sense | Accepted | The adapter's fixture allows one more loss for each real close or flag beside a dead side. Its lower bound is unchanged. |
+| Keep the evidence of a fault that begins during a collapse | Accepted | A late flag at a closed switch no longer ends the history. That case moved to a test of the new behaviour. |
+| Compare a replay's lockouts without their cause | Accepted | It compares what it did before the record had a cause. |
+| Expect a step that a mark takes back to be listed as unmarked | Accepted, but weak | It waits for `open sa3`, which the marked step also contains, so it does not show that the mark is gone. |
 
 ## What the checks still miss
 
