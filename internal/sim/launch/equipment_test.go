@@ -60,7 +60,7 @@ func TestOrdinaryEquipmentActsAlikeInEveryRuntime(t *testing.T) {
 			for _, r := range records {
 				if element := r.Bus + r.Switch + r.Source; r.Type == trace.TypeTagConfirmed {
 					isTagConfirmed = r.LiveLine
-				} else if element != "" && r.Type != trace.TypeRepairReported {
+				} else if element != "" && r.Type != trace.TypeRepairReported && r.Type != trace.TypeReportDelayed {
 					actual = append(actual, strings.TrimSpace(fmt.Sprint(r.Type, " ", element, " ", r.Cause)))
 				}
 				for _, state := range r.Switches {
