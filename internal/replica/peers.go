@@ -35,6 +35,9 @@ func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
 // while a call on its Replica takes long. See replication.Node.ObserveBusy.
 func EncodeBusyNotice() []byte { return []byte{kindBusy} }
 
+// GetHeartbeatDeadline is replication.Node.GetHeartbeatDeadline.
+func (r *Replica) GetHeartbeatDeadline() time.Duration { return r.node.GetHeartbeatDeadline() }
+
 // sendToPeers sends message to the other replicas that have a bit in mask.
 func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ MarshalVT() ([]byte, error) }) {
 	data, err := message.MarshalVT()

@@ -156,6 +156,14 @@ func (n *Node) ObserveBusy(now time.Duration, from int) {
 	}
 }
 
+// GetHeartbeatDeadline returns when the leader's next heartbeats are due, or 0 on another replica.
+func (n *Node) GetHeartbeatDeadline() time.Duration {
+	if n.election.role != raft.StateLeader {
+		return 0
+	}
+	return n.election.deadline
+}
+
 // hasLiveLeader reports whether this replica leads, or has just heard from a leader.
 func (n *Node) hasLiveLeader() bool {
 	return n.election.role == raft.StateLeader || n.now-n.election.leaderHeardAt < leaderLease*n.getTimeoutScale()
@@ -176,6 +184,10 @@ func (n *Node) runElectionTimer() {
 			e.deadline = min(e.deadline, n.getRetryTime())
 		}
 	default:
+		if n.status.Leader >= 0 {
+			n.logger.Warn("the leader is silent", "leader", n.status.Leader,
+				"silence_ms", (n.now - e.leaderHeardAt).Milliseconds())
+		}
 		n.status.Leader = -1
 		n.resetElectionTimer()
 		if n.mayCampaign() {

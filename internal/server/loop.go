@@ -237,6 +237,7 @@ func (s *Server) sendOutput(output *replica.Output, err error) error {
 	for _, message := range output.Messages {
 		s.peers.SendOn(message.Channel, message.To, message.Data)
 	}
+	s.stalls.observeOutput(s.readClock(), s.core.GetHeartbeatDeadline())
 	for _, datagram := range output.Datagrams {
 		s.field.Send(datagram)
 	}

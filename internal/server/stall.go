@@ -13,6 +13,9 @@ const (
 	// A turn of the event loop longer than slowTurnTime is logged. From twice that on, the peers get
 	// a busy notice at that interval until it ends.
 	slowTurnTime = 40 * time.Millisecond
+	// A leader sends them too from maxHeartbeatGap after its last heartbeat on. Shorter turns and the wait for a commit
+	// can add up to an election timeout.
+	maxHeartbeatGap = 70 * time.Millisecond
 	// slowTurnLogInterval bounds the rate of those log records.
 	slowTurnLogInterval = 250 * time.Millisecond
 	// Busy notices cover at most maxBusyTime at once, and 1/busyRefillDivisor of the time
@@ -33,6 +36,10 @@ const (
 type stallWatch struct {
 	// turnStart is when the present turn began, or 0 between turns.
 	turnStart atomic.Int64
+	// heartbeatSentAt is when this replica last sent heartbeats, or 0 unless it is the leader. The next are due at
+	// heartbeatDeadline, which belongs to the event loop.
+	heartbeatSentAt   atomic.Int64
+	heartbeatDeadline time.Duration
 	// budgetFullAt is a token bucket, stored as the time at which it is full again.
 	budgetFullAt time.Duration
 	// cpuTime is the process's CPU time at checkedAt, the last call of takeNotice.
@@ -57,15 +64,33 @@ func (w *stallWatch) observeTerm(wonTerm uint64, hasStarted bool, switchCount in
 	w.termStartTime.Store(int64(termStartTimePerSwitch) * int64(switchCount))
 }
 
+// observeOutput follows the sending of a flush's messages. deadline is the result of Replica.GetHeartbeatDeadline.
+func (w *stallWatch) observeOutput(now, deadline time.Duration) {
+	if deadline == 0 {
+		w.heartbeatSentAt.Store(0)
+	} else if deadline != w.heartbeatDeadline {
+		w.heartbeatSentAt.Store(int64(now))
+	}
+	w.heartbeatDeadline = deadline
+}
+
+// getAge returns the time from a stored time to now, or 0 if that is 0.
+func getAge(stored *atomic.Int64, now time.Duration) time.Duration {
+	if storedAt := time.Duration(stored.Load()); storedAt != 0 {
+		return now - storedAt
+	}
+	return 0
+}
+
 // takeNotice reports whether a busy notice is due and within the budget. cpuTime is that of the process.
 func (w *stallWatch) takeNotice(now, cpuTime time.Duration) bool {
-	turnStart, isComputing := time.Duration(w.turnStart.Load()), (cpuTime-w.cpuTime)*minCPUDivisor >= now-w.checkedAt
+	turnTime, isComputing := getAge(&w.turnStart, now), (cpuTime-w.cpuTime)*minCPUDivisor >= now-w.checkedAt
 	w.cpuTime, w.checkedAt = cpuTime, now
 	fullAt := max(now, w.budgetFullAt) + slowTurnTime*busyRefillDivisor
 	switch {
-	case turnStart == 0 || now-turnStart < 2*slowTurnTime:
+	case turnTime < 2*slowTurnTime && getAge(&w.heartbeatSentAt, now) < maxHeartbeatGap:
 		return false
-	case now-turnStart < time.Duration(w.termStartTime.Load()) || isComputing && now-turnStart < maxComputeTime:
+	case turnTime < time.Duration(w.termStartTime.Load()) || isComputing && turnTime < maxComputeTime:
 		return true
 	case fullAt-now > maxBusyTime*busyRefillDivisor:
 		return false
@@ -86,7 +111,11 @@ func (s *Server) sendBusyNotices(ctx context.Context) {
 		if s.stalls.takeStackRequest(s.readClock()) {
 			go s.logLoopStack()
 		}
-		if !s.stalls.takeNotice(s.readClock(), posix.ReadCPUTime()) {
+		now := s.readClock()
+		if gap := now - s.stalls.checkedAt; s.stalls.checkedAt != 0 && gap > 3*slowTurnTime {
+			s.logger.Warn("the process was paused or starved", "gap_ms", gap.Milliseconds())
+		}
+		if !s.stalls.takeNotice(now, posix.ReadCPUTime()) {
 			continue
 		}
 		s.counters.Add("busy_notices_sent", 1)
