@@ -51,26 +51,36 @@ func (c *Checker) checkOpenMarks(
 	if !view.HasUnprovedOpens() {
 		return nil
 	}
+	isUnproved := func(other grid.SwitchIndex) bool { return other != sw && view.IsOpenUnproved(other) }
+	return BlameOpenMark(c.model, isUnproved, func(isUnproved func(grid.SwitchIndex) bool) error {
+		return c.checkMarkedStates(markedView{view, isUnproved}, sw, energized, peakScale)
+	})
+}
+
+// BlameOpenMark returns the result of check(isUnproved), for a check that passes if every open mark is true. If it has
+// read an unproved mark, its error becomes an OpenMarkError with the first mark that is needed for the refusal.
+func BlameOpenMark(
+	model *grid.Model, isUnproved func(grid.SwitchIndex) bool, check func(isUnproved func(grid.SwitchIndex) bool) error,
+) error {
 	var marks []grid.SwitchIndex
-	err := c.checkMarkedStates(markedView{view, func(other grid.SwitchIndex) bool {
-		isUnproved := other != sw && view.IsOpenUnproved(other)
-		if isUnproved && !slices.Contains(marks, other) {
-			marks = append(marks, other)
+	err := check(func(sw grid.SwitchIndex) bool {
+		isMark := isUnproved(sw)
+		if isMark && !slices.Contains(marks, sw) {
+			marks = append(marks, sw)
 		}
-		return isUnproved
-	}}, sw, energized, peakScale)
+		return isMark
+	})
 	if err == nil || len(marks) == 0 {
 		return err
 	}
 	checkFirst := func(count int) error {
-		isUnproved := func(other grid.SwitchIndex) bool { return slices.Contains(marks[:count], other) }
-		return c.checkMarkedStates(markedView{view, isUnproved}, sw, energized, peakScale)
+		return check(func(sw grid.SwitchIndex) bool { return slices.Contains(marks[:count], sw) })
 	}
 	index := sort.Search(len(marks)-1, func(index int) bool { return checkFirst(index+1) != nil })
 	if index < len(marks)-1 {
 		err = checkFirst(index + 1)
 	}
-	return &OpenMarkError{marks[index], c.model.Switches[marks[index]].ID, err}
+	return &OpenMarkError{marks[index], model.Switches[marks[index]].ID, err}
 }
 
 // checkMarkedStates ignores a hold beyond a mark. If the switch is still closed, no person has de-energized that side.

@@ -114,6 +114,10 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 	switch {
 	case closing && a.current.MayHaveTripped(sw) && a.current.IsClosed(sw):
 		return a.predictInspection(sw)
+	case !closing && !a.current.IsClosed(sw) && !a.current.Switch(sw).Inferred.GetByPerson() &&
+		!a.current.MayHaveTripped(sw):
+		return buildNote("%s is already recorded as open. A mark can precede its move, so it will count as in either "+
+			"position until a reading or a person proves the open. %s", id, a.AdviseOnOpenMark(sw).Text)
 	case a.current.IsClosed(sw) == closing:
 		return buildNote("%s is already recorded in that position.", id)
 	case !closing:

@@ -1,10 +1,12 @@
 package blocking
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
@@ -24,26 +26,88 @@ type Exposure struct {
 func (b *Blocker) FindCloseExposure(
 	isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, target grid.SegmentIndex,
 ) Exposure {
+	return b.findMarkedExposure(isClosed, b.Draft.IsOpenUnproved, sw, target)
+}
+
+// ExplainRefusal returns err, a result of CheckExposure for FindCloseExposure(isClosed, sw, target), or an
+// admit.OpenMarkError if only an unproved open mark causes it.
+func (b *Blocker) ExplainRefusal(
+	err error, isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, target grid.SegmentIndex,
+) error {
+	check := func(isUnproved func(grid.SwitchIndex) bool) error {
+		return b.CheckExposure(b.findMarkedExposure(isClosed, isUnproved, sw, target))
+	}
+	if !b.Draft.HasUnprovedOpens() || check(func(grid.SwitchIndex) bool { return false }) != nil {
+		return err
+	}
+	return cmp.Or(admit.BlameOpenMark(b.Model, b.Draft.IsOpenUnproved, check), err)
+}
+
+// findMarkedExposure is FindCloseExposure if each open mark is true for which isUnproved does not hold.
+func (b *Blocker) findMarkedExposure(
+	isClosed, isUnproved func(grid.SwitchIndex) bool, sw grid.SwitchIndex, target grid.SegmentIndex,
+) Exposure {
 	if !b.HasReclosing() || b.Links.HasLineTest(sw) {
 		return Exposure{}
 	}
-	exposure := b.FindSupplyExposure(b.Walker, isClosed, sw, b.Model.Switches[sw].Across(target))
-	others := slices.Concat(b.listSwitchesBeyond(isClosed, sw, target),
-		b.listOtherSupplies(sw, b.Model.Switches[sw].Across(target)))
-	exposure.Required = append(exposure.Required, b.selectUntested(others)...)
+	mayBeClosedByHand := func(other grid.SwitchIndex) bool {
+		return b.Draft.MayBeClosedByHand(other) &&
+			(!b.Draft.IsOpenUnproved(other) || b.Draft.IsUnsettled(other) || isUnproved(other))
+	}
+	supply := b.Model.Switches[sw].Across(target)
+	exposure := b.FindSupplyExposure(b.Walker, isClosed, sw, supply)
+	beyond := b.listSwitchesBeyond(isClosed, mayBeClosedByHand, sw, target)
+	exposure.Required = append(exposure.Required, b.selectUntested(beyond)...)
+	others := b.FindOtherSupplyExposure(b.Walker, mayBeClosedByHand, sw, supply)
+	return Exposure{append(exposure.Required, others.Required...), append(exposure.Backups, others.Backups...)}
+}
+
+// FindOtherSupplyExposure is FindSupplyExposure for the paths that only the switches of mayBeClosedByHand add.
+func (b *Blocker) FindOtherSupplyExposure(
+	walker *topology.Walker, mayBeClosedByHand func(grid.SwitchIndex) bool, sw grid.SwitchIndex,
+	supply grid.SegmentIndex,
+) (exposure Exposure) {
+	others := b.selectUntested(b.listOtherSupplies(walker, mayBeClosedByHand, sw, supply))
+	if len(others) == 0 {
+		return exposure
+	}
+	// As on the recorded path, a switch is only a backup if protection with a controller lies before it on every path.
+	var nearest []grid.SwitchIndex
+	if !b.Model.Switches[sw].IsProtective() {
+		walker.WalkClosed(func(other grid.SwitchIndex) bool {
+			if b.hasRemoteProtection(other) {
+				nearest = append(nearest, other)
+				return false
+			}
+			return other != sw && (b.Draft.IsClosed(other) || mayBeClosedByHand(other))
+		}, supply)
+	}
+	for _, other := range others {
+		if slices.Contains(nearest, other) {
+			exposure.Required = append(exposure.Required, other)
+		} else {
+			exposure.Backups = append(exposure.Backups, other)
+		}
+	}
 	return exposure
+}
+
+func (b *Blocker) hasRemoteProtection(sw grid.SwitchIndex) bool {
+	return b.Model.Switches[sw].Remote && b.Model.Switches[sw].IsProtective()
 }
 
 // listOtherSupplies returns the switches that join side to a source, apart from sw, if announced moves by hand may have
 // changed that path. It omits those of the recorded path.
-func (b *Blocker) listOtherSupplies(sw grid.SwitchIndex, side grid.SegmentIndex) []grid.SwitchIndex {
+func (b *Blocker) listOtherSupplies(
+	walker *topology.Walker, mayBeClosedByHand func(grid.SwitchIndex) bool, sw grid.SwitchIndex, side grid.SegmentIndex,
+) []grid.SwitchIndex {
 	if b.Draft.CountOrders() == 0 && !b.Draft.HasUnprovedOpens() {
 		return nil
 	}
 	isClosed := func(other grid.SwitchIndex) bool { return other != sw && b.Draft.IsClosed(other) }
-	recorded := b.Walker.FindSupplyPath(isClosed, side)
-	return slices.DeleteFunc(b.Walker.ListPossibleSupplyPaths(func(other grid.SwitchIndex) bool {
-		return isClosed(other) || b.Draft.MayBeClosedByHand(other)
+	recorded := walker.FindSupplyPath(isClosed, side)
+	return slices.DeleteFunc(walker.ListPossibleSupplyPaths(func(other grid.SwitchIndex) bool {
+		return isClosed(other) || mayBeClosedByHand(other)
 	}, side), func(other grid.SwitchIndex) bool { return slices.Contains(recorded, other) })
 }
 
@@ -58,9 +122,7 @@ func (b *Blocker) FindSupplyExposure(
 	path := walker.FindSupplyPath(func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }, supply)
 	requiredCount := 0
 	if !b.Model.Switches[sw].IsProtective() { // Otherwise it trips itself, and locks out.
-		requiredCount = 1 + slices.IndexFunc(path, func(other grid.SwitchIndex) bool {
-			return b.Model.Switches[other].Remote && b.Model.Switches[other].IsProtective()
-		})
+		requiredCount = 1 + slices.IndexFunc(path, b.hasRemoteProtection)
 	}
 	return Exposure{b.selectUntested(slices.Clone(path[:requiredCount])), b.selectUntested(path[requiredCount:])}
 }
@@ -79,20 +141,21 @@ func (b *Blocker) FindOpenExposure(sw grid.SwitchIndex) Exposure {
 	}
 	inSeries := b.ListPossibleSupplySwitches(device.Segments[grid.From])
 	for _, side := range device.Segments {
-		inSeries = append(inSeries, b.listOtherSupplies(sw, side)...)
+		inSeries = append(inSeries, b.listOtherSupplies(b.Walker, b.Draft.MayBeClosedByHand, sw, side)...)
 	}
 	if interrupted := b.FindInterrupted(sw); len(interrupted) > 0 {
-		inSeries = append(inSeries, b.listSwitchesBeyond(b.Draft.MayBeClosed, sw, interrupted[0])...)
+		inSeries = append(inSeries,
+			b.listSwitchesBeyond(b.Draft.MayBeClosed, b.Draft.MayBeClosedByHand, sw, interrupted[0])...)
 	}
 	return Exposure{Required: b.selectUntested(inSeries)}
 }
 
 // listSwitchesBeyond returns the switches that may join other segments to side, apart from sw.
 func (b *Blocker) listSwitchesBeyond(
-	isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, side grid.SegmentIndex,
+	isClosed, mayBeClosedByHand func(grid.SwitchIndex) bool, sw grid.SwitchIndex, side grid.SegmentIndex,
 ) []grid.SwitchIndex {
 	return b.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return other != sw && (isClosed(other) || b.Draft.MayBeClosedByHand(other) && b.Draft.IsDead(far))
+		return other != sw && (isClosed(other) || mayBeClosedByHand(other) && b.Draft.IsDead(far))
 	}, side).Parents[1:]
 }
 

@@ -173,7 +173,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	settleDelay := r.GetSettleDelay(sw, device.GetCloseTime(r.Settings.CloseTime))
 	areBlocked, err := r.Blocker.RequireBlocksForMove(active.Id, sw, exposure, settleDelay)
 	if err != nil {
-		return err
+		return r.Blocker.ExplainRefusal(err, r.Draft.MayBeClosed, sw, energized[0])
 	}
 	if !r.Blocker.RequireBlocksForClose(sw, energized) || !areBlocked {
 		return errAwaitingStatus

@@ -29,7 +29,13 @@ func (v *planView) checkBlocks(sw grid.SwitchIndex) error {
 	sides := v.Model.Switches[sw].Segments
 	for index, side := range sides {
 		if !v.Draft.IsDead(side) && v.Draft.IsDead(sides[1-index]) {
-			return blocker.CheckExposure(blocker.FindSupplyExposure(v.Walker, v.Draft.MayBeClosed, sw, side))
+			err := blocker.CheckExposure(blocker.FindSupplyExposure(v.Walker, v.Draft.MayBeClosed, sw, side))
+			if err == nil && !v.ignoresMarks && v.Draft.HasUnprovedOpens() && !v.Links.HasLineTest(sw) &&
+				v.releaser.FindRefusingMark(sw) != grid.None {
+				return blocker.CheckExposure(
+					blocker.FindOtherSupplyExposure(v.Walker, v.Draft.MayBeClosedByHand, sw, side))
+			}
+			return err
 		}
 	}
 	return nil
