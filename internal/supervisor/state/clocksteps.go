@@ -7,7 +7,10 @@ import (
 )
 
 // WallReference returns the cabinet clock readings against which a leader checks its wall clock, or nil.
-func (s *State) WallReference() *statepb.TimeAnchor { return s.wallReference }
+func (s *State) WallReference() *statepb.TimeAnchor {
+	s.reads.addAll()
+	return s.wallReference
+}
 
 // PutWallReference replaces the wall reference. It causes no entry, and is logged with the next one.
 func (d *Draft) PutWallReference(reference *statepb.TimeAnchor) {
@@ -16,7 +19,7 @@ func (d *Draft) PutWallReference(reference *statepb.TimeAnchor) {
 
 // AddClockStep logs that the wall clock has changed by step.
 func (d *Draft) AddClockStep(step time.Duration) {
-	d.entry.ClockStepMs += step.Milliseconds()
+	d.editEntry().ClockStepMs += step.Milliseconds()
 	if moved := d.wallReference.CloneVT(); moved != nil {
 		moved.WallMs += step.Milliseconds()
 		d.PutWallReference(moved)

@@ -23,16 +23,22 @@ type Draft struct {
 	// unloggedReference and unloggedStepMS are the arguments of PutWallReference and SetUnloggedClockStep.
 	unloggedReference *statepb.TimeAnchor
 	unloggedStepMS    int64
+	// planIndexes holds the index in entry.Plans of each plan there. Its earlier versions are nil.
+	planIndexes map[uint64]int
+	// writes holds the changes since the last of readEpochCount calls of StartReads. It is nil before the first.
+	writes         *accessSet
+	readEpochCount uint64
 }
 
 // NewDraft starts from committed, which must hold the leader's whole log. tables may be nil.
 func NewDraft(committed *State, tables *memory.Recycler) *Draft {
-	return &Draft{State: committed.clone(tables), entry: &statepb.Entry{}}
+	return &Draft{State: committed.clone(tables), entry: &statepb.Entry{}, planIndexes: map[uint64]int{}}
 }
 
 // Begin sets the clocks and the log index for the changes that follow.
 func (d *Draft) Begin(now time.Duration, wall time.Time, index uint64) {
 	d.now, d.wallMS, d.Version = now, wall.UnixMilli(), index
+	d.writes.addAll()
 }
 
 // WallMS returns the wall time given to Begin, in Unix milliseconds.
@@ -46,6 +52,7 @@ func (d *Draft) GetOutageAge(record *statepb.Segment) time.Duration {
 // AdvanceLogTime makes the present log time at least logTime.
 func (d *Draft) AdvanceLogTime(logTime time.Duration) {
 	d.logTime, d.logTimeAt = max(logTime, d.LogTime(d.now)), d.now
+	d.writes.addAll()
 }
 
 // PutTimeAnchor ties the present log time to the result of readClocks, once for each entry.
@@ -57,12 +64,22 @@ func (d *Draft) PutTimeAnchor(readClocks func() []*statepb.ClockReading) {
 }
 
 // HasChanges reports whether the next entry holds a record.
-func (d *Draft) HasChanges() bool { return d.entry.SizeVT() > 0 }
+func (d *Draft) HasChanges() bool {
+	e := d.entry // Its size is a sum over every record, and these are the frequent ones.
+	return len(e.Switches)+len(e.Observations)+len(e.Segments)+len(e.Plans) > 0 || e.SizeVT() > 0
+}
+
+// editEntry returns the next entry for a change that no ReadSet tracks.
+func (d *Draft) editEntry() *statepb.Entry {
+	d.writes.addAll()
+	return d.entry
+}
 
 // Propose passes the encoded next entry to propose. If that fails, the changes
 // stay in the next entry.
 func (d *Draft) Propose(propose func(data []byte) error) error {
 	entry := *d.entry
+	entry.Plans = slices.DeleteFunc(slices.Clone(entry.Plans), func(plan *statepb.Plan) bool { return plan == nil })
 	entry.Format, entry.WallMs, entry.LastId = Format, d.wallMS-d.unloggedStepMS, d.lastID
 	entry.WallReference = d.unloggedReference
 	entry.ModelDigest = d.ModelDigest()
@@ -75,6 +92,7 @@ func (d *Draft) Propose(propose func(data []byte) error) error {
 		return err
 	}
 	d.entry, d.unloggedReference = &statepb.Entry{}, nil
+	clear(d.planIndexes)
 	return nil
 }
 
@@ -92,6 +110,7 @@ func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) 
 	record := d.switches[sw]
 	update(&record)
 	d.putSwitch(&record)
+	d.writes.addSwitch(sw)
 	// History lists every move and command, so only other changes are merged.
 	if count := len(d.entry.Switches); count > 0 {
 		if last := d.entry.Switches[count-1]; last.Index == record.Index && last.Closed == record.Closed && last.Pending == record.Pending {
@@ -111,22 +130,30 @@ func (d *Draft) UpdateFeeder(feeder grid.FeederIndex, update func(*statepb.Feede
 	record := d.feeders[feeder]
 	update(&record)
 	d.putFeeder(&record)
-	d.entry.Feeders = append(d.entry.Feeders, &record)
+	d.editEntry().Feeders = append(d.entry.Feeders, &record)
 }
 
 // UpdatePolicy changes the system-wide settings.
 func (d *Draft) UpdatePolicy(update func(*statepb.Policy)) {
 	d.policy = d.policy.CloneVT()
 	update(d.policy)
-	d.entry.Policy = d.policy
+	d.editEntry().Policy = d.policy
 }
 
 // PutPlan stores plan, which the caller must not change afterwards, and sets its version.
 func (d *Draft) PutPlan(plan *statepb.Plan) {
 	plan.Version = d.Version
 	d.setPlanLocation(plan)
+	for _, version := range [...]*statepb.Plan{d.activePlans[plan.Id], plan} {
+		for _, step := range version.GetSteps() {
+			d.writes.addSwitch(grid.SwitchIndex(step.Switch))
+		}
+	}
 	d.putPlan(plan)
-	d.entry.Plans = slices.DeleteFunc(d.entry.Plans, func(earlier *statepb.Plan) bool { return earlier.Id == plan.Id })
+	if index, exists := d.planIndexes[plan.Id]; exists {
+		d.entry.Plans[index] = nil
+	}
+	d.planIndexes[plan.Id] = len(d.entry.Plans)
 	d.entry.Plans = append(d.entry.Plans, plan)
 }
 
@@ -166,23 +193,23 @@ func GetOutageStartMS(record *statepb.Segment) int64 {
 // PutTag stores tag.
 func (d *Draft) PutTag(tag *statepb.Tag) {
 	d.putTag(tag)
-	d.entry.Tags = append(d.entry.Tags, tag)
+	d.editEntry().Tags = append(d.entry.Tags, tag)
 }
 
 // PutFailedTest stores test.
 func (d *Draft) PutFailedTest(test *statepb.FailedTest) {
 	d.putFailedTest(test)
-	d.entry.FailedTests = append(d.entry.FailedTests, test)
+	d.editEntry().FailedTests = append(d.entry.FailedTests, test)
 }
 
 // Remove deletes the tag or failed test with that id for good.
 func (d *Draft) Remove(id uint64) {
 	d.remove(id)
-	d.entry.RemovedIds = append(d.entry.RemovedIds, id)
+	d.editEntry().RemovedIds = append(d.entry.RemovedIds, id)
 }
 
 // PutReceipt stores the receipt of an operator write.
 func (d *Draft) PutReceipt(receipt *statepb.Receipt) {
 	d.putReceipt(receipt)
-	d.entry.Receipts = append(d.entry.Receipts, receipt)
+	d.editEntry().Receipts = append(d.entry.Receipts, receipt)
 }

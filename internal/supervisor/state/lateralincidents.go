@@ -75,7 +75,7 @@ func (s *State) HasBlown(sw grid.SwitchIndex) bool {
 
 // IsRepairedSince reports that a repair report for segment has followed the fault current of incident.
 func (s *State) IsRepairedSince(segment grid.SegmentIndex, incident *statepb.LateralIncident) bool {
-	return s.segments[segment].RepairedMs >= incident.BeforeMs
+	return s.Segment(segment).RepairedMs >= incident.BeforeMs
 }
 
 // ListSuspectingCandidates returns the candidates that a fault in segment may have opened since its last repair report.
@@ -94,7 +94,7 @@ func (s *State) ListSuspectingCandidates(segment grid.SegmentIndex) (candidates 
 // hold. laterID is 0 if there is none, if id is 0, or if one of segments still awaits its repair report for id.
 func (s *State) FindLaterIncident(segments []grid.SegmentIndex, id uint64) (suspect grid.SegmentIndex, laterID uint64) {
 	for _, segment := range segments {
-		if id == 0 || s.segments[segment].Incident == id {
+		if id == 0 || s.Segment(segment).Incident == id {
 			return grid.None, 0
 		}
 		for _, incident := range s.ListIncidentsOfSegment(segment) {
@@ -148,7 +148,7 @@ func (s *State) GetLateralIncident(id uint64) *statepb.LateralIncident { return 
 // PutLateralIncident stores incident, which the caller must not change afterwards.
 func (d *Draft) PutLateralIncident(incident *statepb.LateralIncident) {
 	d.putLateralIncident(incident)
-	d.entry.LateralIncidents = append(d.entry.LateralIncidents, incident)
+	d.editEntry().LateralIncidents = append(d.entry.LateralIncidents, incident)
 }
 
 // ListSegmentsBehind returns the segments of candidate, and those beyond them that its open would cut off, as far as

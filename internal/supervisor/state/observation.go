@@ -19,7 +19,10 @@ const (
 )
 
 // Observation returns the logged events of sw.
-func (s *State) Observation(sw grid.SwitchIndex) *estimate.Observation { return s.observations[sw] }
+func (s *State) Observation(sw grid.SwitchIndex) *estimate.Observation {
+	s.reads.addSwitch(sw)
+	return s.observations[sw]
+}
 
 // putObservation replaces the observation of a switch, which clones share.
 func (s *State) putObservation(record *statepb.Observation) {
@@ -83,5 +86,6 @@ func EncodeObservation(sw grid.SwitchIndex, observation *estimate.Observation, r
 func (d *Draft) PutObservation(sw grid.SwitchIndex, observation estimate.Observation, replaces bool) {
 	record := EncodeObservation(sw, &observation, replaces)
 	d.putObservation(record)
+	d.writes.addSwitch(sw)
 	d.entry.Observations = append(d.entry.Observations, record)
 }

@@ -13,7 +13,7 @@ import (
 
 // IsOpenUnproved reports a switch with no controller whose open rests on its mark alone.
 func (s *State) IsOpenUnproved(sw grid.SwitchIndex) bool {
-	record := &s.switches[sw]
+	record := s.Switch(sw)
 	return !record.Closed && (record.OpenMark == statepb.Switch_OPEN_MARK_UNPROVED ||
 		record.OpenMark == statepb.Switch_OPEN_MARK_UNSPECIFIED && record.Inferred.GetByPerson()) &&
 		!s.Model.Switches[sw].Remote
@@ -40,7 +40,7 @@ func (s *State) ListUnprovedOpens(segments []grid.SegmentIndex) (switches []grid
 // IsUnmarkedJoint reports a closed switch with no controller whose position has never rested on a mark. A closed mark
 // may precede its close by any time, and so outlast its sighting.
 func (s *State) IsUnmarkedJoint(sw grid.SwitchIndex) bool {
-	device, record := &s.Model.Switches[sw], &s.switches[sw]
+	device, record := &s.Model.Switches[sw], s.Switch(sw)
 	return !device.Remote && !device.NormallyOpen && s.MustConduct(sw) && record.Inferred == nil &&
 		record.SightingDroppedMs == 0
 }
@@ -50,7 +50,7 @@ func (s *State) IsUnmarkedJoint(sw grid.SwitchIndex) bool {
 func (s *State) MayHideFault(walker *topology.Walker, sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 	near := s.Model.Switches[sw].Across(far)
 	if s.IsDead(far) || s.Model.Segments[far].Source != grid.None || !s.IsDead(near) ||
-		s.segments[near].Condition != statepb.Condition_CONDITION_REPAIRED && !s.HoldsKnownFault(near) {
+		s.Segment(near).Condition != statepb.Condition_CONDITION_REPAIRED && !s.HoldsKnownFault(near) {
 		return false
 	}
 	joined := walker.WalkClosed(s.IsUnmarkedJoint, far)

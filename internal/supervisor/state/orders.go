@@ -51,7 +51,7 @@ func (t orderTable) removeOrder(id uint64) {
 // PutOrder stores order, which the caller must not change afterwards.
 func (d *Draft) PutOrder(order *statepb.Order) {
 	d.orders.putOrder(order)
-	d.entry.Orders = append(d.entry.Orders, order)
+	d.editEntry().Orders = append(d.entry.Orders, order)
 }
 
 // GetOrder returns the open order with that id, or nil.

@@ -17,7 +17,7 @@ func (s *State) ListOutageSegments(
 	isClosed := s.MayBeClosed
 	conducts := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		near := s.Model.Switches[sw].Across(far)
-		return (isClosed(sw) || s.segments[far].Incident == s.segments[near].Incident) && isJoined(sw, far)
+		return (isClosed(sw) || s.Segment(far).Incident == s.Segment(near).Incident) && isJoined(sw, far)
 	}
 	outage, isWhole := walker.WalkAtMost(maxInDoubtSegments, conducts, seeds...)
 	if isClosed = s.IsClosed; !isWhole {

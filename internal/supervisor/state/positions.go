@@ -32,5 +32,5 @@ func (s *State) MayBeClosedByHand(sw grid.SwitchIndex) bool {
 // precede its close.
 func (s *State) IsUnmovedJoint(sw grid.SwitchIndex) bool {
 	device := &s.Model.Switches[sw]
-	return !device.Remote && !device.IsProtective() && s.MustConduct(sw) && s.switches[sw].Inferred == nil
+	return !device.Remote && !device.IsProtective() && s.MustConduct(sw) && s.Switch(sw).Inferred == nil
 }

@@ -10,12 +10,12 @@ import (
 
 // MayReclose reports that sw is open in a reclosing sequence, so that it may close by itself.
 func (s *State) MayReclose(sw grid.SwitchIndex) bool {
-	return s.switches[sw].InSequence && !s.switches[sw].Closed
+	return s.Switch(sw).InSequence && !s.Switch(sw).Closed
 }
 
 // GetUnresolvedCommand returns the command that moves sw or writes its reclose block, or nil.
 func (s *State) GetUnresolvedCommand(sw grid.SwitchIndex) *statepb.Command {
-	return cmp.Or(s.switches[sw].Pending, s.switches[sw].RecloseBlock.GetPending())
+	return cmp.Or(s.Switch(sw).Pending, s.Switch(sw).RecloseBlock.GetPending())
 }
 
 // HasOnlyLiveLineTags reports that every tag of segment is for work on a live line.

@@ -8,7 +8,10 @@ import (
 
 // GetReliedVersion returns the index of the last entry on which an answer relies: one with a receipt, a tag or an applied plan.
 // Such an answer waits until the entry is secured, which means that no loss of a minority of the replicas' disks can remove it.
-func (s *State) GetReliedVersion() uint64 { return s.reliedVersion }
+func (s *State) GetReliedVersion() uint64 {
+	s.reads.addAll()
+	return s.reliedVersion
+}
 
 // ListWitnesses returns the addresses of the witness controllers. initial is the set of the model with which the log began.
 func (s *State) ListWitnesses(initial []uint32) []uint32 {

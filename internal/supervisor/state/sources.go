@@ -7,7 +7,7 @@ import (
 
 // GetSourceLoss returns the present or the latest loss of source, or nil.
 func (s *State) GetSourceLoss(source grid.SourceIndex) *statepb.SourceLoss {
-	return s.segments[s.Model.Sources[source].Segment].SourceLoss
+	return s.Segment(s.Model.Sources[source].Segment).SourceLoss
 }
 
 // IsSourceLost reports that source is logged as supplying nothing. It still counts as a source in every walk.
@@ -17,7 +17,7 @@ func (s *State) IsSourceLost(source grid.SourceIndex) bool {
 
 // IsLostSourceSegment reports the own segment of a lost source, for which IsDead never holds.
 func (s *State) IsLostSourceSegment(segment grid.SegmentIndex) bool {
-	return HoldsLostSource(&s.segments[segment])
+	return HoldsLostSource(s.Segment(segment))
 }
 
 // HoldsLostSource reports the record of a lost source's own segment.

@@ -42,6 +42,8 @@ type State struct {
 
 	modelRecord *statepb.Model
 	partial     *partialSnapshot
+	// reads is nil, except in the view of a ReadTracker.
+	reads *accessSet
 
 	logTime                   time.Duration
 	logTimeAt                 time.Duration // the local time at which logTime was recorded
@@ -149,13 +151,22 @@ func (s *State) GetEntryTimeMS() uint64 { return uint64(s.logTime.Milliseconds()
 func (s *State) SkipLocalTime(jump time.Duration) { s.logTimeAt += jump }
 
 // TimeAnchor returns the anchor of the latest log time that a record holds, or nil.
-func (s *State) TimeAnchor() *statepb.TimeAnchor { return s.timeAnchor }
+func (s *State) TimeAnchor() *statepb.TimeAnchor {
+	s.reads.addAll()
+	return s.timeAnchor
+}
 
 // Switch returns the record of sw.
-func (s *State) Switch(sw grid.SwitchIndex) *statepb.Switch { return &s.switches[sw] }
+func (s *State) Switch(sw grid.SwitchIndex) *statepb.Switch {
+	s.reads.addSwitch(sw)
+	return &s.switches[sw]
+}
 
 // Segment returns the record of segment.
-func (s *State) Segment(segment grid.SegmentIndex) *statepb.Segment { return &s.segments[segment] }
+func (s *State) Segment(segment grid.SegmentIndex) *statepb.Segment {
+	s.reads.addSegment(segment)
+	return &s.segments[segment]
+}
 
 // Feeder returns the record of feeder.
 func (s *State) Feeder(feeder grid.FeederIndex) *statepb.Feeder { return &s.feeders[feeder] }
@@ -176,30 +187,40 @@ func (s *State) ListForecastSteps(logTime time.Duration) []*statepb.ForecastStep
 }
 
 // IsClosed reports the last position read back.
-func (s *State) IsClosed(sw grid.SwitchIndex) bool { return s.switches[sw].Closed }
+func (s *State) IsClosed(sw grid.SwitchIndex) bool { return s.Switch(sw).Closed }
 
 // IsInDoubt reports whether a close or a reclose may move, or may have moved, the switch unseen.
 func (s *State) IsInDoubt(sw grid.SwitchIndex) bool {
-	return s.switches[sw].Pending.GetClose() || s.switches[sw].Unverified || s.MayReclose(sw)
+	record := s.Switch(sw)
+	return record.Pending.GetClose() || record.Unverified || s.MayReclose(sw)
 }
 
 // MayBeClosed reports whether the switch is closed or in doubt.
 func (s *State) MayBeClosed(sw grid.SwitchIndex) bool { return s.IsClosed(sw) || s.IsInDoubt(sw) }
 
 // IsDead reports whether segment is logged as without supply.
-func (s *State) IsDead(segment grid.SegmentIndex) bool { return s.deadSegments.contains(segment) }
+func (s *State) IsDead(segment grid.SegmentIndex) bool {
+	s.reads.addSegment(segment)
+	return s.deadSegments.contains(segment)
+}
 
 // HoldsKnownFault reports that segment is logged as holding a fault, or as lying in the zone of one.
 func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
-	condition := s.segments[segment].Condition
+	condition := s.Segment(segment).Condition
 	return condition == statepb.Condition_CONDITION_SUSPECT || condition == statepb.Condition_CONDITION_FAULTED
 }
 
 // DeadSegments returns the dead segments in ascending order.
-func (s *State) DeadSegments() []grid.SegmentIndex { return s.deadSegments.listSegments() }
+func (s *State) DeadSegments() []grid.SegmentIndex {
+	s.reads.addAll()
+	return s.deadSegments.listSegments()
+}
 
 // CountDeadSegments returns the number of dead segments.
-func (s *State) CountDeadSegments() int { return s.deadSegments.count }
+func (s *State) CountDeadSegments() int {
+	s.reads.addAll()
+	return s.deadSegments.count
+}
 
 // IsSegmentTagged reports whether a do-not-energize or live-line tag covers segment.
 func (s *State) IsSegmentTagged(segment grid.SegmentIndex) bool {
@@ -219,16 +240,26 @@ func (s *State) TagCount() int { return len(s.tags) }
 func (s *State) Tags() []*statepb.Tag { return append([]*statepb.Tag{}, s.sortedTags...) }
 
 // ActivePlan returns the unfinished plan with that id, or nil.
-func (s *State) ActivePlan(id uint64) *statepb.Plan { return s.activePlans[id] }
+func (s *State) ActivePlan(id uint64) *statepb.Plan {
+	s.reads.addAll()
+	return s.activePlans[id]
+}
 
 // ActivePlans returns the unfinished plans in order of id.
-func (s *State) ActivePlans() []*statepb.Plan { return sortValues(s.activePlans) }
+func (s *State) ActivePlans() []*statepb.Plan {
+	s.reads.addAll()
+	return sortValues(s.activePlans)
+}
 
 // CountActivePlans returns the number of unfinished plans.
-func (s *State) CountActivePlans() int { return len(s.activePlans) }
+func (s *State) CountActivePlans() int {
+	s.reads.addAll()
+	return len(s.activePlans)
+}
 
 // FinishedPlans returns the retained finished plans whose version exceeds afterVersion.
 func (s *State) FinishedPlans(afterVersion uint64) []*statepb.Plan {
+	s.reads.addAll()
 	first := len(s.finishedPlans)
 	for first > 0 && s.finishedPlans[first-1].Version > afterVersion {
 		first--
@@ -237,10 +268,16 @@ func (s *State) FinishedPlans(afterVersion uint64) []*statepb.Plan {
 }
 
 // PrunedVersion returns the highest version among the plans no longer retained.
-func (s *State) PrunedVersion() uint64 { return s.prunedVersion }
+func (s *State) PrunedVersion() uint64 {
+	s.reads.addAll()
+	return s.prunedVersion
+}
 
 // IsReserved reports whether an unfinished step moves sw.
-func (s *State) IsReserved(sw grid.SwitchIndex) bool { return s.planBySwitch[sw] != 0 }
+func (s *State) IsReserved(sw grid.SwitchIndex) bool {
+	s.reads.addSwitch(sw)
+	return s.planBySwitch[sw] != 0
+}
 
 // FindStep returns the unfinished step that moves sw, with its plan, or nil and nil.
 func (s *State) FindStep(sw grid.SwitchIndex) (*statepb.Plan, *statepb.Step) {
@@ -257,7 +294,10 @@ func (s *State) FindStep(sw grid.SwitchIndex) (*statepb.Plan, *statepb.Step) {
 }
 
 // PlansServing returns the ids of the unfinished plans that serve segment.
-func (s *State) PlansServing(segment grid.SegmentIndex) []uint64 { return s.plansBySegment[segment] }
+func (s *State) PlansServing(segment grid.SegmentIndex) []uint64 {
+	s.reads.addAll()
+	return s.plansBySegment[segment]
+}
 
 // FailedTestsOf returns the failed tests that include segment.
 func (s *State) FailedTestsOf(segment grid.SegmentIndex) []*statepb.FailedTest {

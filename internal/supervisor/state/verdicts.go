@@ -85,6 +85,7 @@ func (d *Draft) LowerVerdict(segment grid.SegmentIndex, proofs []Proof, update f
 		d.OnRefusedLowering(segment)
 	}
 	d.putSegment(&record)
+	d.writes.addSegment(segment)
 	d.entry.Segments = append(d.entry.Segments, &record)
 }
 

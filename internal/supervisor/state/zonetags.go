@@ -14,7 +14,7 @@ import (
 
 // isAttested reports that the holder of tag has attested fuse as open, and that no mark of fuse has followed.
 func (s *State) isAttested(tag *statepb.Tag, fuse grid.SwitchIndex) bool {
-	return slices.Contains(tag.OpenFuses, int32(fuse)) && s.switches[fuse].Inferred.GetLogTimeMs() <= tag.AttestedMs
+	return slices.Contains(tag.OpenFuses, int32(fuse)) && s.Switch(fuse).Inferred.GetLogTimeMs() <= tag.AttestedMs
 }
 
 // EndOutdatedAttestations removes sw from each tag whose attestation of it a later mark has ended. The time of that
@@ -37,7 +37,7 @@ func (d *Draft) EndOutdatedAttestations(sw grid.SwitchIndex) {
 func (s *State) isOpenByMark(sw grid.SwitchIndex) bool {
 	device := &s.Model.Switches[sw]
 	return !device.Remote && !s.IsClosed(sw) &&
-		(!device.NormallyOpen || s.IsOpenUnproved(sw) || s.switches[sw].Inferred.GetByPerson())
+		(!device.NormallyOpen || s.IsOpenUnproved(sw) || s.Switch(sw).Inferred.GetByPerson())
 }
 
 // MayReachTag reports whether a supply on one side of sw counts as reaching the other, for tag.

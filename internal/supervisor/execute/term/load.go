@@ -191,6 +191,7 @@ func (t *Term) BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) ti
 // SetLossTime stores a result of BoundLossTime from the present step.
 func (t *Term) SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration) {
 	t.Times[segment].LostAfter, t.Times[segment].boundedAt = lostAfter, t.Now
+	t.Draft.NoteSegmentWrite(segment)
 }
 
 // GetRetainedDeadTime bounds, on the local clock, the logged outage of segment by the last value of SegmentTimes.LostAfter, for when

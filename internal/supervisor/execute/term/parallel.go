@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // RunOnWorkers calls run for each task below taskCount, concurrently. Each call gets a copy
@@ -13,11 +14,7 @@ func (t *Term) RunOnWorkers(taskCount int, run func(own *Term, task int)) {
 		run(t, 0)
 		return
 	}
-	copies := make([]Term, min(taskCount, len(t.WorkerTools)))
-	for worker := range copies {
-		copies[worker] = *t
-		copies[worker].Tools = t.WorkerTools[worker]
-	}
+	copies := t.copyForWorkers(taskCount)
 	t.Workers.RunTasks(taskCount, func(worker, task int) { run(&copies[worker], task) })
 }
 
@@ -42,4 +39,32 @@ func (t *Term) RunByFeeder(seeds []grid.SegmentIndex, run func(own *Term, seedIn
 			}
 		}
 	})
+}
+
+// RunTracked is RunOnWorkers for results that the leader uses while it changes the draft. It returns what each task has
+// read. A result is that of the present draft for as long as Draft.IsUnchanged holds for its reads. Of Times, a task may
+// read only what SetLossTime writes, unless the caller changes none of it meanwhile.
+func (t *Term) RunTracked(taskCount int, run func(own *Term, task int)) []state.ReadSet {
+	reads := make([]state.ReadSet, taskCount)
+	t.Draft.StartReads()
+	copies := t.copyForWorkers(taskCount)
+	t.Workers.RunTasks(taskCount, func(worker, task int) {
+		own := &copies[worker]
+		if own.Draft == t.Draft {
+			own.Draft = own.readTracker.Attach(t.Draft)
+		}
+		run(own, task)
+		reads[task] = own.readTracker.TakeReads()
+	})
+	return reads
+}
+
+// copyForWorkers returns a copy of t for each worker of taskCount tasks.
+func (t *Term) copyForWorkers(taskCount int) []Term {
+	copies := make([]Term, min(taskCount, len(t.WorkerTools)))
+	for worker := range copies {
+		copies[worker] = *t
+		copies[worker].Tools = t.WorkerTools[worker]
+	}
+	return copies
 }

@@ -89,6 +89,7 @@ type Tools struct {
 	Planner     *plan.Planner
 	Solver      *powerflow.Solver
 
+	readTracker    state.ReadTracker
 	timelineWork   int
 	convertedTests map[*statepb.FailedTest]estimate.Test
 	// areEstimatesVoid means that convertedTests is from an earlier step.
