@@ -114,7 +114,10 @@ func (s *State) putSwitch(record *statepb.Switch) {
 
 func (s *State) putSegment(record *statepb.Segment) {
 	s.countLostSources(record)
-	s.segments[record.Index] = s.resolveOrigin(*record)
+	if record.Origin == statepb.Origin_ORIGIN_NOT_LOGGED {
+		record = new(s.resolveOrigin(*record))
+	}
+	s.segments[record.Index] = *record
 	s.deadSegments.setMembership(grid.SegmentIndex(record.Index), record.Dead)
 }
 
@@ -138,7 +141,7 @@ func (s *State) putPlan(plan *statepb.Plan) {
 			}
 		}
 		if !keepsSegments {
-			removeFromIndex(s.plansBySegment, previous.Segments, plan.Id)
+			s.plansBySegment.removeID(previous.Segments, plan.Id)
 		}
 		delete(s.activePlans, plan.Id)
 	}
@@ -163,7 +166,7 @@ func (s *State) putPlan(plan *statepb.Plan) {
 		}
 	}
 	if !keepsSegments {
-		addToIndex(s.plansBySegment, plan.Segments, plan.Id)
+		s.plansBySegment.addID(plan.Segments, plan.Id)
 	}
 }
 
@@ -177,7 +180,7 @@ func (s *State) putTag(tag *statepb.Tag) {
 func (s *State) putFailedTest(test *statepb.FailedTest) {
 	s.remove(test.Id)
 	s.failedTests[test.Id] = test
-	addToIndex(s.testsBySegment, test.Segments, test.Id)
+	s.testsBySegment.addID(test.Segments, test.Id)
 }
 
 func (s *State) remove(id uint64) {
@@ -188,7 +191,7 @@ func (s *State) remove(id uint64) {
 		delete(s.tags, id)
 	}
 	if test := s.failedTests[id]; test != nil {
-		removeFromIndex(s.testsBySegment, test.Segments, id)
+		s.testsBySegment.removeID(test.Segments, id)
 		delete(s.failedTests, id)
 	}
 	s.orders.removeOrder(id)
@@ -210,22 +213,5 @@ func (s *State) putReceipt(receipt *statepb.Receipt) {
 		delete(s.receiptByKey, expired)
 		s.expiredKeys.addKey(expired)
 		s.receipts = s.receipts[1:]
-	}
-}
-
-// addToIndex and removeFromIndex replace the id lists, which clones share, and keep them sorted.
-func addToIndex[Key ~int32](index map[Key][]uint64, keys []int32, id uint64) {
-	for _, key := range ConvertIndexes[Key](keys) {
-		index[key] = append(slices.Clone(index[key]), id)
-		slices.Sort(index[key])
-	}
-}
-
-func removeFromIndex[Key ~int32](index map[Key][]uint64, keys []int32, id uint64) {
-	for _, key := range ConvertIndexes[Key](keys) {
-		index[key] = slices.DeleteFunc(slices.Clone(index[key]), func(other uint64) bool { return other == id })
-		if len(index[key]) == 0 {
-			delete(index, key)
-		}
 	}
 }

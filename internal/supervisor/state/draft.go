@@ -20,6 +20,8 @@ type Draft struct {
 
 	now   time.Duration
 	entry *statepb.Entry
+	// segmentLog adds the segments' records to entry.
+	segmentLog segmentLog
 	// unloggedReference and unloggedStepMS are the arguments of PutWallReference and SetUnloggedClockStep.
 	unloggedReference *statepb.TimeAnchor
 	unloggedStepMS    int64
@@ -32,7 +34,10 @@ type Draft struct {
 
 // NewDraft starts from committed, which must hold the leader's whole log. tables may be nil.
 func NewDraft(committed *State, tables *memory.Recycler) *Draft {
-	return &Draft{State: committed.clone(tables), entry: &statepb.Entry{}, planIndexes: map[uint64]int{}}
+	return &Draft{
+		State: committed.clone(tables), entry: &statepb.Entry{}, planIndexes: map[uint64]int{},
+		segmentLog: newSegmentLog(committed.Model, tables),
+	}
 }
 
 // Begin sets the clocks and the log index for the changes that follow.

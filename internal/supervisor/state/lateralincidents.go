@@ -40,16 +40,16 @@ func (s *State) ListLateralIncidents() []*statepb.LateralIncident {
 }
 
 // CountCandidates returns the number of switches that are candidates of a lateral incident.
-func (s *State) CountCandidates() int { return len(s.incidentsBySwitch) }
+func (s *State) CountCandidates() int { return s.incidentsBySwitch.keyCount }
 
 // ListIncidentsOfSwitch returns the lateral incidents of which sw is a candidate, in order of id.
 func (s *State) ListIncidentsOfSwitch(sw grid.SwitchIndex) []*statepb.LateralIncident {
-	return s.getLateralIncidents(s.incidentsBySwitch[sw])
+	return s.getLateralIncidents(s.incidentsBySwitch.listIDs(sw))
 }
 
 // ListIncidentsOfSegment returns the lateral incidents with a candidate that protects segment, in order of id.
 func (s *State) ListIncidentsOfSegment(segment grid.SegmentIndex) []*statepb.LateralIncident {
-	return s.getLateralIncidents(s.incidentsBySegment[segment])
+	return s.getLateralIncidents(s.incidentsBySegment.listIDs(segment))
 }
 
 func (s *State) getLateralIncidents(ids []uint64) (incidents []*statepb.LateralIncident) {
@@ -60,7 +60,7 @@ func (s *State) getLateralIncidents(ids []uint64) (incidents []*statepb.LateralI
 }
 
 func (s *State) hasCandidate(sw grid.SwitchIndex, isMatch func(*Candidate) bool) bool {
-	return slices.ContainsFunc(s.incidentsBySwitch[sw], func(id uint64) bool {
+	return slices.ContainsFunc(s.incidentsBySwitch.listIDs(sw), func(id uint64) bool {
 		return isMatch(FindCandidate(s.lateralIncidents[id], sw))
 	})
 }
@@ -129,15 +129,15 @@ func (s *State) putLateralIncident(incident *statepb.LateralIncident) {
 	s.removeLateralIncident(incident.Id)
 	switches, segments := listIndexKeys(incident)
 	s.lateralIncidents[incident.Id] = incident
-	addToIndex(s.incidentsBySwitch, switches, incident.Id)
-	addToIndex(s.incidentsBySegment, segments, incident.Id)
+	s.incidentsBySwitch.addID(switches, incident.Id)
+	s.incidentsBySegment.addID(segments, incident.Id)
 }
 
 func (s *State) removeLateralIncident(id uint64) {
 	if incident := s.lateralIncidents[id]; incident != nil {
 		switches, segments := listIndexKeys(incident)
-		removeFromIndex(s.incidentsBySwitch, switches, id)
-		removeFromIndex(s.incidentsBySegment, segments, id)
+		s.incidentsBySwitch.removeID(switches, id)
+		s.incidentsBySegment.removeID(segments, id)
 		delete(s.lateralIncidents, id)
 	}
 }
@@ -174,7 +174,7 @@ func (s *State) IsProtectedByCandidate(segment grid.SegmentIndex, sw grid.Switch
 // IsBehindBlownRecloser reports that segment belongs to a candidate for which HasBlown holds, and which is not of the
 // kind fuse. Its load counts as disconnected. That behind a fuse counts until a person reports the fuse open.
 func (s *State) IsBehindBlownRecloser(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(s.incidentsBySegment[segment], func(id uint64) bool {
+	return slices.ContainsFunc(s.incidentsBySegment.listIDs(segment), func(id uint64) bool {
 		return slices.ContainsFunc(s.lateralIncidents[id].Candidates, func(candidate *Candidate) bool {
 			return candidate.State == CandidateBlown && s.Model.Switches[candidate.Switch].Kind != grid.Fuse &&
 				slices.Contains(candidate.Segments, int32(segment))

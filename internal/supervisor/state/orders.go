@@ -11,34 +11,34 @@ import (
 // orderTable holds the open switching orders.
 type orderTable struct {
 	byID      map[uint64]*statepb.Order
-	bySegment map[grid.SegmentIndex][]uint64
+	bySegment idIndex[grid.SegmentIndex]
 	// bySwitch holds the order that has a step for the switch. At most one does.
 	bySwitch map[grid.SwitchIndex]*statepb.Order
 }
 
 func newOrderTable() orderTable {
 	return orderTable{
-		map[uint64]*statepb.Order{}, map[grid.SegmentIndex][]uint64{}, map[grid.SwitchIndex]*statepb.Order{},
+		map[uint64]*statepb.Order{}, idIndex[grid.SegmentIndex]{}, map[grid.SwitchIndex]*statepb.Order{},
 	}
 }
 
-func (t orderTable) clone() orderTable {
-	return orderTable{maps.Clone(t.byID), maps.Clone(t.bySegment), maps.Clone(t.bySwitch)}
+func (t *orderTable) clone() orderTable {
+	return orderTable{maps.Clone(t.byID), t.bySegment.clone(), maps.Clone(t.bySwitch)}
 }
 
-func (t orderTable) putOrder(order *statepb.Order) {
+func (t *orderTable) putOrder(order *statepb.Order) {
 	t.removeOrder(order.Id)
 	t.byID[order.Id] = order
-	addToIndex(t.bySegment, order.Segments, order.Id)
+	t.bySegment.addID(order.Segments, order.Id)
 	for _, step := range order.Steps {
 		t.bySwitch[grid.SwitchIndex(step.Switch)] = order
 	}
 }
 
-func (t orderTable) removeOrder(id uint64) {
+func (t *orderTable) removeOrder(id uint64) {
 	if order := t.byID[id]; order != nil {
 		delete(t.byID, id)
-		removeFromIndex(t.bySegment, order.Segments, id)
+		t.bySegment.removeID(order.Segments, id)
 		for _, step := range order.Steps {
 			// An entry stores its orders before it removes any, so a later order may already have the switch.
 			if sw := grid.SwitchIndex(step.Switch); t.bySwitch[sw] == order {
@@ -65,7 +65,7 @@ func (s *State) CountOrders() int { return len(s.orders.byID) }
 
 // FindSegmentOrder returns the oldest open order that covers segment, or nil.
 func (s *State) FindSegmentOrder(segment grid.SegmentIndex) *statepb.Order {
-	if ids := s.orders.bySegment[segment]; len(ids) > 0 {
+	if ids := s.orders.bySegment.listIDs(segment); len(ids) > 0 {
 		return s.orders.byID[ids[0]]
 	}
 	return nil
@@ -73,7 +73,7 @@ func (s *State) FindSegmentOrder(segment grid.SegmentIndex) *statepb.Order {
 
 // IsUnderOrder reports that an open order covers segment.
 func (s *State) IsUnderOrder(segment grid.SegmentIndex) bool {
-	return len(s.orders.bySegment[segment]) > 0
+	return len(s.orders.bySegment.listIDs(segment)) > 0
 }
 
 // FindSwitchOrder returns the open order that has a step for sw, or nil.

@@ -77,10 +77,10 @@ type State struct {
 	restrictedFeederCount int // with an own mode other than Automatic
 	deadSegments          segmentSet
 	planBySwitch          []uint64
-	plansBySegment        map[grid.SegmentIndex][]uint64
-	testsBySegment        map[grid.SegmentIndex][]uint64
-	incidentsBySegment    map[grid.SegmentIndex][]uint64
-	incidentsBySwitch     map[grid.SwitchIndex][]uint64
+	plansBySegment        idIndex[grid.SegmentIndex]
+	testsBySegment        idIndex[grid.SegmentIndex]
+	incidentsBySegment    idIndex[grid.SegmentIndex]
+	incidentsBySwitch     idIndex[grid.SwitchIndex]
 	segmentTags           map[grid.SegmentIndex]tagList
 	switchTags            map[grid.SwitchIndex]tagList
 	sortedTags            tagList
@@ -91,27 +91,24 @@ type State struct {
 // New returns the state of an empty log: the normal configuration.
 func New(model *grid.Model, now time.Duration) *State {
 	s := &State{
-		Model:          model,
-		logTimeAt:      now,
-		switches:       make([]statepb.Switch, len(model.Switches)),
-		observations:   slices.Repeat([]*estimate.Observation{{}}, len(model.Switches)),
-		segments:       make([]statepb.Segment, len(model.Segments)),
-		feeders:        make([]statepb.Feeder, len(model.Feeders)),
-		policy:         &statepb.Policy{},
-		orders:         newOrderTable(),
-		activePlans:    map[uint64]*statepb.Plan{},
-		tags:           map[uint64]*statepb.Tag{},
-		failedTests:    map[uint64]*statepb.FailedTest{},
-		deadSegments:   newSegmentSet(len(model.Segments)),
-		planBySwitch:   make([]uint64, len(model.Switches)),
-		plansBySegment: map[grid.SegmentIndex][]uint64{},
-		testsBySegment: map[grid.SegmentIndex][]uint64{},
-		segmentTags:    map[grid.SegmentIndex]tagList{},
-		switchTags:     map[grid.SwitchIndex]tagList{},
-		receiptByKey:   map[receiptKey]*statepb.Receipt{},
+		Model:        model,
+		logTimeAt:    now,
+		switches:     make([]statepb.Switch, len(model.Switches)),
+		observations: slices.Repeat([]*estimate.Observation{{}}, len(model.Switches)),
+		segments:     make([]statepb.Segment, len(model.Segments)),
+		feeders:      make([]statepb.Feeder, len(model.Feeders)),
+		policy:       &statepb.Policy{},
+		orders:       newOrderTable(),
+		activePlans:  map[uint64]*statepb.Plan{},
+		tags:         map[uint64]*statepb.Tag{},
+		failedTests:  map[uint64]*statepb.FailedTest{},
+		deadSegments: newSegmentSet(len(model.Segments)),
+		planBySwitch: make([]uint64, len(model.Switches)),
+		segmentTags:  map[grid.SegmentIndex]tagList{},
+		switchTags:   map[grid.SwitchIndex]tagList{},
+		receiptByKey: map[receiptKey]*statepb.Receipt{},
 	}
 	s.Laterals, s.lateralIncidents = zone.IndexLaterals(model), map[uint64]*statepb.LateralIncident{}
-	s.incidentsBySegment, s.incidentsBySwitch = map[grid.SegmentIndex][]uint64{}, map[grid.SwitchIndex][]uint64{}
 	for i := range s.switches {
 		s.switches[i] = statepb.Switch{Index: int32(i), Closed: !model.Switches[i].NormallyOpen}
 	}
@@ -133,9 +130,9 @@ func (s *State) clone(tables *memory.Recycler) *State {
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
 	c.deadSegments, c.planBySwitch = s.deadSegments.clone(), memory.CloneSlice(tables, s.planBySwitch)
-	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
+	c.plansBySegment, c.testsBySegment = s.plansBySegment.clone(), s.testsBySegment.clone()
 	c.lateralIncidents = maps.Clone(s.lateralIncidents)
-	c.incidentsBySegment, c.incidentsBySwitch = maps.Clone(s.incidentsBySegment), maps.Clone(s.incidentsBySwitch)
+	c.incidentsBySegment, c.incidentsBySwitch = s.incidentsBySegment.clone(), s.incidentsBySwitch.clone()
 	c.receiptByKey, c.expiredKeys = maps.Clone(s.receiptByKey), slices.Clone(s.expiredKeys)
 	c.sortedTags, c.segmentTags, c.switchTags = slices.Clone(s.sortedTags), cloneTagLists(s.segmentTags), cloneTagLists(s.switchTags)
 	return &c
@@ -296,13 +293,13 @@ func (s *State) FindStep(sw grid.SwitchIndex) (*statepb.Plan, *statepb.Step) {
 // PlansServing returns the ids of the unfinished plans that serve segment.
 func (s *State) PlansServing(segment grid.SegmentIndex) []uint64 {
 	s.reads.addAll()
-	return s.plansBySegment[segment]
+	return s.plansBySegment.listIDs(segment)
 }
 
 // FailedTestsOf returns the failed tests that include segment.
 func (s *State) FailedTestsOf(segment grid.SegmentIndex) []*statepb.FailedTest {
 	var tests []*statepb.FailedTest
-	for _, id := range s.testsBySegment[segment] {
+	for _, id := range s.testsBySegment.listIDs(segment) {
 		tests = append(tests, s.failedTests[id])
 	}
 	return tests

@@ -71,22 +71,22 @@ func getCaution(verdict statepb.Restriction_Verdict) caution {
 // its earlier proofs, or its hold, the rest of the update applies, and Draft.OnRefusedLowering is called.
 func (d *Draft) LowerVerdict(segment grid.SegmentIndex, proofs []Proof, update func(*statepb.Segment)) {
 	before := &d.segments[segment]
-	record := *before
-	update(&record)
+	record := d.segmentLog.copyRecord(before)
+	update(record)
 	isRefused := false
-	if (before.Restriction != record.Restriction || before.Unpatrolled) && !d.isLoweringProved(before, &record, proofs) {
+	if (before.Restriction != record.Restriction || before.Unpatrolled) && !d.isLoweringProved(before, record, proofs) {
 		record.Restriction, record.Unpatrolled, isRefused = before.Restriction, before.Unpatrolled, true
 		record.SettledOutage, record.ProvedMs = before.SettledOutage, before.ProvedMs
 	}
-	if !isHoldEndProved(before, &record, proofs) {
+	if !isHoldEndProved(before, record, proofs) {
 		record.Held, record.HeldMs, record.Origin, isRefused = before.Held, before.HeldMs, before.Origin, true
 	}
 	if isRefused && d.OnRefusedLowering != nil {
 		d.OnRefusedLowering(segment)
 	}
-	d.putSegment(&record)
+	d.putSegment(record)
 	d.writes.addSegment(segment)
-	d.entry.Segments = append(d.entry.Segments, &record)
+	d.segmentLog.addRecord(d.entry, record)
 }
 
 // isLoweringProved reports that after needs at least the caution that proofs leave of before.
