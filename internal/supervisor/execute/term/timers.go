@@ -1,7 +1,6 @@
 package term
 
 import (
-	"container/heap"
 	"math"
 	"time"
 
@@ -13,31 +12,10 @@ const NoDeadline = time.Duration(math.MaxInt64)
 
 type timerKey interface{ ~int32 | ~uint64 }
 
-type timer[K timerKey] struct {
-	due      time.Duration
-	sequence uint64
-	key      K
-}
-
-type timerHeap[K timerKey] []timer[K]
-
-func (h timerHeap[K]) Len() int { return len(h) }
-func (h timerHeap[K]) Less(i, j int) bool {
-	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].sequence < h[j].sequence
-}
-func (h timerHeap[K]) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap[K]) Push(x any)   { *h = append(*h, x.(timer[K])) }
-
-// Pop returns nil, which saves an allocation.
-func (h *timerHeap[K]) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
-}
-
 // Timers keeps the earliest due time of each key. Ties fire in scheduling order.
 type Timers[K timerKey] struct {
-	heap timerHeap[K]
-	due  map[K]time.Duration
+	queue timerQueue[K]
+	due   map[K]time.Duration
 	// denseDue, if not nil, replaces due. It holds each time less notDue.
 	denseDue []time.Duration
 	sequence uint64
@@ -81,8 +59,7 @@ func (t *Timers[K]) Schedule(key K, due time.Duration) {
 	}
 	t.setDue(key, due)
 	t.sequence++
-	t.heap = append(t.heap, timer[K]{due, t.sequence, key})
-	heap.Fix(&t.heap, len(t.heap)-1)
+	t.queue.pushTimer(timer[K]{due, t.sequence, key})
 }
 
 // Cancel removes key.
@@ -93,11 +70,11 @@ func (t *Timers[K]) IsScheduled(key K) bool { return t.getDue(key) != notDue }
 
 // GetDeadline returns the earliest due time, or NoDeadline.
 func (t *Timers[K]) GetDeadline() time.Duration {
-	for len(t.heap) > 0 {
-		if due := t.getDue(t.heap[0].key); due == t.heap[0].due {
-			return due
+	for first := t.queue.peekTimer(); first != nil; first = t.queue.peekTimer() {
+		if t.getDue(first.key) == first.due {
+			return first.due
 		}
-		heap.Pop(&t.heap)
+		t.queue.popTimer()
 	}
 	return NoDeadline
 }
@@ -105,8 +82,7 @@ func (t *Timers[K]) GetDeadline() time.Duration {
 // RunDue calls handle for each key that is due, for as long as hasBudget, if not nil, allows.
 func (t *Timers[K]) RunDue(now time.Duration, hasBudget func() bool, handle func(K)) {
 	for t.GetDeadline() <= now && (hasBudget == nil || hasBudget()) {
-		key := t.heap[0].key
-		heap.Pop(&t.heap)
+		key := t.queue.popTimer().key
 		t.Cancel(key)
 		handle(key)
 	}
