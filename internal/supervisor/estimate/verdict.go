@@ -103,7 +103,7 @@ func (e *Estimate) mayHoldLateralFault(segment grid.SegmentIndex, isOnPath pathF
 	record := e.records.GetSegmentRecord(segment)
 	return slices.ContainsFunc(record.Candidates, func(c Candidate) bool {
 		return c.IsMarked || !isOnPath(e.Timeline.GetSwitch(c.Switch))
-	}) || e.Timeline.HasSwitchAbove(segment, func(s *timeline.Switch) bool {
+	}) || e.Timeline.HasDisturbedSwitchAbove(segment, func(s *timeline.Switch) bool {
 		return s.Sighting != nil && s.Sighting.IsUnexamined &&
 			record.RepairedAt < cmp.Or(s.Sighting.LastOpenAt, s.Sighting.LogTime)
 	})

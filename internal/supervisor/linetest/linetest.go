@@ -59,6 +59,9 @@ func (x *Sets) ListFailedSets(segment grid.SegmentIndex) []*FailedSet {
 	sets := x.bySegment.Get(segment)
 	if sets == nil {
 		tests := x.facts.ListTests(segment)
+		if len(tests) == 0 {
+			return nil
+		}
 		sets = make([]*FailedSet, len(tests))
 		for index := range tests {
 			sets[index] = x.getFailedSet(tests[index])

@@ -29,7 +29,7 @@ func (x *Sets) hadNoSupply(set *FailedSet) bool {
 // behind a fuse would have failed their test, or blown its fuse.
 func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
 	l := x.timeline
-	if l.HasSwitchAbove(s.Index, func(above *timeline.Switch) bool {
+	if l.HasDisturbedSwitchAbove(s.Index, func(above *timeline.Switch) bool {
 		return above.Sighting != nil || !above.IsKnownClosed()
 	}) {
 		return false

@@ -81,7 +81,7 @@ func (v *View) IsDead(segment grid.SegmentIndex) bool {
 		return false
 	case l.Settings.Laterals.Contains(segment):
 		return v.IsDead(l.Settings.Laterals.GetAnchor(segment)) ||
-			l.HasSwitchAbove(segment, func(s *timeline.Switch) bool { return !passesSupply(s) })
+			l.HasDisturbedSwitchAbove(segment, func(s *timeline.Switch) bool { return !passesSupply(s) })
 	}
 	m := v.getMember(segment)
 	if !m.isDecided {
@@ -127,7 +127,7 @@ func (v *View) IsSensedLive(segment grid.SegmentIndex) bool {
 // must confirm it. A closed mark on a lateral may precede its close.
 func (v *View) IsConfirmedLive(segment grid.SegmentIndex) bool {
 	return !v.IsDead(segment) && (v.IsMeasuredLive(segment) || !v.timeline.GetSegment(segment).MayHaveSensor()) &&
-		!v.timeline.HasSwitchAbove(segment, func(s *timeline.Switch) bool {
+		!v.timeline.HasDisturbedSwitchAbove(segment, func(s *timeline.Switch) bool {
 			return s.Sighting != nil && s.Sighting.LastOpenAt != 0
 		})
 }

@@ -21,6 +21,8 @@ func (r unverifiedRecords) GetSwitchRecord(sw grid.SwitchIndex) timeline.SwitchR
 	return record
 }
 
+func (r unverifiedRecords) IsUndisturbed(grid.SwitchIndex) bool { return false }
+
 func TestUnverifiedTiesDoNotJoinLiveFeeders(t *testing.T) {
 	model, err := grid.Load("../../grid/testdata/two_feeders.json")
 	if err != nil {

@@ -11,6 +11,8 @@ import (
 // Records supplies the logged observations. Its times are log times or, where stated, times on a cabinet's clock.
 type Records interface {
 	GetSwitchRecord(grid.SwitchIndex) SwitchRecord
+	// IsUndisturbed is the method of the SwitchRecord, which it need not build.
+	IsUndisturbed(grid.SwitchIndex) bool
 }
 
 // Settings describes the equipment.
@@ -92,6 +94,11 @@ type SwitchRecord struct {
 	// MayHaveLostCommand means that log entries may be lost, and that the controller has not been heard since, or has
 	// events that are not logged.
 	MayHaveLostCommand bool
+}
+
+// IsUndisturbed reports a closed switch with no events and no sighting that has not blown, as nearly every fuse is.
+func (r *SwitchRecord) IsUndisturbed() bool {
+	return r.IsClosed && len(r.Events) == 0 && r.Sighting == nil && !r.HasBlown
 }
 
 // Sighting is a position that the neighbours' voltages proved, or that a person reported.

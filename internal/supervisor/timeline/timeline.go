@@ -187,7 +187,14 @@ func (l *Timeline) HasSwitchAbove(lateral grid.SegmentIndex, isMatch func(*Switc
 	})
 }
 
+// HasDisturbedSwitchAbove is HasSwitchAbove for an isMatch that is false for an undisturbed switch. It reads only the others.
+func (l *Timeline) HasDisturbedSwitchAbove(lateral grid.SegmentIndex, isMatch func(*Switch) bool) bool {
+	return l.Settings.Laterals.HasSwitchAbove(l.Model, lateral, func(sw grid.SwitchIndex) bool {
+		return !l.records.IsUndisturbed(sw) && isMatch(l.GetSwitch(sw))
+	})
+}
+
 // HasOwnOutage reports that a switch of its lateral may have cut a segment off, at a time that nothing recorded.
 func (l *Timeline) HasOwnOutage(lateral grid.SegmentIndex) bool {
-	return l.HasSwitchAbove(lateral, func(s *Switch) bool { return s.Sighting != nil || s.HasBlown })
+	return l.HasDisturbedSwitchAbove(lateral, func(s *Switch) bool { return s.Sighting != nil || s.HasBlown })
 }

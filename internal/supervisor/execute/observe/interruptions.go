@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -23,12 +24,15 @@ type outageStart struct {
 }
 
 // listChangingRecords returns a copy of the record of each segment of s that reconcileOutages must examine.
-func (o *Observer) listChangingRecords(s *sectionSupply) (records []statepb.Segment) {
+// The result is valid until the next call.
+func (o *Observer) listChangingRecords(s *sectionSupply) []statepb.Segment {
+	records := o.changingRecords[:0]
 	for _, segment := range s.segments {
 		if record := o.Draft.Segment(segment); record.Dead || record.UnconfirmedOutageCount > 0 || slices.Contains(s.changed, segment) || slices.Contains(s.ended, segment) {
 			records = append(records, *record)
 		}
 	}
+	o.changingRecords = records
 	return records
 }
 
@@ -199,7 +203,7 @@ func (o *Observer) matchesStart(outage estimate.Outage, startMS int64) bool {
 
 // addCorrection logs correction for segment, and for those that it represents.
 func (o *Observer) addCorrection(e *estimate.Estimate, segment grid.SegmentIndex, correction statepb.OutageCorrection) {
-	for _, member := range o.listRepresented(e, segment) {
+	for member := range o.iterateRepresented(e, segment) {
 		correction.Segment = int32(member)
 		o.Draft.AddOutageCorrection(correction)
 		if !correction.Refutes {
@@ -216,26 +220,44 @@ func (o *Observer) shareOutageStart(e *estimate.Estimate, segment grid.SegmentIn
 		return
 	}
 	offsetMS := o.Draft.Segment(segment).OutageOffsetMs
-	for _, member := range o.listRepresented(e, segment) {
+	for member := range o.iterateRepresented(e, segment) {
 		if o.Draft.Segment(member).OutageOffsetMs != offsetMS {
 			o.Draft.UpdateSegment(member, func(record *statepb.Segment) { record.OutageOffsetMs = offsetMS })
 		}
 	}
 }
 
-// listRepresented returns segment, and the members of its manual zone that have no sensor and share its outage. A lateral
+// iterateRepresented yields segment, and the members of its manual zone that have no sensor and share its outage. A lateral
 // follows its anchor if that has a sensor. Any other member follows the zone's first segment with one.
-func (o *Observer) listRepresented(e *estimate.Estimate, segment grid.SegmentIndex) []grid.SegmentIndex {
-	zone := o.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote && o.Draft.IsClosed(sw) }, segment).Segments
-	isFirst := !slices.ContainsFunc(zone, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) })
-	return slices.DeleteFunc(zone, func(member grid.SegmentIndex) bool {
-		own, other := o.Draft.Segment(segment), o.Draft.Segment(member)
-		isFollower := isFirst
-		if anchor := o.Draft.Laterals.GetAnchor(member); anchor != member && e.IsMeasured(anchor) {
-			isFollower = anchor == segment
+func (o *Observer) iterateRepresented(e *estimate.Estimate, segment grid.SegmentIndex) iter.Seq[grid.SegmentIndex] {
+	return func(yield func(grid.SegmentIndex) bool) {
+		isJoint := func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote && o.Draft.IsClosed(sw) }
+		trunk, own := []grid.SegmentIndex{segment}, o.Draft.Segment(segment)
+		if slices.ContainsFunc(o.Draft.Laterals.ListOuterSwitches(o.Model, segment), isJoint) {
+			trunk = o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+				return !o.Draft.Laterals.Contains(far) && isJoint(sw)
+			}, segment).Segments
 		}
-		return member != segment && (!isFollower || e.IsMeasured(member) || other.Dead != own.Dead || other.DeadSinceWallMs != own.DeadSinceWallMs)
-	})
+		if slices.ContainsFunc(trunk, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) }) {
+			trunk = trunk[:1]
+		}
+		sharesOutage := func(member grid.SegmentIndex) bool {
+			return o.Draft.IsDead(member) == own.Dead && o.Draft.Segment(member).DeadSinceWallMs == own.DeadSinceWallMs
+		}
+		for _, member := range trunk {
+			if member != segment && e.IsMeasured(member) {
+				continue
+			}
+			if sharesOutage(member) && !yield(member) {
+				return
+			}
+			for _, lateral := range o.Draft.Laterals.ListSegments(member) {
+				if sharesOutage(lateral) && o.isConnectedLateral(lateral) && !yield(lateral) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // keepOutages exempts the unconfirmed outages at sw from refutation, since its record of them may be lost.

@@ -80,6 +80,8 @@ type Observer struct {
 	loggedOutages map[grid.SegmentIndex][]loggedOutage
 	// sharedLosses holds the loss of each dead segment.
 	sharedLosses map[grid.SegmentIndex]*sharedLoss
+	// changingRecords is the buffer of listChangingRecords.
+	changingRecords []statepb.Segment
 	// tripFinder caches the result of getTripFinder.
 	tripFinder *origin.Finder
 	wall       wallTracker

@@ -125,7 +125,7 @@ func (o *Observer) splitLoss(assumed *sharedLoss, segment grid.SegmentIndex, bou
 // moveToLoss files the outage of segment, and of those that it represents, under the incident of loss.
 func (o *Observer) moveToLoss(e *estimate.Estimate, segment grid.SegmentIndex, loss *sharedLoss) {
 	earlier := o.Draft.Segment(segment).Incident
-	for _, member := range o.listRepresented(e, segment) {
+	for member := range o.iterateRepresented(e, segment) {
 		if o.Draft.Segment(member).Incident == earlier {
 			o.sharedLosses[member] = loss
 			o.Draft.UpdateSegment(member, func(record *statepb.Segment) { record.Incident = loss.incident })

@@ -67,9 +67,11 @@ func (s Surveyor) SurveyArea(e *estimate.Estimate, area []grid.SegmentIndex) (su
 		}
 	}
 	survey.origins = listOriginChanges(t, newOriginFinder(t, e.Timeline, nil), area, nil)
+	survey.AwaitingLockout = t.ListAwaitingLockout(area)
+	awaiting := survey.AwaitingLockout
 	for _, segment := range area {
-		if t.FindAwaitedLockout(segment) != grid.None {
-			survey.AwaitingLockout = append(survey.AwaitingLockout, segment) // Its fault may be temporary.
+		if len(awaiting) > 0 && awaiting[0] == segment {
+			awaiting = awaiting[1:] // Its fault may be temporary.
 		} else if needsImposedFault(t, e, segment) {
 			survey.unrefuted = append(survey.unrefuted, segment)
 		} else if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {

@@ -36,6 +36,7 @@ type termServices interface {
 	IsStatusDated(sw grid.SwitchIndex) bool
 	IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.SwitchIndex) bool) bool
 	IsUnderWay(sw grid.SwitchIndex) bool
+	ListAwaitingLockout(segments []grid.SegmentIndex) []grid.SegmentIndex
 	ListTestExtents(seeds []grid.SegmentIndex) (tests []*statepb.FailedTest)
 	LogLossClocks(segment grid.SegmentIndex)
 	MayRegainSupply(segment grid.SegmentIndex) bool

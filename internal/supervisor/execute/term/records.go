@@ -54,6 +54,11 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	return record
 }
 
+func (r records) IsUndisturbed(sw grid.SwitchIndex) bool {
+	logged := r.Draft.Switch(sw)
+	return logged.Closed && logged.Inferred == nil && len(r.Draft.Observation(sw).Events) == 0 && !r.Draft.HasBlown(sw)
+}
+
 // isAgeBounded reports that the local clock bounds the age of the newest status of link. It does not if it may have stopped since the
 // stamp that dates the status: log time has jumped since then, the status seems to come from the future,
 // or no peer has checked the clock since.

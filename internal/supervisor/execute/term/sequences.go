@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // sequenceMargin covers the tolerance of a device's timers.
@@ -42,6 +43,71 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	if !t.HasReclosing() || !t.Draft.IsDead(segment) {
 		return grid.None
 	}
+	return t.findLockout(segment, t.ListPossibleSupplySwitches(segment), t.listReclosingSwitches(t.findDeadTrunk(segment)))
+}
+
+// ListAwaitingLockout returns those of segments for which FindAwaitedLockout finds a switch. It walks each dead trunk
+// once, and gives a lateral the supply path of its anchor.
+func (t *Term) ListAwaitingLockout(segments []grid.SegmentIndex) (awaiting []grid.SegmentIndex) {
+	if !t.HasReclosing() {
+		return nil
+	}
+	type anchorView struct {
+		path, reclosing []grid.SwitchIndex
+		isPathKnown     bool
+	}
+	var anchors indexmap.Map[grid.SegmentIndex, *anchorView]
+	var path []grid.SwitchIndex
+	laterals := t.Draft.Laterals
+	for _, segment := range segments {
+		anchor := segment
+		for path = path[:0]; laterals.Contains(anchor) && t.Draft.IsDead(anchor) && t.Draft.IsClosed(laterals.GetSupplySwitch(anchor)); {
+			path = append(path, laterals.GetSupplySwitch(anchor))
+			anchor = t.Model.Switches[path[len(path)-1]].Across(anchor)
+		}
+		if laterals.Contains(anchor) || !t.Draft.IsDead(anchor) {
+			if t.FindAwaitedLockout(segment) != grid.None {
+				awaiting = append(awaiting, segment)
+			}
+			continue
+		}
+		if anchors.Get(anchor) == nil {
+			trunk := t.findDeadTrunk(anchor)
+			views, reclosing := make([]anchorView, len(trunk)), t.listReclosingSwitches(trunk)
+			for index, member := range trunk {
+				views[index].reclosing = reclosing
+				anchors.Set(member, &views[index])
+			}
+		}
+		view := anchors.Get(anchor)
+		if !view.isPathKnown {
+			view.path, view.isPathKnown = t.ListPossibleSupplySwitches(anchor), true
+		}
+		if path = append(path, view.path...); len(view.path) == 0 {
+			path = path[:0]
+		}
+		if t.findLockout(segment, path, view.reclosing) != grid.None {
+			awaiting = append(awaiting, segment)
+		}
+	}
+	return awaiting
+}
+
+// listReclosingSwitches returns the switches of segments that are open in a sequence.
+func (t *Term) listReclosingSwitches(segments []grid.SegmentIndex) (switches []grid.SwitchIndex) {
+	for _, segment := range segments {
+		for _, sw := range t.Draft.Laterals.ListOuterSwitches(t.Model, segment) {
+			if t.Draft.MayReclose(sw) {
+				switches = append(switches, sw)
+			}
+		}
+	}
+	return switches
+}
+
+// findLockout is FindAwaitedLockout for a dead segment with the possible supply switches path, and the switches
+// reclosing around its dead trunk.
+func (t *Term) findLockout(segment grid.SegmentIndex, path, reclosing []grid.SwitchIndex) grid.SwitchIndex {
 	isRecent := func(sw grid.SwitchIndex) bool {
 		return t.GetTimeSinceSupply(segment) < t.Settings.GetSequenceTime(&t.Model.Switches[sw])
 	}
@@ -50,7 +116,6 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	}
 	// A trip further up the path changes nothing at a segment that was already dead, and can still supply it later.
 	changedBefore := t.Times[segment].ChangedBefore
-	path := t.ListPossibleSupplySwitches(segment)
 	nearest := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].IsProtective() })
 	if nearest >= 0 && t.mayBeClearing(path[nearest]) {
 		return path[nearest]
@@ -70,10 +135,8 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 			}
 		}
 	}
-	for _, member := range t.findDeadTrunk(segment) {
-		if index := slices.IndexFunc(t.Model.Segments[member].Switches, isInDeadTime); index >= 0 {
-			return t.Model.Segments[member].Switches[index]
-		}
+	if index := slices.IndexFunc(reclosing, isInDeadTime); index >= 0 {
+		return reclosing[index]
 	}
 	return grid.None
 }

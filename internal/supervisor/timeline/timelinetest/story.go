@@ -102,6 +102,9 @@ func buildNetwork(switches []string) *grid.Network {
 // GetSwitchRecord implements timeline.Records.
 func (s *Story) GetSwitchRecord(sw grid.SwitchIndex) timeline.SwitchRecord { return s.records[sw] }
 
+// IsUndisturbed implements timeline.Records.
+func (s *Story) IsUndisturbed(sw grid.SwitchIndex) bool { return s.records[sw].IsUndisturbed() }
+
 // NewTimeline returns the Timeline of the records so far.
 func (s *Story) NewTimeline() *timeline.Timeline {
 	return timeline.New(s.Model, timeline.Settings{
