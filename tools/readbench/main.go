@@ -18,8 +18,9 @@ var (
 	losesSources     = flag.Bool("lose-sources", false, "prepare: keep the storm's lost sources, which stop closing")
 	consoleCount     = flag.Int("consoles", 200, "measure: open consoles")
 	queriesPerS      = flag.Int("queries-per-s", 1000, "measure: switch-state queries of one feeder")
-	profileDirectory = flag.String("profiles", "", "measure: save each replica's CPU profile under load in this directory")
+	profileDirectory = flag.String("profiles", "", "measure: save each replica's CPU and heap profiles under load in this directory")
 	emptiesReplica   = flag.Bool("empty-replica", true, "measure: end with the start of a follower on an empty disk")
+	killsLeader      = flag.Bool("kill-leader", false, "measure: end with the leader's kill, and time the failover")
 	duration         = flag.Duration("duration", 15*time.Second, "time under load")
 )
 

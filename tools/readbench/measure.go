@@ -96,7 +96,27 @@ func measureCluster(preparedPath, program string) {
 		c.startReplica(follower)
 		c.waitUntilServing("start of an empty replica", follower)
 	}
+	if *killsLeader {
+		c.measureFailover()
+	}
 	c.printTable()
+}
+
+// measureFailover times the election and the first turn that follow the leader's kill.
+func (c *runningCluster) measureFailover() {
+	leader := c.waitUntilServing("", 0)
+	successor := c.api.Replica((leader + 1) % replicaCount)
+	defer c.stopReplica(leader)
+	checkError(c.processes[leader].Process.Kill())
+	c.timeCall("failover, to the end of the first turn", callTimeout, func(ctx context.Context) error {
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			status, _ := successor.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
+			if status.GetServing() && int(status.Leader) != leader {
+				break
+			}
+		}
+		return ctx.Err()
+	})
 }
 
 func (c *runningCluster) readRepairs(ctx context.Context) error {
@@ -167,12 +187,17 @@ func (c *runningCluster) runLoad() {
 }
 
 func (c *runningCluster) saveProfile(index int) {
+	c.downloadProfile(index, fmt.Sprintf("profile?seconds=%.0f", duration.Seconds()), ".cpu")
+	c.downloadProfile(index, "heap", ".heap")
+}
+
+func (c *runningCluster) downloadProfile(index int, query, extension string) {
 	replica := c.api.Replica(index)
-	url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", replica.URL(), duration.Seconds())
+	url := replica.URL() + "/debug/pprof/" + query
 	response := requireValue(replica.Do(requireValue(http.NewRequest(http.MethodGet, url, nil))))
 	defer response.Body.Close()
 	data := requireValue(io.ReadAll(response.Body))
-	checkError(os.WriteFile(filepath.Join(*profileDirectory, fmt.Sprint(index, ".cpu")), data, 0o600))
+	checkError(os.WriteFile(filepath.Join(*profileDirectory, fmt.Sprint(index, extension)), data, 0o600))
 }
 
 // runConsole streams the overview from one replica, and asks the leader for a feeder after each.
