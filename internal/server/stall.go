@@ -100,14 +100,12 @@ func (w *stallWatch) takeNotice(now, cpuTime time.Duration) bool {
 }
 
 func (s *Server) sendBusyNotices(ctx context.Context) {
-	ticker := time.NewTicker(slowTurnTime)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+	// Each notice draws slowTurnTime from the budget, so the ticks keep that average interval.
+	for tickAt := time.Now(); ctx.Err() == nil; {
+		if tickAt = tickAt.Add(slowTurnTime); time.Until(tickAt) < 0 {
+			tickAt = time.Now().Add(slowTurnTime / 2)
 		}
+		posix.SleepInKernel(time.Until(tickAt))
 		if s.stalls.takeStackRequest(s.readClock()) {
 			go s.logLoopStack()
 		}
