@@ -7,6 +7,8 @@ import (
 )
 
 func (r *Replica) advanceClock(lag time.Duration) {
+	r.shared.stateMutex.Lock()
+	defer r.shared.stateMutex.Unlock()
 	r.now, r.clockLag = r.now+lag, r.clockLag+lag
 	r.config.AdvanceClock(lag)
 	// Log time may already have caught up by the cabinet clocks, and must never run ahead.

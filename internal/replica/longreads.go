@@ -36,7 +36,6 @@ func (r *Replica) startRead(id uint64, request proto.Message) {
 			r.respond(id, message, refusal)
 		}
 	})
-	_, r.reads.waiting[len(r.reads.waiting)-1].isQuery = request.(*fenmarkv1.GetSwitchStatesRequest)
 }
 
 // AwaitViewAndTurn is AwaitView for a read that may take milliseconds, and that queries should not wait for.

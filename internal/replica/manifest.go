@@ -58,7 +58,10 @@ func (r *Replica) GetLoggedManifest() LoggedManifest {
 
 // SetKeys replaces the field keyring. A leader whose keyring differs from the logged one reissues the grants, which hold peer keys.
 func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
+	r.shared.stateMutex.Lock()
+	defer r.shared.stateMutex.Unlock()
 	r.takeReports(math.MaxInt)
+	r.checkClock()
 	r.gateway.endpoint.SetKeys(keys)
 	r.config.Keys, r.gateway.keyringDigest, r.inputsPending = keys, keys.ComputeDigest(), true
 	if r.supervisor.Leader != nil {

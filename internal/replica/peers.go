@@ -21,6 +21,8 @@ const (
 	kindDownlinks
 	// kindSiteRelay is kindRoutineRelay for the receiver and the other replicas of its site.
 	kindSiteRelay
+	kindViewRequest
+	kindViewReply
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
@@ -29,6 +31,12 @@ func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
 	isUrgent = bytes.HasSuffix(data, []byte{kindUrgentRelay})
 	return isUrgent || bytes.HasSuffix(data, []byte{kindRoutineRelay}) || bytes.HasSuffix(data, []byte{kindSiteRelay}),
 		isUrgent
+}
+
+// IsViewCheck reports whether data is a message between QueryServers, and whether it is a reply.
+func IsViewCheck(data []byte) (isCheck, isReply bool) {
+	isReply = bytes.HasSuffix(data, []byte{kindViewReply})
+	return isReply || bytes.HasSuffix(data, []byte{kindViewRequest}), isReply
 }
 
 // EncodeBusyNotice returns the message that a runtime may send to the other replicas

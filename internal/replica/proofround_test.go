@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica"
 )
@@ -34,23 +33,23 @@ func (g *modelGroup) awaitCommit(leader int, duration time.Duration) {
 	}
 }
 
-func TestQueriesAreAnsweredBetweenTheStepsOfALeaderWithAMajority(t *testing.T) {
+func TestReadsAreProvedBetweenTheStepsOfALeaderWithAMajority(t *testing.T) {
 	for _, isIsolated := range []bool{false, true} {
 		g := startModelGroup(t, 0)
 		leader := g.findLeader()
 		if isIsolated {
 			g.isolated = leader
 		}
-		var ids []uint64
-		for _, r := range g.replicas {
-			g.lastID++
-			r.HandleRequest(g.now, g.lastID, viewer, &fenmarkv1.GetSwitchStatesRequest{})
-			ids = append(ids, g.lastID)
+		var isServed [groupSize]bool
+		for index, r := range g.replicas {
+			r.AwaitView(g.now, func(time.Duration) { isServed[index] = true })
 		}
 		g.awaitCommit(leader, 15*time.Millisecond)
-		for index, id := range ids {
-			if isAnswered := g.responses[id].Message != nil; isAnswered == isIsolated {
-				t.Errorf("replica %d answered: %t, with the leader %d isolated: %t", index, isAnswered, leader, isIsolated)
+		_, err := g.replicas[leader].Flush(g.now, time.UnixMilli(g.now.Milliseconds()))
+		g.check(err)
+		for index := range groupSize {
+			if isServed[index] == isIsolated {
+				t.Errorf("replica %d served: %t, leader %d isolated: %t", index, isServed[index], leader, isIsolated)
 			}
 		}
 	}

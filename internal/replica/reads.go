@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,8 +28,6 @@ const (
 type waitingRead struct {
 	stamp time.Duration
 	serve func(now time.Duration)
-	// isQuery marks a GetSwitchStatesRequest. It reads nothing of the leader's term, so it can be served between steps.
-	isQuery bool
 }
 
 // reads holds each read until a majority has confirmed the view after the read arrived.
@@ -53,20 +50,12 @@ func (r *Replica) AwaitView(now time.Duration, serve func(now time.Duration)) {
 	r.reads.waiting = append(r.reads.waiting, waitingRead{stamp: r.node.RequestProof(now), serve: serve})
 }
 
-// RequestProofRound has a leader's next FlushCommits prove the view for the queries that have reached any replica.
+// RequestProofRound has a leader's next FlushCommits prove the view for the reads that have reached any replica.
 // Under load, each would otherwise wait for two or three long flushes.
 func (r *Replica) RequestProofRound(now time.Duration) {
-	if r.now = now; !r.status.Leading {
-		return
+	if r.now = now; r.status.Leading {
+		r.reads.roundStamp = r.node.RequestProof(now)
 	}
-	r.requests.queued = slices.DeleteFunc(r.requests.queued, func(queued request) bool {
-		_, isQuery := queued.message.(*fenmarkv1.GetSwitchStatesRequest)
-		if isQuery {
-			r.serveRequest(queued)
-		}
-		return isQuery
-	})
-	r.reads.roundStamp = r.node.RequestProof(now)
 }
 
 // EstimateRowCount returns the cost of serving a read here. See supervisor.EstimateRowCount.
@@ -84,22 +73,6 @@ func (r *Replica) getReadBudget() int {
 	return int(min(max((r.now-r.reads.servedAt)/readShareDivisor, minReadTime), maxReadTime).Microseconds())
 }
 
-// serveProvedQueries serves those of the last RequestProofRound, once their view is proved.
-func (r *Replica) serveProvedQueries() {
-	if r.reads.roundStamp == 0 || r.status.ProvedAt < r.reads.roundStamp {
-		return
-	}
-	maxCost := r.supervisor.ReadCost + r.getReadBudget()
-	r.reads.roundStamp, r.reads.waiting = 0, slices.DeleteFunc(r.reads.waiting, func(read waitingRead) bool {
-		isServed := read.isQuery && read.stamp <= r.status.ProvedAt && r.supervisor.ReadCost < maxCost
-		if isServed {
-			r.supervisor.ReadCost += shortReadCost
-			read.serve(r.now)
-		}
-		return isServed
-	})
-}
-
 func (r *Replica) serveReads() {
 	budget := r.getReadBudget()
 	r.reads.servedAt = r.now
@@ -109,7 +82,7 @@ func (r *Replica) serveReads() {
 		r.reads.waiting = r.reads.waiting[1:]
 		if read.stamp > r.status.ProvedAt && r.isServing() {
 			r.reads.unprovedStamp = read.stamp
-			r.supervisor.Counters["view_proof_timeout"]++
+			r.shared.timeoutCount.Add(1)
 		}
 		read.serve(r.now)
 	}
@@ -127,9 +100,17 @@ func (r *Replica) getReadDeadline() time.Duration {
 	}
 }
 
-// isServing reports that the committed state is provably recent. After a skip of terms, it waits until the skip is
-// secured: a later recovery could otherwise choose a lower term, and so give lower versions.
-func (r *Replica) isServing() bool {
-	return !r.status.Recovering && r.status.ProvedAt >= r.reads.unprovedStamp && r.now-r.status.ProvedAt < maxViewAge &&
-		r.status.SecuredIndex >= r.status.SkipIndex || planted.IsActive(planted.StaleRead)
+// isServing reports that the committed state is provably recent.
+func (r *Replica) isServing() bool { return r.now < r.getServingDeadline() }
+
+// getServingDeadline returns when the last proof of the view becomes too old. After a skip of terms, it is 0 until the
+// skip is secured: a later recovery could otherwise choose a lower term, and so give lower versions.
+func (r *Replica) getServingDeadline() time.Duration {
+	switch {
+	case planted.IsActive(planted.StaleRead):
+		return never
+	case r.status.Recovering || r.status.ProvedAt < r.reads.unprovedStamp || r.status.SecuredIndex < r.status.SkipIndex:
+		return 0
+	}
+	return r.status.ProvedAt + maxViewAge
 }

@@ -157,6 +157,7 @@ func (r *relay) handleMessage(from int, data []byte) {
 		return
 	}
 	stamp, echo := fieldlink.FromMilliseconds(message.StampMs), fieldlink.FromMilliseconds(message.EchoMs)
+	r.shared.stateMutex.Lock()
 	if message.Clock != r.peers[from].clock {
 		r.flushAt = min(r.flushAt, r.now+firstEchoDelay) // The restarted replica can prove nothing until it has an echo.
 		r.supervisor.Links.Clocks.MarkReplaced(r.peers[from].clock)
@@ -167,6 +168,7 @@ func (r *relay) handleMessage(from int, data []byte) {
 		reading, checkedSince := r.node.GetPeerClock(from, echo)
 		clocks.Relate(message.Clock, max(stamp, reading), echo, max(checkedSince, fieldlink.FromMilliseconds(message.CheckedSinceMs)))
 	}
+	r.shared.stateMutex.Unlock()
 	var statuses fieldlink.ReportBatch
 	for _, address := range message.Incomplete {
 		if sw := r.Model().FindSwitchAt(int(address)); sw != grid.None && r.status.Leading {

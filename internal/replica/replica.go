@@ -79,6 +79,8 @@ type Replica struct {
 	intake       intake
 	requests     requests
 	reads        reads
+	queries      *QueryServer
+	shared       sharedView
 	witnessPolls witnessPolls
 	revocations  grantRevocations
 	fenceReview  fenceReview
@@ -131,6 +133,8 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	}
 	r.node, r.status = node, node.Status()
 	r.gateway.reserveShards()
+	r.queries = &QueryServer{replica: r}
+	r.publishView(r.failure)
 	return r, r.failure
 }
 
@@ -149,10 +153,24 @@ func (r *Replica) getInputDelay() time.Duration { return r.inputDelay + r.intake
 // Flush makes the decisions that are due, starts any write, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
-	r.requests.stalls.noteFlush(now, wall)
-	if err := r.flushInputs(now, maxUrgentCount); err != nil {
+	if err := r.flushInputs(now, wall, maxUrgentCount); err != nil {
 		return nil, err
 	}
+	return r.FlushStep(now, wall), nil
+}
+
+// FlushInputs is the first half of Flush, for a runtime that sends its Output before it calls FlushStep.
+// The peers then do not wait for a long step to learn of a commit.
+func (r *Replica) FlushInputs(now time.Duration, wall time.Time) (*Output, error) {
+	if err := r.flushInputs(now, wall, maxUrgentCount); err != nil {
+		return nil, err
+	}
+	return r.releaseOutput(), nil
+}
+
+// FlushStep is the second half of Flush. It must follow FlushInputs, with the same times and no input between them.
+func (r *Replica) FlushStep(now time.Duration, wall time.Time) *Output {
+	r.now = now
 	if leader := r.GetActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
@@ -184,20 +202,19 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.gateway.collectDatagrams()
 	r.health.sendHealth()
 	r.relay.flush()
-	return r.releaseOutput(), nil
+	return r.releaseOutput()
 }
 
-// FlushCommits is the part of Flush that replicates the log, sends the commands that have committed, and answers the
-// queries of RequestProofRound. It makes no decision, so it is brief. A commit takes two flushes after its proposal,
+// FlushCommits is the part of Flush that replicates the log, and sends the commands that have committed.
+// It makes no decision, so it is brief. A commit takes two flushes after its proposal,
 // and under load this keeps both from being long ones.
 func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
-	if err := r.flushInputs(now, 0); err != nil {
+	if err := r.flushInputs(now, time.Time{}, 0); err != nil {
 		return nil, err
 	}
 	if leader := r.GetActiveLeader(); leader != nil && !r.hasUnloggedConflict() { // Only a step logs its stop.
 		leader.SendCommitted(now)
 	}
-	r.serveProvedQueries()
 	r.gateway.collectDatagrams()
 	return r.releaseOutput(), nil
 }
@@ -208,8 +225,13 @@ func (r *Replica) IsAwaitingCommit() bool {
 	return r.status.Leading && (r.status.Applied+1 < r.node.NextIndex() || r.status.ProvedAt < r.reads.roundStamp)
 }
 
-func (r *Replica) flushInputs(now time.Duration, maxUrgentCount int) error {
-	r.now = now
+// flushInputs makes every change of the committed state and of the statuses. wall is zero for FlushCommits.
+func (r *Replica) flushInputs(now time.Duration, wall time.Time, maxUrgentCount int) error {
+	r.shared.stateMutex.Lock()
+	defer r.shared.stateMutex.Unlock()
+	if r.now = now; !wall.IsZero() {
+		r.requests.stalls.noteFlush(now, wall)
+	}
 	if r.supervisor.Leader == nil {
 		maxUrgentCount = math.MaxInt
 	}
@@ -225,6 +247,7 @@ func (r *Replica) flushInputs(now time.Duration, maxUrgentCount int) error {
 		r.revokeRemovedGrants(earlier)
 	}
 	r.routes.resetIfOutdated()
+	r.publishView(err)
 	return err
 }
 
@@ -306,6 +329,9 @@ func (r *Replica) Model() *grid.Model { return r.supervisor.Committed.Model }
 func (r *Replica) Counters() map[string]uint64 {
 	counters := r.node.Counters()
 	maps.Copy(counters, r.supervisor.Counters)
+	if count := r.shared.timeoutCount.Load(); count > 0 {
+		counters["view_proof_timeout"] = count
+	}
 	return counters
 }
 

@@ -24,11 +24,16 @@ func (d *stallDetector) noteFlush(now time.Duration, wall time.Time) {
 	wall = wall.Round(0) // Sub would otherwise use the monotonic reading.
 	if !d.flushedWall.IsZero() && max(now-d.flushedAt, wall.Sub(d.flushedWall)) > maxFlushGap {
 		d.drainedAt = now + drainTime
-		if wall.Sub(d.flushedWall)-(now-d.flushedAt) > minWallJump {
+		if d.hasWallJumped(now, wall) {
 			d.wallJumpedAt = now
 		}
 	}
 	d.flushedAt, d.flushedWall = now, wall
+}
+
+// hasWallJumped reports that the wall clock has gained on the monotonic one since the last flush.
+func (d *stallDetector) hasWallJumped(now time.Duration, wall time.Time) bool {
+	return wall.Round(0).Sub(d.flushedWall)-(now-d.flushedAt) > minWallJump
 }
 
 // isDraining reports that a request which is served at now may have waited through a stall.

@@ -47,7 +47,7 @@ func (s *Server) callWithinLimits(ctx context.Context, request proto.Message) (p
 // isShortPage takes the most rows that a request allows, or 0 for a whole list.
 func isShortPage(rowCount int) bool { return rowCount > 0 && rowCount <= maxShortPageRows }
 
-// callRead serves a small read at once. Only the event loop knows the size, so a large one visits it twice.
+// callRead serves a small read at once. Only the event loop knows the size of a list, so a large one visits it twice.
 func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Message, error) {
 	supervisor.RemoveRepeatedIDs(request)
 	caller, rowCount := getCaller(ctx), 0
@@ -57,14 +57,17 @@ func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Mes
 		}
 		return s.Call(ctx, caller, request)
 	}
-	response, err := s.awaitResponse(ctx, s.reads, func(now time.Duration, id uint64) {
+	if query, isQuery := request.(*fenmarkv1.GetSwitchStatesRequest); isQuery {
+		if rowCount = s.queries.CountRows(query); rowCount <= maxSmallRowCount {
+			return s.Call(ctx, caller, request)
+		}
+	} else if response, err := s.awaitResponse(ctx, s.reads, func(now time.Duration, id uint64) {
 		if rowCount = s.core.EstimateRowCount(request); rowCount > maxSmallRowCount {
 			s.pending.complete(replica.Response{ID: id})
 		} else {
 			s.core.HandleRequest(now, id, caller, request)
 		}
-	})
-	if err != nil || response != nil {
+	}); err != nil || response != nil {
 		return response, err
 	}
 	if err := s.beginLargeAnswer(ctx, s.admission.stateAnswers); err != nil {

@@ -89,7 +89,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		drainQueue(s.reads, readBatchSize, s.runTask)
 		flushStart := s.beginActivity(activityFlush)
 		s.core.SetInputDelay(s.measureInputDelay(flushStart))
-		if err := s.sendOutput(s.core.Flush(flushStart, time.Now())); err != nil {
+		if err := s.flushCore(flushStart, time.Now()); err != nil {
 			return err
 		}
 		if flushTime := s.endTurn(flushStart) - flushStart; flushTime > longFlushTime {
@@ -108,6 +108,15 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		}
 		timer.Reset(deadline - now)
 	}
+}
+
+// flushCore sends what replication has produced before it runs the step, which may be long.
+func (s *Server) flushCore(now time.Duration, wall time.Time) error {
+	if err := s.sendOutput(s.core.FlushInputs(now, wall)); err != nil {
+		return err
+	}
+	s.beginActivity(activityFlush)
+	return s.sendOutput(s.core.FlushStep(now, wall), nil)
 }
 
 // drainReports handles queued batches until their sizes reach byteLimit, and returns that sum.
@@ -200,7 +209,7 @@ func describeManifest(manifest *cluster.Manifest, agreement cluster.Agreement) r
 }
 
 // awaitCommit replicates the leader's proposals, and sends their commands if they commit within timeout.
-// The same round trip proves the view for the queries that have arrived during the turn.
+// The same round trip proves the view for the reads that have arrived during the turn.
 func (s *Server) awaitCommit(timeout time.Duration) error {
 	drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
 	drainQueue(s.reads, readBatchSize, s.runTask)
@@ -228,6 +237,7 @@ func (s *Server) sendOutput(output *replica.Output, err error) error {
 		return err
 	}
 	s.beginActivity(activitySend)
+	s.queries.signalFlush()
 	s.followModel()
 	if len(s.directory.Manifest().FieldKeys.AddressSalts) > 0 {
 		s.field.SetGrantRevocation(s.core.BuildGrantRevocation())

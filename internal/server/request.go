@@ -112,6 +112,12 @@ func convertReadError(err error) error {
 // Call passes a SupervisorService request to the core and waits for its
 // response. A refusal is a *connect.Error with the Refusal as its detail.
 func (s *Server) Call(ctx context.Context, caller replica.Caller, request proto.Message) (proto.Message, error) {
+	if query, isQuery := request.(*fenmarkv1.GetSwitchStatesRequest); isQuery &&
+		caller.Role >= fenmarkv1.Role_ROLE_VIEWER && s.queries.CountRows(query) <= replica.MaxShortQueryRows {
+		return s.awaitResponse(ctx, s.queries.tasks, func(now time.Duration, id uint64) {
+			s.queries.HandleQuery(now, id, query)
+		})
+	}
 	queue := s.reads
 	if _, isWrite := request.(writeRequest); isWrite {
 		queue = s.writes
@@ -119,7 +125,7 @@ func (s *Server) Call(ctx context.Context, caller replica.Caller, request proto.
 	return s.awaitResponse(ctx, queue, func(now time.Duration, id uint64) { s.core.HandleRequest(now, id, caller, request) })
 }
 
-// awaitResponse has the event loop call submit with a new request id, and waits for the core's response.
+// awaitResponse has the loop of queue call submit with a new request id, and waits for the core's response.
 func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func(now time.Duration, id uint64)) (proto.Message, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -145,6 +151,8 @@ func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func
 	case <-ctx.Done():
 		if queue == s.reads {
 			_ = s.enqueueTask(queue, task{context.WithoutCancel(ctx), func(time.Duration) { s.core.CancelRead(id) }})
+		}
+		if queue != s.writes {
 			return nil, convertReadError(ctx.Err())
 		}
 		return nil, newRetryableRefusal(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,

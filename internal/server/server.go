@@ -2,6 +2,7 @@
 //
 // One goroutine, the event loop, owns the replica.Replica. Other goroutines
 // reach it only through bounded queues, and it waits for none of them, nor for the disk.
+// The exception is the loop of the short queries, which reads the committed state under a lock.
 package server
 
 import (
@@ -68,6 +69,7 @@ type Server struct {
 	// writes and reads hold the work that API calls queue for the event loop.
 	writes, reads chan task
 	pending       pendingRequests
+	queries       queryLoop
 	upload        takeoverUpload
 	// startManifest is the one from which the core has its group and its first keys.
 	startManifest *cluster.Manifest
@@ -114,6 +116,7 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 	if err := s.bindAddresses(); err != nil {
 		return nil, err
 	}
+	s.queries, s.peers.Intercept = newQueryLoop(s.core), s.takeViewCheck
 	s.mountSupervisorService()
 	s.mountAdminService()
 	s.mountModelService()
@@ -145,6 +148,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() { s.peers.Run(ctx) })
 	group.Go(func() { s.field.Run(ctx) })
 	group.Go(func() { s.sendBusyNotices(ctx) })
+	group.Go(func() { s.runQueryLoop(ctx) })
 	group.Go(func() { s.runHistory(ctx) })
 	group.Go(func() { s.logAlarms(ctx) })
 	var apiErr error

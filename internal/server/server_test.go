@@ -32,6 +32,11 @@ const servicePath = "/fenmark.v1.SupervisorService/"
 // startServer runs a cluster of one replica, and returns a client for each role
 // name, for "unknown" with an invalid token, and for "none" with no token.
 func startServer(t *testing.T) map[string]*client.Client {
+	_, clients := startServerWithClients(t)
+	return clients
+}
+
+func startServerWithClients(t *testing.T) (*server.Server, map[string]*client.Client) {
 	directory := clustertest.Initialize(t, 1, "")
 	clients := map[string]*client.Client{}
 	for role := range cluster.Roles {
@@ -66,7 +71,7 @@ func startServer(t *testing.T) map[string]*client.Client {
 		status, _ := sendRequest(t, clients["none"], "/readyz", "")
 		return status == http.StatusOK
 	})
-	return clients
+	return s, clients
 }
 
 // sendRequest POSTs a JSON body, or GETs if body is empty.

@@ -87,15 +87,7 @@ func (s *Supervisor) EstimateRowCount(request proto.Message) int {
 	committed, model := s.Committed, s.Committed.Model
 	switch r := request.(type) {
 	case *fenmarkv1.GetSwitchStatesRequest:
-		count := len(r.Switches)
-		for _, id := range r.Feeders {
-			feeder, exists := model.FeederByID[id]
-			if !exists {
-				return count + len(r.Feeders)
-			}
-			count += len(model.Feeders[feeder].Switches)
-		}
-		return cmp.Or(count, len(model.Switches))
+		return CountSwitchRows(model, r)
 	case *fenmarkv1.ListPlansRequest:
 		return len(committed.FinishedPlans(r.AfterVersion)) + committed.CountActivePlans()
 	case *fenmarkv1.ListTagsRequest:

@@ -1,7 +1,7 @@
 package supervisor
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,18 +28,46 @@ type SwitchQuery struct {
 	feeders []grid.FeederIndex
 }
 
-// GetSwitchStates answers request in one call.
+// GetSwitchStates answers request in one call. It changes nothing, and reads nothing of the Leader, so it may run
+// beside a step.
 func (s *Supervisor) GetSwitchStates(
 	now time.Duration, appliedTerm uint64, request *fenmarkv1.GetSwitchStatesRequest,
 ) (*fenmarkv1.GetSwitchStatesResponse, *fenmarkv1.Refusal) {
-	query := &SwitchQuery{Request: request}
-	s.AdvanceSwitchStates(now, appliedTerm, query, math.MaxInt)
-	return query.Response, query.Refusal
+	switches, refusal := selectSwitches(s.Committed.Model, request)
+	if refusal != nil {
+		return nil, refusal
+	}
+	rows := make([]*fenmarkv1.SwitchState, len(switches))
+	for i, sw := range switches {
+		rows[i] = s.DescribeSwitch(now, sw)
+	}
+	return s.buildSwitchResponse(appliedTerm, rows), nil
+}
+
+// buildSwitchResponse takes the term of the last committed entry. A group that may have lost entries skips more terms
+// than it can have lost, so the version rises even then.
+func (s *Supervisor) buildSwitchResponse(
+	appliedTerm uint64, rows []*fenmarkv1.SwitchState,
+) *fenmarkv1.GetSwitchStatesResponse {
+	return &fenmarkv1.GetSwitchStatesResponse{
+		Version: appliedTerm + s.Committed.Version, LogIndex: s.Committed.Version, Switches: rows,
+	}
+}
+
+// CountSwitchRows returns the approximate number of switches that request selects.
+func CountSwitchRows(model *grid.Model, request *fenmarkv1.GetSwitchStatesRequest) int {
+	count := len(request.Switches)
+	for _, id := range request.Feeders {
+		feeder, exists := model.FeederByID[id]
+		if !exists {
+			return count + len(request.Feeders)
+		}
+		count += len(model.Feeders[feeder].Switches)
+	}
+	return cmp.Or(count, len(model.Switches))
 }
 
 // AdvanceSwitchStates works on query until it ends, which it reports, or until ReadCost has reached maxCost.
-// appliedTerm is the term of the last committed entry. A group that may have lost entries skips more terms than it can
-// have lost, so the version rises even then.
 func (s *Supervisor) AdvanceSwitchStates(
 	now time.Duration, appliedTerm uint64, query *SwitchQuery, maxCost int,
 ) (hasEnded bool) {
@@ -69,9 +97,7 @@ func (s *Supervisor) AdvanceSwitchStates(
 			}
 		}
 	})
-	query.Response = &fenmarkv1.GetSwitchStatesResponse{
-		Version: appliedTerm + s.Committed.Version, LogIndex: s.Committed.Version, Switches: query.rows,
-	}
+	query.Response = s.buildSwitchResponse(appliedTerm, query.rows)
 	return true
 }
 

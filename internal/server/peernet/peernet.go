@@ -60,6 +60,9 @@ type Message struct {
 type Transport struct {
 	// Inbound is never dropped from. While it is full, TCP holds the senders back.
 	Inbound chan Message
+	// Intercept, if not nil, sees each message first, on its connection's goroutine. Inbound gets those that it does not
+	// take. Set it before Run.
+	Intercept func(Message) (isTaken bool)
 
 	replica         *cluster.Replica
 	listener        net.Listener

@@ -84,7 +84,7 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 		}
 		if t.replica.MayBeRevoked(certificate) {
 			t.counters.Add("peer_messages_dropped_outdated_manifest", 1)
-		} else {
+		} else if t.Intercept == nil || !t.Intercept(message) {
 			select {
 			case t.Inbound <- message:
 			case <-ctx.Done():
