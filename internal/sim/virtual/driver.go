@@ -139,6 +139,7 @@ func (s *simulation) sendRequest(request driver.Request) {
 			s.sendResponse(replica.Response{ID: request.ID}) // a connection error
 			return
 		}
+		s.offerQuery(node, request)
 		s.deliverStreamInput(node, func(now time.Duration) {
 			node.core.HandleRequest(now, request.ID, administrator, s.extendRepairReport(request.Message, node.core.Model()))
 		})

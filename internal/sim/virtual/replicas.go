@@ -21,6 +21,7 @@ const maxImmediateFlushes = 10_000
 type replicaNode struct {
 	index            int
 	core             *replica.Replica // nil while killed
+	queries          *queryNode
 	flushAt          time.Duration
 	immediateFlushes int
 	clock            clock
@@ -89,7 +90,7 @@ func (s *simulation) startReplica(node *replicaNode) {
 		s.fail(fmt.Errorf("start replica %d: %w", node.index, err))
 		return
 	}
-	node.core, node.flushAt = core, s.now
+	node.core, node.queries, node.flushAt = core, newQueryNode(core), s.now
 }
 
 func (s *simulation) stopReplica(node *replicaNode) {
@@ -138,10 +139,7 @@ func (s *simulation) sendPeerMessage(from *replicaNode, message replication.Mess
 	if receiver == nil || !s.canReach(from, to) {
 		return
 	}
-	delay := s.tuning.peerDelay + s.drawDelay(s.tuning.peerJitter) + s.scenario.GetSiteDelay(from.index, to.index)
-	if s.driver != nil {
-		delay += s.driver.GetPeerDelay(from.index, to.index)
-	}
+	delay := s.getPeerDelay(from, to) + s.drawDelay(s.tuning.peerJitter)
 	arrival := max(s.now+delay, from.linkIdleAt[to.index])
 	from.linkIdleAt[to.index] = arrival
 	s.tasks.Push(arrival, func() {
@@ -149,6 +147,15 @@ func (s *simulation) sendPeerMessage(from *replicaNode, message replication.Mess
 			s.deliverStreamInput(to, func(now time.Duration) { receiver.HandlePeer(now, from.index, message.Data) })
 		}
 	})
+}
+
+// getPeerDelay omits the jitter.
+func (s *simulation) getPeerDelay(from, to *replicaNode) time.Duration {
+	delay := s.tuning.peerDelay + s.scenario.GetSiteDelay(from.index, to.index)
+	if s.driver != nil {
+		delay += s.driver.GetPeerDelay(from.index, to.index)
+	}
+	return delay
 }
 
 func (s *simulation) canReach(from, to *replicaNode) bool {
@@ -166,6 +173,7 @@ func (s *simulation) flushReplica(node *replicaNode) {
 		return
 	}
 	s.releaseOutput(node, output)
+	s.flushQueries(node)
 	if status := node.core.Status(); status.Leading && status.Term > s.leaderTerm {
 		s.observeLeader(node.index, status.Term)
 	}
@@ -190,8 +198,10 @@ func (s *simulation) releaseOutput(node *replicaNode, output *replica.Output) {
 		s.sendPeerMessage(node, message)
 	}
 	for _, response := range output.Responses {
-		response.CompleteMessage()
-		s.sendResponse(response)
+		if !node.queries.discardResponse(response.ID) {
+			response.CompleteMessage()
+			s.sendResponse(response)
+		}
 	}
 }
 
@@ -258,6 +268,7 @@ func (s *simulation) setReplicaPaused(node *replicaNode, isPaused bool) {
 	if isPaused {
 		return
 	}
+	s.resumeQueries(node)
 	// A process that resumes runs its timers and reads its sockets in any order.
 	inputs := node.pausedInputs
 	node.pausedInputs = nil

@@ -130,7 +130,10 @@ type simulation struct {
 	tuning   tuning
 	keys     *fieldlink.Keyring
 	random   *rand.Rand
-	logger   *slog.Logger
+	// queryRandom and queryTasks serve only the QueryServers.
+	queryRandom *rand.Rand
+	queryTasks  schedule.Queue[func()]
+	logger      *slog.Logger
 
 	now      time.Duration
 	timeZero time.Duration
@@ -169,14 +172,15 @@ type simulation struct {
 // result then holds the records so far.
 func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, options Options) (result *Result, err error) {
 	s := &simulation{
-		Options:  options,
-		model:    model,
-		scenario: played,
-		random:   rand.New(rand.NewPCG(options.Seed, 0x7669_7274)),
-		plant:    plant.New(model, played, options.Seed),
-		radio:    radio.New(radio.NewConfig(model, played, options.Seed)),
-		counters: map[string]uint64{},
-		ledger:   writeLedger{keys: map[uint64]string{}},
+		Options:     options,
+		model:       model,
+		scenario:    played,
+		random:      rand.New(rand.NewPCG(options.Seed, 0x7669_7274)),
+		queryRandom: rand.New(rand.NewPCG(options.Seed, 0x7175_6572)),
+		plant:       plant.New(model, played, options.Seed),
+		radio:       radio.New(radio.NewConfig(model, played, options.Seed)),
+		counters:    map[string]uint64{},
+		ledger:      writeLedger{keys: map[uint64]string{}},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -212,6 +216,7 @@ func (s *simulation) runStep() {
 		driverAt = s.timeZero + s.driver.NextDeadline()
 	}
 	next := min(radioAt, plantAt, driverAt, s.tasks.NextDeadline(), s.controllerTimers.NextDeadline())
+	next = min(next, s.queryTasks.NextDeadline())
 	for _, node := range s.replicas {
 		next = min(next, node.flushAt)
 	}
@@ -248,6 +253,9 @@ func (s *simulation) runStep() {
 		if node.flushAt <= s.now {
 			s.flushReplica(node)
 		}
+	}
+	if run, isDue := s.queryTasks.PopDue(s.now); isDue {
+		run()
 	}
 }
 
