@@ -93,8 +93,9 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 		return nil, errClosed
 	}
 	var sides [2]topology.Component
+	conducts := func(other grid.SwitchIndex, _ grid.SegmentIndex) bool { return view.IsClosed(other) }
 	for side, segment := range device.Segments {
-		sides[side] = c.walker.WalkClosed(view.IsClosed, segment)
+		sides[side] = c.walker.WalkRadial(topology.MaxMeshedCount, conducts, segment) // Any loop refuses the close.
 		if c.model.Segments[segment].Source != grid.None {
 			sides[side].Breakers = []grid.SwitchIndex{sw}
 		}

@@ -244,7 +244,7 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 		}
 	}()
 	for _, loop := range f.loops {
-		if loop.feeders[0] == feeder || loop.feeders[1] == feeder {
+		if loop.feeders[0] == feeder || loop.feeders[1] == feeder || f.isTruncated {
 			return Assessment{Violation: c.describeExcess(measurement{element: element{Loop, int32(loop.index)}})}
 		}
 	}

@@ -51,6 +51,8 @@ type flow struct {
 	source *grid.Source
 	nodes  []node
 	loops  []closedLoop
+	// isTruncated means that the tree ends early, since it has reached more than maxJoinedFeederCount other feeders.
+	isTruncated bool
 	// collapsed lists the feeders that have no solution. See replaceCollapsed.
 	collapsed []grid.FeederIndex
 
@@ -70,6 +72,10 @@ type flow struct {
 	prefetcher   prefetcher
 }
 
+// maxJoinedFeederCount bounds the breakers of other sources that one tree reaches. Through the ties in doubt after an
+// unproved election, it would span the utility.
+const maxJoinedFeederCount = 16
+
 // buildTree collects the buses that closed switches join to the scope's source.
 func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool, getScale func(grid.SegmentIndex) float64, in scope) {
 	source := &model.Sources[in.source]
@@ -84,6 +90,7 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 
 	// Until a node is visited, its ownP holds its segment's load scale.
 	root.ownP = getScale(source.Segment)
+	joinedFeederCount := 0
 	for i := int32(0); int(i) < len(f.nodes); i++ {
 		f.prefetcher.prefetchAhead(model, f.nodes, int(i))
 		n := &f.nodes[i]
@@ -113,7 +120,8 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 			if feeder == grid.None {
 				childFeeder = sw.Heads
 			}
-			if branch == incoming || (in.feeder != grid.None && childFeeder != in.feeder) || !isClosed(index) {
+			if branch == incoming || (in.feeder != grid.None && childFeeder != in.feeder) ||
+				joinedFeederCount > maxJoinedFeederCount || !isClosed(index) {
 				continue
 			}
 			across := sw.Across(segment)
@@ -121,6 +129,7 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 				f.loops = append(f.loops, closedLoop{index, [2]grid.FeederIndex{childFeeder, f.nodes[other].feeder}})
 			} else if model.Segments[across].Source != grid.None {
 				f.loops = append(f.loops, closedLoop{index, [2]grid.FeederIndex{childFeeder, childFeeder}})
+				joinedFeederCount++
 			} else {
 				f.appendNode(i, sw.Buses[0]+sw.Buses[1]-busIndex, across, childFeeder, branch, sw.RatingA).ownP = getScale(across)
 				f.markReached(int32(len(f.nodes) - 1))
@@ -129,7 +138,7 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 	}
 	f.nodes[0].ownP += source.NoLoadKW / 1000
 	f.nodes[0].lowP = f.nodes[0].ownP
-	f.work = len(f.nodes)
+	f.work, f.isTruncated = len(f.nodes), joinedFeederCount > maxJoinedFeederCount
 }
 
 // widenLoads makes the worst case cover every scale of each segment from lowestScale up to the one in the tree.

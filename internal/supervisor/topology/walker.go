@@ -76,6 +76,9 @@ func (w *Walker) WalkAtMost(maxCount int, conducts func(grid.SwitchIndex, grid.S
 	return component, len(component.Segments) <= maxCount
 }
 
+// MaxMeshedCount is the usual maxCount of WalkRadial. With every tie in doubt, a component spans the utility.
+const MaxMeshedCount = 256
+
 // WalkRadial is Walk, but stops after more than maxCount segments if it has found a loop or a second source by then.
 func (w *Walker) WalkRadial(
 	maxCount int, conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex,

@@ -47,7 +47,10 @@ func (b *Blocker) RecordStatus(sw grid.SwitchIndex) {
 // Step releases the commands that are due.
 func (b *Blocker) Step() {
 	b.endVerificationWait()
-	b.DueBlockPaths.RunDue(b.Now, nil, b.followPaths)
+	if b.DueBlockPaths.GetDeadline() <= b.Now {
+		b.endLoopBlocks()
+		b.DueBlockPaths.RunDue(b.Now, nil, b.followPaths)
+	}
 	b.batteryTimers.RunDue(b.Now, nil, b.followBattery)
 	b.planTimers.RunDue(b.Now, nil, b.endPlanBlocks)
 	b.refusals.RunDue(b.Now, nil, func(sw grid.SwitchIndex) { b.dueSwitches.Schedule(sw, b.Now) })

@@ -12,24 +12,31 @@ import (
 // loopHolderID holds those blocks. No tag or plan has that id.
 const loopHolderID = batteryHolderID - 1
 
-// followLoops has the blocks of the loops follow a change of the position of sw.
-func (b *Blocker) followLoops(sw grid.SwitchIndex) {
-	conducts := func(other grid.SwitchIndex) bool { return b.Draft.IsClosed(other) || b.Draft.MayReclose(other) }
-	isInLoop := func(other grid.SwitchIndex) bool {
-		return b.Model.Switches[other].HasReclosing() && conducts(other) &&
-			len(b.FindInterruptedWith(other, conducts)) == 0
-	}
+func (b *Blocker) conductsLoop(sw grid.SwitchIndex) bool {
+	return b.Draft.IsClosed(sw) || b.Draft.MayReclose(sw)
+}
+
+func (b *Blocker) isRecloserInLoop(sw grid.SwitchIndex) bool {
+	return b.Model.Switches[sw].HasReclosing() && b.conductsLoop(sw) && len(b.FindInterruptedWith(sw, b.conductsLoop)) == 0
+}
+
+// endLoopBlocks ends the blocks of the loops that have been opened.
+func (b *Blocker) endLoopBlocks() {
 	for _, held := range slices.Clone(b.switchesByHolder[loopHolderID]) {
-		if !isInLoop(held) {
+		if !b.isRecloserInLoop(held) {
 			b.removeHolder(held, loopHolderID)
 		}
 	}
+}
+
+// followLoops has the loops blocked that a change of the position of sw may have closed.
+func (b *Blocker) followLoops(sw grid.SwitchIndex) {
 	if !b.Draft.BordersLoopFeeder(sw) {
 		return
 	}
-	for _, segment := range b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments {
+	for _, segment := range b.Walker.WalkClosed(b.conductsLoop, b.Model.Switches[sw].Segments[:]...).Segments {
 		for _, other := range b.Model.Segments[segment].Switches {
-			if isInLoop(other) {
+			if b.isRecloserInLoop(other) {
 				b.addHolder(other, loopHolderID)
 			}
 		}

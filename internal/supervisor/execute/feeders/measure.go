@@ -20,8 +20,6 @@ const (
 	meterSettleTime = time.Second
 	// pollTimeout is how long a measurement waits for the currents that it has requested.
 	pollTimeout = 1500 * time.Millisecond
-	// maxMeshedCount bounds the walk of a feeder that is not radial. With every tie in doubt, it would span the utility.
-	maxMeshedCount = 256
 )
 
 // measurement is the progress of measuring one feeder in this term.
@@ -129,7 +127,7 @@ func (r *Reviewer) walkFeeder(feeder grid.FeederIndex, conducts func(grid.Switch
 	if !r.Draft.IsClosed(breaker) {
 		return live
 	}
-	live.Component = r.Walker.WalkRadial(maxMeshedCount,
+	live.Component = r.Walker.WalkRadial(topology.MaxMeshedCount,
 		func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return conducts(sw) }, r.Model.Switches[breaker].Segments[:]...)
 	live.Parents[0] = breaker
 	for _, segment := range live.Segments {

@@ -66,8 +66,9 @@ func (t *Term) FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex {
 
 // FindInterruptedWith is FindInterrupted with the positions of isClosed.
 func (t *Term) FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex {
+	conducts := func(other grid.SwitchIndex, _ grid.SegmentIndex) bool { return other != sw && isClosed(other) }
 	for _, segment := range t.Model.Switches[sw].Segments {
-		side := t.Walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }, segment)
+		side := t.Walker.WalkToSource(conducts, segment)
 		if !side.IsSupplied() && len(side.Segments) > 0 {
 			return side.Segments
 		}
