@@ -105,6 +105,9 @@ func (v presentView) getTargetAmps(sw grid.SwitchIndex, modelAmps float64) float
 
 // isExceeded reports that one of meters, which feeder supplies, has more current than the view gives it.
 func (v presentView) isExceeded(feeder grid.FeederIndex, meters []grid.SwitchIndex) bool {
+	if len(meters) == 0 {
+		return false
+	}
 	result := v.solveFeeder(feeder)
 	return slices.ContainsFunc(meters, func(sw grid.SwitchIndex) bool {
 		amps := getAmps(result, sw)
@@ -117,6 +120,9 @@ func (v presentView) isExceeded(feeder grid.FeederIndex, meters []grid.SwitchInd
 func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, meters []grid.SwitchIndex) {
 	for _, segment := range tree.Segments {
 		v.fitted[segment] = max(v.LoadScale(segment), minFittedScale)
+	}
+	if len(meters) == 0 {
+		return
 	}
 	if breaker := tree.Parents[0]; slices.Contains(meters, breaker) && v.solveFeeder(feeder) == nil {
 		v.fitSegments(feeder, breaker, tree.Segments, nil)
@@ -161,6 +167,9 @@ func (v presentView) fitCommonFactor(feeder grid.FeederIndex, segments []grid.Se
 		// minNoLoadShare is the share of a current that must remain with no load.
 		minNoLoadShare = 0.25
 	)
+	if len(meters) == 1 {
+		return
+	}
 	applyFactor, highest := v.newScaler(feeder, segments), 0.0
 	for _, segment := range segments {
 		highest = max(highest, v.fitted[segment])
@@ -174,7 +183,7 @@ func (v presentView) fitCommonFactor(feeder grid.FeederIndex, segments []grid.Se
 		return sum
 	}
 	unloaded, best := applyFactor(0), 1.0
-	if len(meters) > 1 && slices.ContainsFunc(meters, func(sw grid.SwitchIndex) bool {
+	if slices.ContainsFunc(meters, func(sw grid.SwitchIndex) bool {
 		sides := v.Model.Switches[sw].Segments
 		return (slices.Contains(segments, sides[grid.From]) || slices.Contains(segments, sides[grid.To])) &&
 			getAmps(unloaded, sw) > minNoLoadShare*float64(v.Links.Link(sw).Status.CurrentA)

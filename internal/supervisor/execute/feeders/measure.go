@@ -366,7 +366,6 @@ func (r *Reviewer) estimateLoads(live liveFeeder, scales map[grid.SegmentIndex]f
 	m := &r.measurements[live.feeder]
 	if m.fitted == nil {
 		meters, view := r.listMeters(live, live.settledAt)
-		view.isCappedByMeters = true
 		for _, segment := range live.Segments {
 			if r.Draft.IsDead(segment) {
 				view.fitted[segment] = 0
@@ -374,7 +373,7 @@ func (r *Reviewer) estimateLoads(live liveFeeder, scales map[grid.SegmentIndex]f
 				view.fitted[segment] = view.LoadScale(segment) / view.GetColdFactor(segment)
 			}
 		}
-		view.fitLoads(live.feeder, live.Component, meters)
+		view.fitCappedLoads(live, meters)
 		m.fitted = view.fitted
 	}
 	maps.Copy(scales, m.fitted)

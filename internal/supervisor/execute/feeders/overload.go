@@ -3,6 +3,7 @@ package feeders
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -15,7 +16,7 @@ import (
 func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 	r.Counters["feeder_reviewed"]++
 	switch live := r.findLiveFeeder(feeder); {
-	case len(live.Segments) == 0:
+	case len(live.Segments) == 0 || r.Draft.IsSourceLost(r.Model.Feeders[feeder].Source) && r.isDead(live):
 		r.measurements[feeder].hasScale, r.measurements[feeder].hasDemand, r.system.isDue = false, false, true
 		r.logOverload(feeder, nil, false)
 	case !live.isRadial():
@@ -27,6 +28,11 @@ func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 	case r.measureLoad(live):
 		r.checkLimits(live)
 	}
+}
+
+// isDead reports that no segment of live has supply. Its return changes the currents, which starts a review.
+func (r *Reviewer) isDead(live liveFeeder) bool {
+	return !slices.ContainsFunc(live.Segments, func(segment grid.SegmentIndex) bool { return !r.Draft.IsDead(segment) })
 }
 
 // checkBreakerCurrent compares the breaker's current with the feeder's rating, which needs no load flow and so no radial feeder.

@@ -38,10 +38,13 @@ func (r *Reviewer) checkSwitchingFeeder(live liveFeeder) {
 	}
 	view := r.newPresentView(r.Now)
 	view.isReadBack = true
-	isMeasured := r.fitSwitchingFeeder(view, live.feeder)
+	readBack, meters := r.readSwitchingFeeder(view, live.feeder)
+	isMeasured := slices.Contains(meters, live.Parents[0])
 	var violations []limits.Violation
-	if !r.isFarFromLimits(view, view, live.feeder) {
-		violations = r.Limits.ListViolations(view, live.feeder)
+	if view.isExceeded(live.feeder, meters) || !r.isFarFromLimits(view, view, live.feeder) {
+		if view.fitCappedLoads(readBack, meters); !r.isFarFromLimits(view, view, live.feeder) {
+			violations = r.Limits.ListViolations(view, live.feeder)
+		}
 	}
 	if sharing := r.listSharingFeeders(live.feeder); len(violations) > 0 && len(sharing) > 1 {
 		// So far the other feeders have counted at the forecast.
@@ -67,12 +70,12 @@ func (r *Reviewer) hasExcessLoad(feeder grid.FeederIndex) bool {
 	})
 }
 
-// fitSwitchingFeeder sets view.fitted for the segments that feeder supplies by the positions read back. It
-// reports whether the breaker has sampled its current since the last move. If not, the expected load applies.
-func (r *Reviewer) fitSwitchingFeeder(view presentView, feeder grid.FeederIndex) (isMeasured bool) {
+// readSwitchingFeeder returns what feeder supplies by the positions read back, unless that is not radial, and its
+// meters that have sampled their current since the last move. It sets view.fitted for the dead segments.
+func (r *Reviewer) readSwitchingFeeder(view presentView, feeder grid.FeederIndex) (liveFeeder, []grid.SwitchIndex) {
 	live, movedAt := r.walkFeeder(feeder, r.Draft.IsClosed), time.Duration(0)
 	if !live.isRadial() {
-		return false
+		return liveFeeder{}, nil
 	}
 	for _, segment := range live.Segments {
 		for _, sw := range r.Model.Segments[segment].Switches {
@@ -82,13 +85,16 @@ func (r *Reviewer) fitSwitchingFeeder(view presentView, feeder grid.FeederIndex)
 			view.fitted[segment] = 0
 		}
 	}
-	meters := slices.DeleteFunc(
+	return live, slices.DeleteFunc(
 		slices.Clone(live.Parents),
 		func(sw grid.SwitchIndex) bool { return !r.hasSample(sw, movedAt) },
 	)
-	view.isCappedByMeters = true
-	view.fitLoads(feeder, live.Component, meters)
-	return slices.Contains(meters, live.Parents[0])
+}
+
+// fitCappedLoads is fitLoads with no current above that of a meter.
+func (v presentView) fitCappedLoads(live liveFeeder, meters []grid.SwitchIndex) {
+	v.isCappedByMeters = true
+	v.fitLoads(live.feeder, live.Component, meters)
 }
 
 // listSharedViolations returns the limits of feeder that the load of view breaks, together with that of
@@ -103,7 +109,9 @@ func (r *Reviewer) listSharedViolations(
 			for _, segment := range live.Segments {
 				delete(view.fitted, segment)
 			}
-			isMeasured = r.fitSwitchingFeeder(view, other) && isMeasured
+			readBack, meters := r.readSwitchingFeeder(view, other)
+			view.fitCappedLoads(readBack, meters)
+			isMeasured = isMeasured && slices.Contains(meters, live.Parents[0])
 		}
 	}
 	return r.Limits.ListViolations(view, feeder), isMeasured
