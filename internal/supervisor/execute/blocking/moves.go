@@ -33,6 +33,18 @@ func (b *Blocker) RequireBlocksForMove(
 	return areConfirmed, nil
 }
 
+// ListAwaitedBlocks returns the switches whose blocks the move of sw by the plan with planID has requested, and whose
+// confirmation is still to be expected.
+func (b *Blocker) ListAwaitedBlocks(planID uint64, sw grid.SwitchIndex) (awaited []grid.SwitchIndex) {
+	for _, block := range b.moveBlocks[planID] {
+		if block.moved == sw && !b.Draft.Switch(block.recloser).RecloseBlock.GetConfirmed() &&
+			!b.IsUnblockable(block.recloser) {
+			awaited = append(awaited, block.recloser)
+		}
+	}
+	return awaited
+}
+
 // extendBlock keeps a block until a move that settles after settleDelay can cause no further trip.
 func (b *Blocker) extendBlock(planID uint64, moved, recloser grid.SwitchIndex, settleDelay time.Duration) {
 	blocks, end := b.moveBlocks[planID], b.Now+settleDelay+b.Settings.GetMaxTripTime()

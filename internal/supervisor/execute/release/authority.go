@@ -74,6 +74,9 @@ func checkSegmentModes(draft *state.Draft, segments []grid.SegmentIndex, authori
 // CheckSwitchModes returns an error unless a step with that authority may move sw. A mode binds every feeder that carries the
 // load which the move changes. A supply-only feeder may pick up the load of others, and hand it back in a return to normal.
 func (r *Releaser) CheckSwitchModes(sw grid.SwitchIndex, closing bool, authority Authority) error {
+	if r.Draft.IsAllAutomatic() {
+		return nil
+	}
 	modes, changesLoad := r.Draft.AppendSwitchModes(nil, sw), closing || !r.IsDeadSwitch(sw)
 	if changesLoad {
 		modes = append(modes, r.ListSupplyModes(sw)...)

@@ -153,6 +153,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if r.pacer.isPaced(r.Model, sw, r.Now) {
 		return errPaced
 	}
+	if r.awaitsBlocks(active, sw) {
+		return errAwaitingStatus
+	}
 	energized, err := r.checkClose(e, sw, getAuthority(active, step))
 	if err != nil {
 		return err
