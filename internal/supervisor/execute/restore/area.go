@@ -49,10 +49,10 @@ func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex
 
 // mayNeedRetest reports a dead segment that holds no known fault, and has an open switch with no line test.
 func (r *Restorer) mayNeedRetest(segment grid.SegmentIndex) bool {
-	return r.Draft.IsDead(segment) && !r.Draft.HoldsKnownFault(segment) &&
-		slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+	return r.Draft.IsDead(segment) &&
+		slices.ContainsFunc(r.Draft.Laterals.ListOuterSwitches(r.Model, segment), func(sw grid.SwitchIndex) bool {
 			return r.Model.Switches[sw].Remote && !r.Draft.IsClosed(sw) && !r.MayTestLine(sw)
-		})
+		}) && !r.Draft.HoldsKnownFault(segment)
 }
 
 // listSharedSuspects returns the segments outside area that may need a retest for the same failed test as one in it.
@@ -60,8 +60,11 @@ func (r *Restorer) mayNeedRetest(segment grid.SegmentIndex) bool {
 func (r *Restorer) listSharedSuspects(area []grid.SegmentIndex) (shared []grid.SegmentIndex) {
 	var seen []uint64
 	for _, segment := range area {
+		if !r.mayNeedRetest(segment) {
+			continue
+		}
 		for _, test := range r.Draft.FailedTestsOf(segment) {
-			if slices.Contains(seen, test.Id) || !r.mayNeedRetest(segment) {
+			if slices.Contains(seen, test.Id) {
 				continue
 			}
 			seen = append(seen, test.Id)

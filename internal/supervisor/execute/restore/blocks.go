@@ -13,9 +13,9 @@ func (v *planView) findUnblockable(segment grid.SegmentIndex) grid.SwitchIndex {
 	if !v.HasReclosing() {
 		return grid.None
 	}
-	switches := v.Model.Segments[segment].Switches
+	switches := v.listOuterSwitches(segment)
 	index := slices.IndexFunc(switches, func(sw grid.SwitchIndex) bool {
-		return v.Draft.MayBeClosed(sw) && v.IsDeadSwitch(sw) && v.releaser.Blocker.IsUnblockable(sw)
+		return v.releaser.Blocker.IsUnblockable(sw) && v.Draft.MayBeClosed(sw) && v.IsDeadSwitch(sw)
 	})
 	if index < 0 {
 		return grid.None

@@ -25,12 +25,16 @@ func (v *planView) findBackupSources() (sources []grid.SourceIndex) {
 }
 
 // addCompetitors notes that the healthy segments of area, which is sorted, have a use for the capacity of the sources.
+// An ordinary lateral is restored only with its anchor, which stands for it.
 func (r *Restorer) addCompetitors(sources []grid.SourceIndex, area []grid.SegmentIndex) {
 	hasNoUse := func(segment grid.SegmentIndex) bool {
-		return !r.Draft.IsDead(segment) || r.Draft.HoldsKnownFault(segment)
+		return !r.Draft.IsDead(segment) || r.Draft.Laterals.Contains(segment) || r.Draft.HoldsKnownFault(segment)
 	}
 	healthy := slices.DeleteFunc(slices.Clone(area), hasNoUse)
 	for _, source := range sources {
+		if len(healthy) > 0 && len(subtractSorted(healthy, r.competitors[source])) == 0 {
+			continue
+		}
 		// The lists are sorted and never changed, so that sources can share one.
 		others := slices.DeleteFunc(subtractSorted(r.competitors[source], area), hasNoUse)
 		if r.competitors[source] = healthy; len(others) > 0 {

@@ -44,7 +44,7 @@ func (d *decision) chooseSteps() {
 	}
 	d.divideFailedSets()
 	// What can be restored without an approval does not wait for one.
-	mayNeedApproval := slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder)
+	mayNeedApproval := !d.Draft.IsAllAutomatic() && slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder)
 	d.isAutomaticOnly, d.keepsStuckClosed = true, true
 	result := d.addPickups(d.planInDeadTimes)
 	d.cutUnsettled()
@@ -72,7 +72,7 @@ func (d *decision) addPickups(makePlan func() plan.Result) plan.Result {
 func (v *planView) preferNormalCloses(makePlan func() plan.Result) plan.Result {
 	result := makePlan()
 	if !slices.ContainsFunc(v.area, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(v.Model.Segments[segment].Switches, v.Draft.IsReturning)
+		return slices.ContainsFunc(v.listOuterSwitches(segment), v.Draft.IsReturning)
 	}) || !slices.ContainsFunc(result.Steps, func(step plan.Step) bool { return step.Close && !v.releaser.IsNormalClose(step.Switch) }) {
 		return result
 	}

@@ -35,7 +35,7 @@ func (v *planView) listRefusingMarks() (marks []grid.SwitchIndex) {
 		return nil
 	}
 	for _, segment := range v.area {
-		for _, sw := range v.Model.Segments[segment].Switches {
+		for _, sw := range v.listOuterSwitches(segment) {
 			if mark := v.releaser.FindRefusingMark(sw); mark != grid.None {
 				marks = append(marks, mark)
 			}

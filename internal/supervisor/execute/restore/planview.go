@@ -130,6 +130,11 @@ func (v *planView) contains(segment grid.SegmentIndex) bool {
 	return isInArea
 }
 
+// listOuterSwitches returns the switches of segment outside the ordinary laterals. Only those can have a controller.
+func (v *planView) listOuterSwitches(segment grid.SegmentIndex) []grid.SwitchIndex {
+	return v.Draft.Laterals.ListOuterSwitches(v.Model, segment)
+}
+
 // joinsDead reports that sw counts as closed, and leads to the dead segment far. It excludes the unverified switches
 // at which state.ListOutageSegments has ended the area, since those may join the whole utility.
 func (v *planView) joinsDead(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
@@ -154,7 +159,9 @@ func (v *planView) isUnsettled(segment grid.SegmentIndex) bool {
 // markUntestedSections sets bordersUntestedSwitch.
 func (v *planView) markUntestedSections() {
 	seeds := slices.DeleteFunc(slices.Clone(v.area), func(segment grid.SegmentIndex) bool {
-		return !slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return v.Model.Switches[sw].Remote && !v.Links.HasLineTest(sw) })
+		return !slices.ContainsFunc(v.listOuterSwitches(segment), func(sw grid.SwitchIndex) bool {
+			return v.Model.Switches[sw].Remote && !v.Links.HasLineTest(sw)
+		})
 	})
 	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return v.Draft.IsClosed(sw) && v.Draft.IsDead(far)

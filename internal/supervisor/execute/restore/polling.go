@@ -57,7 +57,7 @@ func (d *decision) choosePolls() time.Duration {
 		for _, sw := range d.listUncheckedWitnesses(segment) {
 			d.addPoll(sw, 0, false)
 		}
-		for _, sw := range d.Model.Segments[segment].Switches {
+		for _, sw := range d.listOuterSwitches(segment) {
 			wakeIfLater(d.releaser.GetRetryPauseEnd(sw))
 			wakeIfLater(d.releaser.GetRetryTime(sw))
 			switch isNeeded := d.Draft.MayBeClosed(sw) || !d.segments[index].holdsFault; {

@@ -204,23 +204,24 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.wakeArea(d.area)
 		return
 	}
-	r.ShareEstimate(d.area, d.estimate)
+	if slices.ContainsFunc(d.steps, func(step plan.Step) bool { return step.Close }) {
+		r.ShareEstimate(d.area, d.estimate)
+	}
 	r.recordFaultEffects(d)
 	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	r.probeFaults(d)
-	reviewLevel := d.getReviewLevel()
-	d.wakeAt = min(d.wakeAt, r.sendPolls(d, reviewLevel))
+	d.wakeAt = min(d.wakeAt, r.sendPolls(d))
 	if d.transfer != nil {
 		r.startTransfer(d)
 	}
 	if d.isLimited || len(d.steps) > 0 {
 		r.addCompetitors(d.backups, d.area)
 	}
-	if !slices.ContainsFunc(d.area, d.mayChangeByItself) {
+	if !d.needsReview {
 		return
 	}
-	if reviewAt := r.scheduleReview(d, reviewLevel); d.wakeAt < reviewAt {
+	if reviewAt := r.scheduleReview(d); d.wakeAt < reviewAt {
 		for _, segment := range d.area { // Any of them may be restored before then.
 			r.DueAreas.Schedule(segment, d.wakeAt)
 		}

@@ -19,7 +19,7 @@ const (
 func (v *planView) findReturnDeadline() time.Duration {
 	var returnTimes []time.Duration
 	for _, segment := range v.area {
-		for _, sw := range v.Model.Segments[segment].Switches {
+		for _, sw := range v.listOuterSwitches(segment) {
 			if at := v.Contacts.GetSilentSince(sw); v.Model.Switches[sw].Segments[grid.To] == segment && !v.Contacts.IsSilent(sw) && at > v.Now-returnWindow {
 				returnTimes = append(returnTimes, at)
 			}

@@ -63,8 +63,8 @@ func (v *planView) bordersSupply(segment grid.SegmentIndex) bool {
 
 // sendPolls requests the statuses that d needs, and returns when its area is to be planned again without them, or
 // term.NoDeadline. Above level 0 it polls once in each review interval, since each answer causes another decision.
-func (r *Restorer) sendPolls(d *decision, reviewLevel int) time.Duration {
-	mark := &r.marks[d.area[0]]
+func (r *Restorer) sendPolls(d *decision) time.Duration {
+	mark, reviewLevel := &r.marks[d.area[0]], d.getReviewLevel()
 	if reviewLevel > maxSuppliedReviewLevel && slices.ContainsFunc(d.area, d.bordersSupply) {
 		reviewLevel = maxSuppliedReviewLevel
 	}
@@ -81,22 +81,36 @@ func (r *Restorer) sendPolls(d *decision, reviewLevel int) time.Duration {
 	return max(d.answersDueAt, r.Now+r.GetUnchangedTime(d.area)/answerAgeDivisor)
 }
 
-// scheduleReview returns when the next timed review of the area of d is due, or term.NoDeadline.
-func (r *Restorer) scheduleReview(d *decision, level int) time.Duration {
+// prepareReview chooses what has the area of d reviewed next. It changes only d.
+func (r *Restorer) prepareReview(d *decision) {
+	if d.needsReview = slices.ContainsFunc(d.area, d.mayChangeByItself); !d.needsReview {
+		return
+	}
+	level := d.getReviewLevel()
 	if level > maxSuppliedReviewLevel && slices.ContainsFunc(d.area, d.bordersSupply) {
 		// A step may stall, and the load that counts toward the utility's allowance may fall anywhere.
 		if d.approvalFrom > 0 || d.transfer != nil && len(d.transfer.Steps) > 0 || r.Draft.HasUtilityAllowance() {
 			level = maxSuppliedReviewLevel
 		} else {
-			r.watchSources(d)
+			r.chooseWatchedSources(d)
 		}
 	}
-	if level = max(level, d.getMinReviewLevel()); level == lastReviewLevel {
+	d.reviewLevel = max(level, d.getMinReviewLevel())
+}
+
+// scheduleReview returns when the next timed review of the area of d is due, or term.NoDeadline.
+func (r *Restorer) scheduleReview(d *decision) time.Duration {
+	next := review{round: r.marks[d.area[0]].round, segments: d.area}
+	for _, source := range d.watchedSources {
+		others := slices.DeleteFunc(r.watchers[source], func(other review) bool { return !r.trimReview(&other) })
+		r.watchers[source] = append(others, next)
+	}
+	if d.reviewLevel == lastReviewLevel {
 		return term.NoDeadline
 	}
-	dueAt := r.Now + reviewInterval<<level
-	r.reviews[level] = append(r.reviews[level], review{dueAt, r.marks[d.area[0]].round, d.area})
-	return dueAt
+	next.dueAt = r.Now + reviewInterval<<d.reviewLevel
+	r.reviews[d.reviewLevel] = append(r.reviews[d.reviewLevel], next)
+	return next.dueAt
 }
 
 // findFirstReview returns the review whose first segment is due next, or nil.

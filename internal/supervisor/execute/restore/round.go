@@ -65,6 +65,11 @@ type preparation struct {
 	transfer     *transferChoice
 	// isSearchDeferred means that an overload has kept the search for a transfer from being made.
 	isSearchDeferred bool
+	// needsReview means that time alone may change the decision. The next timed review is then at reviewLevel.
+	needsReview bool
+	reviewLevel int
+	// watchedSources are those under which a change has the area reviewed.
+	watchedSources []grid.SourceIndex
 }
 
 // decideAreas returns the decisions of a round, in the order of its areas.
@@ -79,6 +84,7 @@ func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 		if d.isContested = mayJoin && reader.findJointArea(d) != nil; !d.isContested && !d.survey.ChangesInputs() {
 			d.proposals, d.wakeAt = d.listProposals(), d.choosePolls()
 			d.transfer = reader.chooseTransfer(d)
+			reader.prepareReview(d)
 		}
 		decisions[task] = d
 	})

@@ -50,7 +50,7 @@ func (v *planView) displacesProposal(steps []plan.Step) bool {
 // listStuckSwitches returns those around the area, with the open ones whose controller's disk has failed, in the order of their last attempts.
 func (v *planView) listStuckSwitches() (stuck []grid.SwitchIndex) {
 	for _, segment := range v.area {
-		for _, sw := range v.Model.Segments[segment].Switches {
+		for _, sw := range v.listOuterSwitches(segment) {
 			if v.Draft.HasDefect(sw, !v.Draft.IsClosed(sw)) && !slices.Contains(stuck, sw) {
 				stuck = append(stuck, sw)
 			}

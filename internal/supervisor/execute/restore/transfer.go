@@ -152,6 +152,11 @@ func (r *Restorer) recordFaultEffects(d *decision) {
 	isEquivalent := func(a, b grid.SegmentIndex) bool {
 		return r.Model.Segments[a].Feeder == r.Model.Segments[b].Feeder && getIncident(a) == getIncident(b)
 	}
+	feeder := r.Model.Segments[d.area[0]].Feeder
+	if !slices.ContainsFunc(d.segments, func(s segmentView) bool { return s.holdsFault }) ||
+		!slices.ContainsFunc(d.area, func(other grid.SegmentIndex) bool { return r.Model.Segments[other].Feeder != feeder }) {
+		return
+	}
 	faults := slices.DeleteFunc(slices.Clone(d.area), func(segment grid.SegmentIndex) bool {
 		return !d.getSegment(segment).holdsFault
 	})

@@ -11,9 +11,9 @@ import (
 // A change outside an area can permit a close into it: on its supply paths, or in the load of its backups. So an area
 // beside a live segment watches the sources around it, and any change under one of them schedules a review.
 
-// watchSources has the area of d reviewed after the next change under a source that d may have read, and when the next
-// cold load there ends.
-func (r *Restorer) watchSources(d *decision) {
+// chooseWatchedSources has the area of d reviewed after the next change under a source that d may have read, and when
+// the next cold load there ends.
+func (r *Restorer) chooseWatchedSources(d *decision) {
 	suppliers := d.findBackupSources()
 	if d.isLimited { // A transfer can move load to the neighbours of a backup.
 		for _, source := range d.backups {
@@ -33,9 +33,8 @@ func (r *Restorer) watchSources(d *decision) {
 		sources = r.appendAdjacentSources(sources, segment)
 	}
 	coldLoadEnd := term.NoDeadline
+	d.watchedSources = sources
 	for _, source := range sources {
-		others := slices.DeleteFunc(r.watchers[source], func(other review) bool { return !r.trimReview(&other) })
-		r.watchers[source] = append(others, review{round: r.marks[d.area[0]].round, segments: d.area})
 		for _, feeder := range r.Model.Sources[source].Feeders {
 			coldLoadEnd = min(coldLoadEnd, r.FindColdLoadEnd(r.Model.Feeders[feeder].Segments))
 		}
@@ -45,7 +44,7 @@ func (r *Restorer) watchSources(d *decision) {
 	}
 }
 
-// listSupplied returns the segments that closed switches connect to source.
+// listSupplied returns the segments outside the ordinary laterals that closed switches connect to source.
 func (r *Restorer) listSupplied(source grid.SourceIndex) []grid.SegmentIndex {
 	bus := r.Model.Sources[source].Segment
 	var heads []grid.SegmentIndex // A walk does not pass through a source.
@@ -54,7 +53,9 @@ func (r *Restorer) listSupplied(source grid.SourceIndex) []grid.SegmentIndex {
 			heads = append(heads, r.Model.Switches[sw].Across(bus))
 		}
 	}
-	return r.Walker.WalkClosed(r.Draft.IsClosed, heads...).Segments
+	return r.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return !r.Draft.Laterals.Contains(far) && r.Draft.IsClosed(sw)
+	}, heads...).Segments
 }
 
 // appendNeighbourSources appends the normal and the present source of each segment that an open switch separates from
@@ -62,7 +63,7 @@ func (r *Restorer) listSupplied(source grid.SourceIndex) []grid.SegmentIndex {
 func (r *Restorer) appendNeighbourSources(sources []grid.SourceIndex, source grid.SourceIndex) []grid.SourceIndex {
 	for _, segment := range r.listSupplied(source) {
 		sources = r.appendAdjacentSources(sources, segment)
-		for _, sw := range r.Model.Segments[segment].Switches {
+		for _, sw := range r.Draft.Laterals.ListOuterSwitches(r.Model, segment) {
 			if far := r.Model.Switches[sw].Across(segment); !r.Draft.IsClosed(sw) && !r.Draft.IsDead(far) {
 				if present := r.FindSource(far); present != grid.None && !slices.Contains(sources, present) {
 					sources = append(sources, present)
