@@ -95,7 +95,7 @@ func (r *Restorer) wakeCompetitors() {
 		r.noteSource(source)
 		for _, segment := range r.competitors[source] {
 			if r.marks[segment].isLimited {
-				r.WakeSegment(segment)
+				r.RecheckSegment(segment)
 			}
 		}
 	}

@@ -126,7 +126,7 @@ func (r *Restorer) collectAreas() *round {
 			}
 		}
 	}
-	r.wakeArea(slices.DeleteFunc(overlapping, r.isClaimed))
+	r.recheckArea(slices.DeleteFunc(overlapping, r.isClaimed))
 	return current
 }
 
@@ -168,7 +168,7 @@ func (r *Restorer) reconcileAreas(current *round) {
 	joint := r.startRound()
 	for _, d := range contested {
 		if area := r.findJointArea(d); area == nil || !r.addArea(joint, area) {
-			r.wakeArea(slices.DeleteFunc(d.area, r.isClaimed))
+			r.recheckArea(slices.DeleteFunc(d.area, r.isClaimed))
 		}
 	}
 	r.applyDecisions(r.decideAreas(joint, false))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
@@ -18,6 +19,8 @@ const (
 	maxSuppliedReviewLevel = 3
 	// An area at lastReviewLevel has no further timed review.
 	lastReviewLevel = 7
+	// An area beside no supply depends only on its own switches, so its reviews back off this many times as fast.
+	unsuppliedBackoffFactor = 4
 	// An area waits for answers that wake none for at least 1/answerAgeDivisor of the time since its last change.
 	answerAgeDivisor = 4
 	// A review may always wait for 1/outageAgeDivisor of the age of the area's latest outage.
@@ -32,25 +35,53 @@ type review struct {
 	segments []grid.SegmentIndex
 }
 
-// getReviewLevel returns how often reviewInterval is doubled for the area of d.
-func (d *decision) getReviewLevel() (level int) {
-	for backoff := d.GetBackoff(d.area); level < lastReviewLevel && reviewInterval<<(level+1) <= backoff; {
+// getLevel returns how often reviewInterval can be doubled within backoff, up to lastReviewLevel.
+func getLevel(backoff time.Duration) (level int) {
+	for level < lastReviewLevel && reviewInterval<<(level+1) <= backoff {
 		level++
 	}
 	return level
 }
 
+// getReviewLevel returns how often reviewInterval is doubled for the area of d. Only one that awaits a timeout keeps
+// the shortest interval for a while.
+func (d *decision) getReviewLevel() int {
+	switch {
+	case d.mayAwaitTimeout():
+		return getLevel(d.GetBackoff(d.area))
+	case slices.ContainsFunc(d.area, d.bordersSupply):
+		return getLevel(d.GetUnchangedTime(d.area))
+	}
+	return getLevel(d.GetUnchangedTime(d.area) * unsuppliedBackoffFactor)
+}
+
+// mayAwaitTimeout reports that a step, a reclosing sequence, a report or a refusal of the area of d is unresolved.
+// Each of those can end by time alone.
+func (d *decision) mayAwaitTimeout() bool {
+	if len(d.steps)+len(d.ownPlans)+len(d.survey.AwaitingLockout) > 0 ||
+		slices.ContainsFunc(d.polls, func(p poll) bool { return !d.Contacts.IsSilent(p.sw) }) ||
+		slices.ContainsFunc(d.failedSets, func(set *estimate.FailedSet) bool { return len(set.Awaited) > 0 }) {
+		return true
+	}
+	for index, segment := range d.area {
+		if s := &d.segments[index]; s.verdict == estimate.Pending || s.verdict == estimate.Provisional ||
+			s.awaitsEvidence || slices.ContainsFunc(d.listOuterSwitches(segment), func(sw grid.SwitchIndex) bool {
+			return d.Draft.IsInDoubt(sw) || d.Draft.IsReserved(sw) || d.releaser.GetRefusal(sw) != nil
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 // getMinReviewLevel returns the level below which no wake takes the reviews of an old outage. The retries of a stuck
 // switch would otherwise keep its area, and those that compete with it, at level 0 for days.
-func (d *decision) getMinReviewLevel() (level int) {
+func (d *decision) getMinReviewLevel() int {
 	age := term.NoDeadline
 	for _, segment := range d.area {
 		age = min(age, d.Draft.GetOutageAge(d.Draft.Segment(segment)))
 	}
-	for level < maxSuppliedReviewLevel && reviewInterval<<(level+1) <= age/outageAgeDivisor {
-		level++
-	}
-	return level
+	return min(getLevel(age/outageAgeDivisor), maxSuppliedReviewLevel)
 }
 
 // bordersSupply reports a segment with no known fault that a controller in contact separates from a live one.
@@ -64,7 +95,7 @@ func (v *planView) bordersSupply(segment grid.SegmentIndex) bool {
 // sendPolls requests the statuses that d needs, and returns when its area is to be planned again without them, or
 // term.NoDeadline. Above level 0 it polls once in each review interval, since each answer causes another decision.
 func (r *Restorer) sendPolls(d *decision) time.Duration {
-	mark, reviewLevel := &r.marks[d.area[0]], d.getReviewLevel()
+	mark, reviewLevel := &r.marks[d.area[0]], getLevel(d.GetBackoff(d.area))
 	if reviewLevel > maxSuppliedReviewLevel && slices.ContainsFunc(d.area, d.bordersSupply) {
 		reviewLevel = maxSuppliedReviewLevel
 	}

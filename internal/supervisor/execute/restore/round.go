@@ -120,7 +120,7 @@ func (r *Restorer) applyDecisions(decisions []*decision) {
 	for _, d := range decisions {
 		if r.isOutdated(d, usedSources) || !r.reserveUtilityLoad(d) {
 			r.Counters["decision_outdated"]++
-			r.wakeArea(d.area)
+			r.recheckArea(d.area)
 			continue
 		}
 		if d.reservesCapacity() {
@@ -135,5 +135,12 @@ func (r *Restorer) applyDecisions(decisions []*decision) {
 func (r *Restorer) wakeArea(area []grid.SegmentIndex) {
 	for _, segment := range area {
 		r.WakeSegment(segment)
+	}
+}
+
+// recheckArea has a decision made again that could not be applied.
+func (r *Restorer) recheckArea(area []grid.SegmentIndex) {
+	for _, segment := range area {
+		r.RecheckSegment(segment)
 	}
 }

@@ -35,6 +35,7 @@ type termServices interface {
 	MayTestLine(sw grid.SwitchIndex) bool
 	NewEstimate() *estimate.Estimate
 	NewLoadView(since time.Duration) term.LoadView
+	RecheckSegment(segment grid.SegmentIndex)
 	RefreshUtilityLoad(maxAge time.Duration)
 	RunByFeeder(seeds []grid.SegmentIndex, run func(own *term.Term, seedIndex int) []grid.SegmentIndex)
 	RunOnWorkers(taskCount int, run func(own *term.Term, task int))

@@ -54,10 +54,11 @@ type areaPace struct {
 // WakeSegment has the area of segment, if it is dead, planned again.
 func (t *Term) WakeSegment(segment grid.SegmentIndex) {
 	t.areas[segment].changedAt = t.Now
-	t.markStale(segment)
+	t.RecheckSegment(segment)
 }
 
-func (t *Term) markStale(segment grid.SegmentIndex) {
+// RecheckSegment is WakeSegment for a change outside the area. It does not reset GetBackoff.
+func (t *Term) RecheckSegment(segment grid.SegmentIndex) {
 	if t.Draft.IsDead(segment) {
 		t.areas[segment].isStale = true
 		t.DueAreas.Schedule(segment, max(t.Now, t.areas[segment].notBefore))
@@ -84,7 +85,7 @@ func (t *Term) WakeSwitch(sw grid.SwitchIndex) {
 func (t *Term) RecheckSwitch(sw grid.SwitchIndex) {
 	for _, segment := range t.Model.Switches[sw].Segments {
 		if pace := &t.areas[segment]; t.Now-max(pace.changedAt, pace.polledAt) < recheckWindow {
-			t.markStale(segment)
+			t.RecheckSegment(segment)
 		}
 	}
 	t.WakePlanOfSwitch(sw)
@@ -134,7 +135,7 @@ func (t *Term) WakeAllAreas() {
 	}
 	t.lastAllAreasWake = wake
 	for _, segment := range t.Draft.DeadSegments() {
-		t.markStale(segment)
+		t.RecheckSegment(segment)
 	}
 }
 
