@@ -65,8 +65,10 @@ type segmentMark struct {
 	isLimited bool
 	// polledAt is when polls were last sent for an area that began with the segment.
 	polledAt time.Duration
-	// transferSearchAt is the earliest time of the next search for a transfer.
-	transferSearchAt time.Duration
+	// transferSearchAt is the earliest time of the next search for a transfer, and failedSearchCount the number of
+	// searches in a row that have found none.
+	transferSearchAt  time.Duration
+	failedSearchCount uint8
 }
 
 // New returns the Restorer of a term.
@@ -214,6 +216,8 @@ func (r *Restorer) applyDecision(d *decision) {
 	d.wakeAt = min(d.wakeAt, r.sendPolls(d))
 	if d.transfer != nil {
 		r.startTransfer(d)
+	} else if !d.isLimited || slices.ContainsFunc(d.steps, d.isFirstAttempt) {
+		r.endSearchSeries(d.area)
 	}
 	if d.isLimited || len(d.steps) > 0 {
 		r.addCompetitors(d.backups, d.area)

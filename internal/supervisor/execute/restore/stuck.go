@@ -78,3 +78,8 @@ func (v *planView) retryStuckOpens(zone []grid.SegmentIndex) {
 		return true
 	}, zone...)
 }
+
+// isFirstAttempt reports a step that is no retry of a failed switch.
+func (v *planView) isFirstAttempt(step plan.Step) bool {
+	return v.releaser.GetRetryTime(step.Switch) == 0
+}

@@ -27,6 +27,14 @@ const (
 	maxTransferPauseDoublings = 6
 )
 
+// A search that finds no transfer uses its whole work limit, and each change near the area asks for another. So the
+// pause after it doubles from term.TransferInterval, up to maxSearchPauseDoublings times. The series ends if none is
+// needed for searchSeriesTimeout after a pause, and when the area gets a new step or lacks no capacity.
+const (
+	maxSearchPauseDoublings = 4
+	searchSeriesTimeout     = 30 * time.Second
+)
+
 // getPace returns the pace after count interruptions for one outage, of which freeCount need no pause before them.
 func (r *Restorer) getPace(count, freeCount int) transferPace {
 	if count < freeCount {
@@ -122,11 +130,36 @@ func (r *Restorer) startTransfer(d *decision) {
 			break
 		}
 	}
+	if next.count == result.earlierCount {
+		r.pauseSearches(d.area) // This writes nothing to the log.
+		return
+	}
 	for _, segment := range d.area {
-		// A search that found no transfer writes nothing to the log.
-		if r.marks[segment].transferSearchAt = r.Now + term.TransferInterval; next.count > result.earlierCount {
-			r.putPace(selectTransfers, segment, next)
+		r.marks[segment].transferSearchAt, r.marks[segment].failedSearchCount = r.Now+term.TransferInterval, 0
+		r.putPace(selectTransfers, segment, next)
+	}
+}
+
+// pauseSearches follows a search that has started no transfer for area.
+func (r *Restorer) pauseSearches(area []grid.SegmentIndex) {
+	count := uint8(maxSearchPauseDoublings)
+	for _, segment := range area {
+		if mark := &r.marks[segment]; r.Now > mark.transferSearchAt+searchSeriesTimeout {
+			count = 0
+		} else {
+			count = min(count, mark.failedSearchCount)
 		}
+	}
+	for _, segment := range area {
+		r.marks[segment].transferSearchAt, r.marks[segment].failedSearchCount = r.Now+term.TransferInterval<<count, count+1
+	}
+}
+
+// endSearchSeries follows a decision that changes what a transfer would have to make room for.
+func (r *Restorer) endSearchSeries(area []grid.SegmentIndex) {
+	for _, segment := range area {
+		mark := &r.marks[segment]
+		mark.transferSearchAt, mark.failedSearchCount = min(mark.transferSearchAt, r.Now+term.TransferInterval), 0
 	}
 }
 
