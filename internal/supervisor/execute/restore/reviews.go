@@ -126,6 +126,11 @@ func (r *Restorer) prepareReview(d *decision) {
 			r.chooseWatchedSources(d)
 		}
 	}
+	if d.isLimited && d.watchedSources == nil && level > 0 {
+		for _, source := range d.backups {
+			d.awaitColdLoadEnd(r.Walker.ListSuppliedSegments(r.Draft.IsClosed, r.Model.Sources[source].Segment))
+		}
+	}
 	d.reviewLevel = max(level, d.getMinReviewLevel())
 }
 

@@ -32,15 +32,18 @@ func (r *Restorer) chooseWatchedSources(d *decision) {
 	for _, segment := range d.area {
 		sources = r.appendAdjacentSources(sources, segment)
 	}
-	coldLoadEnd := term.NoDeadline
 	d.watchedSources = sources
 	for _, source := range sources {
 		for _, feeder := range r.Model.Sources[source].Feeders {
-			coldLoadEnd = min(coldLoadEnd, r.FindColdLoadEnd(r.Model.Feeders[feeder].Segments))
+			d.awaitColdLoadEnd(r.Model.Feeders[feeder].Segments)
 		}
 	}
-	if coldLoadEnd != term.NoDeadline {
-		d.wakeAt = min(d.wakeAt, coldLoadEnd+reviewInterval) // Those of one pickup end milliseconds apart.
+}
+
+// awaitColdLoadEnd has the area planned again when the next cold load of segments ends.
+func (d *decision) awaitColdLoadEnd(segments []grid.SegmentIndex) {
+	if end := d.FindColdLoadEnd(segments); end != term.NoDeadline {
+		d.wakeAt = min(d.wakeAt, end+reviewInterval/2) // Those of one pickup end milliseconds apart.
 	}
 }
 
