@@ -14,15 +14,22 @@ type allowance struct {
 	event *scenario.Event
 }
 
-// listAllowanceSources returns the sources whose load an allowance limits, or nil if source is not among them.
-func (d *runData) listAllowanceSources(event *scenario.Event, source grid.SourceIndex) (sources []grid.SourceIndex) {
-	if len(event.Sources) > 0 {
-		if d.model.SourceByID[event.Sources[0]] == source {
-			return []grid.SourceIndex{source}
-		}
-		return nil
+// sourceTable lists values by the source of their set_allowance event, in the order of their addition.
+// The list of each source includes the values of the events that name none.
+type sourceTable[T any] [][]T
+
+func (t sourceTable[T]) addValue(model *grid.Model, event *scenario.Event, value T) {
+	for _, source := range listAllowanceSources(model, event) {
+		t[source] = append(t[source], value)
 	}
-	for index := range grid.SourceIndex(len(d.model.Sources)) {
+}
+
+// listAllowanceSources returns the sources whose load an allowance limits.
+func listAllowanceSources(model *grid.Model, event *scenario.Event) (sources []grid.SourceIndex) {
+	if len(event.Sources) > 0 {
+		return []grid.SourceIndex{model.SourceByID[event.Sources[0]]}
+	}
+	for index := range grid.SourceIndex(len(model.Sources)) {
 		sources = append(sources, index)
 	}
 	return sources
@@ -52,9 +59,8 @@ func (r *replay) sumConnectedKW(sources []grid.SourceIndex, c *loadCase) (kw flo
 
 // checkAllowances forbids the commanded close e to leave more load connected than an allowance that preceded it.
 func (r *replay) checkAllowances(e *episode) {
-	for _, x := range r.timeline.operations.restrictions {
-		if x.event.Action == scenario.ActionSetAllowance &&
-			x.appliesTo(e.record.Epoch, e.record.CommandT, r.getCommandLifetime(e.root)) {
+	for _, x := range r.timeline.operations.acceptedAllowances[r.getSupplyingSource(e.segments[0])] {
+		if x.appliesTo(e.record.Epoch, e.record.CommandT, r.getCommandLifetime(e.root)) {
 			r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findExcess(e, x.event, v) })
 		}
 	}
@@ -74,7 +80,11 @@ func (r *replay) findExcess(e *episode, event *scenario.Event, v *variant) *haza
 func (r *replay) findExcessIn(
 	index grid.SwitchIndex, source grid.SourceIndex, event *scenario.Event, c loadCase,
 ) *hazard {
-	sources := slices.DeleteFunc(r.listAllowanceSources(event, source),
+	sources := listAllowanceSources(r.model, event)
+	if !slices.Contains(sources, source) {
+		return nil
+	}
+	sources = slices.DeleteFunc(sources,
 		func(index grid.SourceIndex) bool { return !r.segments[r.model.Sources[index].Segment].live })
 	for _, c.loadLevel = range []loadLevel{r.getPresentLevel(), {r.scenario.Load.PeakScaleFrom(r.now), true}} {
 		if kw, id := r.sumConnectedKW(sources, &c), r.model.Switches[index].ID; kw > *event.KW*(1+solverTolerance) {
@@ -87,11 +97,11 @@ func (r *replay) findExcessIn(
 
 // checkPathAllowances returns an error if c leaves an allowance that covers source without its margin.
 func (s *pathSearch) checkPathAllowances(source grid.SourceIndex, c loadCase) error {
-	for _, a := range s.timeline.operations.allowances {
+	for _, a := range s.timeline.operations.allowances[source] {
 		if s.now < a.start || s.now >= a.end {
 			continue
 		}
-		sources := s.listAllowanceSources(a.event, source)
+		sources := listAllowanceSources(s.model, a.event)
 		c.loadLevel = loadLevel{scale: s.scenario.Load.PeakScaleFrom(s.now)}
 		kw, change := s.sumConnectedKW(sources, &c), topicSourceLoadAdded
 		if kw > *a.event.KW*(1-restorationMargin.rating) {

@@ -47,7 +47,9 @@ type operations struct {
 	// eventsByAction lists the operator events that happened.
 	eventsByAction map[string][]int
 	closingStopped intervalSet
-	allowances     []allowance
+	allowances     sourceTable[allowance]
+	// acceptedAllowances decides which closes broke promise 3.
+	acceptedAllowances sourceTable[*restriction]
 	// gridStops lists when a loss of the transmission grid has certainly stopped automatic closing.
 	gridStops intervalSet
 	// wrongForecast lists, by forecastError, when the supervisor's forecast may differ from the profile.
@@ -79,8 +81,10 @@ func (t *timeline) addOperations(d *runData) {
 	t.operations = operations{
 		writes: make([]write, len(d.scenario.Events)), eventsByAction: map[string][]int{},
 		notRestored: make([]intervalSet, len(d.model.Feeders)), notSupplying: make([]intervalSet, len(d.model.Feeders)),
-		isMovedByEvent: map[grid.SwitchIndex]bool{},
-		closePlannedAt: map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{}, repairAnswers: map[string][]time.Duration{},
+		allowances:         make(sourceTable[allowance], len(d.model.Sources)),
+		acceptedAllowances: make(sourceTable[*restriction], len(d.model.Sources)),
+		isMovedByEvent:     map[grid.SwitchIndex]bool{},
+		closePlannedAt:     map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{}, repairAnswers: map[string][]time.Duration{},
 	}
 	t.collectWrites(d)
 	o := &t.operations
@@ -94,16 +98,16 @@ func (t *timeline) addOperations(d *runData) {
 			o.addManualEvent(d.model, event)
 		case event.Action == scenario.ActionTagSwitch:
 			period := t.getScheduledInterval(index, event)
-			o.addRestriction(index, event, period.end)
+			o.addRestriction(d, index, event, period.end)
 			for _, target := range event.ResolveSwitches(d.model) {
 				t.editSwitch(target).addRestriction(period)
 			}
 		case event.Action == scenario.ActionOpenOrder:
-			o.addRestriction(index, event, t.getScheduledInterval(index, event).end)
+			o.addRestriction(d, index, event, t.getScheduledInterval(index, event).end)
 		case event.Action == scenario.ActionStopClosing:
 			o.closingStopped = unite(o.closingStopped, []interval{o.addSetting(d, index, scenario.ActionResumeClosing)})
 		case event.Action == scenario.ActionSetAllowance && event.KW != nil && !o.writes[index].hasNoEffect:
-			o.allowances = append(o.allowances, allowance{o.addSetting(d, index, scenario.ActionSetAllowance), event})
+			o.allowances.addValue(d.model, event, allowance{o.addSetting(d, index, scenario.ActionSetAllowance), event})
 		case event.Action == scenario.ActionSetForecast && event.Factor != 0 && event.Factor != 1:
 			direction := forecastTooLow
 			if event.Factor > 1 {
@@ -157,9 +161,13 @@ func (o *operations) addSighting(model *grid.Model, plan *trace.Record) {
 	}
 }
 
-func (o *operations) addRestriction(index int, event *scenario.Event, mayEndAt time.Duration) {
-	if o.writes[index].isAccepted {
-		o.restrictions = append(o.restrictions, &restriction{&o.writes[index], event, mayEndAt})
+func (o *operations) addRestriction(d *runData, index int, event *scenario.Event, mayEndAt time.Duration) {
+	switch x := (&restriction{&o.writes[index], event, mayEndAt}); {
+	case !x.isAccepted:
+	case event.Action == scenario.ActionSetAllowance:
+		o.acceptedAllowances.addValue(d.model, event, x)
+	default:
+		o.restrictions = append(o.restrictions, x)
 	}
 }
 
@@ -185,7 +193,7 @@ func (o *operations) addSetting(d *runData, index int, replacingAction string) i
 			mayEndAt = min(mayEndAt, w.sentAt)
 		}
 	}
-	o.addRestriction(index, event, mayEndAt)
+	o.addRestriction(d, index, event, mayEndAt)
 	return period
 }
 

@@ -200,8 +200,8 @@ func (s *safeSearch) findOverloadIn(h positionHistory, closing attempt, v varian
 	if source == grid.None {
 		return nil
 	}
-	for _, x := range s.timeline.operations.restrictions {
-		if x.event.Action == scenario.ActionSetAllowance && x.answeredAt <= s.now && s.now < x.mayEndAt {
+	for _, x := range s.timeline.operations.acceptedAllowances[source] {
+		if x.answeredAt <= s.now && s.now < x.mayEndAt {
 			if found := s.findExcessIn(closing.index, source, x.event, after); found != nil {
 				return found
 			}
