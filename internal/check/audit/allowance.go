@@ -95,20 +95,23 @@ func (r *replay) findExcessIn(
 	return nil
 }
 
-// checkPathAllowances returns an error if c leaves an allowance that covers source without its margin.
-func (s *pathSearch) checkPathAllowances(source grid.SourceIndex, c loadCase) error {
-	for _, a := range s.timeline.operations.allowances[source] {
-		if s.now < a.start || s.now >= a.end {
+// checkPathAllowances returns an error if c leaves an allowance that covers the path's source without its margin.
+func (p *pathCheck) checkPathAllowances(c loadCase) error {
+	for _, a := range p.timeline.operations.allowances[p.source] {
+		if !a.contains(p.now) {
 			continue
 		}
-		sources := listAllowanceSources(s.model, a.event)
-		c.loadLevel = loadLevel{scale: s.scenario.Load.PeakScaleFrom(s.now)}
-		kw, change := s.sumConnectedKW(sources, &c), topicSourceLoadAdded
+		sources := listAllowanceSources(p.model, a.event)
+		c.loadLevel = loadLevel{scale: p.scenario.Load.PeakScaleFrom(p.now)}
+		kw, change := p.sumConnectedKW(sources, &c), topicSourceLoadAdded
 		if kw > *a.event.KW*(1-restorationMargin.rating) {
 			change = topicSourceLoadRemoved
 		}
+		p.topics |= 1 << change
 		for _, index := range sources {
-			s.watchers.subscribe(s.subscription, watchKey{change, int32(index)})
+			if index != p.source {
+				p.watchers.subscribe(p.subscription, watchKey{change, int32(index)})
+			}
 		}
 		if change == topicSourceLoadRemoved {
 			return fmt.Errorf("it would connect %.1f kW, against an allowance of %.1f kW", kw, *a.event.KW)

@@ -40,6 +40,12 @@ func CheckHistory(
 	}
 	run := newRunData(model, s, records, summary)
 	run.announced = announced
+	return checkRun(run)
+}
+
+// checkRun fills in and returns the run's summary.
+func checkRun(run *runData) *Summary {
+	summary := run.summary
 	countRecords(run)
 	r := playShards(run, min(1+summary.Faults/faultsPerShard, maxShardCount))
 	r.finishFaults()
@@ -101,6 +107,8 @@ type runData struct {
 	hasFuses, hasReclosing bool
 	// announced is the argument of CheckHistory.
 	announced []SwitchPositionFrom
+	// skipsPathCache is set by the tests that compare an audit with and without pathCache.
+	skipsPathCache bool
 }
 
 func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record, summary *Summary) *runData {

@@ -13,6 +13,8 @@ const forever = time.Duration(1 << 61)
 // interval includes start and excludes end.
 type interval struct{ start, end time.Duration }
 
+func (i interval) contains(t time.Duration) bool { return i.start <= t && t < i.end }
+
 // intervalSet is sorted, and its intervals neither overlap nor touch.
 type intervalSet []interval
 

@@ -172,6 +172,8 @@ type loadCase struct {
 	onlyFeeder *grid.FeederIndex
 	// picked, if not nil, holds the dead segments that a path supplies. The load behind each blown fuse then counts.
 	picked []grid.SegmentIndex
+	// cached, if not nil, collects the dead segments whose load is read.
+	cached *cachedPath
 }
 
 // IsClosed implements powerflow.State.
@@ -184,6 +186,9 @@ func (c *loadCase) IsClosed(index grid.SwitchIndex) bool {
 
 // LoadScale implements powerflow.State.
 func (c *loadCase) LoadScale(segment grid.SegmentIndex) float64 {
+	if c.cached != nil {
+		c.cached.addDependency(segment, &c.replay.segments[segment])
+	}
 	scale := c.scale
 	if c.withUnforecast {
 		scale = max(scale*c.replay.getUnforecastFactor(segment), c.replay.getMeasuredScale(segment))

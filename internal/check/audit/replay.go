@@ -56,6 +56,7 @@ type replay struct {
 	isLightLoadLimiting bool
 
 	watchers      watchers
+	pathCaches    []pathCache // by source
 	solver        *powerflow.Solver
 	normalExcess  map[normalKey]map[element]float64
 	componentMark int
@@ -69,6 +70,8 @@ type segmentState struct {
 	parent        grid.SwitchIndex
 	energizedAt   time.Duration
 	componentMark int
+	// lastDependent is the latest cached path that has listed the segment as a dependency.
+	lastDependent *cachedPath
 	// supplyingMoves are the unreported closes by hand through which the segment was last energized.
 	supplyingMoves []*manualMove
 	episodes       []*episode
@@ -153,6 +156,7 @@ func newReplay(d *runData) *replay {
 		commandedSources:    make([]bool, len(d.model.Sources)),
 		inDoubtBySource:     make([][]grid.SwitchIndex, len(d.model.Sources)),
 		watchers:            newWatchers(d.model),
+		pathCaches:          make([]pathCache, len(d.model.Sources)),
 		solver:              powerflow.NewSolver(d.model),
 		normalExcess:        map[normalKey]map[element]float64{},
 	}

@@ -26,6 +26,9 @@ const (
 	topicCount
 )
 
+// topicSet has bit 1<<t set for each topic t in it.
+type topicSet uint8
+
 // watchers makes the replay incremental: a segment's isolation and blocking are
 // evaluated again only after something that they depended on has changed.
 type watchers struct {
@@ -33,22 +36,31 @@ type watchers struct {
 	notified []grid.SegmentIndex
 	// isNotified is true for a segment in notified that has not been evaluated yet.
 	isNotified []bool
+	// generation counts the calls of evaluateNotified. changedIn holds its value at each key's last notification.
+	generation uint32
+	changedIn  [topicCount][]uint32
 }
 
 // subscription holds the segments of one evaluation, until the first change to what that read.
 type subscription struct{ segments []grid.SegmentIndex }
 
 func newWatchers(model *grid.Model) watchers {
-	return watchers{
-		byKey: [topicCount][][]*subscription{
-			topicSegment:           make([][]*subscription, len(model.Segments)),
-			topicPositions:         make([][]*subscription, len(model.Segments)),
-			topicSourceLoadAdded:   make([][]*subscription, len(model.Sources)),
-			topicSourceLoadRemoved: make([][]*subscription, len(model.Sources)),
-			topicFeederLoadRemoved: make([][]*subscription, len(model.Feeders)),
-		},
-		isNotified: make([]bool, len(model.Segments)),
+	w := watchers{isNotified: make([]bool, len(model.Segments))}
+	for topic, count := range [topicCount]int{
+		topicSegment:           len(model.Segments),
+		topicPositions:         len(model.Segments),
+		topicSourceLoadAdded:   len(model.Sources),
+		topicSourceLoadRemoved: len(model.Sources),
+		topicFeederLoadRemoved: len(model.Feeders),
+	} {
+		w.byKey[topic], w.changedIn[topic] = make([][]*subscription, count), make([]uint32, count)
 	}
+	return w
+}
+
+// hasChangedSince reports a notification of key after the evaluations of generation.
+func (w *watchers) hasChangedSince(key watchKey, generation uint32) bool {
+	return w.changedIn[key.topic][key.index] > generation
 }
 
 // subscribe does nothing if s is nil.
@@ -64,6 +76,7 @@ func (w *watchers) subscribeWithPositions(s *subscription, segment grid.SegmentI
 }
 
 func (w *watchers) notifyKey(key watchKey) {
+	w.changedIn[key.topic][key.index] = w.generation
 	for _, s := range w.byKey[key.topic][key.index] {
 		for _, segment := range s.segments {
 			w.enqueue(segment)
@@ -136,4 +149,5 @@ func (r *replay) evaluateNotified() {
 		w.isNotified[segment] = false
 	}
 	w.notified = w.notified[:0]
+	w.generation++
 }
