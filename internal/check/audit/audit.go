@@ -47,7 +47,7 @@ func CheckHistory(
 func checkRun(run *runData) *Summary {
 	summary := run.summary
 	countRecords(run)
-	r := playShards(run, min(1+summary.Faults/faultsPerShard, maxShardCount))
+	r := playShards(run, countShards(run))
 	r.finishFaults()
 	r.finishOutages()
 	r.countMomentaryEvents()
@@ -105,6 +105,8 @@ type runData struct {
 	// hasWorseRadio marks the substations with a radio setting that is worse than its default.
 	hasWorseRadio          []bool
 	hasFuses, hasReclosing bool
+	// isWidespreadLoss selects the bounded evaluations of widespread.go.
+	isWidespreadLoss bool
 	// announced is the argument of CheckHistory.
 	announced []SwitchPositionFrom
 	// skipsPathCache is set by the tests that compare an audit with and without pathCache.
@@ -123,6 +125,7 @@ func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record,
 	run.history = buildHistory(model, records)
 	run.sequences = collectSequences(run)
 	run.timeline = buildTimeline(run)
+	run.isWidespreadLoss = hasWidespreadLoss(model, run.timeline.sourceLosses)
 	return run
 }
 

@@ -32,6 +32,10 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 		r.accountOutage(r.segments[start].outage)
 		return
 	}
+	if r.isWidespreadLoss && r.liveSourceCount == 0 {
+		r.blockUntilSourceReturns(r.segments[start].outage)
+		return
+	}
 	search := newPathSearch(newRegion(r, start, &subscription{}))
 	search.findPaths()
 	var safe, withoutSuspects, withPositions *safeSearch
@@ -48,7 +52,8 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 		blockedBy := search.describeBlocking(g)
 		for _, segment := range g.segments {
 			o := r.segments[segment].outage
-			if !o.isEvaluated {
+			// The parts of one group overlap, and each segment needs only one of them.
+			if !o.isEvaluated || g.isPartial && !r.watchers.isNotified[segment] {
 				continue
 			}
 			r.accountOutage(o)

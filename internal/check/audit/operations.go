@@ -260,6 +260,10 @@ func (r *replay) scheduleOperations() {
 			})
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:
 			r.scheduleReport(r.model.GetSegmentOfBus(event.Bus), w)
+		case event.Action == scenario.ActionSetAllowance && len(event.Sources) > 0 && r.isWidespreadLoss:
+			notify := func() { r.notifySourceLoad(r.model.SourceByID[event.Sources[0]]) }
+			r.setTimer(w.sentAt, notify)
+			r.setTimer(w.getAcceptanceTime(), notify)
 		case event.Action == scenario.ActionSetMode, event.Action == scenario.ActionStopClosing, event.Action == scenario.ActionResumeClosing,
 			event.Action == scenario.ActionSetForecast, event.Action == scenario.ActionSetAllowance:
 			r.setTimer(w.sentAt, r.notifyAll)

@@ -25,7 +25,7 @@ type cachedPath struct {
 	generation uint32
 	// dependencies lists the dead segments whose load or switches a check has read.
 	dependencies []grid.SegmentIndex
-	// attached is that of pathCheck.
+	// attached is the longest of its checks.
 	attached []grid.SegmentIndex
 	// samples is in order of time. From saturatedAt on, cold load grows no further.
 	samples     []pathSample
@@ -89,10 +89,7 @@ func (s *pathSearch) checkCachedPrefix(length int) *rejection {
 		sampleTime := t
 		if check == nil {
 			check = s.newPathCheck(length)
-			check.load.cached, cached.attached = cached, check.attached
-			for _, segment := range check.load.picked {
-				cached.addDependency(segment, &s.segments[segment])
-			}
+			check.load.cached = cached
 			if next < len(cached.samples) {
 				sampleTime += (cached.samples[next].t - t) / 2
 			} else if next > 0 {
@@ -101,6 +98,12 @@ func (s *pathSearch) checkCachedPrefix(length int) *rejection {
 		}
 		sample := pathSample{sampleTime, check.computeResult(sampleTime - s.now)}
 		cached.samples = slices.Insert(cached.samples, next, sample)
+		if len(check.attached) > len(cached.attached) {
+			cached.attached = check.attached
+		}
+		for _, segment := range check.load.picked {
+			cached.addDependency(segment, &s.segments[segment])
+		}
 	}
 }
 

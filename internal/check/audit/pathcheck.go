@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +33,9 @@ type pathCheck struct {
 	// load is the state in which the prefix is switched in. attached holds the part that switches in doubt add.
 	load     loadCase
 	attached []grid.SegmentIndex
+	// length is that of the prefix. isPartial: attached was cut off at attachedLimit segments.
+	length, attachedLimit int
+	isPartial             bool
 	// topics is that of the pathResult under way.
 	topics topicSet
 }
@@ -67,7 +71,8 @@ func (s *pathSearch) checkPrefix(length int) *rejection {
 func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rejection {
 	check := s.newPathCheck(length)
 	check.load.interruption = interrupted
-	return s.useResult(check.computeResult(s.lookahead), check.attached)
+	result := check.computeResult(s.lookahead)
+	return s.useResult(result, check.attached)
 }
 
 // useResult counts a check of the present path, subscribes to what it has read, and returns its rejection.
@@ -91,30 +96,48 @@ func (s *pathSearch) useResult(result pathResult, attached []grid.SegmentIndex) 
 }
 
 func (s *pathSearch) newPathCheck(length int) *pathCheck {
-	p := &pathCheck{pathSearch: s, source: s.model.Feeders[s.feeder].Source}
-	positions := map[grid.SwitchIndex]bool{}
-	var picked []grid.SegmentIndex
-	for _, g := range s.pathGroups[:length] {
-		picked = append(picked, g.segments...)
-		for _, segment := range g.segments {
-			for _, index := range s.model.Segments[segment].Switches {
-				positions[index] = s.isFixedClosed(index)
-			}
-		}
+	p := &pathCheck{pathSearch: s, source: s.model.Feeders[s.feeder].Source, length: length}
+	p.load = loadCase{replay: s.replay, withUnforecast: true}
+	if p.attachedLimit = s.getSegmentLimit(minPartialLoadSize); s.isLightLoadLimiting {
+		p.attachedLimit = math.MaxInt
 	}
-	for _, index := range s.pathSwitches[:length] {
-		positions[index] = true
-	}
-	maps.Copy(positions, s.transfer)
-	p.attached = s.closeSwitchesInDoubt(p.source, positions)
-	p.load = loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true}
-	p.load.picked = append(picked, p.attached...)
+	p.switchPathIn()
 	return p
 }
 
-// computeResult checks the path with every outage prolonged by lookahead.
+// switchPathIn sets the positions and the picked segments of p.load.
+func (p *pathCheck) switchPathIn() {
+	positions := map[grid.SwitchIndex]bool{}
+	var picked []grid.SegmentIndex
+	for _, g := range p.pathGroups[:p.length] {
+		picked = append(picked, g.segments...)
+		for _, segment := range g.segments {
+			for _, index := range p.model.Segments[segment].Switches {
+				positions[index] = p.isFixedClosed(index)
+			}
+		}
+	}
+	for _, index := range p.pathSwitches[:p.length] {
+		positions[index] = true
+	}
+	maps.Copy(positions, p.transfer)
+	p.closeSwitchesInDoubt(positions)
+	p.load.positions, p.load.picked = positions, append(picked, p.attached...)
+}
+
+// computeResult checks the path with every outage prolonged by lookahead. If a part of the attached load rejects it,
+// so does all of that load.
 func (p *pathCheck) computeResult(lookahead time.Duration) pathResult {
-	p.load.lookahead, p.topics = lookahead, 0
+	for p.load.lookahead = lookahead; ; p.switchPathIn() {
+		if result := p.checkFeederAndSource(); result.rejected != nil || !p.isPartial {
+			return result
+		}
+		p.attachedLimit *= 2
+	}
+}
+
+func (p *pathCheck) checkFeederAndSource() pathResult {
+	p.topics = 0
 	// Most paths fail on their own feeder. With no source impedance, its siblings then need not be solved or watched.
 	if !p.model.HasSourceImpedance(p.source) {
 		alone := p.load
@@ -154,36 +177,40 @@ func (p *pathCheck) checkLoadCase(c loadCase) *rejection {
 
 // closeSwitchesInDoubt adds to positions the dead load that the source would
 // supply if its switches in doubt were closed. It leaves open any that would form a loop.
-// It returns the segments of that load.
-func (s *pathSearch) closeSwitchesInDoubt(
-	source grid.SourceIndex, positions map[grid.SwitchIndex]bool,
-) (attached []grid.SegmentIndex) {
-	for _, tie := range s.inDoubtBySource[source] {
-		sides := s.model.Switches[tie].Segments
-		if s.getSupplyingSource(sides[grid.To]) == source {
+// It sets p.attached to the segments of that load, up to p.attachedLimit.
+func (p *pathCheck) closeSwitchesInDoubt(positions map[grid.SwitchIndex]bool) {
+	p.attached, p.isPartial = nil, false
+	for _, tie := range p.inDoubtBySource[p.source] {
+		sides := p.model.Switches[tie].Segments
+		if p.getSupplyingSource(sides[grid.To]) == p.source {
 			sides[grid.From], sides[grid.To] = sides[grid.To], sides[grid.From]
 		}
 		first := sides[grid.To]
-		if !s.switches[tie].inDoubt || s.getSupplyingSource(sides[grid.From]) != source || s.segments[first].live ||
-			s.isSourceSegment(first) || slices.Contains(attached, first) {
+		if !p.switches[tie].inDoubt || p.getSupplyingSource(sides[grid.From]) != p.source || p.segments[first].live ||
+			p.isSourceSegment(first) || slices.Contains(p.attached, first) || p.isPartial {
 			continue
 		}
 		positions[tie] = true
-		attached = append(attached, s.collectSegments(first, func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
+		count := len(p.attached) + 1
+		canCross := func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
 			_, isDecided := positions[index]
-			if isDecided || s.segments[next].live || slices.Contains(attached, next) || (!s.switches[index].closed && !s.switches[index].inDoubt) {
+			if isDecided || p.segments[next].live || slices.Contains(p.attached, next) ||
+				(!p.switches[index].closed && !p.switches[index].inDoubt) {
 				return false
 			}
-			positions[index] = true
+			if p.isPartial = count >= p.attachedLimit; p.isPartial {
+				return false
+			}
+			positions[index], count = true, count+1
 			return true
-		})...)
+		}
+		p.attached = append(p.attached, p.collectSegments(first, canCross)...)
 	}
-	for _, segment := range attached {
-		for _, index := range s.model.Segments[segment].Switches {
+	for _, segment := range p.attached {
+		for _, index := range p.model.Segments[segment].Switches {
 			if _, isDecided := positions[index]; !isDecided {
 				positions[index] = false
 			}
 		}
 	}
-	return attached
 }

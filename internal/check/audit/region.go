@@ -16,6 +16,8 @@ type group struct {
 	obstacle string
 	// exits are the switches on its boundary that automation may move.
 	exits []exit
+	// isPartial: segments holds only a part of the group, which has an obstacle by itself.
+	isPartial bool
 }
 
 type exit struct {
@@ -66,10 +68,31 @@ func (r *replay) isFixedClosed(index grid.SwitchIndex) bool {
 }
 
 func (s *region) addGroup(start grid.SegmentIndex) {
-	g := &group{index: len(s.groups), segments: s.collectSegments(start, func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
-		return !s.segments[next].live && s.isFixedClosed(index)
-	})}
-	s.groups = append(s.groups, g)
+	for limit := s.getSegmentLimit(minPartialGroupSize); ; limit *= 2 {
+		if g := s.buildGroup(start, limit); !g.isPartial || g.obstacle != "" {
+			s.groups = append(s.groups, g)
+			return
+		}
+	}
+}
+
+// buildGroup returns the group of start. Once it has limit segments, it crosses no further switch with a controller.
+func (s *region) buildGroup(start grid.SegmentIndex, limit int) *group {
+	var uncrossed []grid.SwitchIndex
+	count := 1
+	g := &group{index: len(s.groups)}
+	g.segments = s.collectSegments(start, func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
+		if s.segments[next].live || !s.isFixedClosed(index) {
+			return false
+		}
+		if count >= limit && s.model.Switches[index].Remote {
+			uncrossed = append(uncrossed, index)
+			return false
+		}
+		count++
+		return true
+	})
+	g.isPartial = len(uncrossed) > 0
 	var joining []grid.SwitchIndex
 	for _, segment := range g.segments {
 		s.groupOf[segment] = g
@@ -80,6 +103,9 @@ func (s *region) addGroup(start grid.SegmentIndex) {
 		for _, index := range s.model.Segments[segment].Switches {
 			beyond := s.model.Switches[index].Across(segment)
 			s.watchers.subscribe(s.subscription, watchKey{topicSegment, int32(beyond)})
+			if slices.Contains(uncrossed, index) {
+				continue
+			}
 			if s.isOperable(index) && !s.isHeld(s.switches[index].hold) {
 				g.exits = append(g.exits, exit{index: index, beyond: beyond})
 			} else if s.isFixedClosed(index) && beyond == segment {
@@ -94,4 +120,5 @@ func (s *region) addGroup(start grid.SegmentIndex) {
 		i := max(0, slices.IndexFunc(joining, func(index grid.SwitchIndex) bool { return !s.switches[index].closed }))
 		g.obstacle = fmt.Sprintf("inoperable switch %q counts as closed, so another close would form a loop", s.model.Switches[joining[i]].ID)
 	}
+	return g
 }

@@ -52,6 +52,9 @@ type replay struct {
 	commandedSources []bool
 	// coldLoadCheckedAt holds, by source, the last time at which a cold load ended on its island.
 	coldLoadCheckedAt []time.Duration
+	liveSourceCount   int
+	// awaitingSource holds the segments that were evaluated while liveSourceCount was 0.
+	awaitingSource []grid.SegmentIndex
 	// isLightLoadLimiting: less load can break a limit.
 	isLightLoadLimiting bool
 
@@ -157,6 +160,7 @@ func newReplay(d *runData) *replay {
 		inDoubtBySource:     make([][]grid.SwitchIndex, len(d.model.Sources)),
 		watchers:            newWatchers(d.model),
 		pathCaches:          make([]pathCache, len(d.model.Sources)),
+		liveSourceCount:     len(d.model.Sources),
 		solver:              powerflow.NewSolver(d.model),
 		normalExcess:        map[normalKey]map[element]float64{},
 	}

@@ -11,6 +11,8 @@ import (
 // The shard count follows from the trace alone, so that the result does not depend on the machine.
 const (
 	faultsPerShard = 2000
+	// lossesPerShard counts the losses of sources, in a widespread loss.
+	lossesPerShard = 100
 	maxShardCount  = 6
 )
 
@@ -23,6 +25,14 @@ const (
 
 // outageSelector selects outages by their index in replay.outages, which is the same in every replay of a trace.
 type outageSelector func(index int, segment grid.SegmentIndex) bool
+
+func countShards(d *runData) int {
+	count := 1 + d.summary.Faults/faultsPerShard
+	if d.isWidespreadLoss {
+		count += len(d.timeline.sourceLosses) / lossesPerShard
+	}
+	return min(count, maxShardCount)
+}
 
 // playShards replays the trace, and returns the replay with every outage measured. Path searches take
 // nearly all the time, so shardCount concurrent replays each make those of one range of segments.

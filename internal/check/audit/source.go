@@ -47,6 +47,7 @@ func (r *replay) handleSource(record *trace.Record) {
 	}
 	r.notePossibleReleases()
 	state.live = record.Live
+	r.countLiveSource(record.Live)
 	r.notifySegment(source.Segment)
 	// Each feeder's episode has its breaker as the root, as if that had moved.
 	var episodes []*episode

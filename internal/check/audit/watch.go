@@ -125,6 +125,14 @@ func (r *replay) notifyLoadRemoved(feeder grid.FeederIndex) {
 	}
 }
 
+// notifySourceLoad announces a change that can affect every path from source.
+func (r *replay) notifySourceLoad(source grid.SourceIndex) {
+	for _, feeder := range r.model.Sources[source].Feeders {
+		r.notifyLoadAdded(feeder)
+		r.notifyLoadRemoved(feeder)
+	}
+}
+
 func (r *replay) notifySwitch(index grid.SwitchIndex) {
 	for _, segment := range r.model.Switches[index].Segments {
 		r.notifyLoad(segment)
