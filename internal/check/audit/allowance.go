@@ -37,20 +37,19 @@ func listAllowanceSources(model *grid.Model, event *scenario.Event) (sources []g
 
 // sumConnectedKW returns the customers' load that closed switches join to sources in c, without losses.
 func (r *replay) sumConnectedKW(sources []grid.SourceIndex, c *loadCase) (kw float64) {
-	isCounted := map[grid.SegmentIndex]bool{} // A loop reaches a segment twice.
 	add := func(segments ...grid.SegmentIndex) {
 		for _, segment := range segments {
-			if !isCounted[segment] {
-				isCounted[segment], kw = true, kw+r.model.Segments[segment].KW*c.LoadScale(segment)
-			}
+			kw += r.model.Segments[segment].KW * c.LoadScale(segment)
 		}
 	}
 	isClosed := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool { return c.IsClosed(index) }
+	earlierMark := r.componentMark // A loop reaches a component twice, and collectSegments has marked it by then.
 	for _, source := range sources {
 		add(r.model.Sources[source].Segment)
 		for _, index := range r.model.Sources[source].Feeders {
-			if feeder := &r.model.Feeders[index]; c.IsClosed(feeder.Breaker) {
-				add(r.collectSegments(feeder.Segments[0], isClosed)...)
+			feeder := &r.model.Feeders[index]
+			if first := feeder.Segments[0]; c.IsClosed(feeder.Breaker) && r.segments[first].componentMark <= earlierMark {
+				add(r.collectSegments(first, isClosed)...)
 			}
 		}
 	}

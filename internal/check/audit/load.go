@@ -46,8 +46,8 @@ func (r *replay) getColdMultiplier(segment grid.SegmentIndex, c *loadCase) float
 	} else if slices.Contains(c.interruption.segments, segment) {
 		multiplier = r.computePickupMultiplier(c.interruption.duration)
 	}
-	if deadTime, isReclosed := c.recloseDeadTimes[segment]; isReclosed {
-		multiplier = max(multiplier, r.computePickupMultiplier(deadTime))
+	if state.recloseDeadTime > 0 {
+		multiplier = max(multiplier, r.computePickupMultiplier(state.recloseDeadTime))
 	}
 	for _, earlier := range state.coldLoads {
 		if r.now < earlier.end+c.coldLoadLag && !c.undoesAny(earlier.manualMoves) {
@@ -164,8 +164,6 @@ type loadCase struct {
 	coldLoadLag    time.Duration
 	withUnforecast bool
 	interruption   interruption
-	// recloseDeadTimes gives the segments that have the cold load of a later reclose, after that long.
-	recloseDeadTimes map[grid.SegmentIndex]time.Duration
 	// sharedColdLoad maps a segment to another whose cold load it has in this case.
 	sharedColdLoad map[grid.SegmentIndex]grid.SegmentIndex
 	// onlyFeeder, if not nil, is the one feeder whose breaker may be closed.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -33,14 +34,31 @@ func (r *replay) listRecloses(source grid.SourceIndex, c *loadCase) (recloses []
 		if !c.IsClosed(feeder.Breaker) {
 			continue
 		}
-		supplied := r.buildTree(feeder.Breaker, feeder.Segments[0], c.IsClosed)
-		longestAbove := map[grid.SegmentIndex]time.Duration{}
-		for _, segment := range supplied.segments {
-			entry := supplied.entries[segment]
-			above, own := longestAbove[r.model.Switches[entry].Across(segment)], r.getLongestDeadTime(entry)
-			if longestAbove[segment] = max(above, own); own > above {
-				recloses = append(recloses, interruption{r.buildTree(entry, segment, c.IsClosed).segments, own})
+		entries := append(make([]grid.SwitchIndex, 0, 2*len(feeder.Segments)), feeder.Breaker)
+		supplied := r.collectSegments(feeder.Segments[0], func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+			isClosed := c.IsClosed(index)
+			if isClosed {
+				entries = append(entries, index)
 			}
+			return isClosed
+		})
+		for i, entry := range entries {
+			if !r.model.Switches[entry].HasReclosing() {
+				continue
+			}
+			parent, own := r.model.Switches[entry].Across(supplied[i]), r.getLongestDeadTime(entry)
+			if own == 0 || slices.ContainsFunc(recloses, func(outer interruption) bool {
+				return outer.duration >= own && slices.Contains(outer.segments, parent)
+			}) {
+				continue
+			}
+			behind := supplied
+			if i > 0 {
+				behind = r.collectSegments(supplied[i], func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+					return index != entry && c.IsClosed(index)
+				})
+			}
+			recloses = append(recloses, interruption{behind, own})
 		}
 	}
 	return recloses
@@ -49,14 +67,14 @@ func (r *replay) listRecloses(source grid.SourceIndex, c *loadCase) (recloses []
 // findPathLimits returns the limits that the present path leaves without margin in c, or after any one reclose.
 func (s *pathSearch) findPathLimits(source grid.SourceIndex, c loadCase) ([]loading, error) {
 	solve := func(recloses ...interruption) ([]loading, error) {
-		reclosed := c
-		reclosed.recloseDeadTimes = map[grid.SegmentIndex]time.Duration{}
 		for _, reclose := range recloses { // An inner device follows the outer one, and has the longer dead time.
-			for _, segment := range reclose.segments {
-				reclosed.recloseDeadTimes[segment] = reclose.duration
-			}
+			s.setRecloseDeadTime(reclose.segments, reclose.duration)
 		}
-		return s.findBrokenLimits(source, s.feeder, reclosed, restorationMargin)
+		broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin)
+		for _, reclose := range recloses {
+			s.setRecloseDeadTime(reclose.segments, 0)
+		}
+		return broken, err
 	}
 	recloses := s.listRecloses(source, &c)
 	if len(recloses) > 0 && !s.isLightLoadLimiting { // Most paths have room for all of them at once.
@@ -69,4 +87,10 @@ func (s *pathSearch) findPathLimits(source grid.SourceIndex, c loadCase) ([]load
 		broken, err = solve(recloses[i])
 	}
 	return broken, err
+}
+
+func (r *replay) setRecloseDeadTime(segments []grid.SegmentIndex, deadTime time.Duration) {
+	for _, segment := range segments {
+		r.segments[segment].recloseDeadTime = deadTime
+	}
 }

@@ -90,6 +90,8 @@ type segmentState struct {
 	// suspendedHold is the hold of a plan that was aborted before the report of its close. It may apply if that supply trips at once.
 	suspendedHold *hold
 	coldLoads     []coldLoad
+	// recloseDeadTime is 0, except during a load flow in which the segment has the cold load of a later reclose.
+	recloseDeadTime time.Duration
 	// loadChanges indexes the load_change failures that affect the segment.
 	loadChanges []int
 
