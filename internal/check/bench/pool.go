@@ -46,6 +46,14 @@ const (
 	metricUnrestored      = "unrestored_kw"
 	metricStranded        = "stranded_kw"
 	metricViolations      = "violations"
+
+	// Only a run that loses every source has these.
+	metricBreakerOpenP50     = "breaker_open_p50_s"
+	metricBreakerOpenP99     = "breaker_open_p99_s"
+	metricBreakerOpenMax     = "breaker_open_max_s"
+	metricBreakersUnopened   = "breakers_never_opened"
+	metricBreakersStuck      = "breakers_stuck_closed"
+	metricFirstMinuteRefused = "first_minute_refused_percent"
 )
 
 var metricNames = []string{
@@ -53,6 +61,8 @@ var metricNames = []string{
 	metricFloorP50, metricFloorP99, metricOutageP50, metricOutageP99,
 	metricIsolateP99, metricFirstClose, metricBlockCurrent, metricOperations, metricFailedTests, metricFaultsEnergized,
 	metricNeedless, metricAvoidableShare,
+	metricBreakerOpenP50, metricBreakerOpenP99, metricBreakerOpenMax, metricBreakersUnopened, metricBreakersStuck,
+	metricFirstMinuteRefused,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
 	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricLongestTurn, metricElections, metricAuditTime,
 	metricOffNormal, metricRestrictions, metricStateGrowth,

@@ -67,6 +67,7 @@ func (r *Run) AnalyzeTrace() (*Result, *audit.Summary) {
 	if seconds := r.measureBlocks(); len(seconds) > 0 {
 		result.Metrics[metricBlockCurrent] = slices.Max(seconds)
 	}
+	r.measureGridLoss(result.Metrics)
 	r.measureResidue(result.Metrics)
 	r.collectSamples(result, summary)
 	result.momentaryCount, result.needlessCount = summary.MomentaryCount, summary.NeedlessOperations

@@ -52,7 +52,10 @@ func listWeatherWorkloads() []Workload {
 		defineWeather("grid-return", "25,000 ordinary feeders, every source lost, and returning in 50 blocks",
 			generate.KindGridReturn, func(w *Workload) {
 				useFullFleet(w)
-				w.ChangeScenario, w.Targets = placeReplicasAtSites, map[string]float64{metricBlockCurrent: 20, metricElections: 0}
+				w.ChangeScenario, w.Targets = placeReplicasAtSites, map[string]float64{
+					metricBlockCurrent: 20, metricElections: 0,
+					metricBreakerOpenMax: 15, metricBreakersUnopened: 0, metricFirstMinuteRefused: 5,
+				}
 			}),
 	}
 }
