@@ -63,6 +63,8 @@ type replay struct {
 	solver        *powerflow.Solver
 	normalExcess  map[normalKey]map[element]float64
 	componentMark int
+	// collectedCount sums the results of collectSegments. It measures the replay's work.
+	collectedCount int
 }
 
 type segmentState struct {

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"strconv"
 	"strings"
 	"testing"
@@ -78,9 +79,19 @@ func (s story) build(t testing.TB) (*grid.Model, *scenario.Scenario, []trace.Rec
 	return model, parsed, trace.Merge(records)
 }
 
+// audit also compares the summary with that of an audit without pathCache.
 func (s story) audit(t testing.TB) *Summary {
 	t.Helper()
-	return Check(s.build(t))
+	model, parsed, records := s.build(t)
+	summary := Check(model, parsed, records)
+	if validateRecords(model, parsed, records).Err() == nil {
+		uncached := newRunData(model, parsed, records, &Summary{Violations: []Violation{}})
+		uncached.skipsPathCache = true
+		if expected := checkRun(uncached); !reflect.DeepEqual(summary, expected) {
+			t.Errorf("summary = %+v, expected %+v as without the cache", summary, expected)
+		}
+	}
+	return summary
 }
 
 // parseLine reads "TIME VERB ARGUMENTS" with options as KEY=VALUE. An open or

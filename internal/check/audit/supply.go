@@ -41,6 +41,7 @@ func (r *replay) collectSegments(start grid.SegmentIndex, canCross func(index gr
 			}
 		}
 	}
+	r.collectedCount += len(collected)
 	return collected
 }
 
