@@ -6,14 +6,15 @@ import (
 	"sync"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/schedule"
 )
 
 // The shard count follows from the trace alone, so that the result does not depend on the machine.
 const (
 	faultsPerShard = 2000
-	// lossesPerShard counts the losses of sources, in a widespread loss.
-	lossesPerShard = 100
 	maxShardCount  = 6
+	// In a widespread loss of sources, each replay also holds an outage for most segments.
+	widespreadShardCount = 4
 )
 
 // Each replay has tables for the whole model. From largeSwitchCount on, they fill so much of a
@@ -27,11 +28,10 @@ const (
 type outageSelector func(index int, segment grid.SegmentIndex) bool
 
 func countShards(d *runData) int {
-	count := 1 + d.summary.Faults/faultsPerShard
 	if d.isWidespreadLoss {
-		count += len(d.timeline.sourceLosses) / lossesPerShard
+		return widespreadShardCount
 	}
-	return min(count, maxShardCount)
+	return min(1+d.summary.Faults/faultsPerShard, maxShardCount)
 }
 
 // playShards replays the trace, and returns the replay with every outage measured. Path searches take
@@ -40,20 +40,14 @@ func playShards(d *runData, shardCount int) *replay {
 	if len(d.model.Switches) >= largeSwitchCount {
 		defer debug.SetGCPercent(debug.SetGCPercent(largeGCPercent))
 	}
-	replays := []*replay{newReplay(d)}
-	for len(replays) < shardCount {
-		replays = append(replays, newMeasuringReplay(d))
-	}
+	replays := make([]*replay, shardCount)
 	getShard := func(segment grid.SegmentIndex) int { return int(segment) * shardCount / len(d.model.Segments) }
 	avoidableMinutes := make([]float64, shardCount)
 	var workers sync.WaitGroup
-	for shard, r := range replays {
-		r.isSelected = func(_ int, segment grid.SegmentIndex) bool { return getShard(segment) == shard }
-		workers.Go(func() {
-			r.playRecords()
-			r.measureUndecidable()
-		})
-		workers.Go(func() { avoidableMinutes[shard] = measureAvoidableMinutes(d, r.isSelected) })
+	for shard := range replays {
+		isSelected := func(_ int, segment grid.SegmentIndex) bool { return getShard(segment) == shard }
+		workers.Go(func() { replays[shard] = playShard(d, isSelected, shard == 0) })
+		workers.Go(func() { avoidableMinutes[shard] = measureAvoidableMinutes(d, isSelected) })
 	}
 	workers.Wait()
 	for _, minutes := range avoidableMinutes {
@@ -67,6 +61,24 @@ func playShards(d *runData, shardCount int) *replay {
 		*o = *replays[getShard(o.segment)].outages[i]
 	}
 	return first
+}
+
+// playShard measures the selected outages. Only the first shard reports violations, and keeps its final state.
+func playShard(d *runData, isSelected outageSelector, isFirst bool) *replay {
+	create := newMeasuringReplay
+	if isFirst {
+		create = newReplay
+	}
+	r := create(d)
+	r.isSelected = isSelected
+	r.playRecords()
+	// The second replay needs the memory.
+	r.watchers, r.pathCaches, r.timers = watchers{}, nil, schedule.Queue[func()]{}
+	if !isFirst {
+		r.segments, r.switches = nil, nil
+	}
+	r.measureUndecidable()
+	return r
 }
 
 // newMeasuringReplay returns a replay that changes nothing in d, and whose violations are discarded.
