@@ -48,7 +48,8 @@ func (r *replay) sumConnectedKW(sources []grid.SourceIndex, c *loadCase) (kw flo
 		add(r.model.Sources[source].Segment)
 		for _, index := range r.model.Sources[source].Feeders {
 			feeder := &r.model.Feeders[index]
-			if first := feeder.Segments[0]; c.IsClosed(feeder.Breaker) && r.segments[first].componentMark <= earlierMark {
+			first := feeder.Segments[0]
+			if c.IsClosed(feeder.Breaker) && r.segments[first].componentMark <= earlierMark {
 				add(r.collectSegments(first, isClosed)...)
 			}
 		}

@@ -84,7 +84,9 @@ func (t *timeline) addOperations(d *runData) {
 		allowances:         make(sourceTable[allowance], len(d.model.Sources)),
 		acceptedAllowances: make(sourceTable[*restriction], len(d.model.Sources)),
 		isMovedByEvent:     map[grid.SwitchIndex]bool{},
-		closePlannedAt:     map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{}, repairAnswers: map[string][]time.Duration{},
+		closePlannedAt:     map[grid.SwitchIndex]time.Duration{},
+		sightings:          map[string][]*trace.Record{},
+		repairAnswers:      map[string][]time.Duration{},
 	}
 	t.collectWrites(d)
 	o := &t.operations

@@ -53,7 +53,8 @@ func buildLostGrid(t *testing.T, feederCount int, seed uint64) *runData {
 				trace.Record{T: end, Type: trace.TypeFailureEnd, Event: index})
 		case scenario.SourceLoss:
 			for _, id := range event.Sources {
-				records = append(records, trace.Record{T: drawTime(start, time.Second), Type: trace.TypeSource, Source: id},
+				records = append(records,
+					trace.Record{T: drawTime(start, time.Second), Type: trace.TypeSource, Source: id},
 					trace.Record{T: end, Type: trace.TypeSource, Source: id, Live: true})
 				for _, feeder := range model.Sources[model.SourceByID[id]].Feeders {
 					breaker, segments := model.Feeders[feeder].Breaker, model.Feeders[feeder].Segments
@@ -92,7 +93,8 @@ func TestBoundedEvaluationsExcuseNoMoreTime(t *testing.T) {
 			len(expected.OutageSamples), expected.StrandedKW, len(expected.Violations))
 	}
 	for i, sample := range actual.OutageSamples {
-		if excess := sample.RestoreS - expected.OutageSamples[i].RestoreS; excess < 0 || excess > lateRecheckPeriod.Seconds() {
+		excess := sample.RestoreS - expected.OutageSamples[i].RestoreS
+		if excess < 0 || excess > lateRecheckPeriod.Seconds() {
 			t.Errorf("sample = %+v, expected %+v or up to one recheck period more", sample, expected.OutageSamples[i])
 		}
 	}
