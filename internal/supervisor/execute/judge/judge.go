@@ -19,7 +19,7 @@ import (
 
 const (
 	// segmentsPerTask is how many segments repay the waking of a worker.
-	segmentsPerTask = 16
+	segmentsPerTask = 4
 	// maxTimersPerStep bounds the examinations that no report has caused. Each decision of a turn may make a Step, so
 	// maxTimersPerRefill bounds them between two calls of RefillTimers.
 	maxTimersPerStep   = 128
@@ -224,13 +224,9 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 	segments := slices.Compact(j.due)
 	j.due = nil
 	results := make([]examination, len(segments))
-	taskCount := (len(segments) + segmentsPerTask - 1) / segmentsPerTask
-	caches := make([]stepCache, min(taskCount, len(j.WorkerTools)))
-	j.RunOnWorkers(taskCount, func(own *term.Term, task int) {
-		r := reader{newTermView(own), &caches[own.WorkerIndex]}
-		for index := task * segmentsPerTask; index < min((task+1)*segmentsPerTask, len(segments)); index++ {
-			results[index] = j.examineSegment(r, segments[index])
-		}
+	caches := make([]stepCache, min(len(segments), len(j.WorkerTools)))
+	j.RunInChunks(len(segments), segmentsPerTask, func(own *term.Term, index int) {
+		results[index] = j.examineSegment(reader{newTermView(own), &caches[own.WorkerIndex]}, segments[index])
 	})
 	j.Counters["segment_judged"] += uint64(len(segments))
 	for index := range results {

@@ -18,7 +18,7 @@ type termServices interface {
 	IsLogged(sw grid.SwitchIndex) bool
 	IsStatusDated(sw grid.SwitchIndex) bool
 	NewEstimate() *estimate.Estimate
-	RunOnWorkers(taskCount int, run func(own *term.Term, task int))
+	RunInChunks(count, chunkLength int, run func(own *term.Term, index int))
 	StampLogTime() time.Duration
 	ToLocalTime(logTimeMS uint64) time.Duration
 	WakeSegment(segment grid.SegmentIndex)

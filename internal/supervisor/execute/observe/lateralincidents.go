@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/lateral"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -59,13 +60,41 @@ func (o *Observer) ListPendingPassages() (switches []grid.SwitchIndex) {
 	return switches
 }
 
+// passagesPerTask is how many examinations repay the waking of a worker.
+const passagesPerTask = 4
+
+// examineDuePassages is examinePassages for the switches that are due. Recording an examination changes the inputs of
+// another only if it opens an incident, so workers make them all, and those after an incident are made again.
+func (o *Observer) examineDuePassages() {
+	var due []grid.SwitchIndex
+	o.passages.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), func(sw grid.SwitchIndex) { due = append(due, sw) })
+	results := make([]lateral.Examination, len(due))
+	o.RunInChunks(len(due), passagesPerTask, func(own *term.Term, index int) {
+		results[index] = own.NewEstimate().ExaminePassages(due[index], o.boundPassageReportTime(due[index]))
+	})
+	isOutdated := false
+	for index, sw := range due {
+		if isOutdated {
+			o.examinePassages(sw)
+		} else {
+			o.recordPassages(sw, results[index])
+			isOutdated = len(results[index].Passages) > 0
+		}
+	}
+}
+
+// boundPassageReportTime is getPassageReportTime, but unbounded early in the term: no controller could report to this
+// leader before that.
+func (o *Observer) boundPassageReportTime(sw grid.SwitchIndex) time.Duration {
+	if reportTime := o.getPassageReportTime(sw); o.Now >= o.Since+reportTime {
+		return reportTime
+	}
+	return math.MaxInt64
+}
+
 // examinePassages opens an incident for each passage of sw that no exit and no reported trip explains.
 func (o *Observer) examinePassages(sw grid.SwitchIndex) {
-	reportTime := o.getPassageReportTime(sw)
-	if o.Now < o.Since+reportTime { // No controller could report to this leader before its term.
-		reportTime = math.MaxInt64
-	}
-	o.examinePassagesWithin(sw, reportTime)
+	o.examinePassagesWithin(sw, o.boundPassageReportTime(sw))
 }
 
 // examineLastPassages precedes the replacement of the record of sw, which drops its passages, and the exits with which
@@ -91,7 +120,10 @@ func (o *Observer) examineNeighbourPassages(sw grid.SwitchIndex) {
 
 // examinePassagesWithin is examinePassages if the other controllers have reportTime to explain a passage.
 func (o *Observer) examinePassagesWithin(sw grid.SwitchIndex, reportTime time.Duration) {
-	result := o.NewEstimate().ExaminePassages(sw, reportTime)
+	o.recordPassages(sw, o.NewEstimate().ExaminePassages(sw, reportTime))
+}
+
+func (o *Observer) recordPassages(sw grid.SwitchIndex, result lateral.Examination) {
 	if inContact := slices.DeleteFunc(result.Awaited, o.Contacts.IsSilent); len(inContact) > 0 {
 		o.pollSensors(inContact)
 		o.passages.Schedule(sw, o.Now+inferenceInterval)

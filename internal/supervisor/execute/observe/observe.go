@@ -143,7 +143,7 @@ func (o *Observer) Step() []Outcome {
 	o.deriveSupply()
 	o.recheckUnconfirmed()
 	o.examineDueSwitches()
-	o.passages.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), o.examinePassages)
+	o.examineDuePassages()
 	o.sags.RunDue(o.Now, nil, o.examineSag)
 	o.compactEvents()
 	o.compactOverflows()

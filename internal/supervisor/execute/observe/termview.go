@@ -46,6 +46,7 @@ type termServices interface {
 	ProveSourceVoltage(source grid.SourceIndex, since time.Duration) bool
 	ReissueGrants(sw grid.SwitchIndex)
 	RunByFeeder(seeds []grid.SegmentIndex, run func(own *term.Term, seedIndex int) []grid.SegmentIndex)
+	RunInChunks(count, chunkLength int, run func(own *term.Term, index int))
 	SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration)
 	StampLogTime() time.Duration
 	StartEstimateBudget() (hasBudget func() bool)

@@ -10,12 +10,23 @@ import (
 // RunOnWorkers calls run for each task below taskCount, concurrently. Each call gets a copy
 // of t with its worker's own Tools, and must change nothing else that t refers to.
 func (t *Term) RunOnWorkers(taskCount int, run func(own *Term, task int)) {
-	if taskCount == 1 {
-		run(t, 0)
+	if taskCount <= 1 {
+		for task := range taskCount {
+			run(t, task)
+		}
 		return
 	}
 	copies := t.copyForWorkers(taskCount)
 	t.Workers.RunTasks(taskCount, func(worker, task int) { run(&copies[worker], task) })
+}
+
+// RunInChunks is RunOnWorkers for calls that are too short to repay a task each. A task has chunkLength of them.
+func (t *Term) RunInChunks(count, chunkLength int, run func(own *Term, index int)) {
+	t.RunOnWorkers((count+chunkLength-1)/chunkLength, func(own *Term, task int) {
+		for index := task * chunkLength; index < min((task+1)*chunkLength, count); index++ {
+			run(own, index)
+		}
+	})
 }
 
 // RunByFeeder is RunOnWorkers with a task for each feeder of seeds, since those often share a result. run takes the
