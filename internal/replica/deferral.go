@@ -25,6 +25,9 @@ const (
 	// have waited adds maxUrgentCount again, up to maxFactor times.
 	delayPerFactor = 400 * time.Millisecond
 	maxFactor      = 4
+	// noRegion marks a report that is never deferred: that of a witness. While a replica is down, every applied plan and
+	// every write waits for those, after the reports that it rests on have had their turn.
+	noRegion = -1
 	// noReceiver marks a report that is neither relayed nor taken for a reply.
 	noReceiver = -1
 )
@@ -99,7 +102,7 @@ func (d *deferral) selectRegions(maxCount int, now time.Duration) {
 func (d *deferral) isPartial() bool { return d.selectedCount%regionCount != 0 }
 
 func (d *deferral) isSelected(region int) bool {
-	return (region-d.first+regionCount)%regionCount < d.selectedCount
+	return region == noRegion || (region-d.first+regionCount)%regionCount < d.selectedCount
 }
 
 // deferUnloggedStatuses precedes a term. If too many stored statuses are ahead of the log for one Flush, it discards

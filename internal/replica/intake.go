@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/cpu"
@@ -17,11 +18,20 @@ import (
 type intake struct {
 	model  *grid.Model
 	shards []intakeShard
+	// switches holds what queueReport needs of each switch, whose element of the model it would miss in the cache.
+	switches []intakeSwitch
+	// witnesses holds the addresses of the committed set of witnesses, as of the last takeReports.
+	witnesses []uint32
 	// reportCount omits the deferred reports.
 	reportCount int
 	deferral    deferral
 	// payloads backs the reports of HandleDatagram.
 	payloads []byte
+}
+
+type intakeSwitch struct {
+	region   uint8
+	isRemote bool
 }
 
 // intakeShard holds the reports of one telemetry shard, and then their effects on what the shards share.
@@ -78,12 +88,13 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 		r.supervisor.Counters["datagram_"+fieldlink.NameError(fieldlink.ErrUnknownKey)]++
 		return
 	}
-	if !hasController(r.Model(), int(report.SenderIndex)) {
+	r.followModel()
+	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
+	if sw == grid.None || !r.intake.switches[sw].isRemote {
 		r.gateway.endpoint.ObserveReport(report) // The controller obeys only that generation.
 		r.revokeGrantIfRemoved(int(report.SenderIndex))
 		r.observeRemovedReport(report)
 	}
-	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
 	if sw == grid.None {
 		r.supervisor.Counters["datagram_invalid_status"]++
 		return
@@ -93,11 +104,12 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 	if isDirectReply && receiver == r.config.Index {
 		r.fieldCheck.observeReply(report.SenderIndex, flags, report.Payload)
 	}
-	r.followModel()
-	shard := &r.intake.shards[r.supervisor.Links.GetShard(sw)]
-	region := int(r.Model().Switches[sw].Substation) % regionCount
+	shard, region := &r.intake.shards[r.supervisor.Links.GetShard(sw)], int(r.intake.switches[sw].region)
+	if slices.Contains(r.intake.witnesses, report.SenderIndex) {
+		region = noRegion
+	}
 	shard.reports = append(shard.reports, queuedReport{report, sw, region, receiver, isDirectReply})
-	if !flags.IsHeartbeat() {
+	if !flags.IsHeartbeat() && region != noRegion && !r.intake.deferral.isUrgent[sw] {
 		r.intake.deferral.addUrgentReport(sw, region, r.now)
 		if device := &r.Model().Switches[sw]; r.status.Leading && device.Feeder != grid.None &&
 			!r.supervisor.Committed.IsDead(device.Segments[grid.To]) {
@@ -114,6 +126,11 @@ func (r *Replica) followModel() {
 		r.intake = intake{model: model, shards: make([]intakeShard, r.supervisor.Links.ShardCount),
 			payloads: r.intake.payloads}
 		r.intake.deferral.isUrgent = make([]bool, len(model.Switches))
+		r.intake.switches = make([]intakeSwitch, len(model.Switches))
+		for sw := range model.Switches {
+			device := &model.Switches[sw]
+			r.intake.switches[sw] = intakeSwitch{uint8(device.Substation % regionCount), device.Remote}
+		}
 	}
 }
 
@@ -121,6 +138,7 @@ func (r *Replica) followModel() {
 // maxCount is the argument of selectRegions.
 func (r *Replica) takeReports(maxCount int) {
 	r.followModel()
+	r.intake.witnesses = r.supervisor.ListWitnesses()
 	d := &r.intake.deferral
 	if r.intake.reportCount == 0 && !d.isPartial() {
 		d.delay = 0

@@ -15,9 +15,10 @@ import (
 
 const (
 	// Each turn of the loop takes at most this much from each queue, so that no
-	// queue starves another and timers stay on time.
+	// queue starves another and timers stay on time. Taking a report only queues it in the core, which bounds the work
+	// on them by region. One that waited here instead would delay all those behind it.
 	peerBatchSize     = 1024
-	urgentBatchBytes  = 96 << 10
+	urgentBatchBytes  = 2 << 20
 	routineBatchBytes = 1 << 20
 	writeBatchSize    = 64
 	readBatchSize     = taskCapacity // Taking one is brief, and the core bounds the work on them.
