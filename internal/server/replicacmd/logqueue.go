@@ -5,10 +5,15 @@ import (
 	"io"
 	"log/slog"
 	"sync/atomic"
+	"time"
 )
 
 // logQueueCapacity bounds the records that wait for the log's destination. Further ones are dropped.
 const logQueueCapacity = 1 << 16
+
+// logGatherTime is the pause of the queue's goroutine once it has written all records. If it waited on the channel
+// instead, the event loop would make a system call to wake it for each record of a series.
+const logGatherTime = 2 * time.Millisecond
 
 // logQueue is a writer that never blocks, so that a slow disk or journal does not stall the event loop.
 type logQueue struct {
@@ -25,6 +30,9 @@ func startLogQueue(destination io.Writer) *logQueue {
 			_, _ = destination.Write(record) // There is nowhere to report the error.
 			if count := q.droppedCount.Swap(0); count > 0 {
 				slog.New(slog.NewJSONHandler(destination, nil)).Warn("log records were dropped", "count", count)
+			}
+			if len(q.records) == 0 {
+				time.Sleep(logGatherTime)
 			}
 		}
 	}()
