@@ -261,6 +261,9 @@ func (r *Replica) releaseOutput() *Output {
 
 func (r *Replica) propose(data []byte) error {
 	_, err := r.node.Propose(data)
+	if err == nil {
+		r.supervisor.PrepareEntry(data)
+	}
 	return err
 }
 

@@ -77,6 +77,7 @@ type Supervisor struct {
 	// startedAt is the local time of this boot.
 	startedAt  time.Duration
 	leaderless leaderlessHistory
+	decoder    entryDecoder
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel modelchange.Version
 	// lastChangeIndex is the index of the last entry with records, or 0 if a snapshot hides it.
@@ -130,7 +131,7 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 		return nil, nil
 	}
 	s.lastChangeIndex = index
-	entry, err := state.Decode(data)
+	entry, err := s.decoder.decodeEntry(data)
 	if err == nil {
 		s.retainSupersededPlans(entry)
 	}
