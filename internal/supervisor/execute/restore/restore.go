@@ -22,11 +22,12 @@ const (
 	maxWorkPerStep = plan.DefaultWorkLimit / 2
 	workPerSegment = 500
 	// A round starts from at most maxSeedsPerRound segments. Up to minReviewsPerRound more may be due for a review.
-	maxSeedsPerRound   = 1024
+	maxSeedsPerRound   = 4096
 	minReviewsPerRound = 8
-	// A round takes no further area once it has maxSegmentsPerRound. It finds them for seedsPerBatch seeds at a time.
+	// A round takes no further area once it has maxSegmentsPerRound. It finds them for minSeedsPerBatch seeds, and
+	// then for twice as many each time.
 	maxSegmentsPerRound = 8192
-	seedsPerBatch       = 128
+	minSeedsPerBatch    = 128
 	// The pause after planning an area is a few times the typical cost of doing so.
 	pausePerSegment  = 50 * time.Microsecond
 	pausePerWorkUnit = 50 * time.Nanosecond
@@ -116,8 +117,8 @@ func (r *Restorer) collectAreas() *round {
 	firstRank := min(r.backlog.GetDeadline(), r.Now)
 	seeds, current := r.takeSeeds(), r.startRound()
 	var overlapping []grid.SegmentIndex
-	for batch := range slices.Chunk(seeds, seedsPerBatch) {
-		batch = slices.DeleteFunc(batch, r.isClaimed)
+	for start, end := 0, minSeedsPerBatch; start < len(seeds); start, end = end, 2*end+minSeedsPerBatch {
+		batch := slices.DeleteFunc(seeds[start:min(end, len(seeds))], r.isClaimed)
 		for index, area := range r.findAreas(current, batch) {
 			switch seed := batch[index]; {
 			case r.isClaimed(seed):

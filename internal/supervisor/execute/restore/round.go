@@ -20,6 +20,16 @@ type round struct {
 
 func (r *round) isFull() bool { return r.segmentCount >= maxSegmentsPerRound }
 
+// listLargestFirst returns the indexes of the areas. A large one that started last would keep the round waiting.
+func (r *round) listLargestFirst() []int {
+	indexes := make([]int, len(r.areas))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return len(r.areas[b]) - len(r.areas[a]) })
+	return indexes
+}
+
 // startRound ends the claims of the last round.
 func (r *Restorer) startRound() *round {
 	r.roundCount++
@@ -78,8 +88,9 @@ func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 	if len(decisions) > 0 {
 		r.refreshReservations()
 	}
-	r.RunOnWorkers(len(decisions), func(own *term.Term, task int) {
-		reader := r.copyWithTerm(own)
+	order := current.listLargestFirst()
+	r.RunOnWorkers(len(decisions), func(own *term.Term, position int) {
+		task, reader := order[position], r.copyWithTerm(own)
 		d := reader.decide(current.areas[task])
 		if d.isContested = mayJoin && reader.findJointArea(d) != nil; !d.isContested && !d.survey.ChangesInputs() {
 			d.proposals, d.wakeAt = d.listProposals(), d.choosePolls()
