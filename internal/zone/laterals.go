@@ -14,23 +14,27 @@ import (
 type LateralIndex struct {
 	// segments is nil if the model has no ordinary lateral.
 	segments []lateralEntry
-}
-
-type lateralEntry struct {
-	// anchor and supply are grid.None outside the ordinary laterals.
-	anchor grid.SegmentIndex
-	supply grid.SwitchIndex
-	// members and outerSwitches are set for an anchor.
+	// starts has one more element than segments. It delimits each anchor's part of members and outerSwitches.
+	starts        []anchorStart
 	members       []grid.SegmentIndex
 	outerSwitches []grid.SwitchIndex
 }
+
+// lateralEntry holds grid.None outside the ordinary laterals.
+type lateralEntry struct {
+	anchor grid.SegmentIndex
+	supply grid.SwitchIndex
+}
+
+type anchorStart struct{ member, outerSwitch int32 }
 
 // IndexLaterals returns the index of model, in time proportional to its size.
 func IndexLaterals(model *grid.Model) LateralIndex {
 	if !slices.ContainsFunc(model.Switches, func(device grid.Switch) bool { return IsFuse(&device) }) {
 		return LateralIndex{}
 	}
-	x := LateralIndex{slices.Repeat([]lateralEntry{{anchor: grid.None, supply: grid.None}}, len(model.Segments))}
+	x := LateralIndex{segments: slices.Repeat([]lateralEntry{{grid.None, grid.None}}, len(model.Segments))}
+	members := make([][]grid.SegmentIndex, len(model.Segments))
 	supplies := slices.Repeat([]grid.SwitchIndex{grid.None}, len(model.Segments))
 	// isActive holds for a segment with a controller or a tie, and for every segment that supplies one.
 	isActive := make([]bool, len(model.Segments))
@@ -51,30 +55,34 @@ func IndexLaterals(model *grid.Model) LateralIndex {
 			}
 		}
 		for _, segment := range segments {
-			if !isActive[segment] {
-				x.addSegment(model, segment, supplies[segment])
+			if !isActive[segment] && x.addSegment(model, segment, supplies[segment]) {
+				members[x.GetAnchor(segment)] = append(members[x.GetAnchor(segment)], segment)
 			}
 		}
 	}
-	for anchor := range x.segments {
-		if entry := &x.segments[anchor]; entry.members != nil {
-			entry.outerSwitches = slices.DeleteFunc(slices.Clone(model.Segments[anchor].Switches),
-				func(sw grid.SwitchIndex) bool { return x.ContainsSwitch(&model.Switches[sw]) })
+	x.starts = make([]anchorStart, len(model.Segments)+1)
+	for segment := range model.Segments {
+		for _, sw := range model.Segments[segment].Switches {
+			if !x.ContainsSwitch(&model.Switches[sw]) {
+				x.outerSwitches = append(x.outerSwitches, sw)
+			}
 		}
+		x.members = append(x.members, members[segment]...)
+		x.starts[segment+1] = anchorStart{int32(len(x.members)), int32(len(x.outerSwitches))}
 	}
 	return x
 }
 
 // addSegment adds a segment with no controller or tie behind its supply, if a fuse lies before it.
-func (x LateralIndex) addSegment(model *grid.Model, segment grid.SegmentIndex, supply grid.SwitchIndex) {
+func (x LateralIndex) addSegment(model *grid.Model, segment grid.SegmentIndex, supply grid.SwitchIndex) (isAdded bool) {
 	anchor := model.Switches[supply].Across(segment)
 	if x.Contains(anchor) {
 		anchor = x.GetAnchor(anchor)
 	} else if !IsFuse(&model.Switches[supply]) {
-		return
+		return false
 	}
-	x.segments[segment].anchor, x.segments[segment].supply = anchor, supply
-	x.segments[anchor].members = append(x.segments[anchor].members, segment)
+	x.segments[segment] = lateralEntry{anchor, supply}
+	return true
 }
 
 // Contains reports whether segment belongs to an ordinary lateral.
@@ -105,15 +113,15 @@ func (x LateralIndex) ListSegments(anchor grid.SegmentIndex) []grid.SegmentIndex
 	if x.segments == nil {
 		return nil
 	}
-	return x.segments[anchor].members
+	return slices.Clip(x.members[x.starts[anchor].member:x.starts[anchor+1].member])
 }
 
 // ListOuterSwitches returns the switches of segment for which ContainsSwitch is false. The result is shared.
 func (x LateralIndex) ListOuterSwitches(model *grid.Model, segment grid.SegmentIndex) []grid.SwitchIndex {
-	if x.segments != nil && (x.Contains(segment) || x.segments[segment].members != nil) {
-		return x.segments[segment].outerSwitches
+	if x.segments == nil {
+		return model.Segments[segment].Switches
 	}
-	return model.Segments[segment].Switches
+	return slices.Clip(x.outerSwitches[x.starts[segment].outerSwitch:x.starts[segment+1].outerSwitch])
 }
 
 // HasSwitchAbove reports whether isMatch holds for a switch between segment and its anchor.

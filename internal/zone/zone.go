@@ -38,6 +38,13 @@ type Zone struct {
 // Find returns the zone of segment, which is empty for a source's segment. It calls isClosed only for switches with no
 // controller. A caller that must allow for an unknown position counts that switch as closed.
 func Find(model *grid.Model, isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex) Zone {
+	return LateralIndex{}.FindZone(model, isClosed, segment)
+}
+
+// FindZone is Find without the ordinary laterals and their switches, so the zone has the same controllers.
+func (x LateralIndex) FindZone(
+	model *grid.Model, isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex,
+) Zone {
 	z := Zone{model: model}
 	if model.Segments[segment].Source != grid.None {
 		return z
@@ -47,7 +54,7 @@ func Find(model *grid.Model, isClosed func(grid.SwitchIndex) bool, segment grid.
 	var controllers []Terminal
 	for next := 0; next < len(z.Segments); next++ {
 		member := z.Segments[next]
-		for _, sw := range model.Segments[member].Switches {
+		for _, sw := range x.ListOuterSwitches(model, member) {
 			switch device := &model.Switches[sw]; {
 			case device.Remote:
 				controllers = append(controllers, Terminal{sw, device.SideOf(member)})

@@ -162,3 +162,15 @@ func TestOrdinaryLateralsHaveNoControllerAndNoTie(t *testing.T) {
 	index.HasSwitchAbove(model, getSegment("e"), func(sw grid.SwitchIndex) bool { path = append(path, sw); return false })
 	assertSwitches(t, model, "the switches above e", path, "d-e c-d b-c")
 }
+
+func TestZoneWithoutLateralsHasTheSameControllers(t *testing.T) {
+	model := buildModel(t, "fuse a b", "manual b c", "fuse a d", "remote d e", "manual a f", "remote f g", "tie d f")
+	isClosed := func(sw grid.SwitchIndex) bool { return !model.Switches[sw].NormallyOpen }
+	actual := zone.IndexLaterals(model).FindZone(model, isClosed, model.GetSegmentOfBus("a"))
+	assertSegments(t, model, "the zone", actual.Segments, "a d f")
+	expected := findNormalZone(model, "a")
+	if !slices.Equal(actual.Boundary, expected.Boundary) ||
+		!slices.Equal(actual.InnerControllers, expected.InnerControllers) {
+		t.Errorf("the zone is %+v, expected the controllers of %+v", actual, expected)
+	}
+}
