@@ -63,6 +63,7 @@ func buildModel(n *Network, problems *input.Error) (*Model, error) {
 	if err := problems.Err(); err != nil {
 		return nil, err
 	}
+	b.model.indexControllers()
 	return b.model, nil
 }
 

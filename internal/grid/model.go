@@ -65,6 +65,8 @@ type Model struct {
 	Sources      []Source
 	Feeders      []Feeder
 	Substations  []Substation
+	// Controllers lists the switches that have a controller, in ascending order.
+	Controllers []SwitchIndex
 	// Phases is nil for a balanced network: one with no phase field.
 	Phases *PhaseModel
 
@@ -74,6 +76,7 @@ type Model struct {
 	FeederByID     map[string]FeederIndex
 	SubstationByID map[string]SubstationIndex
 
+	controllerIndexes []int32 // by switch
 	// addresses and switchByAddress are nil while each address equals its switch index.
 	addresses       []uint32
 	switchByAddress []SwitchIndex

@@ -44,7 +44,7 @@ type grantRevocation struct {
 
 func hasController(model *grid.Model, address int) bool {
 	sw := model.FindSwitchAt(address)
-	return sw != grid.None && model.Switches[sw].Remote
+	return sw != grid.None && model.HasController(sw)
 }
 
 // revokeRemovedGrants revokes the grants of the controllers that earlier has, and the present model lacks.

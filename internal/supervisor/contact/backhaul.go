@@ -37,7 +37,7 @@ func (m *Manager) observeBackhaul(sw grid.SwitchIndex) {
 
 // observeRoute follows checkAnswer for the newest status of sw.
 func (m *Manager) observeRoute(sw grid.SwitchIndex) {
-	c, hasRoute := &m.contacts[sw], m.Links.Link(sw).Route.IsSet()
+	c, hasRoute := m.getContact(sw), m.Links.Link(sw).Route.IsSet()
 	wasRouted := c.isRouted
 	switch c.isRouted = hasRoute && !c.isSilent; {
 	case !hasRoute:
@@ -59,7 +59,7 @@ func (m *Manager) observeRoute(sw grid.SwitchIndex) {
 
 // retrySilent polls a silent controller as often as a needed one, since a single attempt over several hops often fails.
 func (m *Manager) retrySilent(sw grid.SwitchIndex) {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if m.now >= c.neededUntil {
 		c.nextAttemptAt = m.now
 	}
@@ -82,8 +82,8 @@ func (m *Manager) reviewBackhauls() {
 		case collector.controllerCount > 0 && gap > collector.heartbeat && gap > m.GetHeartbeatTimeout(switches[0]):
 			m.setBackhaulLost(switches[0], true)
 			for _, sw := range switches {
-				if m.Model.Switches[sw].Remote {
-					m.overdueAt[sw] = min(m.overdueAt[sw], m.now) // The poll brings its route.
+				if m.Model.HasController(sw) {
+					m.advanceOverdueTime(sw, m.now) // The poll brings its route.
 				}
 			}
 		}
@@ -190,7 +190,7 @@ func (m *Manager) chooseRoute(sw grid.SwitchIndex, isAttempt bool) Detour {
 	if !isAttempt {
 		return routes[0]
 	}
-	return routes[max(int(m.contacts[sw].attemptCount)-presentRouteAttempts, 0)%len(routes)]
+	return routes[max(int(m.getContact(sw).attemptCount)-presentRouteAttempts, 0)%len(routes)]
 }
 
 // getMinAttemptCount returns how many attempts must go unanswered before sw is silent. Each hop can lose one.

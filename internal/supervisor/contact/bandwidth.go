@@ -19,7 +19,11 @@ func (m *Manager) getBurstSize(sw grid.SwitchIndex) int32 {
 
 // GetBurstTime returns how long the reports of one large outage occupy the collector of sw, and so may delay another.
 func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
-	return time.Duration(m.contacts[sw].burstSize) * reportBytes * m.getCollector(sw).byteTime
+	burstSize := m.getContact(sw).burstSize
+	if burstSize == 0 { // sw has no controller.
+		burstSize = m.getBurstSize(sw)
+	}
+	return time.Duration(burstSize) * reportBytes * m.getCollector(sw).byteTime
 }
 
 // updateBandwidth adopts the latest measurements of the collector of sw.

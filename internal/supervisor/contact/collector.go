@@ -77,14 +77,10 @@ type collector struct {
 	queues   [priorityCount][]grid.SwitchIndex
 }
 
-func newCollectors(model *grid.Model, now time.Duration) []collector {
-	collectors := make([]collector, len(model.Substations))
-	for i := range model.Switches {
-		if device := &model.Switches[i]; device.Remote {
-			collectors[device.Substation].controllerCount++
-		}
-	}
+func newCollectors(config Config, now time.Duration) []collector {
+	collectors := make([]collector, len(config.Model.Substations))
 	for i := range collectors {
+		collectors[i].controllerCount = config.Links.CountControllers(grid.SubstationIndex(i))
 		collectors[i].answeredAt, collectors[i].directStatusAt, collectors[i].probedAt = now, now, state.Never
 	}
 	return collectors
@@ -96,7 +92,7 @@ func (m *Manager) getCollector(sw grid.SwitchIndex) *collector {
 
 // queueMessage queues one message to sw, or raises the priority of the queued one. Its content is decided when it leaves.
 func (m *Manager) queueMessage(sw grid.SwitchIndex, p priority) {
-	c, collector := &m.contacts[sw], m.getCollector(sw)
+	c, collector := m.getContact(sw), m.getCollector(sw)
 	if p <= c.priority {
 		return
 	}
@@ -126,14 +122,14 @@ func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 	for p := priorityCommand; p > priorityNone; p-- {
 		queue := collector.queues[p]
 		for ; len(queue) > 0; queue = queue[1:] {
-			if m.contacts[queue[0]].priority != p {
+			if m.getContact(queue[0]).priority != p {
 				continue
 			}
 			if allowedAt := m.getAllowedTime(s, collector, p); allowedAt > m.now {
 				dueAt = min(dueAt, allowedAt)
 				break
 			}
-			m.contacts[queue[0]].priority = priorityNone
+			m.getContact(queue[0]).priority = priorityNone
 			m.sendMessage(queue[0])
 		}
 		if len(queue) == 0 {

@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,21 @@ func TestUnchangedHeartbeatsCauseNoUpdateAndFewReplies(t *testing.T) {
 	}
 	if f.expectSilence(manualTie, true); !f.IsReady(breaker, 0) {
 		t.Error("the breaker is not ready")
+	}
+}
+
+func TestSwitchWithNoControllerLeavesTheSharedRecordsUnchanged(t *testing.T) {
+	f := startFixture(t, nil)
+	expectedContact, expectedLink := *f.getContact(manualTie), *f.Links.Link(manualTie)
+	f.Draft.Switch(manualTie).Pending = &statepb.Command{Epoch: 1}
+	f.RequestStatus(manualTie, 0, true)
+	f.CancelCommand(manualTie)
+	f.Links.DiscardLink(manualTie)
+	if f.advanceTime(time.Second); f.IsReady(manualTie, 0) || f.GetBurstTime(manualTie) == 0 {
+		t.Error("the switch is ready, or has no burst time")
+	}
+	if *f.getContact(manualTie) != expectedContact || !reflect.DeepEqual(*f.Links.Link(manualTie), expectedLink) {
+		t.Errorf("the shared records are %+v and %+v", f.getContact(manualTie), f.Links.Link(manualTie))
 	}
 }
 
@@ -211,7 +227,7 @@ func TestPollWaitsForTheBacklogThatLateReportsShow(t *testing.T) {
 	f.advanceTime(250 * time.Millisecond)
 	f.RequestStatus(breaker, 0, true)
 	f.RequestStatus(sectionalizer, 0, true)
-	for deadline := f.clock + 2*time.Second; f.contacts[breaker].isRequested || f.contacts[sectionalizer].isRequested; f.advanceTime(2 * time.Millisecond) {
+	for deadline := f.clock + 2*time.Second; f.getContact(breaker).isRequested || f.getContact(sectionalizer).isRequested; f.advanceTime(2 * time.Millisecond) {
 		if f.clock > deadline {
 			t.Fatal("the polls were not answered in 2 s")
 		}
@@ -222,7 +238,7 @@ func TestPollWaitsForTheBacklogThatLateReportsShow(t *testing.T) {
 	if f.advanceTime(300 * time.Millisecond); slices.ContainsFunc(f.sent, isPoll) {
 		t.Errorf("the messages are %+v, expected no poll during the backlog", f.sent)
 	}
-	if f.advanceTime(time.Second); f.contacts[sectionalizer].isRequested {
+	if f.advanceTime(time.Second); f.getContact(sectionalizer).isRequested {
 		t.Error("the status has not come after the backlog")
 	}
 }

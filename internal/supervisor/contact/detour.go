@@ -89,5 +89,5 @@ func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chos
 
 // isUplinkInDoubt reports that the newest status of sw came first by a detour, or that a repeated poll is unanswered.
 func (m *Manager) isUplinkInDoubt(sw grid.SwitchIndex) bool {
-	return m.Links.Link(sw).Flags.Has(fieldlink.FlagDetour) || m.contacts[sw].attemptCount > 1
+	return m.Links.Link(sw).Flags.Has(fieldlink.FlagDetour) || m.getContact(sw).attemptCount > 1
 }

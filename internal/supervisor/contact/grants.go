@@ -50,7 +50,7 @@ type higherVersion struct {
 }
 
 func (m *Manager) getCommittedGrantVersion(sw grid.SwitchIndex) uint64 {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if highest := m.Committed.GetMaxGrantVersion(); c.maxGrantVersion != highest {
 		c.grantVersion, c.maxGrantVersion = GetGrantVersion(m.Committed, sw), highest
 	}
@@ -59,7 +59,7 @@ func (m *Manager) getCommittedGrantVersion(sw grid.SwitchIndex) uint64 {
 
 // observeGrantVersion compares the newest status of sw with the committed grant.
 func (m *Manager) observeGrantVersion(sw grid.SwitchIndex) {
-	c, status := &m.contacts[sw], &m.Links.Link(sw).Status
+	c, status := m.getContact(sw), &m.Links.Link(sw).Status
 	switch version := status.GetHighestGrantVersion(); {
 	case version <= m.getCommittedGrantVersion(sw):
 		c.higherVersion = nil
@@ -72,7 +72,7 @@ func (m *Manager) observeGrantVersion(sw grid.SwitchIndex) {
 // hasForeignVersion reports that the controller holds a version that this log provably never issued.
 // While entries are known to be lost, that version is kept, since it may stand for a lost tag.
 func (m *Manager) hasForeignVersion(sw grid.SwitchIndex) bool {
-	higher := m.contacts[sw].higherVersion
+	higher := m.getContact(sw).higherVersion
 	return higher != nil && m.Committed.Version >= higher.nextIndex && higher.version > m.getCommittedGrantVersion(sw) && !m.Draft.Policy().EntriesLost
 }
 
@@ -90,7 +90,7 @@ func (m *Manager) announceGrants(entry *statepb.Entry) {
 		return
 	}
 	if entry.Policy.GetGrantVersion() > previous {
-		for sw := range grid.SwitchIndex(len(m.contacts)) {
+		for _, sw := range m.Model.Controllers {
 			m.scheduleGrant(sw)
 		}
 		return
@@ -109,8 +109,8 @@ func (m *Manager) announceGrants(entry *statepb.Entry) {
 
 // scheduleGrant has the next sweep poll a controller that has not been sent its committed grant. Each poll carries it.
 func (m *Manager) scheduleGrant(sw grid.SwitchIndex) {
-	if m.isGrantMissing(sw) && m.contacts[sw].sentGrantVersion != m.getCommittedGrantVersion(sw) {
-		m.overdueAt[sw] = min(m.overdueAt[sw], m.now)
+	if m.isGrantMissing(sw) && m.getContact(sw).sentGrantVersion != m.getCommittedGrantVersion(sw) {
+		m.advanceOverdueTime(sw, m.now)
 	}
 }
 
@@ -130,7 +130,7 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 		// the time limit for isolation with no majority. Real devices, which all have latched flags, take the wait.
 		AwaitsSequenceEnd: m.Model.Switches[sw].LatchedFlags,
 	}
-	if higher := m.contacts[sw].higherVersion; m.hasForeignVersion(sw) {
+	if higher := m.getContact(sw).higherVersion; m.hasForeignVersion(sw) {
 		grant.Replaces = &fieldpb.ForeignVersion{Version: higher.version, Boot: higher.boot}
 	}
 	return grant
@@ -139,7 +139,7 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 // findGrantBoundary returns the boundary of the zone on one side of sw, or nil if that zone's controllers cannot locate
 // a fault in it. A zone that is partly live yields no evidence, since only a dead side reports a loss of voltage.
 func (m *Manager) findGrantBoundary(sw grid.SwitchIndex, side grid.Side) []zone.Terminal {
-	z := zone.Find(m.Model, m.Committed.IsClosed, m.Model.Switches[sw].Segments[side])
+	z := m.Committed.Laterals.FindZone(m.Model, m.Committed.IsClosed, m.Model.Switches[sw].Segments[side])
 	hasBadIndicator := func(t zone.Terminal) bool { return m.Committed.Switch(t.Switch).IndicatorBad }
 	headsFeeder := func(joint grid.SwitchIndex) bool { return m.Model.Switches[joint].Heads != grid.None }
 	if !slices.Contains(z.Boundary, zone.Terminal{Switch: sw, Side: side}) || len(z.Boundary) > maxGrantPeers+1 ||

@@ -24,12 +24,13 @@ func (m *Manager) discardUnprovedCabinet(sw grid.SwitchIndex) {
 
 // takeStatus updates the contact of sw for its newest status.
 func (m *Manager) takeStatus(sw grid.SwitchIndex) {
-	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
+	c, link, record := m.getContact(sw), m.Links.Link(sw), m.Draft.Switch(sw)
 	flags, hasChanged := c.flags, link.ChangeCount != c.changeCount
 	if c.flags, c.isReceived = 0, false; !link.IsHeard() {
 		return
 	}
-	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getHeartbeatGap(sw)
+	c.changeCount = link.ChangeCount
+	m.setOverdueTime(sw, m.now+m.getHeartbeatGap(sw))
 	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil ||
 		record.Unverified || record.Inferred != nil ||
 		m.Draft.MayHaveTripped(sw) || record.InSequence || record.RecloseBlock != nil {
@@ -63,12 +64,12 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 
 // IsUpdateAwaited reports that the update of sw in the last Begin is a requested status, or a change of its silence.
 func (m *Manager) IsUpdateAwaited(sw grid.SwitchIndex) bool {
-	return m.contacts[sw].wasRequested || m.contacts[sw].silentSince == m.now
+	return m.getContact(sw).wasRequested || m.getContact(sw).silentSince == m.now
 }
 
 // IsUpdateChanged reports that the update of sw in the last Begin is a changed status, or a change of its silence.
 func (m *Manager) IsUpdateChanged(sw grid.SwitchIndex) bool {
-	return m.contacts[sw].hasChanged || m.contacts[sw].silentSince == m.now
+	return m.getContact(sw).hasChanged || m.getContact(sw).silentSince == m.now
 }
 
 // hasReceived reports whether the controller has received a message sent at or after sentAt. Stamps are truncated to milliseconds.
@@ -78,7 +79,7 @@ func (m *Manager) hasReceived(sw grid.SwitchIndex, sentAt time.Duration) bool {
 
 // checkAnswer ends the polling if the status answers a poll or a command, or has come before the first.
 func (m *Manager) checkAnswer(sw grid.SwitchIndex) {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if c.firstAttemptAt != state.Never {
 		if !m.hasReceived(sw, max(c.firstAttemptAt, m.now-m.getMaxAnswerDelay(sw))) {
 			return
@@ -95,7 +96,7 @@ func (m *Manager) checkAnswer(sw grid.SwitchIndex) {
 // answerStatus queues the acknowledgement of a status, with a poll if the downlink is in doubt or a grant is missing.
 // New events are acknowledged when they commit.
 func (m *Manager) answerStatus(sw grid.SwitchIndex, flags fieldlink.Flags) {
-	c, link := &m.contacts[sw], m.Links.Link(sw)
+	c, link := m.getContact(sw), m.Links.Link(sw)
 	isUnconfirmed := !m.hasReceived(sw, c.sentAt)
 	switch {
 	case flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagNeedsAnswer):
@@ -117,7 +118,7 @@ func getAnswerPriority(flags fieldlink.Flags) priority {
 }
 
 func (m *Manager) queueAnswer(sw grid.SwitchIndex, p priority) {
-	m.contacts[sw].needsAnswer = true
+	m.getContact(sw).needsAnswer = true
 	m.queueMessage(sw, p)
 }
 

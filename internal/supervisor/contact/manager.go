@@ -142,7 +142,10 @@ type Manager struct {
 	// announcedGrantVersion is the highest committed grant version whose controllers have been scheduled for a poll.
 	announcedGrantVersion uint64
 
+	// contacts is indexed by grid.Model.GetControllerIndex, and so is overdueAt. Nothing changes the last contact.
 	contacts []contact
+	// isSilent repeats contact.isSilent by switch. It is dense, since every walk of a plan reads it.
+	isSilent []bool
 	// overdueAt holds when each controller's next heartbeat counts as lost. It is dense, since sweeps scan it.
 	overdueAt  []time.Duration
 	sweepAt    time.Duration
@@ -156,20 +159,24 @@ type Manager struct {
 
 // NewManager starts a term. The first Begin returns every switch whose status is ahead of the log.
 func NewManager(config Config, now time.Duration) *Manager {
-	count := len(config.Model.Switches)
+	count := len(config.Model.Controllers)
 	m := &Manager{
 		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now, announcedGrantVersion: config.Committed.GetMaxGrantVersion(),
-		contacts:   memory.MakeSlice[contact](config.Tables, count),
+		contacts:   memory.MakeSlice[contact](config.Tables, count+1),
+		isSilent:   memory.RepeatValue(config.Tables, true, len(config.Model.Switches)),
 		overdueAt:  memory.MakeSlice[time.Duration](config.Tables, count),
-		collectors: newCollectors(config.Model, now),
+		collectors: newCollectors(config, now),
 	}
+	m.contacts[count] = contact{isSilent: true, silentSince: state.Never, firstAttemptAt: state.Never}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)
 	m.Workers.RunTasks(len(m.shards), func(_, shardIndex int) {
 		for _, substation := range m.Model.Substations {
 			if switches := substation.Switches; len(switches) > 0 && m.Links.GetShard(switches[0]) == shardIndex {
 				m.updateBandwidth(switches[0])
 				for _, sw := range switches {
-					m.startContact(sw)
+					if m.Model.HasController(sw) {
+						m.startContact(sw)
+					}
 				}
 			}
 		}
@@ -177,18 +184,20 @@ func NewManager(config Config, now time.Duration) *Manager {
 	return m
 }
 
+func (m *Manager) getContact(sw grid.SwitchIndex) *contact {
+	return &m.contacts[m.Model.GetControllerIndex(sw)]
+}
+
 func (m *Manager) startContact(sw grid.SwitchIndex) {
 	m.discardUnprovedCabinet(sw)
-	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
+	c, link, record := m.getContact(sw), m.Links.Link(sw), m.Draft.Switch(sw)
 	*c = contact{sentAt: state.Never, firstAttemptAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
-	c.burstSize = m.getBurstSize(sw)
-	m.overdueAt[sw] = m.now + m.getHeartbeatGap(sw)
+	c.burstSize, m.isSilent[sw] = m.getBurstSize(sw), false
+	m.setOverdueTime(sw, m.now+m.getHeartbeatGap(sw))
 	switch {
-	case !m.Model.Switches[sw].Remote:
-		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
 		m.resumeRoutes(sw)
-		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
+		m.setOverdueTime(sw, link.ReceivedAt+m.getHeartbeatGap(sw))
 		m.scheduleGrant(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence ||
 			m.Draft.GetUnresolvedCommand(sw) != nil {
@@ -209,7 +218,7 @@ func (m *Manager) SetDelays(commitLatency, inputDelay time.Duration) {
 // HandleStatus notes that the telemetry table has a newer status for sw, or needs a full one.
 func (m *Manager) HandleStatus(sw grid.SwitchIndex) {
 	m.discardUnprovedCabinet(sw)
-	c, link := &m.contacts[sw], m.Links.Link(sw)
+	c, link := m.getContact(sw), m.Links.Link(sw)
 	if link.NeedsFull {
 		m.startPolling(sw, 0)
 		m.queueAnswer(sw, priorityAnswer)
@@ -244,7 +253,7 @@ func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
 		m.changedCurrents, s.changedCurrents = append(m.changedCurrents, s.changedCurrents...), s.changedCurrents[:0]
 	}
 	for _, sw := range m.updates {
-		m.contacts[sw].hasUpdate = false
+		m.getContact(sw).hasUpdate = false
 	}
 	return m.updates
 }
@@ -289,7 +298,7 @@ func (m *Manager) NextDeadline() time.Duration {
 }
 
 func (m *Manager) addUpdate(sw grid.SwitchIndex) {
-	if c := &m.contacts[sw]; !c.hasUpdate {
+	if c := m.getContact(sw); !c.hasUpdate {
 		s := m.getShard(sw)
 		c.hasUpdate, s.updates = true, append(s.updates, sw)
 	}
@@ -297,7 +306,7 @@ func (m *Manager) addUpdate(sw grid.SwitchIndex) {
 
 // markDue has the next Flush service the contact of sw.
 func (m *Manager) markDue(sw grid.SwitchIndex) {
-	if c := &m.contacts[sw]; !c.isDue && m.Model.Switches[sw].Remote {
+	if c := m.getContact(sw); !c.isDue && m.Model.HasController(sw) {
 		s := m.getShard(sw)
 		c.isDue, s.due = true, append(s.due, sw)
 	}

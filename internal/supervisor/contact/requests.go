@@ -19,7 +19,10 @@ const maxRequestDelay = time.Minute
 
 // RequestStatus makes the next status of sw an update, and polls after delay unless one arrives first. It is idempotent.
 func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrgent bool) {
-	c, delay := &m.contacts[sw], min(delay, maxRequestDelay)
+	if !m.Model.HasController(sw) {
+		return
+	}
+	c, delay := m.getContact(sw), min(delay, maxRequestDelay)
 	if !c.isRequested || m.now+delay < c.requestDueAt {
 		c.requestDueAt = m.now + delay
 		m.markDue(sw)
@@ -33,7 +36,7 @@ func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrge
 // IsReady reports that the link has lately worked both ways, so that a command will probably arrive. Otherwise it polls.
 // With a maxContactAge of 0, it is enough that no heartbeat is overdue and that no message is known to be lost.
 func (m *Manager) IsReady(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
-	c, link := &m.contacts[sw], m.Links.Link(sw)
+	c, link := m.getContact(sw), m.Links.Link(sw)
 	isAnswering := c.firstAttemptAt == state.Never || m.now-c.firstAttemptAt < m.getReplyTimeout(sw)
 	if maxContactAge != 0 {
 		isAnswering = m.now-link.ContactAt < maxContactAge+m.inputDelay
@@ -50,7 +53,8 @@ func (m *Manager) HandleRelease(sw grid.SwitchIndex) { m.markDue(sw) }
 
 // CancelCommand has the controller consume the epoch of the pending command, unless its mechanism has started. It is idempotent.
 func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
-	if c, pending := &m.contacts[sw], m.Draft.Switch(sw).Pending; pending != nil && c.cancelledEpoch != pending.Epoch {
+	c, pending := m.getContact(sw), m.Draft.Switch(sw).Pending
+	if pending != nil && c.cancelledEpoch != pending.Epoch && m.Model.HasController(sw) {
 		c.cancelledEpoch, c.nextAttemptAt = pending.Epoch, m.now
 		m.markDue(sw)
 	}
@@ -58,7 +62,7 @@ func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
 
 // startPolling has sw polled after delay, and then until it answers. A repeated command serves as a poll.
 func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	isIdle := !c.isPolling && m.Draft.GetUnresolvedCommand(sw) == nil
 	if c.firstAttemptAt == state.Never && (isIdle || m.now+delay < c.nextAttemptAt && !c.isAccepted) {
 		c.nextAttemptAt = m.now + delay
@@ -72,7 +76,7 @@ func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
 // getSendableCommand returns the pending command of sw if it has committed, or nil. It restarts the contact's schedule for a new one.
 // One from before an unproved election, a takeover or a restore is sent only as a cancellation.
 func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
-	c, pending := &m.contacts[sw], m.Draft.GetUnresolvedCommand(sw)
+	c, pending := m.getContact(sw), m.Draft.GetUnresolvedCommand(sw)
 	if pending == nil || m.Committed.Version < pending.Epoch && !planted.IsActive(planted.ActBeforeCommit) {
 		c.isAccepted = false
 		return nil
@@ -91,7 +95,7 @@ func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
 // IsUndelivered reports that the boot to which command is tied had been replaced before the command could be sent.
 // The command must have been released in this term.
 func (m *Manager) IsUndelivered(sw grid.SwitchIndex, command *statepb.Command) bool {
-	c, link := &m.contacts[sw], m.Links.Link(sw)
+	c, link := m.getContact(sw), m.Links.Link(sw)
 	switch {
 	case link.Status.Boot == command.Boot || c.epoch > command.Epoch:
 		return false
@@ -105,7 +109,7 @@ func (m *Manager) IsUndelivered(sw grid.SwitchIndex, command *statepb.Command) b
 
 // observeAcceptance postpones the next copy of a command that the controller holds, until its result is overdue.
 func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
-	c, status := &m.contacts[sw], &m.Links.Link(sw).Status
+	c, status := m.getContact(sw), &m.Links.Link(sw).Status
 	pending := m.getSendableCommand(sw)
 	if pending == nil || pending.Epoch != status.Epoch || c.isAccepted && !pending.AwaitsSupply || c.cancelledEpoch == pending.Epoch {
 		return
@@ -122,7 +126,7 @@ func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
 
 // serviceContact queues what is due to one controller, and sets its timer.
 func (m *Manager) serviceContact(sw grid.SwitchIndex) {
-	c, link, hasCommand := &m.contacts[sw], m.Links.Link(sw), m.getSendableCommand(sw) != nil
+	c, link, hasCommand := m.getContact(sw), m.Links.Link(sw), m.getSendableCommand(sw) != nil
 	if m.isEventMissing(sw) {
 		m.startPolling(sw, 0)
 	}
@@ -131,7 +135,7 @@ func (m *Manager) serviceContact(sw grid.SwitchIndex) {
 	}
 	if c.isSilent && m.now >= c.neededUntil {
 		c.isPolling, c.isUrgent = false, false // Its next heartbeat is answered with a poll.
-		m.overdueAt[sw] = min(m.overdueAt[sw], m.now+m.getCollector(sw).heartbeat)
+		m.advanceOverdueTime(sw, m.now+m.getCollector(sw).heartbeat)
 	}
 	switch {
 	case !hasCommand && !c.isPolling:

@@ -69,13 +69,13 @@ func (m *Manager) beginShard(s *shard) {
 		if index+prefetchDistance < len(s.received) {
 			next := s.received[index+prefetchDistance]
 			prefetch.LoadObject(m.Draft.Switch(next))
-			prefetch.LoadObject(&m.overdueAt[next])
+			prefetch.LoadObject(&m.overdueAt[m.Model.GetControllerIndex(next)])
 		}
 		m.takeStatus(sw)
 		if m.Links.Link(sw).Status.Live != [2]bool{true, true} {
 			s.deadSided = append(s.deadSided, sw)
 		}
-		if c, currentA := &m.contacts[sw], m.Links.Link(sw).Status.CurrentA; c.currentA != currentA {
+		if c, currentA := m.getContact(sw), m.Links.Link(sw).Status.CurrentA; c.currentA != currentA {
 			c.currentA, s.changedCurrents = currentA, append(s.changedCurrents, sw)
 		}
 	}
@@ -95,7 +95,7 @@ func (m *Manager) countFlushWork(s *shard) int {
 func (m *Manager) flushShard(s *shard) {
 	for i := 0; i < len(s.due); i++ {
 		m.serviceContact(s.due[i])
-		m.contacts[s.due[i]].isDue = false
+		m.getContact(s.due[i]).isDue = false
 	}
 	s.due, s.queuedCount = s.due[:0], 0
 	if s.drainAt <= m.now {
@@ -131,4 +131,4 @@ func (m *Manager) finishShard(s *shard) {
 }
 
 // PrefetchContact starts to load what HandleStatus will need for sw.
-func (m *Manager) PrefetchContact(sw grid.SwitchIndex) { prefetch.LoadObject(&m.contacts[sw]) }
+func (m *Manager) PrefetchContact(sw grid.SwitchIndex) { prefetch.LoadObject(m.getContact(sw)) }

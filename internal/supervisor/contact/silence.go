@@ -33,27 +33,27 @@ const (
 )
 
 // IsSilent reports that plans should go around the controller of sw, or that it has none. It changes only in Begin.
-func (m *Manager) IsSilent(sw grid.SwitchIndex) bool { return m.contacts[sw].isSilent }
+func (m *Manager) IsSilent(sw grid.SwitchIndex) bool { return m.isSilent[sw] }
 
 // MayBeSilent is IsSilent, but also holds while no status has arrived since the election, or since the return of the collector restarted the silence timeout.
 func (m *Manager) MayBeSilent(sw grid.SwitchIndex) bool {
-	c, link := &m.contacts[sw], m.Links.Link(sw)
+	c, link := m.getContact(sw), m.Links.Link(sw)
 	return c.isSilent || !link.IsHeard() || link.ReceivedAt < max(m.since, c.silenceResetAt)
 }
 
 // GetSilentSince returns when a controller last became or stopped being silent, or state.Never for a switch with no controller.
 func (m *Manager) GetSilentSince(sw grid.SwitchIndex) time.Duration {
-	return m.contacts[sw].silentSince
+	return m.getContact(sw).silentSince
 }
 
 // GetUnreachableTime returns the time from which the silence of a controller rules out a working link.
 func (m *Manager) GetUnreachableTime(sw grid.SwitchIndex) time.Duration {
-	return max(m.contacts[sw].silentSince+UnreachableDelay, m.getCollector(sw).lossyUntil)
+	return max(m.getContact(sw).silentSince+UnreachableDelay, m.getCollector(sw).lossyUntil)
 }
 
 // observeStatusGap notes a status that ends a long silence, which shows that a link can seem unreachable and yet work.
 func (m *Manager) observeStatusGap(sw grid.SwitchIndex) {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if c.isSilent && m.now-max(c.statusAt, m.since) > m.GetHeartbeatTimeout(sw) {
 		m.getCollector(sw).lossyUntil = m.now + lossyDuration
 	}
@@ -85,7 +85,7 @@ func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {
 
 // getSilenceDeadline returns when the controller becomes silent unless it answers, or noDeadline.
 func (m *Manager) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if c.attemptCount < m.getMinAttemptCount(sw) || c.isSilent {
 		return noDeadline
 	}
@@ -93,12 +93,12 @@ func (m *Manager) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 }
 
 func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if c.isSilent == isSilent {
 		return
 	}
 	m.addUpdate(sw)
-	if c.isSilent, c.silentSince = isSilent, m.now; isSilent {
+	if c.isSilent, m.isSilent[sw], c.silentSince = isSilent, isSilent, m.now; isSilent {
 		m.getShard(sw).silenceCount++
 		m.getCollector(sw).silentCount++
 	} else {
@@ -109,20 +109,30 @@ func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
 // observeCollectorAnswer detects a collector that works again, and gives all of its controllers a new
 // timeout. Otherwise the first to answer would be planned around the others, which answer moments later.
 func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
-	collector, c := m.getCollector(sw), &m.contacts[sw]
+	collector, c := m.getCollector(sw), m.getContact(sw)
 	hasReturned := c.isSilent && collector.answeredAt < c.silentSince && 2*collector.silentCount > collector.controllerCount
 	if collector.answeredAt = m.now; !hasReturned {
 		return
 	}
 	for _, other := range m.Model.Substations[m.Model.Switches[sw].Substation].Switches {
-		if c := &m.contacts[other]; c.isSilent && m.Model.Switches[other].Remote {
-			c.firstAttemptAt, c.attemptCount, c.nextAttemptAt, m.overdueAt[other] = state.Never, 0, m.now, m.now+m.getHeartbeatGap(other)
+		if c := m.getContact(other); c.isSilent && m.Model.HasController(other) {
+			c.firstAttemptAt, c.attemptCount, c.nextAttemptAt = state.Never, 0, m.now
+			m.setOverdueTime(other, m.now+m.getHeartbeatGap(other))
 			if m.setSilent(other, false); other != sw {
 				c.silenceResetAt = m.now
 			}
 			m.markDue(other)
 		}
 	}
+}
+
+func (m *Manager) setOverdueTime(sw grid.SwitchIndex, overdueAt time.Duration) {
+	m.overdueAt[m.Model.GetControllerIndex(sw)] = overdueAt
+}
+
+// advanceOverdueTime has a sweep poll the controller of sw from overdueAt on, or earlier.
+func (m *Manager) advanceOverdueTime(sw grid.SwitchIndex, overdueAt time.Duration) {
+	m.setOverdueTime(sw, min(m.overdueAt[m.Model.GetControllerIndex(sw)], overdueAt))
 }
 
 // pollOverdueHeartbeats polls the controllers whose heartbeat was lost. After a failover, that also redirects them.
@@ -141,7 +151,7 @@ func (m *Manager) pollOverdueHeartbeats() {
 				continue
 			}
 			m.sweepStart = span[0] + offset
-			m.pollOverdueController(grid.SwitchIndex(m.sweepStart))
+			m.pollOverdueController(m.Model.Controllers[m.sweepStart])
 			if pollCount++; pollCount == max(maxPollsPerSweep, count/maxSweepsPerRound) {
 				return
 			}
@@ -152,8 +162,8 @@ func (m *Manager) pollOverdueHeartbeats() {
 // pollOverdueController polls sw until it answers or, if it is already silent, once. Heartbeats
 // take no detour, so only a poll finds a controller whose peers work again while its uplink does not.
 func (m *Manager) pollOverdueController(sw grid.SwitchIndex) {
-	m.overdueAt[sw] = noDeadline
-	if c := &m.contacts[sw]; c.isSilent {
+	m.setOverdueTime(sw, noDeadline)
+	if c := m.getContact(sw); c.isSilent {
 		m.queueAnswer(sw, prioritySilentPoll)
 	} else {
 		c.neededUntil = max(c.neededUntil, m.now+neededTime)

@@ -35,7 +35,7 @@ func (h timerHeap) getDeadline() time.Duration {
 // scheduleContact has the contact of sw serviced at dueAt, or earlier.
 func (m *Manager) scheduleContact(sw grid.SwitchIndex, dueAt time.Duration) {
 	dueAt = max(dueAt, m.now+1) // The timers of this instant have run.
-	if c := &m.contacts[sw]; dueAt < c.timerAt {
+	if c := m.getContact(sw); dueAt < c.timerAt {
 		c.timerAt = dueAt
 		timers := &m.getShard(sw).timers
 		*timers = append(*timers, timer{dueAt, sw})
@@ -46,8 +46,8 @@ func (m *Manager) scheduleContact(sw grid.SwitchIndex, dueAt time.Duration) {
 func (m *Manager) runTimers(s *shard) {
 	for s.timers.getDeadline() <= m.now {
 		due := s.timers[0]
-		if heap.Pop(&s.timers); due.dueAt == m.contacts[due.sw].timerAt {
-			m.contacts[due.sw].timerAt = noDeadline
+		if heap.Pop(&s.timers); due.dueAt == m.getContact(due.sw).timerAt {
+			m.getContact(due.sw).timerAt = noDeadline
 			if m.now >= m.getSilenceDeadline(due.sw) {
 				m.setSilent(due.sw, true)
 			}

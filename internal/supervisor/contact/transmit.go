@@ -26,7 +26,7 @@ const (
 
 // sendMessage sends one message with all that is due to the controller of sw.
 func (m *Manager) sendMessage(sw grid.SwitchIndex) {
-	c, collector, command := &m.contacts[sw], m.getCollector(sw), m.getSendableCommand(sw)
+	c, collector, command := m.getContact(sw), m.getCollector(sw), m.getSendableCommand(sw)
 	isAttemptDue := (command != nil || c.isPolling) && m.now >= c.nextAttemptAt || c.isSilent && c.needsAnswer
 	if isAttemptDue {
 		if allowedAt := m.getAttemptTime(sw, command != nil); allowedAt > m.now {
@@ -80,7 +80,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 // getAttemptTime returns when the collector has room for the due poll or command of sw, and for its reply.
 // A poll that restores contact, the base of the reports or a grant does not wait.
 func (m *Manager) getAttemptTime(sw grid.SwitchIndex, hasCommand bool) time.Duration {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if c.isSilent || m.Links.Link(sw).NeedsFull || m.isGrantMissing(sw) {
 		return m.now
 	}
@@ -89,7 +89,7 @@ func (m *Manager) getAttemptTime(sw grid.SwitchIndex, hasCommand bool) time.Dura
 
 // getAttemptDetourCount returns through how many neighbours the poll or the command that was just counted is copied.
 func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int {
-	switch c, count := &m.contacts[sw], m.getDetourCount(sw); {
+	switch c, count := m.getContact(sw), m.getDetourCount(sw); {
 	case m.getCollector(sw).isBackhaulLost: // The route is the only copy.
 	case c.attemptCount == 1 && (isCommand || c.isUrgent):
 		return count
@@ -103,7 +103,7 @@ func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int
 
 // recordAttempt starts the silence timeout, charges the reply to the budgets, and schedules the next attempt.
 func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
-	c, collector := &m.contacts[sw], m.getCollector(sw)
+	c, collector := m.getContact(sw), m.getCollector(sw)
 	if c.attemptCount++; c.firstAttemptAt == state.Never {
 		c.firstAttemptAt = m.now
 	}

@@ -37,7 +37,7 @@ func (m *Manager) IsWitnessChecked(sw grid.SwitchIndex) bool {
 func (m *Manager) IsWitnessed(switches []grid.SwitchIndex, version uint64) bool {
 	isWitnessed := true
 	for _, sw := range switches {
-		if m.Model.Switches[sw].Remote && m.requestWitness(sw, version, false) < version {
+		if m.Model.HasController(sw) && m.requestWitness(sw, version, false) < version {
 			isWitnessed = false
 		}
 	}
@@ -48,7 +48,7 @@ func (m *Manager) IsWitnessed(switches []grid.SwitchIndex, version uint64) bool 
 func (m *Manager) PollWitnesses(addresses []uint32, version uint64) uint64 {
 	var saved []uint64
 	for _, address := range addresses {
-		if sw := m.Model.FindSwitchAt(int(address)); sw != grid.None && m.Model.Switches[sw].Remote {
+		if sw := m.Model.FindSwitchAt(int(address)); sw != grid.None && m.Model.HasController(sw) {
 			saved = append(saved, m.requestWitness(sw, version, true))
 		}
 	}
@@ -62,7 +62,7 @@ func (m *Manager) PollWitnesses(addresses []uint32, version uint64) uint64 {
 
 // requestWitness returns the index that the controller of sw has saved, and polls it if that is below version.
 func (m *Manager) requestWitness(sw grid.SwitchIndex, version uint64, isUrgent bool) uint64 {
-	c := &m.contacts[sw]
+	c := m.getContact(sw)
 	if c.savedWitness < version {
 		c.needsWitness = true
 		m.RequestStatus(sw, 0, isUrgent)
@@ -72,7 +72,7 @@ func (m *Manager) requestWitness(sw grid.SwitchIndex, version uint64, isUrgent b
 
 // IsSilentFor reports that the controller of sw has been silent for at least duration of this term.
 func (m *Manager) IsSilentFor(sw grid.SwitchIndex, duration time.Duration) bool {
-	return m.contacts[sw].isSilent && m.now-max(m.contacts[sw].silentSince, m.since) >= duration
+	return m.getContact(sw).isSilent && m.now-max(m.getContact(sw).silentSince, m.since) >= duration
 }
 
 // addWitness puts the committed position into message. That would overwrite the controller's proof of lost

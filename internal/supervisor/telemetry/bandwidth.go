@@ -40,12 +40,15 @@ type bandwidth struct {
 
 func newBandwidths(model *grid.Model) []bandwidth {
 	bandwidths := make([]bandwidth, len(model.Substations))
-	for i := range model.Switches {
-		if device := &model.Switches[i]; device.Remote {
-			bandwidths[device.Substation].controllerCount++
-		}
+	for _, sw := range model.Controllers {
+		bandwidths[model.Switches[sw].Substation].controllerCount++
 	}
 	return bandwidths
+}
+
+// CountControllers returns the number of controllers of substation.
+func (t *Table) CountControllers(substation grid.SubstationIndex) int {
+	return t.bandwidths[substation].controllerCount
 }
 
 func (b *bandwidth) addSample(gap time.Duration) {

@@ -6,13 +6,12 @@ import "fenmark.example/fenmark/internal/grid"
 func (t *Table) Convert(model *grid.Model) *Table {
 	converted := NewTable(model, t.Clocks.Local)
 	converted.Clocks = t.Clocks
-	for i := range model.Switches {
-		sw := grid.SwitchIndex(i)
+	for _, sw := range model.Controllers {
 		earlier := t.model.FindSwitchAt(model.GetAddress(sw))
-		if earlier == grid.None || !model.Switches[sw].Remote || !t.links[earlier].IsHeard() {
+		if earlier == grid.None || !t.Link(earlier).IsHeard() {
 			continue
 		}
-		converted.links[sw] = t.links[earlier]
+		*converted.Link(sw) = *t.Link(earlier)
 		to, from := model.Switches[sw].Substation, t.model.Switches[earlier].Substation
 		converted.roundTrips[to], converted.bandwidths[to] = t.roundTrips[from], t.bandwidths[from]
 	}

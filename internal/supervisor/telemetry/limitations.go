@@ -7,7 +7,7 @@ import (
 
 // GetUndeclaredLimitations returns what the device of sw last reported and the model does not declare.
 func (t *Table) GetUndeclaredLimitations(sw grid.SwitchIndex) switchio.Limitations {
-	return SelectUndeclared(t.links[sw].Status.Equipment.Limitations, &t.model.Switches[sw])
+	return SelectUndeclared(t.Link(sw).Status.Equipment.Limitations, &t.model.Switches[sw])
 }
 
 // SelectUndeclared returns those of reported that the model does not declare for device.

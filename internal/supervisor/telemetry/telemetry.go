@@ -139,7 +139,7 @@ func (l *Link) addEvents(run []switchio.Event) bool {
 type Table struct {
 	Clocks     Clocks
 	model      *grid.Model
-	links      []Link
+	links      []Link      // by grid.Model.GetControllerIndex
 	roundTrips []roundTrip // by substation
 	bandwidths []bandwidth // by substation
 	// ShardCount is the number of shards, and shards holds that of each switch.
@@ -165,18 +165,18 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 		Clocks:     Clocks{Local: localClock},
 		model:      model,
 		bandwidths: newBandwidths(model),
-		links:      slices.Repeat([]Link{unheardLink}, len(model.Switches)),
+		links:      slices.Repeat([]Link{unheardLink}, len(model.Controllers)+1),
 		roundTrips: slices.Repeat([]roundTrip{unmeasuredRoundTrip}, len(model.Substations)),
 	}
 }
 
-// Link returns the link of the controller of sw.
-func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[sw] }
+// Link returns the link of the controller of sw. The switches with no controller share one, which is never heard.
+func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[t.model.GetControllerIndex(sw)] }
 
 // RoundTrip returns the median of the recent round trips through the collector of sw, or over its route.
 func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
 	r := &t.roundTrips[t.model.Switches[sw].Substation]
-	return r.recent + time.Duration(t.links[sw].GetHopCount())*r.perHop
+	return r.recent + time.Duration(t.Link(sw).GetHopCount())*r.perHop
 }
 
 // UsualRoundTrip is the round trip through the collector of sw, without the passing effect of a queue at the collector.
@@ -186,25 +186,30 @@ func (t *Table) UsualRoundTrip(sw grid.SwitchIndex) time.Duration {
 
 // DiscardEvents drops the events of sw up to throughSequence.
 func (t *Table) DiscardEvents(sw grid.SwitchIndex, throughSequence uint64) {
-	link := &t.links[sw]
+	link := t.Link(sw)
 	for len(link.Events) > 0 && link.Events[0].Sequence <= throughSequence {
-		link.Events = link.Events[1:]
-	}
-	if len(link.Events) == 0 {
-		link.Events = nil
+		if link.Events = link.Events[1:]; len(link.Events) == 0 {
+			link.Events = nil
+		}
 	}
 }
 
 // DiscardLink returns sw to the state before its first status.
 func (t *Table) DiscardLink(sw grid.SwitchIndex) {
-	t.links[sw] = unheardLink
-	t.links[sw].NeedsFull = true
+	if t.model.HasController(sw) {
+		*t.Link(sw) = unheardLink
+		t.Link(sw).NeedsFull = true
+	}
 }
 
 // Record decodes the report in payload, and stores it if it is newer than the stored status, in the switch's
-// own order. It returns ErrStale, fieldlink.ErrMalformed, or fieldlink.ErrNoBase if it has set Link.NeedsFull.
+// own order. It returns ErrStale, fieldlink.ErrMalformed, fieldlink.ErrMisaddressed for a switch with no controller,
+// or fieldlink.ErrNoBase if it has set Link.NeedsFull.
 func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) error {
-	link, report := &t.links[sw], &t.reports[t.shards[sw]].Report
+	if !t.model.HasController(sw) {
+		return fieldlink.ErrMisaddressed
+	}
+	link, report := t.Link(sw), &t.reports[t.shards[sw]].Report
 	switch err := report.Decode(payload, &link.Status); {
 	case err == nil:
 	case !errors.Is(err, fieldlink.ErrNoBase):
@@ -263,7 +268,7 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 // DateSample returns Link.SampledAfter and Link.DatedFrom of sw. If those rest on no checked clock, it dates
 // the status again, since the clock that it echoes may have been related to the local one after its arrival.
 func (t *Table) DateSample(sw grid.SwitchIndex) (sampledAfter, datedFrom time.Duration) {
-	link := &t.links[sw]
+	link := t.Link(sw)
 	if t.Clocks.IsChecked(link.DatedFrom) || !link.IsHeard() {
 		return link.SampledAfter, link.DatedFrom
 	}
@@ -291,7 +296,7 @@ func (t *Table) dateStatus(now time.Duration, status *fieldlink.Status) (contact
 }
 
 func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fieldlink.Report) {
-	link := &t.links[sw]
+	link := t.Link(sw)
 	changes := report.FindChanges(&link.Status) &^ (fieldlink.GroupWitness | fieldlink.GroupLeader)
 	if changes == fieldlink.GroupCurrent && t.model.Switches[sw].Heads == grid.None {
 		changes = 0
@@ -324,5 +329,5 @@ func (t *Table) HasLineTest(sw grid.SwitchIndex) bool {
 
 // HasLineTestMismatch reports that sw and the model disagree about its line test.
 func (t *Table) HasLineTestMismatch(sw grid.SwitchIndex) bool {
-	return t.links[sw].IsHeard() && t.model.Switches[sw].LineTest != t.links[sw].Status.HasLineTest
+	return t.Link(sw).IsHeard() && t.model.Switches[sw].LineTest != t.Link(sw).Status.HasLineTest
 }

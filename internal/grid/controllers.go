@@ -1,0 +1,26 @@
+package grid
+
+// Four of five switches of an ordinary network are fuses. So a table of what only a controller has is indexed by
+// GetControllerIndex, with one last element that all other switches share.
+
+// GetControllerIndex returns the index of sw in Controllers, or the length of that list if sw has no controller.
+func (m *Model) GetControllerIndex(sw SwitchIndex) int { return int(m.controllerIndexes[sw]) }
+
+// HasController returns Switch.Remote from a small table.
+func (m *Model) HasController(sw SwitchIndex) bool {
+	return m.GetControllerIndex(sw) < len(m.Controllers)
+}
+
+func (m *Model) indexControllers() {
+	m.controllerIndexes = make([]int32, len(m.Switches))
+	for sw := range SwitchIndex(len(m.Switches)) {
+		if m.Switches[sw].Remote {
+			m.controllerIndexes[sw], m.Controllers = int32(len(m.Controllers)), append(m.Controllers, sw)
+		}
+	}
+	for sw := range m.Switches {
+		if !m.Switches[sw].Remote {
+			m.controllerIndexes[sw] = int32(len(m.Controllers))
+		}
+	}
+}
