@@ -50,6 +50,10 @@ type examination struct {
 	sharedAfter  time.Duration
 	// isSettledUnjudged means that a repair report has settled an outage which was not logged at that report.
 	isSettledUnjudged bool
+	// isSettledUncounted means that a supply, a line test or a repair report has settled an outage.
+	isSettledUncounted bool
+	// uncountedMS is the result of findUncountedOutage while some open mark is unproved.
+	uncountedMS uint64
 	// hasNewEvents means that an input has gained an event since the last examination, and hasNewMarks a mark.
 	hasNewEvents, hasNewMarks bool
 	// hasEmptyRecord means that an input has a new cabinet with no event, and that no other input has added one.
@@ -106,6 +110,9 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 		x.next.Restriction = nil
 	} else {
 		x.watchSupply()
+	}
+	if r.Draft.HasUnprovedOpens() {
+		x.uncountedMS = x.findUncountedOutage()
 	}
 	return x
 }
@@ -175,6 +182,7 @@ func (x *examination) settleOutages(kind state.ProofKind, number uint32) {
 	if number <= x.next.SettledOutage {
 		return
 	}
+	x.isSettledUncounted = true
 	if x.next.SettledOutage = number; x.isOpen() && number >= restriction.LastOutage {
 		x.proofs = append(x.proofs, state.Proof{Kind: kind, Segment: x.segment, OutageNumber: number})
 		restriction.Counted, restriction.Trippers = pending, nil // What is left has not been judged.
@@ -201,6 +209,7 @@ func (x *examination) applyProof(kind state.ProofKind, witness grid.SegmentIndex
 		restriction.Imposed, restriction.ImposedMs, restriction.ImposedBySilence = cleared, 0, false
 	}
 	if x.isOpen() && restriction.RaisedMs <= provedMS {
+		x.isSettledUncounted = true
 		x.endOutages(provedMS)
 	}
 }

@@ -238,6 +238,9 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 		if results[index].isSettledUnjudged {
 			changed = append(changed, j.suspectUnreportedLaterals(segments[index])...)
 		}
+		if outageMS := results[index].uncountedMS; outageMS != 0 && !j.Draft.Laterals.Contains(segments[index]) {
+			changed = append(changed, j.suspectBeyondOpenMarks(segments[index], outageMS)...)
+		}
 	}
 	return changed
 }

@@ -22,9 +22,7 @@ func TestFaultBesideAnOpenUnsensedLateralNeedsItsPatrol(t *testing.T) {
 func TestUnmarkedCloseBesideAnUnmarkedOpenHidesNoFault(t *testing.T) {
 	const text = "a1-a5:remote a5-a6:recloser b1-b2:manual a6-b2:manual-tie | true | " +
 		"fault a5, close a6-b2, move a6-b2, open b1-b2, move b1-b2, fault b2, move b1-b2"
-	knownbug.ExpectFailure(t, "unmarked-close-hides-unsensed-fault", func() error {
-		return leadertest.PlayCrewCase(t, leadertest.ParseCrewCase(text))
-	})
+	leadertest.CheckCrewCase(t, text)
 }
 
 // Promise 6 requires the close after the fault in a2, and the observations of the fault in a3 are the same.

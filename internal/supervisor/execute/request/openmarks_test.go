@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
 func markOpen(f *leadertest.Fixture, id string) {
@@ -183,4 +184,31 @@ func TestSupplyByAClosedMarkHidesNoFaultBehindAnOpenMark(t *testing.T) {
 	p.CloseSwitch("a1-a2", "the open mark of a2-a3")
 	attestAsAdvised(p.Fixture, "a2", "a2-a3")
 	p.CheckError(p.CheckLoggedLive("a2"))
+}
+
+// The fuse s-x is marked open before a fault behind it trips the breaker, and is pulled in the dead time.
+func TestOutageOfTheTrunkRestrictsWhatLiesBehindAnEarlyOpenMark(t *testing.T) {
+	for name, c := range map[string]struct {
+		parent   string
+		isSilent bool
+	}{"behind another fuse": {"w", false}, "with silent controllers": {"a1", true}} {
+		t.Run(name, func(t *testing.T) {
+			f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddReclosing("a-cb"),
+				leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.FuseSaving = true }),
+				leadertest.AddLateralOfKindFuse("a1", "w"), leadertest.AddLateralOfKindFuse(c.parent, "x"))
+			markOpen(f, "s-x")
+			if c.isSilent {
+				f.CutRadio("a-cb")
+				f.AdvanceTime(leadertest.SettleTime)
+			}
+			f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "x"})
+			f.WaitUntil(func() bool { return f.CountCause(trace.CauseProtection) > 0 })
+			f.MoveByHand("s-x", scenario.PositionOpen)
+			f.AdvanceTime(leadertest.CompactionTime)
+			f.ExpectDead("x")
+			leadertest.ExpectEqual(t, "the verdict of x", f.GetVerdict("x"), estimate.Unproved)
+			f.ReportRepair("x")
+			leadertest.ExpectEqual(t, "its verdict after a repair report", f.GetVerdict("x"), estimate.Clear)
+		})
+	}
 }
