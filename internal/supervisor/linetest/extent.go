@@ -18,6 +18,10 @@ func (x *Sets) findExtent(set *FailedSet) {
 			set.positions[t.Index] = x.getPositionInTest(set, t, entries)
 		}
 		entries[t.GetFarSegment()] = t.GetOpposite()
+		if positions := set.positions[t.Index]; positions == position.Unknown && t.WasClosedByHand() ||
+			positions != position.Open && slices.Contains(set.joinedByHand, t.GetNearSegment()) {
+			set.joinedByHand = append(set.joinedByHand, t.GetFarSegment())
+		}
 		return set.positions[t.Index] != position.Open
 	}))
 	set.Reached = x.listReached(set, nil)
@@ -45,6 +49,10 @@ func (x *Sets) getPositionInTest(
 	l, near, far := x.timeline, t.GetNearSegment(), t.GetFarSegment()
 	mayHaveMovedUnderOrder := t.IsUnsettled && !l.IsBefore(set.moment, timeline.NewLogInstant(t.OrderedAt))
 	switch {
+	case slices.Contains(set.joinedByHand, near) && slices.Contains(set.Segments, far) && !slices.Contains(set.Certain, far):
+		// Admission has kept no move there apart from the test, so only time bounds order them. Those change with each
+		// heartbeat, and so narrow no logged extent.
+		return position.Unknown
 	case l.IsSource(far) || l.WasLiveAt(l.GetSegment(far), set.moment):
 		return position.Open
 	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, near):

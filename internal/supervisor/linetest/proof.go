@@ -40,11 +40,12 @@ func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
 }
 
 // hasOwnProofSince reports that s has had a lasting supply, or has passed a line test, since the test of set.
-// A supply that had not ended at the release of the test proves s too: the test then did not reach it.
+// A supply that had not ended at the release of the test proves s too: the test then did not reach it, unless a close
+// by hand has joined it to the admitted segments.
 func (x *Sets) hasOwnProofSince(s *timeline.Segment, set *FailedSet) bool {
 	l, start := x.timeline, timeline.NewLogInstant(set.ReleasedAt)
 	// No entry dates the start of a reclose, or of a close whose entry is lost.
-	if set.ReleasedAt == 0 ||
+	if set.ReleasedAt == 0 || slices.Contains(set.joinedByHand, s.Index) ||
 		set.IsUnanswered && set.Switch != grid.None && l.Model.Switches[set.Switch].HasReclosing() {
 		start = set.moment
 	}

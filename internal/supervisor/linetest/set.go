@@ -27,6 +27,8 @@ type FailedSet struct {
 	Awaited []grid.SwitchIndex
 
 	mayBeExplained bool
+	// joinedByHand lists the members of Possible beyond a close by hand that cannot be ordered against the test.
+	joinedByHand []grid.SegmentIndex
 	// hasLateralRepair means that one of repaired lies on an ordinary lateral whose fuses may well have been closed.
 	hasLateralRepair bool
 	moment           timeline.Moment
@@ -64,7 +66,7 @@ func (x *Sets) getFailedSet(test Test) *FailedSet {
 		}
 	}
 	// A test that fails energizes nothing.
-	hasPassed := test.IsUnanswered && !slices.ContainsFunc(set.Reached, set.isSuspect) && !set.HasRepair() &&
+	hasPassed := test.IsUnanswered && isSubset(set.Reached, set.Exonerated) && !set.HasRepair() &&
 		test.Switch != grid.None && l.GetSwitch(test.Switch).MayBeClosed()
 	set.IsVoid = hasPassed || len(set.Suspects) == 0
 	explains := func(member grid.SegmentIndex) bool {

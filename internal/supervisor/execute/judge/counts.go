@@ -139,6 +139,8 @@ func (x *examination) keepsVerdict(result count) bool {
 		return isLost || result.verdict == pending
 	case len(x.next.Restriction.Trippers) > 0 && !x.hasAddedEvents && result.verdict == unproved && result.lacksEvidence():
 		return true // Only the time bounds have widened.
+	case len(x.next.Restriction.Trippers) == 0 && !x.hasAddedEvents && result.verdict == logged && len(result.trippers) > 0:
+		return true // Only the time bounds have changed, as they do with the leader.
 	}
 	return isLost && result.verdict <= doubtful && len(x.next.Restriction.Trippers) == 0
 }
