@@ -95,7 +95,7 @@ func (o *Observer) addColdLoad(segment grid.SegmentIndex, factor float64, minAge
 }
 
 // recordBatteryOutage precedes the replacement of the record of sw. Its battery may have run out in an outage of
-// unknown length, which the log lacks for a side that has no cold load and no other sensor in contact.
+// unknown length, which the log lacks for a side that has no later cold load and no other sensor in contact.
 func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
 	device := &o.Model.Switches[sw]
 	if device.BatteryS == 0 || o.Draft.Switch(sw).Cabinet == o.Links.Link(sw).Status.Cabinet {
@@ -106,7 +106,7 @@ func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
 	}
 	for _, side := range device.Segments {
 		if o.Draft.IsDead(side) || o.Model.Segments[side].Source != grid.None ||
-			term.GetHeldColdFactor(o.Draft.Segment(side), o.StampLogTime()) > 1 ||
+			o.hasColdLoadBeyondRecord(sw, side) ||
 			slices.ContainsFunc(o.Model.Segments[side].Switches, isOtherSensor) {
 			continue
 		}
@@ -114,4 +114,12 @@ func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
 			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
 		}
 	}
+}
+
+// hasColdLoadBeyondRecord reports that side has a cold load from an outage whose end the record of sw lacks.
+func (o *Observer) hasColdLoadBeyondRecord(sw grid.SwitchIndex, side grid.SegmentIndex) bool {
+	record, events, index := o.Draft.Segment(side), o.Draft.Observation(sw).Events, o.Model.Switches[sw].SideOf(side)
+	return term.GetHeldColdFactor(record, o.StampLogTime()) > 1 &&
+		(len(events) == 0 || countEstimated(record.ColdLoads) > 0 || !events[len(events)-1].Live[index] ||
+			record.OutageCount > events[len(events)-1].LossCounts[index])
 }
