@@ -274,6 +274,11 @@ func TestClosedMarkOfCandidateBlocksPickupInBothHistories(t *testing.T) {
 				if faulted == "x" {
 					f.ReportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND, "y")
 					f.AdvanceTime(leadertest.SettleTime)
+					if hasOpenMark { // A crew may have pulled the fuse, so the report ends no hold.
+						f.ExpectDead("a3 a4 x y")
+						f.ReleaseHold("y")
+						f.AdvanceTime(leadertest.SettleTime)
+					}
 					leadertest.ExpectEqual(t, "whether a4 is dead after the report for y", f.GetSegment("a4").Dead, false)
 				}
 			})
