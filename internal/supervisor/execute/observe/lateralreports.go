@@ -157,10 +157,10 @@ func (o *Observer) ListReleasedByRepair(
 	if explained == nil {
 		return nil
 	}
-	// A found fault began the outage. With none, a crew may have pulled the fuse, so only its close ends the hold.
+	// A found fault began the outage. With none, a crew may have pulled the fuse, and its closed mark may be early.
 	found := state.FindCandidate(explained, fuse)
 	if found.State == state.CandidateUninspected || found.State == state.CandidateClosed ||
-		outcome.Finding != foundFault && !o.Draft.IsClosed(fuse) {
+		outcome.Finding != foundFault {
 		return nil
 	}
 	return slices.DeleteFunc(o.listSegmentsBehind(found), func(segment grid.SegmentIndex) bool {
