@@ -116,6 +116,8 @@ type part struct {
 	hasTrip, hasUncontrolledBorder bool
 	// lostSource is the source from which the loss came, or grid.None.
 	lostSource grid.SourceIndex
+	// secondSupplyOrigins caches the result of findCutSections.
+	secondSupplyOrigins map[*member]Origin
 }
 
 func (f *Finder) getPart(start *member) *part {
@@ -186,6 +188,9 @@ func (f *Finder) judgeMember(m *member) Origin {
 		if origin == Trip && hasNoSag && containsBorder(p.members, (*border).mayHaveOpenedUnreported) {
 			return PossiblePerson // An unreported open may have just preceded the trip.
 		}
+		if origin == Trip {
+			return f.judgeSecondSupply(m, p)
+		}
 		if origin != NoLoss {
 			return origin
 		}
@@ -195,7 +200,7 @@ func (f *Finder) judgeMember(m *member) Origin {
 		func(b *border) bool { return !b.hasUndatedPersonOpen() }):
 		return Person
 	case !hasNoSag && f.hasCoincidentFaultCurrent(m.outage, p):
-		return Trip
+		return f.judgeSecondSupply(m, p)
 	case f.isManualOpenProved(m.outage, p):
 		return Person
 	case hasNoSag || isTripExcluded:
