@@ -15,5 +15,3 @@ Two more are defects.
 - `paused-leader-tests-located-fault`: a lossy radio delays the report of an entry until its controller counts as silent. A further wait of 2 s before such a test lowered the failures from 4 to 2 in 120 runs, and delayed every restoration beside a silent controller, so it was dropped.
 - `open-mark-unlists-tripped-manual-recloser`: a recloser with no controller trips, and the indicators locate the fault beyond the next controller, so no incident opens. An open mark between the two then explains the
   loss of voltage, and the segment between the recloser and the mark shows as live. A fix must keep an inferred trip when a later mark gives another explanation.
-
-In `election-narrows-restriction`, a new leader counts again, and limits a restriction to the supplies that do not pass a recloser that may have tripped. The check permits no change without a new observation.

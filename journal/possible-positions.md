@@ -66,6 +66,6 @@ change of the same day, so it does not isolate this one.
 - **`late-open-mark-needs-needless-attestation`.** Only readings after a mark prove it. If an outage precedes a late mark,
   the earlier difference of the voltages is not used.
 - The count rule and lateral incidents read an order's positions, but still take an open mark as open. A sensor behind an
-  early mark makes both sides suspects by an older rule. With none, the far side has no switch that automation could close.
+  early mark makes both sides suspects by an older rule. With none, the far side [needs a line test](bugs/early-open-mark-of-fuse-clears-fault.md) after each outage that the counts do not clear.
 - A tag behind an open mark and a closed motor switch keeps the near side dead with the cause `close_refused`. The planner
   does not open that motor switch.

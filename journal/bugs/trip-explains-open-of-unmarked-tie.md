@@ -10,6 +10,6 @@ Discounting the fault current on the supply path did not help, since the outage 
 
 The first version also matched the outage that the open of that switch had begun, so an open by hand on a backfeed was unexplained instead of held.
 
-**Open,** as `open-by-hand-just-after-loop-trips`: an unmarked open 32 ms after both trips of a loop. Holding what lies behind a manual switch that fault current had passed fixed its first seed and no other that failed, and was dropped.
+**[Fixed later](open-by-hand-just-after-loop-trips.md):** an unmarked open 32 ms after both trips of a loop. Holding what lies behind a manual switch that fault current had passed fixed its first seed and no other that failed, and was dropped.
 
 **Tests.** The case `open-of-unmarked-tie-in-dead-time`, and `TestUnmarkedOpenOnABackfeedIsAPersons`.
