@@ -12,9 +12,9 @@ import (
 	"fenmark.example/fenmark/internal/util/planted"
 )
 
-// MaxShortQueryRows is the most switches of a query that a QueryServer takes, and about the most that one of its
+// maxShortQueryRows is the most switches of a query that a QueryServer takes, and about the most that one of its
 // flushes describes. The Replica may have to wait for that long, which is under a millisecond.
-const MaxShortQueryRows = 2048
+const maxShortQueryRows = 2048
 
 // sharedView is what a QueryServer reads of its Replica.
 type sharedView struct {
@@ -81,6 +81,12 @@ func (q *QueryServer) CountRows(request *fenmarkv1.GetSwitchStatesRequest) int {
 	return supervisor.CountSwitchRows(q.replica.shared.copyPublished().model, request)
 }
 
+// CanServe reports whether request is one for HandleQuery. The Replica takes the others. Any goroutine may call it.
+func (q *QueryServer) CanServe(request *fenmarkv1.GetSwitchStatesRequest) bool {
+	view := q.replica.shared.copyPublished()
+	return !view.HasOlderPeer && supervisor.CountSwitchRows(view.model, request) <= maxShortQueryRows
+}
+
 // ConfirmView returns the reply to a peer's request, if data is one and this replica can confirm it. Any goroutine may
 // call it.
 func (q *QueryServer) ConfirmView(now time.Duration, from int, data []byte) (reply replication.Message, exists bool) {
@@ -102,7 +108,7 @@ func (q *QueryServer) HandleReply(now time.Duration, from int, data []byte) {
 	}
 }
 
-// HandleQuery takes a request of at most MaxShortQueryRows. A later Flush returns its Response.
+// HandleQuery takes a request for which CanServe holds. A later Flush returns its Response.
 func (q *QueryServer) HandleQuery(now time.Duration, id uint64, request *fenmarkv1.GetSwitchStatesRequest) {
 	q.waiting, q.deadline = append(q.waiting, waitingQuery{id, request, q.checker.RequestRound(), now}), now
 }
@@ -182,7 +188,7 @@ func (q *QueryServer) answerQueries(now time.Duration, wall time.Time) (hasMore 
 	}
 	provedRound := q.checker.FindProvedRound(&view.PublishedState)
 	for rowCount := 0; len(q.waiting) > 0 && q.waiting[0].round <= provedRound; {
-		if rowCount >= MaxShortQueryRows {
+		if rowCount >= maxShortQueryRows {
 			return true
 		}
 		rowCount += shortReadCost + q.answerFirst(now)

@@ -14,6 +14,9 @@ import (
 // leader had been elected by then, so the leader's commit index covers every entry that any replica had applied.
 // The replies also check the reader's clock, as every message between Nodes does.
 
+// olderPeerTimeout outlasts an election, in which the followers hear no leader.
+const olderPeerTimeout = 5 * time.Second
+
 // PublishedState is what a view check reads of a Node. It holds until the messages of the next Flush are sent, so the
 // caller must replace it before that.
 type PublishedState struct {
@@ -22,6 +25,8 @@ type PublishedState struct {
 	leader int
 	// mayConfirm means that the replica leads, or would answer a heartbeat of the leader.
 	mayConfirm bool
+	// HasOlderPeer means that a replica of an earlier format, which may know no view checks, has just been heard.
+	HasOlderPeer bool
 	// commit is 0 unless the replica leads, and has applied an entry of its term.
 	commit       uint64
 	applied      position
@@ -43,7 +48,11 @@ func (n *Node) PublishState(state *PublishedState) {
 		state.commit = n.log.commit
 	}
 	state.applied, state.group, state.admittedMask = n.log.applied, n.status.Group, n.getAdmittedMask()
+	state.HasOlderPeer = false
 	for replica := range n.config.Count {
+		if p := &n.peers[replica]; p.heardAt != 0 && p.format < n.config.Format && n.now-p.heardAt < olderPeerTimeout {
+			state.HasOlderPeer = true
+		}
 		state.incarnations[replica], state.clocks[replica] = n.peers[replica].incarnation, n.peers[replica].clock
 	}
 	state.clockCheckedSince, state.clockGap = n.status.ClockCheckedSince, n.clockGap.number

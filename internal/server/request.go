@@ -113,7 +113,7 @@ func convertReadError(err error) error {
 // response. A refusal is a *connect.Error with the Refusal as its detail.
 func (s *Server) Call(ctx context.Context, caller replica.Caller, request proto.Message) (proto.Message, error) {
 	if query, isQuery := request.(*fenmarkv1.GetSwitchStatesRequest); isQuery &&
-		caller.Role >= fenmarkv1.Role_ROLE_VIEWER && s.queries.CountRows(query) <= replica.MaxShortQueryRows {
+		caller.Role >= fenmarkv1.Role_ROLE_VIEWER && s.queries.CanServe(query) {
 		return s.awaitResponse(ctx, s.queries.tasks, func(now time.Duration, id uint64) {
 			s.queries.HandleQuery(now, id, query)
 		})

@@ -34,8 +34,7 @@ func newQueryNode(core *replica.Replica) *queryNode {
 // offerQuery accompanies the delivery of request to the event loop of node.
 func (s *simulation) offerQuery(node *replicaNode, request driver.Request) {
 	query, isQuery := request.Message.(*fenmarkv1.GetSwitchStatesRequest)
-	if queries := node.queries; isQuery && queries.CountRows(query) <= replica.MaxShortQueryRows &&
-		s.queryRandom.IntN(2) == 0 {
+	if queries := node.queries; isQuery && queries.CanServe(query) && s.queryRandom.IntN(2) == 0 {
 		queries.isTaken[request.ID] = true
 		s.deliverQueryInput(node, func(now time.Duration) { queries.HandleQuery(now, request.ID, query) })
 	}
