@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 )
 
@@ -23,7 +24,35 @@ type ordersCommand struct {
 type listOrdersCommand struct{ remoteFlags }
 
 func (c *listOrdersCommand) Run(ctx context.Context, console *Console) error {
-	return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.ListOrdersRequest{}, printOrders)
+	return c.useClient(ctx, func(_ context.Context, cluster *client.Client) error {
+		list, err := readOrderPages(func(request *fenmarkv1.ListOrdersRequest) (*fenmarkv1.ListOrdersResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, c.Timeout) // It applies to each page.
+			defer cancel()
+			return cluster.ListOrders(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+		return c.printResponse(console, list, func(table io.Writer) { printOrders(table, list) })
+	})
+}
+
+// orderPageSize keeps a page of the largest orders to a few megabytes.
+const orderPageSize = 200
+
+// readOrderPages returns every open order, under the version of the first page.
+func readOrderPages(
+	readPage func(*fenmarkv1.ListOrdersRequest) (*fenmarkv1.ListOrdersResponse, error),
+) (*fenmarkv1.ListOrdersResponse, error) {
+	list, err := readPage(&fenmarkv1.ListOrdersRequest{Limit: orderPageSize})
+	for page := list; err == nil && len(page.Orders) < int(page.TotalCount); {
+		afterID := page.Orders[len(page.Orders)-1].Id
+		if page, err = readPage(&fenmarkv1.ListOrdersRequest{AfterId: afterID, Limit: orderPageSize}); err == nil {
+			list.Orders = append(list.Orders, page.Orders...)
+			list.TotalCount = int32(len(list.Orders))
+		}
+	}
+	return list, err
 }
 
 func printOrders(table io.Writer, response *fenmarkv1.ListOrdersResponse) {

@@ -99,7 +99,9 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 			advice.DescribeProtection(tag)...)
 		if tag.SupplyUnknown {
 			// If the orders cannot be read, the tag is still confirmed, and still warns that it may be live.
-			orders, _ := api.ListOrders(ctx, &fenmarkv1.ListOrdersRequest{})
+			orders, _ := readOrderPages(func(page *fenmarkv1.ListOrdersRequest) (*fenmarkv1.ListOrdersResponse, error) {
+				return api.ListOrders(ctx, page)
+			})
 			placed.Effects = append(placed.Effects, advice.WarnOfCoveringOrders(tag.Segment, orders.GetOrders())...)
 		}
 		return c.printOutcome(console, placed, fmt.Sprintf("tag %d is confirmed", placed.Id))

@@ -10,6 +10,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor"
 )
 
 // An overview has maxAlarms alarms. Of a longer list, it keeps reservedTrunkAlarms for trunk faults, and prefers the
@@ -164,17 +165,11 @@ func (s *Service) ListAlarms(ctx context.Context, request *fenmarkv1.ListAlarmsR
 			}
 		}
 	}
-	page := selectPage(matching, request.Offset, request.Limit)
+	page := supervisor.SelectPage(matching, request.Offset, request.Limit)
 	if err := s.host.BeginList(ctx, len(page)); err != nil {
 		return nil, err
 	}
 	alarms := current.alarms.describeAlarms(page)
 	return &fenmarkv1.ListAlarmsResponse{Version: current.overview.Version, Alarms: alarms,
 		TotalCount: int32(len(matching))}, nil
-}
-
-// selectPage returns at most limit rows from offset on, or all of those if limit is 0.
-func selectPage[T any](rows []T, offset, limit uint32) []T {
-	rows = rows[min(int(offset), len(rows)):]
-	return rows[:min(cmp.Or(int(limit), len(rows)), len(rows))]
 }

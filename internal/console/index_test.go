@@ -13,6 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/generate"
+	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -208,7 +209,7 @@ func TestOverviewKeepsTrunkFaultsAndLimitsEachIncident(t *testing.T) {
 		t.Errorf("the overview has %v and counts %d trunk faults, expected %v and 150", counts, s.overview.TrunkFaultCount,
 			expected)
 	}
-	if last := s.alarms.describeAlarms(selectPage(s.alarms.entries, 752, 200)); len(last) != 1 ||
+	if last := s.alarms.describeAlarms(supervisor.SelectPage(s.alarms.entries, 752, 200)); len(last) != 1 ||
 		last[0].Repair.GetRank() != 1 {
 		t.Errorf("the last page is %v, expected the lateral, after the trunk faults that are not ranked yet", last)
 	}

@@ -32,7 +32,7 @@ func (s *Service) ListRepairs(ctx context.Context,
 		return nil, err
 	}
 	response := &fenmarkv1.ListRepairsResponse{
-		Version: whole.Version, Repairs: selectPage(whole.Repairs, request.Offset, request.Limit),
+		Version: whole.Version, Repairs: supervisor.SelectPage(whole.Repairs, request.Offset, request.Limit),
 		TotalCount: int32(len(whole.Repairs)), Provisional: whole.Provisional, RankingAgeMs: whole.RankingAgeMs,
 	}
 	return response, s.host.BeginList(ctx, len(response.Repairs))

@@ -31,6 +31,8 @@ func (r *Replica) startRead(id uint64, request proto.Message) {
 			if long := r.buildSwitchRead(id, read); !long.advance(r.supervisor.ReadCost + maxShortReadCost) {
 				r.reads.long = append(r.reads.long, long)
 			}
+		case *fenmarkv1.ListOrdersRequest:
+			r.serveOrders(id, read)
 		default:
 			message, refusal := r.ServeRead(now, request)
 			r.respond(id, message, refusal)
@@ -76,6 +78,16 @@ func (r *Replica) buildSwitchRead(id uint64, request *fenmarkv1.GetSwitchStatesR
 		}
 		return true
 	}}
+}
+
+// serveOrders leaves the description of the orders, which may have millions of segments, to CompleteMessage.
+func (r *Replica) serveOrders(id uint64, request *fenmarkv1.ListOrdersRequest) {
+	if !r.isServing() {
+		r.respond(id, nil, RefuseAsStale(r.config.Index))
+		return
+	}
+	list, complete := r.supervisor.ListOrders(r.now, request)
+	r.output.Responses = append(r.output.Responses, Response{ID: id, Message: list, complete: complete})
 }
 
 func (r *Replica) buildOutageRead(id uint64, request *fenmarkv1.ListOutagesRequest) longRead {

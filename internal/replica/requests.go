@@ -190,8 +190,6 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 			return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "the state of a plan is unknown until every replica, or a quorum of the witness controllers, answers")
 		}
 		return r.supervisor.ListSecuredPlans(r.now, read), nil
-	case *fenmarkv1.ListOrdersRequest:
-		return r.supervisor.ListOrders(r.now), nil
 	case *fenmarkv1.GetSettingsRequest:
 		return r.supervisor.GetSettings(r.now), nil
 	case *fenmarkv1.ListOutagesRequest:

@@ -8,7 +8,6 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -19,34 +18,6 @@ const (
 	defaultOrderDuration = 4 * time.Hour
 	maxOrderDuration     = 366 * 24 * time.Hour
 )
-
-// ListOrders returns the committed open orders.
-func (s *Supervisor) ListOrders(now time.Duration) *fenmarkv1.ListOrdersResponse {
-	response, model := &fenmarkv1.ListOrdersResponse{Version: s.Committed.Version}, s.Committed.Model
-	for _, order := range s.Committed.ListOrders() {
-		described := &fenmarkv1.Order{
-			Id: order.Id, Holder: order.Holder, Reason: order.Reason, OpenedUnixMs: order.OpenedWallMs,
-			DueUnixMs: state.GetDueWallMS(order),
-			Overdue:   state.IsOverdue(order, s.Committed.EstimateWallMS(now)),
-		}
-		for _, step := range order.Steps {
-			device, sw := &model.Switches[step.Switch], grid.SwitchIndex(step.Switch)
-			isTakenBack := s.Committed.IsStepTakenBack(sw) && step.Close != s.Committed.IsClosed(sw)
-			described.Steps = append(described.Steps, &fenmarkv1.Order_Step{
-				Switch: device.ID, Position: toPosition(step.Close), Manual: !device.Remote,
-				Marked: step.Marked && !isTakenBack,
-			})
-		}
-		for _, segment := range state.ConvertIndexes[grid.SegmentIndex](order.Segments) {
-			described.Segments = append(described.Segments, model.SegmentID(segment))
-			if id := GetFeederID(model, model.Segments[segment].Feeder); !slices.Contains(described.Feeders, id) {
-				described.Feeders = append(described.Feeders, id)
-			}
-		}
-		response.Orders = append(response.Orders, described)
-	}
-	return response
-}
 
 // convertPositions checks the list in the request's field of that name.
 func (w writer) convertPositions(

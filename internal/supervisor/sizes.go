@@ -100,7 +100,7 @@ func (s *Supervisor) EstimateRowCount(request proto.Message) int {
 	case *fenmarkv1.GetSettingsRequest:
 		return len(committed.Policy().Forecast)
 	case *fenmarkv1.ListOrdersRequest:
-		return rowsPerOutage * committed.CountOrders()
+		return s.countOrderRows(r)
 	}
 	return 0
 }

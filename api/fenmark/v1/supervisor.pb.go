@@ -2616,7 +2616,12 @@ func (x *SwitchPosition) GetPosition() Position {
 }
 
 type ListOrdersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the orders with a higher id. With the last id of the previous page, pages repeat and omit no open order.
+	AfterId uint64 `protobuf:"varint,1,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	// Of those, the answer skips offset, and holds at most limit. A limit of 0 means all.
+	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2651,11 +2656,34 @@ func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
 	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{33}
 }
 
+func (x *ListOrdersRequest) GetAfterId() uint64 {
+	if x != nil {
+		return x.AfterId
+	}
+	return 0
+}
+
+func (x *ListOrdersRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ListOrdersRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type ListOrdersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Ascending by id.
-	Orders        []*Order `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	Orders []*Order `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The number of orders after after_id.
+	TotalCount    int32 `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2702,6 +2730,13 @@ func (x *ListOrdersResponse) GetOrders() []*Order {
 		return x.Orders
 	}
 	return nil
+}
+
+func (x *ListOrdersResponse) GetTotalCount() int32 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
 }
 
 // The order covers the zones on both sides of each step's switch, and the zone of each bus. It needs a step or a bus.
@@ -3310,11 +3345,16 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06marked\x18\x04 \x01(\bR\x06marked\"Z\n" +
 	"\x0eSwitchPosition\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x120\n" +
-	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\"\x13\n" +
-	"\x11ListOrdersRequest\"Y\n" +
+	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\"\\\n" +
+	"\x11ListOrdersRequest\x12\x19\n" +
+	"\bafter_id\x18\x01 \x01(\x04R\aafterId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"z\n" +
 	"\x12ListOrdersResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x06orders\x18\x02 \x03(\v2\x11.fenmark.v1.OrderR\x06orders\"\xad\x01\n" +
+	"\x06orders\x18\x02 \x03(\v2\x11.fenmark.v1.OrderR\x06orders\x12\x1f\n" +
+	"\vtotal_count\x18\x03 \x01(\x05R\n" +
+	"totalCount\"\xad\x01\n" +
 	"\x10OpenOrderRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x120\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1a.fenmark.v1.SwitchPositionR\x05steps\x12\x14\n" +

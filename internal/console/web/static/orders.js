@@ -4,7 +4,9 @@ import { callLeader } from "./api.js";
 import { selectAction } from "./confirmation.js";
 import { createNode as node, getValue } from "./dom.js";
 import { formatEnum, formatInstant, formatQuantity } from "./format.js";
-import { renderChip, renderControl, renderFeederLink, renderPagedList, renderPanel, renderTable } from "./widgets.js";
+import {
+  getPageRange, renderChip, renderControl, renderFeederLink, renderPagination, renderPanel, renderTable,
+} from "./widgets.js";
 
 /** @type {Position[]} */
 const positions = ["POSITION_OPEN", "POSITION_CLOSED"];
@@ -53,8 +55,8 @@ function buildCancellation({ id }) {
   };
 }
 
-/** @param {Context} context @param {Order[]} orders */
-function renderOrderTable(context, orders) {
+/** @param {Context} context @param {Order[]} orders @param {number} totalCount */
+function renderOrderTable(context, orders, totalCount) {
   return renderTable(["Order", "Zones", "Steps", "Holder", "Crew and work", "Due", ""], orders.map((order) => [
     order.id,
     [order.feeders.map((feeder) => [renderFeederLink(feeder), " "]),
@@ -65,7 +67,7 @@ function renderOrderTable(context, orders) {
     order.holder, node("span.text.reason", null, order.reason),
     [node("time", null, formatInstant(order.dueUnixMs)), order.overdue && renderChip("medium", "Overdue")],
     [buildCompletion(order), buildCancellation(order)].map((action) => renderControl(context, action)),
-  ]), "No order is open.", orders.map((order) => order.id));
+  ]), totalCount > 0 ? "No order is on this page." : "No order is open.", orders.map((order) => order.id));
 }
 
 /** @param {Context} context */
@@ -86,16 +88,16 @@ function renderForm(context) {
     node("button.control", { type: "submit", disabled: !context.canOperate }, "Open order"));
 }
 
-/** @type {View<{orders: Order[]}>} */
+/** @type {View<{orders: Order[], totalCount: number}>} */
 export const ordersView = {
   isLive: true,
   reloadMs: 700,
-  loadData: () => callLeader("Supervisor", "ListOrders"),
-  renderContent: ({ orders }, context) => [
+  loadData: (route) => callLeader("Supervisor", "ListOrders", getPageRange(route, "page")),
+  renderContent: ({ orders, totalCount }, context) => [
     node("div.title", null, node("h1", null, "Switching orders"),
       node("span", null, "Automation stays out of an order's zones. An order does not replace a tag.")),
     renderPanel("New order", null, renderForm(context)),
-    renderPanel("Open orders", node("span", null, formatQuantity(orders.length, "order")),
-      renderPagedList(context.route, "page", orders, (pageOrders) => renderOrderTable(context, pageOrders))),
+    renderPanel("Open orders", node("span", null, formatQuantity(totalCount, "order")),
+      renderPagination(context.route, "page", totalCount), renderOrderTable(context, orders, totalCount)),
   ],
 };
