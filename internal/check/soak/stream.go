@@ -62,35 +62,37 @@ func (e *eventRecorder) recordStreams(ctx context.Context, replayAt time.Duratio
 }
 
 func (e *eventRecorder) runReader(ctx context.Context, replica int, isReplay bool) {
-	for version := uint64(0); ctx.Err() == nil; time.Sleep(retryDelay) {
-		version = e.recordStream(ctx, replica, isReplay, version)
+	for request := (&fenmarkv1.WatchEventsRequest{AfterVersion: new(uint64(0))}); ctx.Err() == nil; {
+		e.recordStream(ctx, replica, isReplay, request)
+		time.Sleep(retryDelay)
 		if !isReplay {
 			replica = (replica + 1) % e.api.ReplicaCount()
 		}
 	}
 }
 
-// recordStream records one stream that starts after version, and returns the version to resume after.
-func (e *eventRecorder) recordStream(ctx context.Context, replica int, isReplay bool, version uint64) uint64 {
+// recordStream records one stream that starts at request, and advances request to where the next one resumes.
+func (e *eventRecorder) recordStream(
+	ctx context.Context, replica int, isReplay bool, request *fenmarkv1.WatchEventsRequest,
+) {
 	ctx, cancel := context.WithTimeout(ctx, streamDuration)
 	defer cancel()
-	stream, err := e.api.Replica(replica).WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: new(version)})
+	stream, err := e.api.Replica(replica).WatchEvents(ctx, proto.CloneOf(request))
 	if err != nil {
-		return version
+		return
 	}
 	defer stream.Close()
 	for stream.Receive() {
 		response := stream.Msg()
 		batch := &EventBatch{
 			Replica: replica, IsReplay: isReplay, Received: e.getTime(),
-			After: version, Through: response.Version, GapEnd: response.Gap.GetLastVersion(),
+			After: request.GetAfterVersion(), Through: response.Version, GapEnd: response.Gap.GetLastVersion(),
 		}
 		for _, event := range response.Events {
 			encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(event) // it was decoded, so it is valid
 			batch.Events = append(batch.Events, StreamedEvent{event.Version, event.Sequence, crc32.ChecksumIEEE(encoded), event.Caller, event.Reason})
 		}
 		e.output.writeLine(batch)
-		version = response.Version
+		request.AfterVersion, request.LogIdentity = &response.Version, response.LogIdentity
 	}
-	return version
 }
