@@ -9,5 +9,4 @@ Each was examined for a fix. One may stay only if it needs more lost disks than 
 | `two-witness-disks` | Three lost disks, while the write's other holders are down. | Any other controller or holder stops closing. | A quorum of seven would allow for it, but one substation's radio could then block a recovery. | `TestTagLostInUnseenRollbackIsNotEnergized` |
 | `old-majority-acknowledges` | A takeover or a restore while the earlier majority runs. | Its later entries stop closing, and it stops once it hears a fenced controller. | It cannot learn of a cluster that it does not hear. | `TestTagThatTheEarlierClusterConfirmsStopsClosingOnceItsControllerIsHeard` |
 | `takeover-or-restore-drops-writes` | The same commands, which state the loss. | Both stop closing. | The data is gone. | `TestTakeoverByOneSurvivor` |
-| `lost-open-holds-nothing` | For an acknowledged open of a dead switch, the loss of most disks. | A controller's witness stops closing. | An open in a dead time leaves an event, and a restore holds it; a test of that case passed. An open of a switch that is open otherwise is refused. Holding every lost open of a dead switch would strand the load of each lost plan. | `TestOpenOfADeadSwitchHoldsItAfterAStartOnAnOldDisk`, expected to fail |
 | `upgrade-reinstates-released-hold` | A log of format 2 that was compacted after the release. | The segment is listed as held. | The record no longer has the release. The error is on the safe side. | `TestUpgradeFromACompactedLogOfFormat2KeepsARelease`, expected to fail |

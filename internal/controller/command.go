@@ -69,6 +69,9 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldlink.Command
 	if c.durable.epoch = command.Epoch; !command.WritesBlock {
 		c.durable.commandCabinet, c.durable.commandSequence = c.sensor.Cabinet, c.sensor.Event.Sequence
 	}
+	if !command.WritesBlock && c.sensor.Event.Closed && !c.sensor.Moving && c.actuator.active == nil {
+		c.durable.isOpenUnconditional = !command.Close && !command.OnlyIfDead
+	}
 	c.actuator.queued, c.actuator.result = nil, fieldlink.ResultRunning
 	c.actuator.isCancelDue = true // A higher epoch replaces a close that waits for supply.
 

@@ -69,8 +69,9 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		Clock: echo.clock, Stamp: echo.stamp, ContactTime: echo.receivedAt.Truncate(time.Millisecond) + time.Millisecond,
 		WitnessTerm: c.durable.witnessTerm, WitnessIndex: c.durable.witnessIndex,
 		WitnessHistory: c.durable.witnessHistory, KnowsHistories: c.durable.witnessTerm >= minSkippedTerm,
-		Equipment:  c.sampleEquipment(c.mayStartOpen(now)),
-		MayIsolate: c.durable.grant.GetReportsIsolation() && c.isIsolationGranted() && !c.isInhibited(),
+		IsOpenUnconditional: c.durable.isOpenUnconditional,
+		Equipment:           c.sampleEquipment(c.mayStartOpen(now)),
+		MayIsolate:          c.durable.grant.GetReportsIsolation() && c.isIsolationGranted() && !c.isInhibited(),
 	}
 	if c.durable.grant.GetReportsIsolation() {
 		status.AttachTime = s.attachTime

@@ -22,12 +22,12 @@ type Store interface {
 
 // The record is stateMagic, a version byte, five big-endian 64-bit fields (the cabinet and the address,
 // then the others of durableState), a count byte and that many 64-bit fingerprints of the
-// controller's key, the 64-bit history id, the encoded grant, and a CRC-32 of all that.
-// Versions 1 to 3 have no history id.
+// controller's key, the 64-bit history id, a byte that is 1 for isOpenUnconditional, the encoded grant, and a CRC-32
+// of all that. Versions 1 to 4 lack that byte, and versions 1 to 3 the history id.
 // Versions 1 and 2 have no count and no fingerprints. Version 1 has cabinet 0, so its third field matches no event.
 const (
 	stateMagic       = "FMCS"
-	stateVersion     = 4
+	stateVersion     = 5
 	stateHeaderBytes = len(stateMagic) + 1 + 5*8
 	// maxFingerprintCount bounds the size of a record. The newest key generations are kept.
 	maxFingerprintCount = 32
@@ -51,6 +51,8 @@ type durableState struct {
 	// keyFingerprints names the cluster that issued the other fields. It is empty in a record of version 1 or 2.
 	keyFingerprints []uint64
 	witnessHistory  uint64
+	// isOpenUnconditional is fieldlink.Status.IsOpenUnconditional.
+	isOpenUnconditional bool
 }
 
 type storage struct {
@@ -67,7 +69,7 @@ func encodeState(address fieldlink.Address, state *durableState) ([]byte, error)
 		return nil, err
 	}
 	record :=
-		append(make([]byte, 0, stateHeaderBytes+9+8*len(state.keyFingerprints)+len(grant)+crc32.Size), stateMagic...)
+		append(make([]byte, 0, stateHeaderBytes+10+8*len(state.keyFingerprints)+len(grant)+crc32.Size), stateMagic...)
 	record = append(record, stateVersion)
 	for _, field := range []uint64{uint64(state.commandCabinet)<<32 | uint64(address), state.epoch, state.commandSequence, state.witnessTerm, state.witnessIndex} {
 		record = binary.BigEndian.AppendUint64(record, field)
@@ -76,7 +78,11 @@ func encodeState(address fieldlink.Address, state *durableState) ([]byte, error)
 	for _, fingerprint := range state.keyFingerprints {
 		record = binary.BigEndian.AppendUint64(record, fingerprint)
 	}
-	record = append(binary.BigEndian.AppendUint64(record, state.witnessHistory), grant...)
+	var openByte byte
+	if state.isOpenUnconditional {
+		openByte = 1
+	}
+	record = append(append(binary.BigEndian.AppendUint64(record, state.witnessHistory), openByte), grant...)
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record)), nil
 }
 
@@ -98,7 +104,7 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 		return durableState{}, fmt.Errorf("state record belongs to %v", owner)
 	}
 	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4),
-		&fieldpb.Grant{}, nil, 0}
+		&fieldpb.Grant{}, nil, 0, false}
 	rest := record[stateHeaderBytes:end]
 	if version >= 3 {
 		if len(rest) == 0 || len(rest) < 1+8*int(rest[0]) {
@@ -114,6 +120,12 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 			return durableState{}, errCorruptState
 		}
 		state.witnessHistory, rest = binary.BigEndian.Uint64(rest), rest[8:]
+	}
+	if version >= 5 {
+		if len(rest) == 0 {
+			return durableState{}, errCorruptState
+		}
+		state.isOpenUnconditional, rest = rest[0] != 0, rest[1:]
 	}
 	if err := state.grant.UnmarshalVT(rest); err != nil {
 		return durableState{}, errCorruptState

@@ -14,27 +14,28 @@ type Flags uint32
 
 // The flags. The first seven fit in one byte on the wire.
 const (
-	FlagReply          Flags = 1 << iota // the report answers a poll or a command
-	FlagNeedsAnswer                      // the controller expects an acknowledgement
-	FlagUrgent                           // a restoration may be waiting for the report
-	GroupWitness                         // WitnessIndex
-	GroupState                           // Sequence, the switch's state, and the events
-	GroupCommand                         // Epoch and Result
-	GroupCurrent                         // CurrentA
-	GroupIdentity                        // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
-	GroupLeader                          // Clock, WitnessTerm, and all bits of Stamp
-	GroupGrant                           // GrantVersion, GrantConflict, MayIsolate and AttachTime
-	FlagWitnessSaved                     // the witness is on disk
-	FlagSag                              // the voltage has sagged since the previous report
-	FlagProbeGap                         // the report carries ProbeGap
-	FlagDetour                           // this copy goes through a peer
-	flagGrantConflict                    // on the wire only: GroupGrant carries a nonzero GrantConflict
-	flagMayIsolate                       // on the wire only: GroupGrant carries a true MayIsolate
-	flagAttachTime                       // on the wire only: GroupGrant carries a nonzero AttachTime
-	flagEquipment                        // on the wire only: GroupState carries a nonzero Equipment
-	flagRoute                            // on the wire only: the report carries a Route
-	flagKnowsHistories                   // on the wire only: GroupLeader carries a true KnowsHistories
-	flagHistory                          // on the wire only: GroupLeader carries a nonzero WitnessHistory
+	FlagReply             Flags = 1 << iota // the report answers a poll or a command
+	FlagNeedsAnswer                         // the controller expects an acknowledgement
+	FlagUrgent                              // a restoration may be waiting for the report
+	GroupWitness                            // WitnessIndex
+	GroupState                              // Sequence, the switch's state, and the events
+	GroupCommand                            // Epoch and Result
+	GroupCurrent                            // CurrentA
+	GroupIdentity                           // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
+	GroupLeader                             // Clock, WitnessTerm, and all bits of Stamp
+	GroupGrant                              // GrantVersion, GrantConflict, MayIsolate and AttachTime
+	FlagWitnessSaved                        // the witness is on disk
+	FlagSag                                 // the voltage has sagged since the previous report
+	FlagProbeGap                            // the report carries ProbeGap
+	FlagDetour                              // this copy goes through a peer
+	flagGrantConflict                       // on the wire only: GroupGrant carries a nonzero GrantConflict
+	flagMayIsolate                          // on the wire only: GroupGrant carries a true MayIsolate
+	flagAttachTime                          // on the wire only: GroupGrant carries a nonzero AttachTime
+	flagEquipment                           // on the wire only: GroupState carries a nonzero Equipment
+	flagRoute                               // on the wire only: the report carries a Route
+	flagKnowsHistories                      // on the wire only: GroupLeader carries a true KnowsHistories
+	flagHistory                             // on the wire only: GroupLeader carries a nonzero WitnessHistory
+	flagUnconditionalOpen                   // on the wire only: GroupCommand carries a true IsOpenUnconditional
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -85,6 +86,7 @@ func (r *Report) Append(data []byte) []byte {
 	flags |= flagEquipment.If(r.Flags.Has(GroupState) && r.Equipment != Equipment{}) | flagRoute.If(r.Route.IsSet())
 	flags |= flagKnowsHistories.If(r.Flags.Has(GroupLeader) && r.KnowsHistories) |
 		flagHistory.If(r.Flags.Has(GroupLeader) && r.WitnessHistory != 0)
+	flags |= flagUnconditionalOpen.If(r.Flags.Has(GroupCommand) && r.IsOpenUnconditional)
 	data = appendUint32s(appendUvarints(data, uint64(flags)), uint32(timeMS), r.computeDigest())
 	if r.Flags.Has(GroupIdentity) {
 		data = appendUint32s(data, r.Cabinet, r.Boot, r.LossCounts[0], r.LossCounts[1])
@@ -186,6 +188,7 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 		r.CurrentA = uint32(d.readUvarint())
 	}
 	if r.Flags.Has(GroupCommand) {
+		r.IsOpenUnconditional, r.Flags = r.Flags.Has(flagUnconditionalOpen), r.Flags&^flagUnconditionalOpen
 		packed := d.readUvarint()
 		r.Epoch, r.Result = packed>>resultBits, Result(d.checkLimit(packed%(1<<resultBits), uint64(ResultCount-1)))
 	}

@@ -62,6 +62,9 @@ type Status struct {
 	Result       Result
 	Epoch        uint64
 	GrantVersion uint64
+	// IsOpenUnconditional means that the last command which found the switch closed was an open without OnlyIfDead,
+	// as an operator's is. It changes only with Epoch, and is not in the digest, like KnowsHistories.
+	IsOpenUnconditional bool
 	// GrantConflict is zero unless the controller cannot follow that grant.
 	GrantConflict GrantConflict
 	CurrentA      uint32

@@ -11,10 +11,13 @@ import (
 // needsLostOpenHold reports that an open of sw by the command with epoch may have been an operator's that the log
 // lacks. isLive is the voltage on each side after the open. The call must precede the logging of the new position.
 //
-// An old disk loses no acknowledged write, and restoration must go on through the dead switches that a lost plan has
-// opened. So the open of a dead switch is held only after a restore or a takeover.
+// Restoration must go on through the dead switches that a lost plan has opened. Such an open has OnlyIfDead, and an
+// operator's has not. So the open of a dead switch is held unless its controller rules out the second, and always after
+// a restore or a takeover.
 func (o *Observer) needsLostOpenHold(sw grid.SwitchIndex, epoch uint64, isLive [2]bool) bool {
-	return (isLive != [2]bool{} || o.Draft.PrecedesRestore(epoch)) && o.isCommandLost(sw, epoch)
+	status := &o.Links.Link(sw).Status
+	mayBeByOperator := isLive != [2]bool{} || status.IsOpenUnconditional || status.Epoch < epoch
+	return (mayBeByOperator || o.Draft.PrecedesRestore(epoch)) && o.isCommandLost(sw, epoch)
 }
 
 // isCommandLost reports that the log may lack the command with which sw reports an open. epoch is 0 if the event of

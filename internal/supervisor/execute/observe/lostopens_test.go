@@ -10,7 +10,6 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func resumeClosing(f *leadertest.Fixture) {
@@ -173,5 +172,7 @@ func TestOpenOfADeadSwitchHoldsItAfterARestart(t *testing.T) {
 }
 
 func TestOpenOfADeadSwitchHoldsItAfterAStartOnAnOldDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "lost-open-holds-nothing", func() error { return checkDeadSwitchStaysOpen(t, true) })
+	if err := checkDeadSwitchStaysOpen(t, true); err != nil {
+		t.Error(err)
+	}
 }
