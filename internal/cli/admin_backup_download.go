@@ -25,6 +25,8 @@ type historyDownload struct {
 	timeout time.Duration
 	// hasReachedEnd means that a stream has passed through, or all that is secured of it.
 	hasReachedEnd bool
+	// logIdentity is that of the last response, or "" before the first.
+	logIdentity string
 }
 
 // getExpiredVersion returns the last version that a replica has deleted for its age, or 0.
@@ -91,7 +93,8 @@ func (d *historyDownload) copyRange(
 	defer cancel()
 	watchdog := time.AfterFunc(d.timeout, cancel)
 	defer watchdog.Stop()
-	stream, err := replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: new(after)})
+	stream, err :=
+		replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: new(after), LogIdentity: d.logIdentity})
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +110,8 @@ func (d *historyDownload) copyRange(
 		response := stream.Msg()
 		if response.Withdrawn != nil {
 			return skipped, errors.New("the log lost entries during the backup")
-		} else if response.Version <= after {
+		}
+		if d.logIdentity = response.LogIdentity; response.Version <= after {
 			continue
 		}
 		watchdog.Reset(d.timeout)

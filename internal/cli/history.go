@@ -177,8 +177,12 @@ func (c *followHistoryCommand) printStream(ctx context.Context, console *Console
 			watchdog.Reset(streamTimeout)
 			c.advancedAt, c.failureCount = time.Now(), 0
 		}
+		hadIdentity := c.logIdentity != ""
 		c.After, c.logIdentity = &response.Version, response.LogIdentity
-		if lost := response.Withdrawn; lost != nil {
+		if lost := response.Withdrawn; lost != nil && !hadIdentity {
+			fmt.Fprintf(console.Err, "warning: the log may have reused versions %d to %d, so their events follow\n",
+				lost.FirstVersion, lost.LastVersion)
+		} else if lost != nil {
 			fmt.Fprintf(console.Err, "warning: the log has lost versions %d to %d, and gives them to other events\n",
 				lost.FirstVersion, lost.LastVersion)
 		}

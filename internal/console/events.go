@@ -103,16 +103,15 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 	if err := s.recorder.Store.CheckAvailable(); err != nil {
 		return err
 	}
-	version := request.GetAfterVersion()
+	cursor, err := s.recorder.OpenCursor(request.GetAfterVersion(), request.LogIdentity)
+	if err != nil {
+		return s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "%v", err)
+	}
 	if request.AfterVersion == nil {
 		if err := s.checkServing(ctx); err != nil {
 			return err
 		}
-		version = s.getVersion()
-	}
-	cursor, err := s.recorder.OpenCursor(version, request.LogIdentity)
-	if err != nil {
-		return s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "%v", err)
+		cursor = s.recorder.OpenOwnCursor(s.getVersion())
 	}
 	sentAt, advancedAt, isCaughtUp := time.Time{}, time.Now(), false
 	sendBatch := func() error {

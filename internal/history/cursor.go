@@ -33,13 +33,26 @@ func (c *Cursor) GetLogIdentity() string {
 	return identity.String()
 }
 
-// OpenCursor returns the position after version in the log with logIdentity, or in this replica's if that is "".
+// OpenOwnCursor returns the position after version in this replica's log.
+func (r *Recorder) OpenOwnCursor(version uint64) *Cursor {
+	return &Cursor{Version: version, skips: r.listStoredSkips()}
+}
+
+// OpenCursor returns the position after version in the log with logIdentity. If that is "", it assumes the earliest log
+// that can have had version, so RewindCursor returns to the first entry that the caller may lack.
 func (r *Recorder) OpenCursor(version uint64, logIdentity string) (*Cursor, error) {
-	cursor := &Cursor{Version: version}
 	if logIdentity == "" {
-		cursor.skips = r.listStoredSkips()
+		cursor := r.OpenOwnCursor(version)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if index := slices.IndexFunc(cursor.skips, func(skip replication.Skip) bool {
+			return r.progress.Reuse.MayBeReused(version, skip.LastIndex)
+		}); index >= 0 {
+			cursor.skips = cursor.skips[:index]
+		}
 		return cursor, nil
 	}
+	cursor := &Cursor{Version: version}
 	for _, field := range strings.SplitN(logIdentity, "-", replication.MaxSkipCount+1)[1:] {
 		var skip replication.Skip
 		// The comparison below covers any failure.

@@ -2,14 +2,13 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // readToEnd returns the callers of the writes after cursor.
@@ -78,10 +77,28 @@ func TestStreamThatResumesWithNoLogIdentitySkipsNoEvent(t *testing.T) {
 	diverged.readToEnd(earlier)
 	cursor, err := intact.OpenCursor(earlier.Version, "")
 	check(t, err)
-	knownbug.ExpectFailure(t, "resume-without-log-identity-skips-events", func() error {
-		if callers := intact.readToEnd(cursor); !slices.Contains(callers, "bob") {
-			return fmt.Errorf("the callers after version %d are %q, expected bob", earlier.Version, callers)
-		}
-		return nil
-	})
+	expectTexts(t, intact.readToEnd(cursor), []string{"bob"})
+}
+
+// Once every replica has matched the log, only the versions that one of them has discarded are ambiguous.
+func TestStreamWithNoLogIdentityRepeatsOnlyForAVersionThatMayBeReused(t *testing.T) {
+	intact, _ := createDivergedRecorders(t)
+	for _, c := range []struct {
+		version  uint64
+		reuse    state.VersionReuse
+		expected []string
+	}{
+		{5, state.VersionReuse{MatchedVersion: 3}, nil},
+		{5, state.VersionReuse{MatchedVersion: 3, LastLostVersion: 4}, nil},
+		{5, state.VersionReuse{MatchedVersion: 3, LastLostVersion: 5}, []string{"bob"}},
+		{5, state.VersionReuse{MatchedVersion: 2}, []string{"bob"}},
+	} {
+		progress := intact.progress
+		progress.Reuse = c.reuse
+		intact.ObserveProgress(progress)
+		check(t, intact.saveEvents())
+		cursor, err := intact.OpenCursor(c.version, "")
+		check(t, err)
+		expectTexts(t, intact.readToEnd(cursor), c.expected)
+	}
 }

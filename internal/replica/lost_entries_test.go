@@ -109,3 +109,24 @@ func TestIDOfALostTagIsNotReused(t *testing.T) {
 		t.Errorf("the tags are %v, expected an id above %d", r.listTags(), lostID)
 	}
 }
+
+func TestReusedVersionsAreBoundedOnceEveryReplicaMatches(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.setFieldCutOff(true)
+	r.commitEmptyEntries(20)
+	lostVersion := r.replicas[r.leader].Status().Applied
+	r.suspended = r.leader
+	r.setFieldCutOff(false)
+	r.loseEntries()
+	mayBeReused := func(version uint64) bool {
+		leader := r.replicas[r.requireLeader()]
+		return leader.GetActiveLeader().GetTerm().Committed.GetVersionReuse().
+			MayBeReused(version, leader.Status().SkipIndex-1)
+	}
+	if !mayBeReused(lostVersion + 1000) {
+		t.Error("the lost versions have a bound before their holder has returned")
+	}
+	if r.restartLeader(); !mayBeReused(lostVersion) || mayBeReused(lostVersion+1000) {
+		t.Errorf("the bound on the lost versions is not near %d", lostVersion)
+	}
+}

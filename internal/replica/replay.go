@@ -30,7 +30,7 @@ func PublishLog(model *grid.Model, log replication.Contents, observer Observer) 
 	machine := newReplayMachine(model, observer)
 	last, err := replication.ReplayContents(log, machine)
 	if err = cmp.Or(err, machine.failure); err == nil {
-		observer.ObserveProgress(Progress{last.Index, last.Term, log.State.Skips})
+		observer.ObserveProgress(Progress{PublishableIndex: last.Index, AppliedTerm: last.Term, Skips: log.State.Skips})
 	}
 	return err
 }

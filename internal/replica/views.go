@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -30,6 +31,7 @@ type Progress struct {
 	// AppliedTerm and Skips are those of the applied entries. After a skip, the indexes of lost entries are reused.
 	AppliedTerm uint64
 	Skips       []replication.Skip
+	Reuse       state.VersionReuse
 }
 
 // reportProgress runs after each flush of the node.
@@ -40,7 +42,9 @@ func (r *Replica) reportProgress() {
 	}
 	if indexes := [2]uint64{r.status.Applied, publishable}; r.config.Observer != nil && indexes != r.reportedIndexes {
 		r.reportedIndexes = indexes
-		r.config.Observer.ObserveProgress(Progress{publishable, r.status.AppliedTerm, r.node.ListAppliedSkips()})
+		r.config.Observer.ObserveProgress(Progress{
+			publishable, r.status.AppliedTerm, r.node.ListAppliedSkips(), r.supervisor.Committed.GetVersionReuse(),
+		})
 	}
 }
 

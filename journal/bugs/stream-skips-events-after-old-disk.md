@@ -11,6 +11,6 @@ a stream would stop whenever they cannot. Padding the log after each unproved el
 **Fix.** Each response has a `log_identity`, which encodes the log's skips of terms. The replica compares it with its own by the rule that deletes lost events from the store, names the lost versions
 in `withdrawn`, and returns to the first. It does the same within a stream. A replica that has not reached the cursor's log refuses with `STALE`.
 
-**Cost.** A program must pass the new field. One that resumes by version alone works as before, and keeps the flaw.
+**Cost.** A program must pass the new field. One that resumes by version alone kept the flaw until [a later fix](resume-without-log-identity-skips-events.md).
 
 **Test.** `TestStreamReturnsToTheVersionsThatTheLogReuses` in `internal/history`.

@@ -3031,8 +3031,8 @@ type WatchEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Start after this version. Without it, only new events are sent.
 	AfterVersion *uint64 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
-	// The log_identity of the response that gave after_version. Without it, the stream cannot detect that the log has
-	// lost that entry and reused its version.
+	// The log_identity of the response that gave after_version. Without it, the stream treats that entry as lost
+	// whenever the log may have reused its version, and so repeats events.
 	LogIdentity   string `protobuf:"bytes,2,opt,name=log_identity,json=logIdentity,proto3" json:"log_identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

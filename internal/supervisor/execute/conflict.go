@@ -14,6 +14,21 @@ const lostEntriesReason = "committed log entries were lost; check the tags, hold
 // The loss that they show is the one for which the restore has stopped closing, so a resume in that time covers it.
 const firstReportTime = 10 * time.Second
 
+// recordDiscardedEntries logs how far the entries reach that the unproved elections have lost, once every replica has
+// matched the log. A replica that held one has then discarded it.
+func (l *Leader) recordDiscardedEntries(progress *Progress) {
+	if policy := l.Draft().Policy(); policy.MatchedUnprovedVersion >= policy.UnprovedVersion ||
+		progress.MinMatch < policy.UnprovedVersion {
+		return
+	}
+	l.sharedTerm.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+		if progress.DiscardedIndex > policy.MatchedUnprovedVersion {
+			policy.LastDiscardedIndex = max(policy.LastDiscardedIndex, progress.DiscardedIndex)
+		}
+		policy.MatchedUnprovedVersion = policy.UnprovedVersion
+	})
+}
+
 // recordConflict stops all closing, unless the log already records that loss. So a resume outlasts elections and model changes.
 func (l *Leader) recordConflict(conflict replication.Conflict) {
 	if l.Draft().IsLossLogged(conflict.Term, conflict.Index) {

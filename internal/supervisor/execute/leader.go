@@ -126,6 +126,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	for _, conflict := range progress.Conflicts {
 		l.recordConflict(conflict)
 	}
+	l.recordDiscardedEntries(&progress)
 	for _, sw := range updates {
 		l.DisableFeedersOfUndeclaredDevice(sw)
 		l.releaser.RetainReplacedRecord(sw)

@@ -50,6 +50,23 @@ func (s *State) GetLastLostIndex() (index uint64) {
 	return index
 }
 
+// VersionReuse bounds the versions that lost entries have used.
+type VersionReuse struct {
+	// MatchedVersion is an entry that every replica has. A loss at an earlier skip ends at or before LastLostVersion.
+	MatchedVersion, LastLostVersion uint64
+}
+
+// GetVersionReuse returns the bounds that the log has recorded.
+func (s *State) GetVersionReuse() VersionReuse {
+	return VersionReuse{s.policy.MatchedUnprovedVersion, max(s.policy.LastDiscardedIndex, s.GetLastLostIndex())}
+}
+
+// MayBeReused reports that version may also name an entry that was lost at the skip of terms after lastKeptIndex.
+func (r VersionReuse) MayBeReused(version, lastKeptIndex uint64) bool {
+	return version > lastKeptIndex && version-lastKeptIndex <= maxLostEntryCount &&
+		(lastKeptIndex >= r.MatchedVersion || version <= r.LastLostVersion)
+}
+
 // IsIndexReused reports that a lost history may have given another meaning to the grant version or epoch index.
 func (s *State) IsIndexReused(index uint64) bool {
 	return index >= s.policy.LostFrom && index <= s.GetLastLostIndex()

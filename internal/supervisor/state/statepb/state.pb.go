@@ -3504,6 +3504,10 @@ type Policy struct {
 	ConflictVersion uint64 `protobuf:"varint,43,opt,name=conflict_version,json=conflictVersion,proto3" json:"conflictVersion,omitempty"`
 	// With entries_lost: a lower bound on the index of a lost entry.
 	LostFrom uint64 `protobuf:"varint,44,opt,name=lost_from,json=lostFrom,proto3" json:"lostFrom,omitempty"`
+	// The last unproved_version that every replica has matched. The entries lost before it are then known.
+	MatchedUnprovedVersion uint64 `protobuf:"varint,46,opt,name=matched_unproved_version,json=matchedUnprovedVersion,proto3" json:"matchedUnprovedVersion,omitempty"`
+	// The highest index of such an entry, or 0.
+	LastDiscardedIndex uint64 `protobuf:"varint,47,opt,name=last_discarded_index,json=lastDiscardedIndex,proto3" json:"lastDiscardedIndex,omitempty"`
 	// A log time after the last line test that an entry which is known to be lost can have released, or 0. A resume keeps it.
 	LostTestBeforeMs uint64 `protobuf:"varint,110,opt,name=lost_test_before_ms,json=lostTestBeforeMs,proto3" json:"lostTestBeforeMs,omitempty"`
 	// The state comes from a backup, and no leader has taken it over yet.
@@ -3672,6 +3676,20 @@ func (x *Policy) GetConflictVersion() uint64 {
 func (x *Policy) GetLostFrom() uint64 {
 	if x != nil {
 		return x.LostFrom
+	}
+	return 0
+}
+
+func (x *Policy) GetMatchedUnprovedVersion() uint64 {
+	if x != nil {
+		return x.MatchedUnprovedVersion
+	}
+	return 0
+}
+
+func (x *Policy) GetLastDiscardedIndex() uint64 {
+	if x != nil {
+		return x.LastDiscardedIndex
 	}
 	return 0
 }
@@ -5077,6 +5095,8 @@ func (m *Policy) CloneVT() *Policy {
 	r.UnprovedFrom = m.UnprovedFrom
 	r.ConflictVersion = m.ConflictVersion
 	r.LostFrom = m.LostFrom
+	r.MatchedUnprovedVersion = m.MatchedUnprovedVersion
+	r.LastDiscardedIndex = m.LastDiscardedIndex
 	r.LostTestBeforeMs = m.LostTestBeforeMs
 	r.Restored = m.Restored
 	r.KeyringDigest = m.KeyringDigest
@@ -8631,6 +8651,20 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.LastDiscardedIndex != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastDiscardedIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MatchedUnprovedVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MatchedUnprovedVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Restored {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Restored)
 		i--
@@ -10051,6 +10085,8 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ConflictVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostFrom)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Restored)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.MatchedUnprovedVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LastDiscardedIndex)
 	for _, e := range m.AddressSalts {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -15571,6 +15607,24 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Restored = bool(v)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedUnprovedVersion", wireType)
+			}
+			m.MatchedUnprovedVersion = 0
+			m.MatchedUnprovedVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDiscardedIndex", wireType)
+			}
+			m.LastDiscardedIndex = 0
+			m.LastDiscardedIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddressSalts", wireType)
