@@ -5,7 +5,8 @@ Each was examined for a fix. One may stay only if it needs more lost disks than 
 | name | needs | detection | attempt | test |
 | --- | --- | --- | --- | --- |
 | `earlier-group-returns` | Every replica of an earlier group of three or more, on an old disk and an old manifest, with no peer and no controller heard for 1 s. A group of one or two already needs the witnesses. | The first witness stops closing. | Such a start cannot be told from an ordinary one with the radio down. Refusing writes then would end `recovery_unwitnessed`, and with it every write of a restarted cluster with no field. Not built. | `TestEarlierGroupOnOldDisksElectsNoLeader`, expected to fail |
-| `copied-replica-directory` | A copy that runs beside its original, each with its own majority. **This meets neither condition.** | The second leader reads the witnesses, and stops closing, unless the write falls between that read and its next message. The first then secures nothing more. | Only writes between the copy's poll and its leader's first message are lost. Closing that window needs a promise: each polled witness would refuse lower terms before the vote, as in Paxos. A poll would then change controllers, so any restart could depose a healthy leader. Not built. | `TestCopyOfARunningReplicaElectsNoSecondLeader`, expected to fail |
+| `revocation-lags` | A replica that is cut off from its peers and from the command. It loses no write, and accepts none. | None at that replica. | That replica has the same inputs as the survivor of a lost majority, which must show its history. Witnesses would tell them apart only while it hears the field, and would also lock out a survivor that lags by one entry. Its log ends before the revocation's entry, so its history holds nothing that the token could not read while it was valid. Not built. | `TestReplicaThatWasCutOffRefusesARevokedToken`, expected to fail |
+| `copied-replica-directory` | A copy that forms a second majority, and a restart of a holder that then meets it. **This meets neither condition.** | Closing stops. | [Mostly fixed](bugs/copied-replica-directory.md). | `TestHolderThatRestartsKeepsItsWriteFromTheCopy`, expected to fail |
 | `two-witness-disks` | Three lost disks, while the write's other holders are down. | Any other controller or holder stops closing. | A quorum of seven would allow for it, but one substation's radio could then block a recovery. | `TestTagLostInUnseenRollbackIsNotEnergized` |
 | `old-majority-acknowledges` | A takeover or a restore while the earlier majority runs. | Its later entries stop closing, and it stops once it hears a fenced controller. | It cannot learn of a cluster that it does not hear. | `TestTagThatTheEarlierClusterConfirmsStopsClosingOnceItsControllerIsHeard` |
 | `takeover-or-restore-drops-writes` | The same commands, which state the loss. | Both stop closing. | The data is gone. | `TestTakeoverByOneSurvivor` |

@@ -143,8 +143,8 @@ func TestStateRecordIsChecked(t *testing.T) {
 	future := slices.Clone(intact[:len(intact)-crc32.Size])
 	future[len(stateMagic)]++
 	f.store.record = binary.BigEndian.AppendUint32(future, crc32.ChecksumIEEE(future))
-	if _, err := f.createController(); err == nil || !strings.Contains(err.Error(), "format version 5") {
-		t.Errorf("a record of version 5 gave the error %v", err)
+	if _, err := f.createController(); err == nil || !strings.Contains(err.Error(), "format version 6") {
+		t.Errorf("a record of version 6 gave the error %v", err)
 	}
 	f.store.record, f.address = intact, f.address+1
 	if _, err := f.createController(); err == nil || !strings.Contains(err.Error(), "belongs to controller 0") {

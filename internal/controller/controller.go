@@ -64,16 +64,18 @@ type Controller struct {
 	// isSilent means that the last Flush had no current reading, so that only another reading can give it work.
 	isSilent bool
 
-	sensor     sensor
-	uplink     uplink
-	changes    changeReport
-	history    reportHistory
-	durable    durableState
-	storage    storage
-	actuator   actuator
-	isolation  isolation
-	inhibit    inhibit
-	forwarding forwarding
+	sensor  sensor
+	uplink  uplink
+	changes changeReport
+	history reportHistory
+	durable durableState
+	// A status of this boot whose time is after witnessChangedAt has the present witness.
+	witnessChangedAt time.Duration
+	storage          storage
+	actuator         actuator
+	isolation        isolation
+	inhibit          inhibit
+	forwarding       forwarding
 
 	pacing   *Pacing
 	counters counters

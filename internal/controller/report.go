@@ -27,14 +27,21 @@ type reportHistory struct {
 	acknowledgedSequence uint64
 }
 
-// acknowledge reports whether m acknowledges a status of this boot. A lower sequence than before has events sent again.
-func (h *reportHistory) acknowledge(m *fieldlink.Downlink) bool {
+// getAcknowledgedTime returns the time of the status of this boot that m acknowledges, or 0.
+func (h *reportHistory) getAcknowledgedTime(m *fieldlink.Downlink) time.Duration {
 	at := fieldlink.ExpandTime(m.Acknowledgement.TimeMS, h.sent.Time)
 	if !m.HasAcknowledgement || at <= 0 || at > h.sent.Time || at < h.changedAt[getBitIndex(fieldlink.GroupIdentity)] {
-		h.acknowledgedTime = 0
+		return 0
+	}
+	return at
+}
+
+// acknowledge reports whether m acknowledges a status of this boot. A lower sequence than before has events sent again.
+func (h *reportHistory) acknowledge(m *fieldlink.Downlink) bool {
+	if h.acknowledgedTime = h.getAcknowledgedTime(m); h.acknowledgedTime == 0 {
 		return false
 	}
-	h.acknowledgedTime, h.acknowledgedSequence = at, min(m.Acknowledgement.Sequence, h.sent.Sequence)
+	h.acknowledgedSequence = min(m.Acknowledgement.Sequence, h.sent.Sequence)
 	return true
 }
 

@@ -1,7 +1,10 @@
 package controller
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,8 +55,8 @@ func TestStateRecordOfVersion2Opens(t *testing.T) {
 		f.rebootController()
 		d, side := &f.durable, &f.isolation.sides[toSide]
 		if d.epoch != 10 || d.witnessTerm != 2 || d.witnessIndex != 40 || !side.mayIsolate || len(side.peers) != 1 ||
-			f.store.record[len(stateMagic)] != 4 {
-			t.Fatalf("the state is %+v, expected epoch 10, the witness (2, 40), and a grant to isolate with one peer, saved as version 4", d)
+			f.store.record[len(stateMagic)] != 5 {
+			t.Fatalf("the state is %+v, expected epoch 10, the witness (2, 40), and a grant to isolate with one peer, saved as version 5", d)
 		}
 	}
 	// The stored grant had version 1 too, perhaps in another cluster.
@@ -108,5 +111,20 @@ func TestStateRecordOfVersion3Opens(t *testing.T) {
 	if d := &f.durable; d.epoch != 10 || d.witnessTerm != 2 || d.witnessHistory != 0 ||
 		d.grant.GetVersion() != 7 {
 		t.Errorf("the state is %+v, expected epoch 10, the witness term 2 with no history, and grant 7", d)
+	}
+}
+
+func TestStateRecordOfVersion4Opens(t *testing.T) {
+	address := fieldlink.ControllerAddress(0)
+	record, err := encodeState(address, &durableState{epoch: 10, witnessHistory: 7, grant: &fieldpb.Grant{Version: 3}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const openByteIndex = stateHeaderBytes + 1 + 8
+	record = slices.Delete(record[:len(record)-crc32.Size], openByteIndex, openByteIndex+1)
+	record[len(stateMagic)] = 4
+	state, err := decodeState(address, binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record)))
+	if err != nil || state.epoch != 10 || state.witnessHistory != 7 || state.grant.GetVersion() != 3 {
+		t.Errorf("the state is %+v with error %v, expected epoch 10, history 7 and grant 3", state, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 // earlier, and its leader may be paused or its messages delayed. If it overwrote the witnesses, nothing would show that
 // writes were acknowledged since. So a term replaces another only by a compare-and-swap: its leader must have read it.
 // A leader that reads a position which its log lacks needs a majority to commit the loss, before it sends its own.
+// A leader of another history must have read the index too, since an earlier leader may still be securing entries.
 
 // minSkippedTerm is the lowest term that can follow a skip. An earlier one has no history id.
 const minSkippedTerm = 1 << 18
@@ -23,7 +24,12 @@ func (c *Controller) isUninformedSkip(m *fieldlink.Downlink) bool {
 	if m.WitnessTerm == term {
 		return history != 0 && m.WitnessHistory != 0 && m.WitnessHistory != history
 	}
-	return term != 0 && m.WitnessTerm > term && m.SkippedTermCount != fieldlink.CountSkippedTerms(term, m.WitnessTerm)
+	if term == 0 || m.WitnessTerm < term {
+		return false
+	}
+	isOtherHistory := m.WitnessTerm-term >= minSkippedTerm || m.WitnessHistory != 0 && m.WitnessHistory != history
+	return m.SkippedTermCount != fieldlink.CountSkippedTerms(term, m.WitnessTerm) ||
+		isOtherHistory && c.history.getAcknowledgedTime(m) <= c.witnessChangedAt
 }
 
 // refuseSkip answers a poll or a command with the witness. It takes a grant that has only a version, since the
@@ -60,6 +66,7 @@ func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {
 		d.witnessHistory == 0 && m.WitnessHistory != 0 {
 		d.witnessTerm, d.witnessIndex = m.WitnessTerm, max(d.witnessIndex, m.WitnessIndex)
 		d.witnessHistory = cmp.Or(d.witnessHistory, m.WitnessHistory)
+		c.witnessChangedAt = max(now.Truncate(time.Millisecond)-time.Millisecond, c.history.sent.Time)
 		if c.storage.saveAt == Never {
 			c.storage.saveAt = now + c.drawDelay(c.storage.witnessDelay/2, c.storage.witnessDelay)
 		}

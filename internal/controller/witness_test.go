@@ -65,6 +65,19 @@ func TestSkipReplacesOnlyAWitnessThatItsLeaderHasRead(t *testing.T) {
 	}
 }
 
+func TestSkipReplacesOnlyAnIndexThatItsLeaderHasRead(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.pollStatus()
+	staleAnswer := f.buildAnswer()
+	f.sendDownlink(&fieldlink.Downlink{WitnessIndex: f.durable.witnessIndex + 1})
+	if staleAnswer.Poll = true; f.sendInTerm(firstTerm, laterTerm, staleAnswer) != firstTerm {
+		t.Fatalf("the state is %+v, expected term %d", f.durable, firstTerm)
+	}
+	if term := f.sendInTerm(firstTerm, laterTerm, f.buildAnswer()); term != laterTerm {
+		t.Errorf("the witness has term %d after its reply was read, expected %d", term, laterTerm)
+	}
+}
+
 func TestOrdinaryElectionNeedsNoAcknowledgement(t *testing.T) {
 	f, _ := createSkippedFixture(t)
 	if term := f.sendInTerm(laterTerm, laterTerm+1, &fieldlink.Downlink{}); term != laterTerm+1 {
@@ -98,7 +111,9 @@ func TestWitnessKeepsItsHistoryWithinATerm(t *testing.T) {
 	if f.stored.WitnessHistory != history || !f.stored.KnowsHistories || f.durable.grant.GetVersion() != 0 {
 		t.Fatalf("the status is %+v, expected history %x and no grant", f.stored, uint64(history))
 	}
-	f.sendInTerm(laterTerm, laterTerm+1, &fieldlink.Downlink{Poll: true, WitnessHistory: otherHistory})
+	answer := f.buildAnswer()
+	answer.Poll, answer.WitnessHistory = true, otherHistory
+	f.sendInTerm(laterTerm, laterTerm+1, answer)
 	if f.stored.WitnessHistory != otherHistory {
 		t.Errorf("the history is %x in the next term, expected %x", f.stored.WitnessHistory, uint64(otherHistory))
 	}

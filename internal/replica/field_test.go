@@ -89,6 +89,9 @@ func (g *modelGroup) flushField() {
 		}
 		output := c.Flush(g.now)
 		for _, datagram := range output.Datagrams {
+			if g.observeUplink != nil && datagram.To.IsReplica() {
+				g.observeUplink(datagram)
+			}
 			if to := datagram.To.Index(); datagram.To.IsReplica() && !c.isCutOff && !c.isUplinkDown && to != g.suspended && !g.cutLinks[g.getFieldLink(to, index, true)] {
 				g.replicas[to].HandleDatagram(g.readClock(to), datagram.Data)
 			} else if peer := g.field[to]; !datagram.To.IsReplica() && !c.isCutOff && peer != nil && peer.hasPeerRadio && !peer.isCutOff {

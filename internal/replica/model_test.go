@@ -44,6 +44,8 @@ type modelGroup struct {
 	responses   map[uint64]replica.Response
 	// observeOutput, if not nil, gets the result of each Flush.
 	observeOutput func(from int, output *replica.Output)
+	// observeUplink, if not nil, gets each datagram that a controller sends to a replica.
+	observeUplink func(fieldlink.Datagram)
 }
 
 func (g *modelGroup) check(err error) {

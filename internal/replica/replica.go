@@ -110,6 +110,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.supervisor = supervisor.New(supervisor.Config{
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
 		MinRecoveryTime: replication.WitnessWindow, Workers: config.Workers, IsRevoked: r.isRevoked,
+		IsEntryLost: func(term, index, history uint64) bool { return r.node.IsEntryLost(term, index, history) },
 	}, now)
 	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}
 	r.routes = &routeTable{Replica: r}

@@ -81,6 +81,16 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 	return false
 }
 
+// mustKeepWrites reports that the leader of the replacement lacks both a secured entry and a write of this log, and has
+// secured nothing since its last skip. Its majority may include a copy of a replica's directory.
+func (n *Node) mustKeepWrites() bool {
+	skips, latest := n.divergence.replacementSkips, n.proofs.latest
+	return skips.excludesEntry(n.securing.lastSecured) &&
+		skips.excludesEntry(n.log.skips.identify(n.log.irreplaceable)) &&
+		(latest.GetTerm() != n.divergence.replacement.GetTerm() ||
+			latest.GetSecuredIndex() <= skips[len(skips)-1].LastIndex)
+}
+
 // hasCommittedSkipExcludedBy is skipList.hasSkipExcludedBy for the committed entries.
 func (n *Node) hasCommittedSkipExcludedBy(skips skipList) bool {
 	return n.log.skips.selectThrough(n.log.commit).hasSkipExcludedBy(skips)
@@ -128,7 +138,7 @@ func (n *Node) sendDivergenceMessages() {
 // every entry that this replica has acknowledged and the leader has kept, so it may vote as before.
 func (n *Node) installReplacement() error {
 	d, message := &n.divergence, n.divergence.replacement
-	if message == nil || !n.disk.holdsLog() {
+	if message == nil || !n.disk.holdsLog() || n.mustKeepWrites() {
 		return nil
 	}
 	if d.replacement = nil; !n.isDiverged() || message.GetTerm() < n.log.term {
@@ -145,6 +155,7 @@ func (n *Node) installReplacement() error {
 	}
 	n.log.appendEntries(message.GetEntries(), d.replacementSkips.findHistory)
 	n.status.ProvedAt, n.status.SecuredIndex = -1, min(n.status.SecuredIndex, n.log.commit)
+	n.securing.lastSecured = entryID{}
 	if d.isIrreplaceableLost || n.log.lacks(irreplaceable) {
 		lost := StoredPosition{irreplaceable.term, irreplaceable.index, irreplaceable.history}
 		n.disk.setAside = &lost

@@ -55,22 +55,6 @@ func TestEarlierGroupOnOldDisksElectsNoLeader(t *testing.T) {
 	})
 }
 
-// The first majority secures an entry after the second has read the witness, and before its leader replaces that.
-func TestCopyOfARunningReplicaElectsNoSecondLeader(t *testing.T) {
-	knownbug.ExpectFailure(t, "copied-replica-directory", func() error {
-		c, order := newSettledCluster(1, 3)
-		c.crashReplica(order[2])
-		stores := make([]*memstore.Store, 3)
-		for _, index := range order[1:] {
-			stores[index] = c.replicas[index].store.Clone()
-		}
-		separate := c.startSeparateCluster(stores...)
-		separate.runFor(5 * time.Second)
-		c.commitEntries(3, time.Second)
-		return c.checkSecondLeader(t, separate)
-	})
-}
-
 func TestBareMajorityElectsALeaderWithEmptyWitnesses(t *testing.T) {
 	knownbug.ExpectFailure(t, "empty-witnesses-block-recovery", func() error {
 		c, order := newSettledCluster(1, 3)

@@ -118,7 +118,7 @@ func (n *Node) acceptProof() {
 		if p != nil && time.Duration(p.Stamp) > n.status.ProvedAt && p.Index <= n.log.applied.index && p.Term <= n.log.applied.term {
 			n.status.ProvedAt, n.proofs.earliest = time.Duration(p.Stamp), nil
 			n.upgrade.deferredSince = 0
-			n.status.SecuredIndex = max(n.status.SecuredIndex, p.SecuredIndex)
+			n.raiseSecuredIndex(p.SecuredIndex)
 			n.status.ClockCheckedSince, n.status.ClockGapAt = n.getClockCheckedSince(n.status.ProvedAt), n.clockGap.heardAt
 		}
 	}

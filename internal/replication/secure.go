@@ -17,6 +17,16 @@ type securingState struct {
 	confirmedIndex uint64
 	// heardRound is the last round of the leader of heardTerm, which a follower echoes.
 	heardTerm, heardRound uint64
+	// lastSecured is the last entry that this replica has known as secured in this boot.
+	lastSecured entryID
+}
+
+// raiseSecuredIndex notes that the entries of this log through index are secured.
+func (n *Node) raiseSecuredIndex(index uint64) {
+	if index > n.status.SecuredIndex && index >= n.log.base.index && index <= n.log.commit {
+		n.securing.lastSecured = n.log.skips.identify(n.log.getPosition(index))
+	}
+	n.status.SecuredIndex = max(n.status.SecuredIndex, index)
 }
 
 // ObserveWitnessedIndex tells the leader that a write quorum of witnesses has saved the committed entry at index.
@@ -31,7 +41,7 @@ func (n *Node) ObserveWitnessedIndex(index uint64) {
 // updateSecuredIndex runs at the leader, after Status.MinMatch is set.
 func (n *Node) updateSecuredIndex() {
 	s := &n.securing
-	n.status.SecuredIndex = max(n.status.SecuredIndex, min(n.status.MinMatch, n.status.Applied))
+	n.raiseSecuredIndex(min(n.status.MinMatch, n.status.Applied))
 	if s.witnessedIndex == 0 {
 		return
 	}
@@ -43,7 +53,7 @@ func (n *Node) updateSecuredIndex() {
 	})
 	if n.getGroup().HasQuorum(holders) {
 		n.counters["secured_by_witnesses"]++
-		n.status.SecuredIndex = max(n.status.SecuredIndex, s.witnessedIndex)
+		n.raiseSecuredIndex(s.witnessedIndex)
 		s.confirmedIndex, s.witnessedIndex = s.witnessedIndex, 0
 	}
 }

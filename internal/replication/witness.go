@@ -98,6 +98,11 @@ func (n *Node) IsWitnessRelevant(term, index, history uint64) bool {
 		n.mayFollowRestore(witnessed.position)
 }
 
+// IsEntryLost reports that the log lacks the entry that a witness names. Concurrent calls of it are safe.
+func (n *Node) IsEntryLost(term, index, history uint64) bool {
+	return n.contradictsLog(entryID{position{term, index}, history})
+}
+
 func (r *recovery) acceptsWitnesses() bool { return !r.isTrusted && r.provedFrom == never }
 
 func (n *Node) contradictsLog(witness entryID) bool {

@@ -62,6 +62,10 @@ type Config struct {
 	Tables        *memory.Recycler
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
+	// IsEntryLost reports that the log lacks a committed entry. Concurrent calls of it are safe.
+	IsEntryLost func(term, index, history uint64) bool
+	// InitialWitnesses is the set of witnesses of a log that has logged none.
+	InitialWitnesses []uint32
 }
 
 // contact is the exchange with one controller.

@@ -78,7 +78,7 @@ func (m *Manager) IsSilentFor(sw grid.SwitchIndex, duration time.Duration) bool 
 // addWitness puts the committed position into message. That would overwrite the controller's proof of lost
 // entries, so until that proof is read, and any stop that it causes is committed, message becomes a leaderless poll.
 func (m *Manager) addWitness(sw grid.SwitchIndex, message *fieldlink.Downlink) {
-	if !m.IsWitnessChecked(sw) || m.Committed.Version < m.Draft.Policy().ConflictVersion {
+	if !m.IsWitnessChecked(sw) || m.Committed.Version < m.Draft.Policy().ConflictVersion || m.isWitnessPreserved(sw) {
 		*message = fieldlink.Downlink{Poll: true}
 		return
 	}
@@ -87,6 +87,32 @@ func (m *Manager) addWitness(sw grid.SwitchIndex, message *fieldlink.Downlink) {
 		message.WitnessHistory = m.History
 	}
 	message.SkippedTermCount = fieldlink.CountSkippedTerms(m.Links.Link(sw).Status.WitnessTerm, m.Term)
+}
+
+// showsLostEntry reports that the witness of sw names an entry that the log lacks.
+func (m *Manager) showsLostEntry(sw grid.SwitchIndex) bool {
+	status := &m.Links.Link(sw).Status
+	return m.IsEntryLost(status.WitnessTerm, status.WitnessIndex, status.WitnessHistory)
+}
+
+// isWitnessPreserved reports that sw is a member of the set of witnesses, and that its lost entry may be secured by
+// another majority, as one with a copy of a replica's directory. A write quorum that has taken this history rules that
+// out, and so does a log that every replica matches. Until then this leader secures nothing, unless a resume of closing
+// accepts the loss.
+func (m *Manager) isWitnessPreserved(sw grid.SwitchIndex) bool {
+	if policy := m.Committed.Policy(); !policy.EntriesLost || m.minMatch >= policy.ConflictVersion ||
+		!m.showsLostEntry(sw) {
+		return false
+	}
+	members, renewedCount := m.Committed.ListWitnesses(m.InitialWitnesses), 0
+	for _, address := range members {
+		member := m.Model.FindSwitchAt(int(address))
+		if member != grid.None && m.IsWitnessRenewed(member) && !m.showsLostEntry(member) {
+			renewedCount++
+		}
+	}
+	return renewedCount < replication.GetWriteQuorum(len(members)) &&
+		slices.Contains(members, uint32(m.Model.GetAddress(sw)))
 }
 
 // MayHaveLostTag reports that a do-not-operate tag on sw may be among the entries that s knows to be lost. Before any such tag

@@ -47,6 +47,8 @@ type Config struct {
 	History uint64
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
+	// IsEntryLost reports that the log lacks a committed entry. Concurrent calls of it are safe.
+	IsEntryLost func(term, index, history uint64) bool
 	// LastChangeIndex is a lower bound on the index of the last inherited entry that holds records.
 	LastChangeIndex uint64
 }
@@ -193,7 +195,7 @@ func New(config Config, now time.Duration) *Term {
 		Model: model, Committed: config.Committed, Draft: t.Draft.State, Links: config.Links, Field: config.Field,
 		Settings: t.combineSettings(), Tables: tables,
 		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime, Workers: config.Workers,
-		History: config.History,
+		History: config.History, InitialWitnesses: config.InitialWitnesses, IsEntryLost: config.IsEntryLost,
 	}, now)
 	t.RefreshForecast()
 	return t

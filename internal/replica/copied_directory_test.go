@@ -1,0 +1,163 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/util/knownbug"
+)
+
+// splitGroup has two majorities that share the field: the leader with the follower, and a copy of the follower's
+// directory with the lagging replica.
+type splitGroup struct {
+	rollback
+	second *modelGroup
+	// isSecondCutOff drops the datagrams between the field and the second majority.
+	isSecondCutOff bool
+}
+
+func startSplitGroup(t *testing.T) *splitGroup {
+	r := prepareRollback(t, 0)
+	r.advanceTime(time.Second) // The copy has the idle entry that is due.
+	second := &modelGroup{
+		t: t, now: r.now, initial: r.initial, field: r.field, suspended: r.leader, isolated: -1, lastID: 1000,
+		responses: map[uint64]replica.Response{},
+	}
+	for index, store := range r.stores {
+		second.stores[index] = store.Clone()
+		second.restartReplica(index)
+	}
+	s := &splitGroup{rollback: r, second: second}
+	forwardTo := func(g *modelGroup) func(fieldlink.Datagram) {
+		return func(datagram fieldlink.Datagram) {
+			if to := datagram.To.Index(); to != g.suspended && !s.isSecondCutOff {
+				g.replicas[to].HandleDatagram(g.readClock(to), datagram.Data)
+			}
+		}
+	}
+	r.observeUplink, second.observeUplink = forwardTo(second), forwardTo(r.modelGroup)
+	second.observeOutput = func(from int, output *replica.Output) {
+		if s.isSecondCutOff {
+			output.Datagrams = nil
+		}
+	}
+	return s
+}
+
+func (s *splitGroup) advanceBoth(duration time.Duration) {
+	for range duration / time.Millisecond {
+		s.advanceTime(time.Millisecond)
+		if s.second.field = s.field; s.isSecondCutOff {
+			s.second.field = nil
+		}
+		s.second.advanceTime(time.Millisecond)
+	}
+}
+
+// placeTag reports whether a leader of g acknowledges a tag on bus within 10 s.
+func (s *splitGroup) placeTag(g *modelGroup, bus string) bool {
+	request := &fenmarkv1.PlaceTagRequest{Bus: bus, Options: &fenmarkv1.WriteOptions{IdempotencyKey: bus}}
+	var ids []uint64
+	for range 100 {
+		if leader := g.findRunningLeader(); leader >= 0 {
+			ids = append(ids, g.submitRequest(leader, alice, request))
+		}
+		s.advanceBoth(100 * time.Millisecond)
+		if slices.ContainsFunc(ids, func(id uint64) bool { return g.responses[id].Message != nil }) {
+			return true
+		}
+	}
+	return false
+}
+
+// acknowledgeTagInWindow has the first majority acknowledge a tag on b2 after the second has read the witnesses, and
+// before they hear its leader.
+func (s *splitGroup) acknowledgeTagInWindow() {
+	for end := s.now + 10*time.Second; s.now < end && !s.isSecondCutOff; s.advanceBoth(time.Millisecond) {
+		s.isSecondCutOff = s.second.replicas[s.follower].Status().Leader >= 0 ||
+			s.second.replicas[s.lagging].Status().Leader >= 0
+	}
+	s.advanceBoth(100 * time.Millisecond)
+	s.second.requireLeader()
+	if !s.placeTag(s.modelGroup, "b2") {
+		s.t.Fatal("the first majority acknowledges no tag")
+	}
+	s.isSecondCutOff = false
+}
+
+// hasCommittedStop is isClosingStopped for a leader that may answer no query.
+func (g *modelGroup) hasCommittedStop() bool {
+	return g.replicas[g.requireLeader()].GetActiveLeader().GetTerm().Committed.Policy().ClosingStopped
+}
+
+func (s *splitGroup) moveToFirstGroup(index int) {
+	s.replicas[index], s.stores[index] = s.second.replicas[index], s.second.stores[index]
+	s.clockLags[index], s.suspended, s.observeUplink = s.second.clockLags[index], -1, nil
+}
+
+func TestCopyOfARunningReplicaLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	s := startSplitGroup(t)
+	s.acknowledgeTagInWindow()
+	if s.placeTag(s.second, "b3") {
+		t.Error("the second majority acknowledges a write in a log that lacks the tag")
+	}
+	if !s.second.hasCommittedStop() {
+		t.Error("the second majority has not stopped closing")
+	}
+	s.moveToFirstGroup(s.lagging)
+	s.advanceTime(20 * time.Second)
+	if tags := s.listTags(); len(tags) != 1 || tags[0].Bus != "b2" {
+		t.Errorf("with the copy stopped, the tags are %v, expected one on b2", tags)
+	}
+	s.acknowledgeWrite(&fenmarkv1.PlaceTagRequest{Bus: "b4"})
+}
+
+func TestHolderOfAnAcknowledgedWriteYieldsToTheCopyOnlyAfterAResume(t *testing.T) {
+	t.Parallel()
+	s := startSplitGroup(t)
+	s.acknowledgeTagInWindow()
+	s.moveToFirstGroup(s.lagging)
+	s.moveToFirstGroup(s.follower)
+	if s.advanceTime(10 * time.Second); len(s.stores[s.leader].DivergedLogs) > 0 || !s.hasCommittedStop() {
+		t.Fatal("the holder has set its log aside or closing goes on, expected neither")
+	}
+	s.acknowledgeWrite(&fenmarkv1.SetClosingStoppedRequest{})
+	if s.advanceTime(10 * time.Second); len(s.stores[s.leader].DivergedLogs) != 1 {
+		t.Errorf("the holder has status %+v, expected it to follow", s.replicas[s.leader].Status())
+	}
+}
+
+func TestHolderThatRestartsKeepsItsWriteFromTheCopy(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "copied-replica-directory", func() error {
+		s := startSplitGroup(t)
+		s.acknowledgeTagInWindow()
+		s.moveToFirstGroup(s.lagging)
+		s.moveToFirstGroup(s.follower)
+		s.restartReplica(s.leader)
+		if s.advanceTime(10 * time.Second); !s.hasCommittedStop() {
+			t.Error("closing goes on, expected a stop")
+		}
+		if s.replicas[s.leader].Status().DiscardedIndex != 0 {
+			return errors.New("the holder has discarded the acknowledged tag")
+		}
+		return nil
+	})
+}
+
+func TestMajorityWithACopyKeepsItsWritesOnceItHoldsTheWitnesses(t *testing.T) {
+	t.Parallel()
+	s := startSplitGroup(t)
+	if !s.placeTag(s.second, "b3") {
+		t.Fatal("the second majority acknowledges no tag")
+	}
+	if s.placeTag(s.modelGroup, "b2") {
+		t.Error("the first majority acknowledges a write in a log that lacks the tag")
+	}
+}
