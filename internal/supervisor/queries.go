@@ -36,7 +36,7 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 		Id: device.ID, LastKnownPosition: toPosition(record.Closed), NormalPosition: toPosition(!device.NormallyOpen),
 		Local: record.Local, Stuck: record.Stuck, DiskFailed: record.DiskFailed, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
-	sampledAfter, datedFrom := s.dateLoggedPosition(now, record, link)
+	sampledAfter, datedFrom := s.dateLoggedPosition(now, sw)
 	if s.isFresh(now, sampledAfter, datedFrom) && !mayBeBetweenPositions(record, link) ||
 		planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
@@ -60,8 +60,9 @@ func (s *Supervisor) isFresh(now, sampledAfter, datedFrom time.Duration) bool {
 	return now-sampledAfter < maxPositionAge-s.settings.SenseTime && sampledAfter >= s.ClockCheckedSince && s.Links.Clocks.IsChecked(datedFrom)
 }
 
-// dateLoggedPosition returns a time after which the switch sensed the position in record, or state.Never, and its Link.DatedFrom.
-func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switch, link *telemetry.Link) (sampledAfter, datedFrom time.Duration) {
+// dateLoggedPosition returns a time after which sw sensed its logged position, or state.Never, and its Link.DatedFrom.
+func (s *Supervisor) dateLoggedPosition(now time.Duration, sw grid.SwitchIndex) (sampledAfter, datedFrom time.Duration) {
+	record, link := s.Committed.Switch(sw), s.Links.Link(sw)
 	switch status, before := &link.Status, link.BeforeMove; {
 	case status.Closed != record.Closed:
 		// The log lacks only the last move, as while a slow disk saves it.
@@ -73,7 +74,7 @@ func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switc
 	case status.Epoch > s.Committed.Version || status.Epoch == record.Pending.GetEpoch() && status.Result == fieldlink.ResultDone:
 		// If this replica has missed the first move, the command of the second shows it.
 	default:
-		return s.Links.DateSample(grid.SwitchIndex(record.Index))
+		return s.Links.DateSample(sw)
 	}
 	return state.Never, state.Never
 }

@@ -107,7 +107,7 @@ func (s *State) putSwitch(record *statepb.Switch) {
 	if s.IsOpenUnproved(sw) {
 		s.unprovedOpenCount--
 	}
-	if s.switches[sw] = *record; s.IsOpenUnproved(sw) {
+	if s.switches.putRecord(record); s.IsOpenUnproved(sw) {
 		s.unprovedOpenCount++
 	}
 }

@@ -112,7 +112,7 @@ func (d *Draft) SkipIDs(count uint64) { d.lastID += count }
 
 // UpdateSwitch changes the record of sw. update may replace, but not mutate, nested messages.
 func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) {
-	record := d.switches[sw]
+	record := d.switches.copyRecord(sw)
 	update(&record)
 	d.putSwitch(&record)
 	d.writes.addSwitch(sw)

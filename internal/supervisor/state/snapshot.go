@@ -17,7 +17,7 @@ func (s *State) Snapshot() *statepb.Entry {
 }
 
 // getIndexCount returns a bound on the indexes of switches, segments and feeders.
-func (s *State) getIndexCount() int { return max(len(s.switches), len(s.segments)) }
+func (s *State) getIndexCount() int { return max(len(s.Model.Switches), len(s.segments)) }
 
 func (s *State) buildUnindexedRecords() *statepb.Entry {
 	return &statepb.Entry{
@@ -32,10 +32,12 @@ func (s *State) buildUnindexedRecords() *statepb.Entry {
 
 // addIndexedRecords adds the switches, segments and feeders with indexes from start to before end that differ from those of a new State.
 func (s *State) addIndexedRecords(entry *statepb.Entry, start, end int) {
-	for i := start; i < min(end, len(s.switches)); i++ {
-		initial := statepb.Switch{Index: int32(i), Closed: s.switches[i].Closed}
-		if record := &s.switches[i]; record.Closed == s.Model.Switches[i].NormallyOpen || record.SizeVT() != initial.SizeVT() {
-			entry.Switches = append(entry.Switches, record)
+	for i := start; i < min(end, len(s.Model.Switches)); i++ {
+		if record := s.switches.records[i]; record != initialLateralRecord {
+			initial := statepb.Switch{Index: int32(i), Closed: record.Closed}
+			if record.Closed == s.Model.Switches[i].NormallyOpen || record.SizeVT() != initial.SizeVT() {
+				entry.Switches = append(entry.Switches, record)
+			}
 		}
 		if observation := s.observations[i]; len(observation.Events) > 0 {
 			entry.Observations = append(entry.Observations, EncodeObservation(grid.SwitchIndex(i), observation, true))
@@ -94,7 +96,7 @@ const snapshotBytesPerSwitch = 112
 // The State may change between calls, but only through Apply.
 func (s *State) PrepareSnapshot(indexCount int) (isReady bool, err error) {
 	if s.partial == nil {
-		s.partial = &partialSnapshot{data: make([]byte, 0, snapshotBytesPerSwitch*len(s.switches))}
+		s.partial = &partialSnapshot{data: make([]byte, 0, snapshotBytesPerSwitch*len(s.Model.Switches))}
 	}
 	var entry statepb.Entry
 	start := s.partial.nextIndex
@@ -115,7 +117,7 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		if len(observation.Events) == 0 {
 			observation = &estimate.Observation{}
 		}
-		entry.Switches = append(entry.Switches, &s.switches[index])
+		entry.Switches = append(entry.Switches, new(s.switches.copyRecord(grid.SwitchIndex(index))))
 		entry.Observations = append(entry.Observations, EncodeObservation(grid.SwitchIndex(index), observation, true))
 	}
 	for _, index := range listDistinct(partial.segments) {

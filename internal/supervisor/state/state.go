@@ -53,7 +53,7 @@ type State struct {
 	// reliedVersion is the last entry with a receipt, a tag or an applied plan.
 	reliedVersion uint64
 
-	switches     []statepb.Switch
+	switches     switchTable
 	observations []*estimate.Observation
 	segments     []statepb.Segment
 	feeders      []statepb.Feeder
@@ -93,7 +93,6 @@ func New(model *grid.Model, now time.Duration) *State {
 	s := &State{
 		Model:        model,
 		logTimeAt:    now,
-		switches:     make([]statepb.Switch, len(model.Switches)),
 		observations: slices.Repeat([]*estimate.Observation{{}}, len(model.Switches)),
 		segments:     make([]statepb.Segment, len(model.Segments)),
 		feeders:      make([]statepb.Feeder, len(model.Feeders)),
@@ -109,9 +108,7 @@ func New(model *grid.Model, now time.Duration) *State {
 		receiptByKey: map[receiptKey]*statepb.Receipt{},
 	}
 	s.Laterals, s.lateralIncidents = zone.IndexLaterals(model), map[uint64]*statepb.LateralIncident{}
-	for i := range s.switches {
-		s.switches[i] = statepb.Switch{Index: int32(i), Closed: !model.Switches[i].NormallyOpen}
-	}
+	s.switches = newSwitchTable(model, s.Laterals)
 	for i := range s.segments {
 		s.segments[i].Index = int32(i)
 	}
@@ -125,7 +122,7 @@ func New(model *grid.Model, now time.Duration) *State {
 func (s *State) clone(tables *memory.Recycler) *State {
 	c := *s
 	c.partial, c.observations = nil, memory.CloneSlice(tables, s.observations)
-	c.switches, c.segments = memory.CloneSlice(tables, s.switches), memory.CloneSlice(tables, s.segments)
+	c.switches, c.segments = s.switches.clone(tables), memory.CloneSlice(tables, s.segments)
 	c.feeders, c.orders = slices.Clone(s.feeders), s.orders.clone()
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
@@ -153,10 +150,11 @@ func (s *State) TimeAnchor() *statepb.TimeAnchor {
 	return s.timeAnchor
 }
 
-// Switch returns the record of sw.
+// Switch returns the record of sw. That of an ordinary lateral's switch is shared until its first change: it has no
+// Index then, and does not show that change.
 func (s *State) Switch(sw grid.SwitchIndex) *statepb.Switch {
 	s.reads.addSwitch(sw)
-	return &s.switches[sw]
+	return s.switches.records[sw]
 }
 
 // Segment returns the record of segment.

@@ -18,10 +18,18 @@ func NewRecycler(pool workers.Pool) *Recycler { return &Recycler{pool: pool} }
 // Reclaim takes back every slice. The previous owner must not use any of them again.
 func (r *Recycler) Reclaim() { r.takenCount = 0 }
 
-// takeSlice returns length elements of any value, and the pool on which to set them.
-func takeSlice[T any](r *Recycler, length int) ([]T, workers.Pool) {
+// GetPool returns the pool on which to fill the slices.
+func (r *Recycler) GetPool() workers.Pool {
 	if r == nil {
-		return make([]T, length), 0
+		return 0
+	}
+	return r.pool
+}
+
+// takeSlice returns length elements of any value.
+func takeSlice[T any](r *Recycler, length int) []T {
+	if r == nil {
+		return make([]T, length)
 	}
 	if r.takenCount == len(r.slices) {
 		r.slices = append(r.slices, nil)
@@ -32,20 +40,20 @@ func takeSlice[T any](r *Recycler, length int) ([]T, workers.Pool) {
 		r.slices[r.takenCount] = slice
 	}
 	r.takenCount++
-	return slice, r.pool
+	return slice
 }
 
 // MakeSlice returns length zero elements.
 func MakeSlice[T any](r *Recycler, length int) []T {
-	slice, pool := takeSlice[T](r, length)
-	pool.RunRanges(length, func(start, end int) { clear(slice[start:end]) })
+	slice := takeSlice[T](r, length)
+	r.GetPool().RunRanges(length, func(start, end int) { clear(slice[start:end]) })
 	return slice
 }
 
 // RepeatValue returns length copies of value.
 func RepeatValue[T any](r *Recycler, value T, length int) []T {
-	slice, pool := takeSlice[T](r, length)
-	pool.RunRanges(length, func(start, end int) {
+	slice := takeSlice[T](r, length)
+	r.GetPool().RunRanges(length, func(start, end int) {
 		for index := start; index < end; index++ {
 			slice[index] = value
 		}
@@ -55,7 +63,7 @@ func RepeatValue[T any](r *Recycler, value T, length int) []T {
 
 // CloneSlice returns a copy of source.
 func CloneSlice[T any](r *Recycler, source []T) []T {
-	slice, pool := takeSlice[T](r, len(source))
-	pool.RunRanges(len(source), func(start, end int) { copy(slice[start:end], source[start:end]) })
+	slice := takeSlice[T](r, len(source))
+	r.GetPool().RunRanges(len(source), func(start, end int) { copy(slice[start:end], source[start:end]) })
 	return slice
 }
