@@ -64,6 +64,7 @@ func buildModel(n *Network, problems *input.Error) (*Model, error) {
 		return nil, err
 	}
 	b.model.indexControllers()
+	b.model.TimingSamples = b.model.listTimingSamples()
 	return b.model, nil
 }
 

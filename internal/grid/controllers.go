@@ -24,3 +24,20 @@ func (m *Model) indexControllers() {
 		}
 	}
 }
+
+func (m *Model) listTimingSamples() (samples []SwitchIndex) {
+	type timing struct {
+		closeMS       float64
+		recloseS      [MaxDeadTimeCount]float64
+		deadTimeCount int
+	}
+	isListed := map[timing]bool{}
+	for _, sw := range m.Controllers {
+		device := &m.Switches[sw]
+		key := timing{closeMS: applyDefault(device.CloseMS, -1)}
+		if key.deadTimeCount = copy(key.recloseS[:], device.RecloseS); !isListed[key] {
+			isListed[key], samples = true, append(samples, sw)
+		}
+	}
+	return samples
+}

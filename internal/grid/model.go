@@ -67,6 +67,8 @@ type Model struct {
 	Substations  []Substation
 	// Controllers lists the switches that have a controller, in ascending order.
 	Controllers []SwitchIndex
+	// TimingSamples has one of Controllers for each distinct combination of `close_ms` and `reclose_s`.
+	TimingSamples []SwitchIndex
 	// Phases is nil for a balanced network: one with no phase field.
 	Phases *PhaseModel
 

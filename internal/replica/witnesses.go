@@ -57,7 +57,7 @@ func (r *Replica) hasUnloggedConflict() bool {
 
 // checkStoredWitnesses compares the statuses that arrived before this replica led with its log.
 func (r *Replica) checkStoredWitnesses() {
-	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
+	for _, sw := range workers.SelectElements(r.config.Workers, r.Model().Controllers, func(sw grid.SwitchIndex) bool {
 		status := &r.supervisor.Links.Link(sw).Status
 		return r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex, status.WitnessHistory)
 	}) {

@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // recordKeyring reissues every grant if their peer keys derive from another keyring than this replica's.
@@ -68,7 +69,9 @@ func (l *Leader) recordSlowestController(updates []grid.SwitchIndex) {
 		return
 	}
 	var slowest *statepb.ControllerSense
-	for sw := range grid.SwitchIndex(len(l.Model.Switches)) {
+	for _, sw := range workers.SelectElements(l.Workers, l.Model.Controllers, func(sw grid.SwitchIndex) bool {
+		return getSenseUS(sw) > 0
+	}) {
 		if senseUS := getSenseUS(sw); senseUS > slowest.GetSenseUs() {
 			slowest = &statepb.ControllerSense{Address: uint32(l.Model.GetAddress(sw)), SenseUs: senseUS}
 		}

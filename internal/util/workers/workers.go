@@ -46,6 +46,14 @@ func (p Pool) RunRanges(count int, run func(start, end int)) {
 	p.RunTasks((count+rangeLength-1)/rangeLength, func(_, task int) { run(task*rangeLength, min((task+1)*rangeLength, count)) })
 }
 
+// SelectElements returns, in their order, the elements of list for which matches holds.
+func SelectElements[E any](p Pool, list []E, matches func(E) bool) (selected []E) {
+	for _, index := range SelectIndexes(p, len(list), func(index int32) bool { return matches(list[index]) }) {
+		selected = append(selected, list[index])
+	}
+	return selected
+}
+
 // SelectIndexes returns, in ascending order, the indexes below count for which matches holds.
 func SelectIndexes[I ~int32](p Pool, count int, matches func(I) bool) (selected []I) {
 	parts := make([][]I, count/rangeLength+1)

@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // Blocker keeps the blocks in line with the tags.
@@ -45,12 +46,16 @@ func (b *Blocker) Resume() {
 		return
 	}
 	var unverifiedUntilMS uint64
-	for sw := range grid.SwitchIndex(len(b.Model.Switches)) {
+	for _, sw := range workers.SelectIndexes(b.Workers, len(b.Model.Switches), func(sw grid.SwitchIndex) bool {
+		record := b.Draft.Switch(sw)
+		return record.UnverifiedUntilMs != 0 || record.RecloseBlock != nil ||
+			b.Links.Link(sw).Status.Equipment.OnBattery || b.Model.HasController(sw) && b.reclosesBesideLoop(sw)
+	}) {
 		unverifiedUntilMS = max(unverifiedUntilMS, b.Draft.Switch(sw).UnverifiedUntilMs)
 		if b.Links.Link(sw).Status.Equipment.OnBattery {
 			b.batteryTimers.Schedule(sw, b.Now)
 		}
-		if b.Model.Switches[sw].HasReclosing() && b.Draft.BordersLoopFeeder(sw) {
+		if b.reclosesBesideLoop(sw) {
 			b.DueBlockPaths.Schedule(sw, b.Now)
 		}
 		if block := b.Draft.Switch(sw).RecloseBlock; block != nil {
@@ -65,6 +70,10 @@ func (b *Blocker) Resume() {
 	}
 	b.startVerificationWait(unverifiedUntilMS)
 	b.requireAllBlocks()
+}
+
+func (b *Blocker) reclosesBesideLoop(sw grid.SwitchIndex) bool {
+	return b.Model.Switches[sw].HasReclosing() && b.Draft.BordersLoopFeeder(sw)
 }
 
 func (b *Blocker) requireAllBlocks() {

@@ -13,6 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/limits"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 const (
@@ -383,11 +384,10 @@ func (r *Reviewer) estimateLoads(live liveFeeder, scales map[grid.SegmentIndex]f
 func (r *Reviewer) Resume() {
 	r.AreAllFeedersDue = true
 	peakScale := r.NewLoadView(r.Now).PeakScale
-	for i := range r.Model.Segments {
-		if segment := grid.SegmentIndex(i); r.Draft.Segment(segment).MeasuredFactor > 0 {
-			r.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-				record.MeasuredScale, record.MeasuredFactor = peakScale*record.MeasuredFactor, 0
-			})
-		}
+	hasFactor := func(segment grid.SegmentIndex) bool { return r.Draft.Segment(segment).MeasuredFactor > 0 }
+	for _, segment := range workers.SelectIndexes(r.Workers, len(r.Model.Segments), hasFactor) {
+		r.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			record.MeasuredScale, record.MeasuredFactor = peakScale*record.MeasuredFactor, 0
+		})
 	}
 }

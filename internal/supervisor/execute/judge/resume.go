@@ -4,8 +4,17 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/util/workers"
 )
+
+const switchesPerResumeTask = 256
+
+// unprovedSupply is a sign, logged at the log time loggedMS, of a supply of segment that no proof has followed.
+type unprovedSupply struct {
+	segment  grid.SegmentIndex
+	loggedMS uint64
+}
 
 // Resume derives from the log what the previous leader kept outside it: the inputs of each restriction, and the
 // supplies that no proof has followed.
@@ -16,32 +25,39 @@ func (j *Judge) Resume() {
 	j.due = append(j.due, workers.SelectIndexes(j.Workers, len(j.Model.Segments), func(segment grid.SegmentIndex) bool {
 		return j.Draft.Segment(segment).Restriction != nil
 	})...)
-	for _, sw := range workers.SelectIndexes(j.Workers, len(j.Model.Switches), func(sw grid.SwitchIndex) bool {
+	switches := workers.SelectIndexes(j.Workers, len(j.Model.Switches), func(sw grid.SwitchIndex) bool {
 		return len(j.Draft.Observation(sw).Events) > 1 || j.Draft.Switch(sw).Inferred != nil
-	}) {
-		j.resumeSupplies(sw)
+	})
+	supplies := make([][]unprovedSupply, len(switches))
+	j.RunInChunks(len(switches), switchesPerResumeTask, func(own *term.Term, index int) {
+		supplies[index] = (&Judge{termView: newTermView(own)}).listUnprovedSupplies(switches[index])
+	})
+	for _, supply := range slices.Concat(supplies...) {
+		j.resumeSupply(supply)
 	}
 	j.Step() // This finds the inputs, before any of them gains an event.
 }
 
-// resumeSupplies spreads the latest supply that the record of sw shows on each side, since the two sides sense one
-// supply in separate events. A proof that was logged after that sign stands.
-func (j *Judge) resumeSupplies(sw grid.SwitchIndex) {
+// listUnprovedSupplies spreads the latest supply that the record of sw shows on each side, since the two sides sense one
+// supply in separate events. A proof that was logged after that sign stands. It reads only the term.
+func (j *Judge) listUnprovedSupplies(sw grid.SwitchIndex) (supplies []unprovedSupply) {
 	logged, record, device := j.Draft.Observation(sw), j.Draft.Switch(sw), &j.Model.Switches[sw]
 	if sighting := record.Inferred; sighting != nil && record.Closed && !j.Draft.Laterals.ContainsSwitch(device) &&
 		(record.ClosedUntilMs != 0 || device.NormallyOpen) {
-		j.resumeSupply(sw, slices.DeleteFunc(slices.Clone(device.Segments[:]), func(side grid.SegmentIndex) bool {
+		sides := slices.DeleteFunc(slices.Clone(device.Segments[:]), func(side grid.SegmentIndex) bool {
 			return j.hasStayedDeadSince(device.Across(side), sw, sighting.LogTimeMs)
-		}), sighting.LogTimeMs)
+		})
+		supplies = j.appendSupplies(supplies, sw, sides, sighting.LogTimeMs)
 	}
 	var resumed []grid.SegmentIndex
 	for index := len(logged.Events) - 1; index > 0 && len(resumed) < len(device.Segments); index-- {
 		sides := slices.DeleteFunc(j.listSuppliedSides(sw, &logged.Events[index-1], &logged.Events[index]),
 			func(side grid.SegmentIndex) bool { return slices.Contains(resumed, side) })
 		if resumed = append(resumed, sides...); len(sides) > 0 {
-			j.resumeSupply(sw, sides, findLoggingTime(j.termView, sw, logged.Events[index].Time))
+			supplies = j.appendSupplies(supplies, sw, sides, findLoggingTime(j.termView, sw, logged.Events[index].Time))
 		}
 	}
+	return supplies
 }
 
 // hasStayedDeadSince reports that the controllers of segment cleared its present outage before the log time loggedMS,
@@ -50,23 +66,29 @@ func (j *Judge) hasStayedDeadSince(segment grid.SegmentIndex, sw grid.SwitchInde
 	return !j.mayHaveSupply(segment, sw) && j.getProofTime(segment) < loggedMS && len(j.listRecorded(segment)) > 0
 }
 
-func (j *Judge) resumeSupply(sw grid.SwitchIndex, sides []grid.SegmentIndex, loggedMS uint64) {
+func (j *Judge) appendSupplies(
+	supplies []unprovedSupply, sw grid.SwitchIndex, sides []grid.SegmentIndex, loggedMS uint64,
+) []unprovedSupply {
 	for _, segment := range j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := j.Draft.Switch(other)
 		return other != sw && !j.Draft.Laterals.Contains(far) && (record.Closed || record.ClosedUntilMs >= loggedMS) &&
 			j.getProofTime(far) < loggedMS
 	}, sides...).Segments {
-		record := j.Draft.Segment(segment)
-		if j.getProofTime(segment) >= loggedMS || record.Restriction.GetRaisedMs() >= loggedMS {
-			continue
+		if j.getProofTime(segment) < loggedMS && j.Draft.Segment(segment).Restriction.GetRaisedMs() < loggedMS {
+			supplies = append(supplies, unprovedSupply{segment, loggedMS})
 		}
-		if earlier, isKnown := j.energizedBy[segment]; !isKnown || earlier < j.ToLocalTime(loggedMS) {
-			j.energizedBy[segment] = j.ToLocalTime(loggedMS)
-		}
-		if record.Dead {
-			j.addDoubt(segment, possibleSupply)
-			j.NoteSegment(segment)
-		}
+	}
+	return supplies
+}
+
+func (j *Judge) resumeSupply(supply unprovedSupply) {
+	segment, suppliedBy := supply.segment, j.ToLocalTime(supply.loggedMS)
+	if earlier, isKnown := j.energizedBy[segment]; !isKnown || earlier < suppliedBy {
+		j.energizedBy[segment] = suppliedBy
+	}
+	if j.Draft.Segment(segment).Dead {
+		j.addDoubt(segment, possibleSupply)
+		j.NoteSegment(segment)
 	}
 }
 

@@ -25,18 +25,19 @@ func (o *Observer) Resume() {
 	} else if o.UnprovedElection {
 		o.recordUnprovedElection()
 	}
-	for _, sw := range workers.SelectIndexes(o.Workers, len(o.Model.Switches), o.mayBeUnfinished) {
+	inherited := workers.SelectIndexes(o.Workers, len(o.Model.Switches), o.mayBeUnfinished)
+	for index, sw := range inherited {
 		if record := o.Draft.Switch(sw); record.Unverified && record.UnverifiedUntilMs == 0 {
 			o.markUnverified(sw)
 		}
 		if o.Draft.Switch(sw).MayHaveTripped {
 			o.convertPossibleTrip(sw)
 		}
-		if len(o.inherited) < firstInheritedCount || o.hasUnfinishedStatus(sw) {
+		if index < firstInheritedCount || o.hasUnfinishedStatus(sw) {
 			o.RecordStatus(sw)
 		}
-		o.inherited = append(o.inherited, sw)
 	}
+	o.inherited = inherited
 	for _, source := range o.Draft.ListLostSources() {
 		o.dueSources.Schedule(source, o.Now)
 	}
@@ -46,9 +47,8 @@ func (o *Observer) Resume() {
 // mayBeUnfinished is false for a switch at rest between live segments, whose status adds nothing to the log. It changes nothing.
 func (o *Observer) mayBeUnfinished(sw grid.SwitchIndex) bool {
 	isAffected := func(side grid.SegmentIndex) bool { return o.Draft.IsDead(side) || len(o.Draft.FailedTestsOf(side)) > 0 }
-	return o.hasUnfinishedStatus(sw) || o.Draft.Switch(sw).MayHaveTripped || o.Draft.MayHaveTripped(sw) ||
-		o.hasEarlierEvents(sw) ||
-		slices.ContainsFunc(o.Model.Switches[sw].Segments[:], isAffected)
+	return slices.ContainsFunc(o.Model.Switches[sw].Segments[:], isAffected) || o.hasUnfinishedStatus(sw) ||
+		o.Draft.Switch(sw).MayHaveTripped || o.Draft.MayHaveTripped(sw) || o.hasEarlierEvents(sw)
 }
 
 // hasUnfinishedStatus reports a switch that may move, or whose status differs from the log.

@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // All trips of one reclosing sequence belong to one incident, although segments have supply between them.
@@ -20,10 +21,9 @@ const shotReportTime = 2 * time.Second
 // inheritSequences counts each logged sequence as in a dead time until the first status of its switch in this term,
 // since any of its shots may have come while there was no leader.
 func inheritSequences(t *termView) {
-	for sw := range grid.SwitchIndex(len(t.Model.Switches)) {
-		if t.Draft.Switch(sw).InSequence {
-			t.Shots[sw] = term.Shot{IsInDeadTime: true}
-		}
+	isInSequence := func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).InSequence }
+	for _, sw := range workers.SelectIndexes(t.Workers, len(t.Model.Switches), isInSequence) {
+		t.Shots[sw] = term.Shot{IsInDeadTime: true}
 	}
 }
 

@@ -84,10 +84,8 @@ func (t *Term) AdoptSettings() {
 func (t *Term) combineSettings() contact.Settings {
 	t.Settings = t.configuredSettings.CombineWithLogged(t.Draft.Policy())
 	s, maxCloseTime := &t.Settings, time.Duration(0)
-	for i := range t.Model.Switches {
-		if device := &t.Model.Switches[i]; device.Remote {
-			maxCloseTime = max(maxCloseTime, device.GetCloseTime(s.CloseTime))
-		}
+	for _, sw := range t.Model.TimingSamples {
+		maxCloseTime = max(maxCloseTime, t.Model.Switches[sw].GetCloseTime(s.CloseTime))
 	}
 	t.closeDelay = s.getSettleDelay(s.GetMaxLifetimeExtension(), maxCloseTime)
 	for index, substation := range t.Model.Substations {
@@ -101,10 +99,8 @@ func (t *Term) combineSettings() contact.Settings {
 
 // GetMaxSequenceTime returns the longest GetSequenceTime of a switch with a controller.
 func (s *Settings) GetMaxSequenceTime(model *grid.Model) (longest time.Duration) {
-	for i := range model.Switches {
-		if device := &model.Switches[i]; device.Remote {
-			longest = max(longest, s.GetSequenceTime(device))
-		}
+	for _, sw := range model.TimingSamples {
+		longest = max(longest, s.GetSequenceTime(&model.Switches[sw]))
 	}
 	return longest
 }

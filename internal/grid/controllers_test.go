@@ -1,0 +1,21 @@
+package grid
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestTimingSamplesCoverEachTimingOfAController(t *testing.T) {
+	reclosing := Equipment{RecloseS: []float64{0}}
+	model := &Model{Switches: []Switch{
+		{Remote: true}, {CloseMS: new(9.0)}, {Remote: true, CloseMS: new(0.0)}, {Remote: true, Equipment: reclosing},
+		{Remote: true, CloseMS: new(0.0)}, {Remote: true, Equipment: Equipment{RecloseS: []float64{0, 0}}}, {},
+	}}
+	model.indexControllers()
+	if actual, expected := model.listTimingSamples(), []SwitchIndex{0, 2, 3, 5}; !slices.Equal(actual, expected) {
+		t.Errorf("the samples are %v, expected %v", actual, expected)
+	}
+	if expected := []int32{0, 5, 1, 2, 3, 4, 5}; !slices.Equal(model.controllerIndexes, expected) {
+		t.Errorf("the controller indexes are %v, expected %v", model.controllerIndexes, expected)
+	}
+}
