@@ -73,7 +73,7 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
   exempts only the reported one. In 38300846, the only indicator that carried the current misses it, and the check expects a flag from the loop's other supply. 38300390 is the stated limit of a pulled fuse with a fault behind it.
 - In 1,500 fuzzed seeds, six faults lost their cause `faulted` and stayed listed as dead. The four that were shrunk had a masked fault or a
   wrong indicator, in a zone that a late report divided, so the indications did not show them.
-- `238b796` logged no fault zone of several segments, so an upgrade line-tests one again. The cause `mode` still hides `unproved`, so its
+- `238b796` logged no silence, so an upgrade line-tests a fault zone again that only silent controllers had joined. The cause `mode` still hides `unproved`, so its
   advice asks for a patrol before a close by hand.
 
 ## Settled

@@ -9,6 +9,7 @@ In a loop, such a section waits until the controllers in contact around that zon
 
 **Failed attempts.** The rule for the current, with that wait, left 30 of 82 runs failing, since a switch counts no exit that precedes its loss by more than `sense_ms`. Spreading a loss with no sag left 22, which a breaker's unreported trip still explained.
 
-**Cost.** After a trip in a loop, a section with a manual switch waits for the reports of that switch's zone.
+**Cost.** After a trip in a loop, a section with a manual switch waits for the reports of that switch's zone. Of the 1,200 seeds from 910000001 of `--ordinary --practices --with crews`, one more strands load and one fewer.
+That is 910000204, with three faults in an unmarked loop. Its shrunk case strands load in 1 of 12 runs, and did in 5 before.
 
 **Test.** The case `open-by-hand-just-after-loop-trips`, which failed in 14 of 22 runs, and now in none of 122. Seven variants, with a `sense_ms` of 0 to 250 and opens 5 to 400 ms after the trips, failed in 43 of 84 runs, and now in none.

@@ -109,12 +109,8 @@ func TestUpgradeFromFormat1TestsNoFaultThatWasLocatedInAZone(t *testing.T) {
 	f.ExpectTripsAndFailedTests(1, 0)
 	f.SetClosingStopped(false)
 	f.AdvanceTime(leadertest.SettleTime)
-	knownbug.ExpectFailure(t, "first-release-upgrade-forgets-zone-fault", func() error {
-		if count := f.CountRecords(leadertest.IsFailedTest); count > 0 {
-			return fmt.Errorf("%d line tests met the fault in a2, expected 0", count)
-		}
-		return nil
-	})
+	f.ExpectTripsAndFailedTests(1, 0)
+	f.ExpectOutages("a2:faulted a3:faulted")
 }
 
 // A snapshot of format 2 has the same record for a released segment as for one whose hold ended by inference.

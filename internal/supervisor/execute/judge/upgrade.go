@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // convertFindings gives each outage and each finding of the formats up to 4 a restriction.
@@ -25,6 +26,28 @@ func (j *Judge) convertFindings() {
 	}
 	for segment := range grid.SegmentIndex(len(j.Model.Segments)) {
 		j.convertFinding(segment)
+	}
+	j.suspectUnloggedZones()
+}
+
+// suspectUnloggedZones is for format 1, which has no events, and logged no fault that was located to a zone of several
+// segments. Each dead zone of that kind may hold one if it is isolated, or if no logged fault explains its incident.
+func (j *Judge) suspectUnloggedZones() {
+	dead, isExplained := j.Draft.DeadSegments(), map[uint64]bool{}
+	for _, segment := range dead {
+		if j.Draft.HoldsKnownFault(segment) {
+			isExplained[j.Draft.Segment(segment).Incident] = true
+		}
+	}
+	hasRecord := func(t zone.Terminal) bool { return j.Draft.Switch(t.Switch).Cabinet != 0 }
+	isClosed := func(t zone.Terminal) bool { return j.Draft.IsClosed(t.Switch) }
+	for _, segment := range dead {
+		record, z := j.Draft.Segment(segment), zone.Find(j.Model, j.Draft.IsClosed, segment)
+		if len(z.Segments) > 1 && record.Condition == statepb.Condition_CONDITION_NONE &&
+			!slices.ContainsFunc(z.Boundary, hasRecord) && !slices.ContainsFunc(z.Segments, j.Draft.HoldsKnownFault) &&
+			(!slices.ContainsFunc(z.Boundary, isClosed) || !isExplained[record.Incident]) {
+			j.imposeSince(segment, inZone, record.RepairedMs+1)
+		}
 	}
 }
 
