@@ -744,6 +744,8 @@ type Switch struct {
 	// Logged open, but a lost log entry may close it until the log time unverified_until_ms.
 	Unverified        bool   `protobuf:"varint,8,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	UnverifiedUntilMs uint64 `protobuf:"varint,21,opt,name=unverified_until_ms,json=unverifiedUntilMs,proto3" json:"unverifiedUntilMs,omitempty"`
+	// With unverified: a completed order has closed it, so a complete log does not prove it open.
+	ClosedByOrder bool `protobuf:"varint,22,opt,name=closed_by_order,json=closedByOrder,proto3" json:"closedByOrder,omitempty"`
 	// Opened by a person, so no automatic plan closes it.
 	Held bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
 	// With held: an operator's command opened it, so a return to normal ends the hold.
@@ -870,6 +872,13 @@ func (x *Switch) GetUnverifiedUntilMs() uint64 {
 		return x.UnverifiedUntilMs
 	}
 	return 0
+}
+
+func (x *Switch) GetClosedByOrder() bool {
+	if x != nil {
+		return x.ClosedByOrder
+	}
+	return false
 }
 
 func (x *Switch) GetHeld() bool {
@@ -4296,6 +4305,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.IndicatorBad = m.IndicatorBad
 	r.Unverified = m.Unverified
 	r.UnverifiedUntilMs = m.UnverifiedUntilMs
+	r.ClosedByOrder = m.ClosedByOrder
 	r.Held = m.Held
 	r.HeldByOperator = m.HeldByOperator
 	r.HeldUnderLoad = m.HeldUnderLoad
@@ -5836,6 +5846,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf5
+	}
+	if m.ClosedByOrder {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ClosedByOrder)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.UnverifiedUntilMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnverifiedUntilMs))
@@ -9364,6 +9381,7 @@ func (m *Switch) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnverifiedUntilMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ClosedByOrder)
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
@@ -10943,6 +10961,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedByOrder", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ClosedByOrder = bool(v)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
