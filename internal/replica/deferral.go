@@ -28,6 +28,8 @@ const (
 	// noRegion marks a report that is never deferred: that of a witness. While a replica is down, every applied plan and
 	// every write waits for those, after the reports that it rests on have had their turn.
 	noRegion = -1
+	// With more than maxOrderedLossCount lost sources, a leader takes the breakers' reports before the turn of their region.
+	maxOrderedLossCount = 10
 	// noReceiver marks a report that is neither relayed nor taken for a reply.
 	noReceiver = -1
 )
@@ -50,6 +52,9 @@ type deferral struct {
 	first, selectedCount int
 	// delay is for how long the oldest urgent report had waited at the last selection.
 	delay time.Duration
+	// takesBreakers means that the last selection includes the reports of every breaker, which isBreaker marks.
+	takesBreakers bool
+	isBreaker     []bool
 }
 
 func (d *deferral) addUrgentReport(sw grid.SwitchIndex, region int, now time.Duration) {
@@ -105,6 +110,30 @@ func (d *deferral) isSelected(region int) bool {
 	return region == noRegion || (region-d.first+regionCount)%regionCount < d.selectedCount
 }
 
+// selectReports selects the reports that takeReports records. maxCount is the argument of selectRegions.
+func (r *Replica) selectReports(maxCount int) {
+	d, leader := &r.intake.deferral, r.supervisor.Leader
+	if leader != nil && leader.HasDueOpens() {
+		maxCount = 1
+	}
+	d.selectRegions(maxCount, r.now)
+	d.takesBreakers = d.isPartial() && leader != nil && leader.Draft().CountLostSources() > maxOrderedLossCount
+	if d.takesBreakers && d.isBreaker == nil {
+		d.isBreaker = make([]bool, len(d.isUrgent))
+		for index := range r.Model().Feeders {
+			d.isBreaker[r.Model().Feeders[index].Breaker] = true
+		}
+	}
+}
+
+// getDeferralTest returns execute.Progress.IsDeferred.
+func (d *deferral) getDeferralTest() func(grid.SwitchIndex) bool {
+	if !d.takesBreakers {
+		return nil
+	}
+	return func(sw grid.SwitchIndex) bool { return d.isUrgent[sw] }
+}
+
 // deferUnloggedStatuses precedes a term. If too many stored statuses are ahead of the log for one Flush, it discards
 // them, and queues them as relayed reports.
 func (r *Replica) deferUnloggedStatuses() {
@@ -137,7 +166,7 @@ func (r *Replica) splitReports(shard *intakeShard) {
 	shard.reports, shard.deferred = shard.spare[:0], earlier[:0]
 	for index, list := range [...][]queuedReport{earlier, arrived} {
 		for _, report := range list {
-			if r.intake.deferral.isSelected(report.region) {
+			if d := &r.intake.deferral; d.isSelected(report.region) || d.takesBreakers && d.isBreaker[report.sw] {
 				shard.reports = append(shard.reports, report)
 				continue
 			}

@@ -146,7 +146,7 @@ func (r *Replica) takeReports(maxCount int) {
 	}
 	shards, pool := r.intake.shards, r.config.Workers.LimitSize(
 		(r.intake.reportCount+d.urgentCount)/telemetry.StatusesPerWorker)
-	if d.selectRegions(maxCount, r.now); d.isPartial() {
+	if r.selectReports(maxCount); d.isPartial() {
 		r.addCount("flush_with_deferred_reports", 1)
 	}
 	takeSelected := func(_, index int) {

@@ -177,7 +177,7 @@ func (r *Replica) FlushStep(now time.Duration, wall time.Time) *Output {
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
 			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, DivergedIndex: r.status.DivergedIndex,
 			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.getInputDelay(),
-			ReplicaSettings: r.health.listSettings(),
+			ReplicaSettings: r.health.listSettings(), IsDeferred: r.intake.deferral.getDeferralTest(),
 			ManifestDigests: r.manifest.Digests, IsManifestOnMajority: r.manifest.IsOnMajority, LacksManifest: r.lacksManifest,
 		})
 		leader.RequireWitnesses(r.status.IndexToWitness)

@@ -142,7 +142,9 @@ type Manager struct {
 	// resumedAt is the end of the last interval in which the leader took in no statuses.
 	resumedAt                 time.Duration
 	commitLatency, inputDelay time.Duration
-	minMatch                  uint64
+	// areBreakersPrompt is the argument of SetBreakersPrompt.
+	areBreakersPrompt bool
+	minMatch          uint64
 	// announcedGrantVersion is the highest committed grant version whose controllers have been scheduled for a poll.
 	announcedGrantVersion uint64
 
@@ -218,6 +220,9 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 func (m *Manager) SetDelays(commitLatency, inputDelay time.Duration) {
 	m.commitLatency, m.inputDelay = commitLatency, inputDelay
 }
+
+// SetBreakersPrompt tells whether the breakers' statuses bypass the input delay. Their commands are then repeated without it.
+func (m *Manager) SetBreakersPrompt(arePrompt bool) { m.areBreakersPrompt = arePrompt }
 
 // HandleStatus notes that the telemetry table has a newer status for sw, or needs a full one.
 func (m *Manager) HandleStatus(sw grid.SwitchIndex) {

@@ -117,7 +117,10 @@ func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 	if !isCommand || c.isSilent {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
-	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay
+	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2)
+	if !isCommand || !m.areBreakersPrompt || m.Model.Switches[sw].Heads == grid.None {
+		interval += m.inputDelay
+	}
 	switch {
 	case !isCommand && !c.isUrgent:
 		interval += m.Links.RoundTrip(sw)*3/2 + m.GetBurstTime(sw)*3/4

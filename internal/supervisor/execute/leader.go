@@ -52,6 +52,7 @@ type Leader struct {
 	releaser *release.Releaser
 	blocker  *blocking.Blocker
 	securer  *securer
+	breakers breakerQueue
 
 	hasResumed bool
 	proposedAt time.Duration
@@ -67,6 +68,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 		Handler: request.New(t, observer, releaser), Term: config.Number, sharedTerm: t, proposedAt: now,
 		observer: observer, restorer: restore.New(t, observer, releaser), reviewer: feeders.New(t, releaser), releaser: releaser,
 		blocker: releaser.Blocker, securer: newSecurer(t, now),
+		breakers: breakerQueue{stages: make([]breakerStage, len(t.Model.Feeders))},
 	}
 }
 
@@ -98,6 +100,7 @@ func (l *Leader) SendCommitted(now time.Duration) {
 func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	l.SetClocks(now, wall, progress)
 	l.Contacts.SetDelays(progress.CommitLatency, progress.InputDelay)
+	l.Contacts.SetBreakersPrompt(progress.IsDeferred != nil)
 	updates := l.Contacts.Begin(now, progress.MinMatch)
 	l.recordReplicaSettings(progress.ReplicaSettings)
 	l.recordSlowestController(updates)
@@ -128,27 +131,14 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	}
 	l.recordDiscardedEntries(&progress)
 	for _, sw := range updates {
-		l.DisableFeedersOfUndeclaredDevice(sw)
-		l.releaser.RetainReplacedRecord(sw)
-		l.observer.RecordStatus(sw)
-		l.blocker.RecordStatus(sw)
-		l.CheckAttestations(sw)
-		l.releaser.CompleteFailedPlan(sw)
-		l.reviewer.NoteCurrent(sw)
-		// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.
-		switch {
-		case l.IsUnderWay(sw) && !l.Contacts.IsUpdateAwaited(sw):
-		case l.Contacts.IsUpdateChanged(sw):
-			l.WakeSwitch(sw)
-		case l.Contacts.IsUpdateAwaited(sw):
-			l.RecheckSwitch(sw)
-		default:
-			l.WakePlanOfSwitch(sw)
+		if !l.postponeStatus(sw) {
+			l.recordUpdate(sw)
 		}
-		if l.Contacts.GetSilentSince(sw) == now {
-			l.restorer.NoteSwitch(sw)
-			l.reviewer.NoteSilence(sw)
-		}
+	}
+	for _, sw := range l.takePostponedStatuses() {
+		l.recordUpdate(sw)
+		l.WakeSwitch(sw) // Contacts describes only its last update.
+		l.restorer.NoteSwitch(sw)
 	}
 	for _, sw := range l.Contacts.ListChangedCurrents() {
 		l.reviewer.NoteCurrent(sw)
@@ -157,6 +147,31 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.observer.Judge.NoteHeartbeat(sw)
 	}
 	l.finishCommands()
+}
+
+// recordUpdate passes the newest status of sw, or its silence, to each stage.
+func (l *Leader) recordUpdate(sw grid.SwitchIndex) {
+	l.DisableFeedersOfUndeclaredDevice(sw)
+	l.releaser.RetainReplacedRecord(sw)
+	l.observer.RecordStatus(sw)
+	l.blocker.RecordStatus(sw)
+	l.CheckAttestations(sw)
+	l.releaser.CompleteFailedPlan(sw)
+	l.reviewer.NoteCurrent(sw)
+	// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.
+	switch {
+	case l.IsUnderWay(sw) && !l.Contacts.IsUpdateAwaited(sw):
+	case l.Contacts.IsUpdateChanged(sw):
+		l.WakeSwitch(sw)
+	case l.Contacts.IsUpdateAwaited(sw):
+		l.RecheckSwitch(sw)
+	default:
+		l.WakePlanOfSwitch(sw)
+	}
+	if l.Contacts.GetSilentSince(sw) == l.Now {
+		l.restorer.NoteSwitch(sw)
+		l.reviewer.NoteSilence(sw)
+	}
 }
 
 func (l *Leader) finishCommands() {
@@ -168,6 +183,7 @@ func (l *Leader) finishCommands() {
 // Step does the work that is due, and passes any resulting log entry to propose.
 // With force it proposes an entry even if nothing changed.
 func (l *Leader) Step(force bool, propose func(data []byte) error) error {
+	l.openPostponedBreakers()
 	l.reviewer.MeasureBackups()
 	l.restorer.Step()
 	l.finishCommands()

@@ -33,6 +33,9 @@ func (s *State) LacksVoltage(segment grid.SegmentIndex) bool {
 // HasLostSource reports that some source is lost.
 func (s *State) HasLostSource() bool { return s.lostSourceCount > 0 }
 
+// CountLostSources returns the number of lost sources.
+func (s *State) CountLostSources() int { return s.lostSourceCount }
+
 // ListLostSources returns the lost sources in ascending order.
 func (s *State) ListLostSources() (sources []grid.SourceIndex) {
 	for source := grid.SourceIndex(0); len(sources) < s.lostSourceCount; source++ {

@@ -18,6 +18,9 @@ import (
 // maxPassagesPerStep bounds the estimates for lateral incidents in one step.
 const maxPassagesPerStep = 64
 
+// maxEarlySourcesPerStep bounds the losses of sources that one step logs before the events of their breakers.
+const maxEarlySourcesPerStep = 512
+
 // Outcome is the end of a command.
 type Outcome struct {
 	Switch  grid.SwitchIndex
@@ -87,6 +90,8 @@ type Observer struct {
 	wall       wallTracker
 	// dueSources holds the sources whose loss may have begun, outlasted its delay or ended.
 	dueSources term.Timers[grid.SourceIndex]
+	// earlySources holds those whose loss only an unlogged status shows.
+	earlySources term.Timers[grid.SourceIndex]
 }
 
 // New returns the Observer of a term.
@@ -140,6 +145,7 @@ func (o *Observer) Step() []Outcome {
 	o.revokeLostTests()
 	o.alignments.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), o.reviewAlignment)
 	o.dueSources.RunDue(o.Now, nil, o.reviewSource)
+	o.earlySources.RunDue(o.Now, term.NewCountBudget(maxEarlySourcesPerStep), o.reviewSource)
 	o.deriveSupply()
 	o.recheckUnconfirmed()
 	o.examineDueSwitches()
@@ -162,7 +168,7 @@ func (o *Observer) NextDeadline() time.Duration {
 	}
 	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(),
 		o.unconfirmed.rechecks.GetDeadline(), o.openMarks.GetDeadline(), o.alignments.GetDeadline(),
-		o.dueSources.GetDeadline(), o.sags.GetDeadline(), o.Judge.NextDeadline())
+		o.dueSources.GetDeadline(), o.earlySources.GetDeadline(), o.sags.GetDeadline(), o.Judge.NextDeadline())
 }
 
 // noteChange follows new observations of sw.

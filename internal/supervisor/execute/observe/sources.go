@@ -29,6 +29,13 @@ func (o *Observer) noteSourceStatus(sw grid.SwitchIndex) {
 	}
 }
 
+// NoteUnloggedStatus follows a status of the breaker sw whose logging is postponed. It may show the loss of its source.
+func (o *Observer) NoteUnloggedStatus(sw grid.SwitchIndex) {
+	if source := o.GetBreakerSource(sw); !o.Draft.IsSourceLost(source) && o.FindUnloggedLoss(sw) != nil {
+		o.earlySources.Schedule(source, o.Now)
+	}
+}
+
 // reviewSource logs the start of a loss of source, the end of its delay, and its end.
 func (o *Observer) reviewSource(source grid.SourceIndex) {
 	breaker, deadBefore := o.findDeadReading(source)
@@ -61,7 +68,7 @@ func (o *Observer) findDeadReading(source grid.SourceIndex) (breaker grid.Switch
 	breaker, receivedAt = grid.None, state.Never
 	for _, sw := range o.Model.Segments[o.Model.Sources[source].Segment].Switches {
 		switch link := o.Links.Link(sw); {
-		case !o.IsLogged(sw) || link.Status.Live[o.GetSourceSide(sw)] || o.precedesReturn(sw):
+		case !o.IsLogged(sw) && o.FindUnloggedLoss(sw) == nil || link.Status.Live[o.GetSourceSide(sw)] || o.precedesReturn(sw):
 		case !o.Contacts.IsSilent(sw):
 			return sw, link.ReceivedAt
 		case link.ReceivedAt > receivedAt:
@@ -113,9 +120,11 @@ func findLastLoss(events []switchio.Event, side grid.Side) int {
 
 // startSourceLoss dates the loss by the record of breaker.
 func (o *Observer) startSourceLoss(source grid.SourceIndex, breaker grid.SwitchIndex) {
-	events := o.Draft.Observation(breaker).Events
-	start := findPresentLoss(events, o.GetSourceSide(breaker))
-	age := max(0, o.Links.Link(breaker).GetClockBound(o.Now)-events[start].Time)
+	start := o.FindUnloggedLoss(breaker)
+	if events := o.Draft.Observation(breaker).Events; start == nil {
+		start = &events[findPresentLoss(events, o.GetSourceSide(breaker))]
+	}
+	age := max(0, o.Links.Link(breaker).GetClockBound(o.Now)-start.Time)
 	o.Logger.Warn("source lost", "source", o.Model.Sources[source].ID)
 	started := statepb.SourceLoss{
 		OutdatedClocks: o.Draft.GetSourceLoss(source).GetOutdatedClocks(),

@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // termServices lists the methods of term.Term that this stage may call.
@@ -22,6 +23,7 @@ type termServices interface {
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex
 	FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex
 	FindSource(segment grid.SegmentIndex) grid.SourceIndex
+	FindUnloggedLoss(sw grid.SwitchIndex) *switchio.Event
 	GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex
 	GetCloseDelay() time.Duration
 	GetDeadTime(segment grid.SegmentIndex) time.Duration

@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // termServices lists the methods of term.Term that this stage may call.
@@ -19,6 +20,9 @@ type termServices interface {
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex
 	FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex
 	FindSharedEstimate(segments []grid.SegmentIndex) *estimate.Estimate
+	FindUnloggedLoss(sw grid.SwitchIndex) *switchio.Event
+	GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex
+	GetSourceSide(sw grid.SwitchIndex) grid.Side
 	GetLifetimeExtension(sw grid.SwitchIndex) time.Duration
 	GetSettleDelay(sw grid.SwitchIndex, travelTime time.Duration) time.Duration
 	GetSettledTime(sw grid.SwitchIndex) time.Duration

@@ -38,6 +38,9 @@ func (r *Restorer) rankDueAreas() {
 		if age := r.Draft.GetOutageAge(r.Draft.Segment(segment)); age < progressTime || len(r.Draft.PlansServing(segment)) > 0 {
 			rank -= min(max(age, 0), progressTime) + progressTime
 		}
+		if r.awaitsBreakerOpen(segment) {
+			rank = r.Now - 3*progressTime // Before every other area, since the batteries end.
+		}
 		r.backlog.Schedule(segment, rank-time.Duration(float64(maxWeightCredit)*weight/(weight+typicalWeight)))
 	})
 }

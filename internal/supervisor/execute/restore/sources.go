@@ -34,3 +34,15 @@ func (v *planView) isolateLostSources() {
 	}
 	v.retryStuckOpens(zone)
 }
+
+// awaitsBreakerOpen reports that segment heads a feeder whose breaker is closed, and has no command, although its source
+// has outlasted its delay.
+func (r *Restorer) awaitsBreakerOpen(segment grid.SegmentIndex) bool {
+	if !r.Draft.HasLostSource() {
+		return false
+	}
+	feeder := &r.Model.Feeders[r.Model.Segments[segment].Feeder]
+	record := r.Draft.Switch(feeder.Breaker)
+	return feeder.Segments[0] == segment && record.Closed && record.Pending == nil &&
+		r.Draft.IsSourceLost(feeder.Source) && r.Draft.GetSourceLoss(feeder.Source).Lasting
+}

@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // GetSourceSide returns the side of the breaker sw that touches its source.
@@ -19,6 +20,38 @@ func (t *Term) GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex {
 		return t.Model.Feeders[feeder].Source
 	}
 	return grid.None
+}
+
+// FindUnloggedLoss returns the event in which the source of the closed breaker sw lost voltage, if the draft lacks it, and
+// if the newest status adds nothing to the draft but that loss on both sides. Otherwise it returns nil.
+func (t *Term) FindUnloggedLoss(sw grid.SwitchIndex) (loss *switchio.Event) {
+	record, link := t.Draft.Switch(sw), t.Links.Link(sw)
+	status, logged := &link.Status, t.Draft.Observation(sw).Events
+	if t.Model.Switches[sw].Heads == grid.None || !link.IsHeard() || status.Sequence <= record.Sequence ||
+		status.Cabinet != record.Cabinet || status.Boot != record.Boot || status.Local || status.Moving ||
+		status.Live != [2]bool{} || status.Equipment.Reclose == switchio.RecloseInSequence ||
+		!record.Closed || record.InSequence || record.Unverified || record.Inferred != nil ||
+		len(logged) == 0 || !logged[len(logged)-1].Live[t.GetSourceSide(sw)] {
+		return nil
+	}
+	next := record.Sequence + 1
+	for index := range link.Events {
+		switch event := &link.Events[index]; {
+		case event.Sequence < next:
+			continue
+		case event.Sequence > next || !event.Closed || event.Passage != switchio.NoPassage || event.TestFailed:
+			return nil
+		case event.Live[t.GetSourceSide(sw)]:
+			loss = nil
+		case loss == nil:
+			loss = event
+		}
+		next++
+	}
+	if next != status.Sequence+1 {
+		return nil
+	}
+	return loss
 }
 
 // HasLostSupply reports that closed switches join a side of sw to a lost source, with the positions of isClosed.

@@ -79,6 +79,9 @@ type Progress struct {
 	CommitLatency time.Duration
 	// InputDelay is how long urgent statuses have lately waited in the replica's own queues.
 	InputDelay time.Duration
+	// IsDeferred is nil unless the replica passes on the breakers' statuses before the turn of their region. It reports
+	// that the region of such a breaker has yet to have that turn.
+	IsDeferred func(grid.SwitchIndex) bool
 }
 
 // Tools holds the model-sized work areas of one goroutine. They outlive a term, so that a failover allocates little.
