@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"fenmark.example/fenmark/api/client"
@@ -93,9 +95,25 @@ type repairsCommand struct {
 	pageFlags
 }
 
+// readRepairs waits half of the timeout for the ranking of a whole list, and then accepts a provisional one.
+func (c *repairsCommand) readRepairs(
+	ctx context.Context, cluster *client.Client,
+) (*fenmarkv1.ListRepairsResponse, error) {
+	if c.Limit == 0 {
+		waiting, cancel := context.WithTimeout(ctx, c.Timeout/2)
+		defer cancel()
+		response, err := cluster.ListRepairs(waiting, &fenmarkv1.ListRepairsRequest{Offset: c.Offset})
+		if err == nil || waiting.Err() == nil {
+			return response, err
+		}
+	}
+	page := &fenmarkv1.ListRepairsRequest{Offset: c.Offset, Limit: cmp.Or(c.Limit, math.MaxInt32)}
+	return cluster.ListRepairs(ctx, page)
+}
+
 func (c *repairsCommand) Run(ctx context.Context, console *Console) error {
 	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
-		response, err := cluster.ListRepairs(ctx, &fenmarkv1.ListRepairsRequest{Offset: c.Offset, Limit: c.Limit})
+		response, err := c.readRepairs(ctx, cluster)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func listAlarms(f *leadertest.Fixture, queriesLeader bool) []*fenmarkv1.Alarm {
 	input := surveyInput{cluster: &fenmarkv1.ClusterView{}, links: newLinkSurvey(f.Model), answers: leaderAnswers{}}
 	if queriesLeader {
 		f.SendWrite(&fenmarkv1.ListOutagesRequest{}, "")
-		advisor := f.NewStateAdvisor()
+		advisor, now := f.NewStateAdvisor(), time.UnixMilli(f.Now.Milliseconds())
 		for _, row := range f.Response.Message.(*fenmarkv1.ListOutagesResponse).Segments {
 			segment := f.Model.GetSegmentOfBus(row.Id)
 			feeder := f.Model.Segments[segment].Feeder
@@ -32,7 +32,7 @@ func listAlarms(f *leadertest.Fixture, queriesLeader bool) []*fenmarkv1.Alarm {
 			}
 			if logged := advisor.ExplainSegment(segment); logged.NeedsLeader {
 				query := buildLeaderQuery(f.GetTerm().Committed, segment, logged)
-				answer := leaderAnswer{reason: convertAnswer(row), nextAction: row.NextAction}
+				answer := leaderAnswer{reason: convertAnswer(row), nextAction: row.NextAction, answeredAt: now}
 				input.answers[feeder].byQuery[query] = answer
 			}
 		}

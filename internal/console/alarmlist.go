@@ -58,7 +58,8 @@ func newAlarmEntry(model *grid.Model, feeder grid.FeederIndex, alarm *fenmarkv1.
 
 // alarmList holds every alarm of a survey.
 type alarmList struct {
-	entries []alarmEntry
+	// leading holds those of entries that the overview has.
+	entries, leading []alarmEntry
 	// repairs is by the id of a fault's first segment.
 	repairs          map[string]*fenmarkv1.Repair
 	countsByIncident map[uint64]int32
@@ -102,7 +103,8 @@ func (s *survey) rankAlarms(ranking *fenmarkv1.ListRepairsResponse) {
 		}
 	}
 	slices.SortFunc(list.entries, compareAlarms)
-	s.overview.Alarms, s.overview.AlarmCount = list.describeAlarms(list.selectLeading()), int32(len(list.entries))
+	list.leading = list.selectLeading()
+	s.overview.Alarms, s.overview.AlarmCount = list.describeAlarms(list.leading), int32(len(list.entries))
 }
 
 // selectLeading returns the entries of an overview, in order.
@@ -149,23 +151,31 @@ func (l *alarmList) describeAlarms(entries []alarmEntry) (alarms []*fenmarkv1.Al
 	return alarms
 }
 
+func (l *alarmList) selectMatching(request *fenmarkv1.ListAlarmsRequest) (matching []alarmEntry) {
+	if request.Incident == 0 && !request.TrunkFaultsOnly {
+		return l.entries
+	}
+	for _, entry := range l.entries {
+		if cmp.Or(request.Incident, entry.incident) == entry.incident &&
+			(entry.isTrunkFault || !request.TrunkFaultsOnly) {
+			matching = append(matching, entry)
+		}
+	}
+	return matching
+}
+
 // ListAlarms implements the RPC.
 func (s *Service) ListAlarms(ctx context.Context, request *fenmarkv1.ListAlarmsRequest) (*fenmarkv1.ListAlarmsResponse,
 	error) {
-	current, err := s.getNextSurvey(ctx)
+	var matching, page []alarmEntry
+	current, err := s.getExplainedSurvey(ctx, func(current *survey) []alarmEntry {
+		matching = current.alarms.selectMatching(request)
+		page = supervisor.SelectPage(matching, request.Offset, request.Limit)
+		return page
+	})
 	if err != nil {
 		return nil, err
 	}
-	matching := current.alarms.entries
-	if request.Incident != 0 || request.TrunkFaultsOnly {
-		matching = nil
-		for _, entry := range current.alarms.entries {
-			if cmp.Or(request.Incident, entry.incident) == entry.incident && (entry.isTrunkFault || !request.TrunkFaultsOnly) {
-				matching = append(matching, entry)
-			}
-		}
-	}
-	page := supervisor.SelectPage(matching, request.Offset, request.Limit)
 	if err := s.host.BeginList(ctx, len(page)); err != nil {
 		return nil, err
 	}

@@ -14,14 +14,20 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
-// Each answer costs the leader's event loop a search. So the leader is asked about few feeders
-// at a time, and not about segments that automation has had no time to restore.
+// Each answer costs the leader's event loop a search. So the leader is asked about few feeders at a time, first about
+// those in demand, and not about segments that automation has had no time to restore.
 const (
+	// One request covers maxQueriedFeeders. A refresh begins further ones, for the feeders in demand, until
+	// queryTime has passed or it has sent maxRequestCount.
 	maxQueriedFeeders = 16
+	maxRequestCount   = 32
+	queryTime         = time.Second
 	// maxQueriedSegments keeps the request a short one, unless a single feeder has more.
 	maxQueriedSegments = 1000
-	queryDelay         = 3 * time.Second
-	// recheckDelay delays a query about a segment for which the log already shows a cause.
+	// renewalAge is the age at which an answer in demand is renewed, so that the next comes before maxAnswerAge.
+	renewalAge = 1500 * time.Millisecond
+	queryDelay = 3 * time.Second
+	// recheckDelay delays a query about a segment whose last answer added nothing to the log.
 	recheckDelay = 10 * time.Second
 )
 
@@ -49,8 +55,13 @@ type admissionInputs struct {
 	digest uint64
 }
 
-// maxAnswerAge is how long the leader's admission of a close by hand is passed on.
-const maxAnswerAge = 5 * time.Second
+// maxAnswerAge is how long an alarm passes on the leader's answer.
+const maxAnswerAge = maxResultAge
+
+// addsToLog reports that the answer to q says more than the log.
+func (a leaderAnswer) addsToLog(q leaderQuery) bool {
+	return q.loggedDetail == "" || q.needsAdmission || a.reason.Detail != q.loggedDetail
+}
 
 // feederAnswers holds the causes on one feeder that only the leader knows, such as a limit that binds.
 type feederAnswers struct{ byQuery map[leaderQuery]leaderAnswer }
@@ -67,7 +78,7 @@ func (a *feederAnswers) findAnswer(q leaderQuery) (answer leaderAnswer, isFound 
 
 func (a *feederAnswers) getDueTime(q leaderQuery) time.Time {
 	answer, _ := a.findAnswer(q)
-	if q.loggedDetail != "" && !q.needsAdmission && !answer.answeredAt.IsZero() {
+	if !answer.addsToLog(q) {
 		return answer.answeredAt.Add(recheckDelay)
 	}
 	return answer.answeredAt
@@ -77,25 +88,47 @@ func (a *feederAnswers) getDueTime(q leaderQuery) time.Time {
 func (s feederSurveyor) explainSegment(segment grid.SegmentIndex) advice.Reason {
 	logged := s.advisor.ExplainSegment(segment)
 	q := buildLeaderQuery(s.current, segment, logged)
+	if logged.ReadsOtherFeeders {
+		s.expireBy(s.wallTime.Add(distantReadLifetime))
+	}
 	if logged.NeedsLeader {
-		if dueAt := s.answers.getDueTime(q); len(s.queriedSegments) == 0 || dueAt.Before(s.queryDueAt) {
-			s.queryDueAt = dueAt
-		}
-		s.queriedSegments = append(s.queriedSegments, segment)
+		s.addQuery(segment, q)
 	}
 	answer, isFound := s.answers.findAnswer(q)
 	if !isFound {
 		return logged
 	}
+	// The ranking has no other source of these causes, so it uses an answer until the next.
 	s.usedAnswers[q], s.leaderCauses[segment] = answer, answer.reason.Cause
+	lifetime := maxAnswerAge - s.provedAt.Sub(answer.answeredAt)
+	if lifetime <= 0 || !answer.addsToLog(q) {
+		return logged
+	}
+	s.expireBy(s.wallTime.Add(lifetime))
 	reason := s.advisor.CompleteReason(segment, logged, answer.reason)
-	if reason.NeedsAdmission && s.provedAt.Sub(answer.answeredAt) < maxAnswerAge {
+	if reason.NeedsAdmission {
 		s.isVolatile = true // The admission rests on a whole source.
 		if answer.inputs == (admissionInputs{s.model, s.advisor.DigestAdmissionInputs(logged)}) {
 			reason.NextAction = answer.nextAction
 		}
 	}
 	return reason
+}
+
+func (s feederSurveyor) addQuery(segment grid.SegmentIndex, q leaderQuery) {
+	dueAt := s.answers.getDueTime(q)
+	if isNewOutage(q.deadSinceMS, s.provedAt) {
+		dueAt = time.UnixMilli(q.deadSinceMS).Add(queryDelay)
+	}
+	if len(s.queriedSegments) == 0 || dueAt.Before(s.queryDueAt) {
+		s.queryDueAt = dueAt
+	}
+	_, isAnswered := s.answers.findAnswer(q)
+	s.queriedSegments, s.hasNewQuery = append(s.queriedSegments, segment), s.hasNewQuery || !isAnswered
+}
+
+func isNewOutage(deadSinceMS int64, now time.Time) bool {
+	return now.Sub(time.UnixMilli(deadSinceMS)).Abs() <= queryDelay
 }
 
 // dueQuery is a leaderQuery that is about to be sent.
@@ -113,7 +146,8 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 	}
 	input.answers = previous
 	answers := leaderAnswers{}
-	var due map[string]dueQuery
+	var requests []map[string]dueQuery
+	demanded := s.demand.listFeeders(input.provedAt)
 	s.readFeeders(input, func(current *state.State, parts []*feederSurvey) {
 		for feeder, part := range parts {
 			if part.answers != nil && len(part.usedAnswers) == len(part.answers.byQuery) {
@@ -122,17 +156,32 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 				answers[grid.FeederIndex(feeder)] = &feederAnswers{part.usedAnswers}
 			}
 		}
-		due = selectDueQueries(current, parts, s.index.getAdvisor(input.links), input.provedAt)
+		feeders := selectDueFeeders(parts, demanded, input.provedAt)
+		requests = buildRequests(current, parts, feeders, s.index.getAdvisor(input.links), input.provedAt)
 	})
-	if len(due) == 0 {
+	if len(requests) == 0 {
 		return answers, nil
 	}
 	cluster, err := s.describeCluster(ctx)
 	if err != nil {
 		return answers, err
 	}
-	request := &fenmarkv1.ListOutagesRequest{Buses: slices.Collect(maps.Keys(due))}
-	response, err := s.host.ListOutages(ctx, int(cluster.Leader), request)
+	ctx, cancel := detachContext(ctx) // A long survey must not use up the timeout.
+	defer cancel()
+	for startedAt := time.Now(); len(requests) > 0 && time.Since(startedAt) < queryTime; requests = requests[1:] {
+		askedAt, request := time.Now(), &fenmarkv1.ListOutagesRequest{Buses: slices.Collect(maps.Keys(requests[0]))}
+		response, err := s.host.ListOutages(ctx, int(cluster.Leader), request)
+		if err != nil {
+			return answers, err
+		}
+		answers.addResponse(requests[0], response, askedAt)
+	}
+	return answers, nil
+}
+
+func (answers leaderAnswers) addResponse(
+	due map[string]dueQuery, response *fenmarkv1.ListOutagesResponse, askedAt time.Time,
+) {
 	isRenewed := map[grid.FeederIndex]bool{}
 	for _, segment := range response.GetSegments() {
 		q, isDue := due[segment.Id]
@@ -147,9 +196,8 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 			answers[q.feeder], isRenewed[q.feeder] = renewed, true
 		}
 		reason := convertAnswer(segment)
-		answers[q.feeder].byQuery[q.leaderQuery] = leaderAnswer{reason, segment.NextAction, input.provedAt, q.inputs}
+		answers[q.feeder].byQuery[q.leaderQuery] = leaderAnswer{reason, segment.NextAction, askedAt, q.inputs}
 	}
-	return answers, err
 }
 
 // convertAnswer returns the leader's reason in a row of ListOutages.
@@ -157,39 +205,59 @@ func convertAnswer(row *fenmarkv1.DeadSegment) plan.Reason {
 	return plan.Reason{Cause: row.Cause, Detail: row.Detail, MarkedSwitch: row.NextAction.GetSwitch()}
 }
 
-// selectDueQueries returns queries by segment id. Of the feeders that have had no answer, it prefers those with the
-// most customers out.
-func selectDueQueries(
-	current *state.State, parts []*feederSurvey, advisor *advice.Advisor, now time.Time,
-) map[string]dueQuery {
-	var feeders []grid.FeederIndex
-	for feeder, part := range parts {
-		if len(part.queriedSegments) > 0 && now.After(part.queryDueAt) {
-			feeders = append(feeders, grid.FeederIndex(feeder))
+// selectDueFeeders returns those of demanded that are due, and then the others that have waited longest, at least a
+// quarter of a request of those. Of the feeders that have had no answer, it prefers those with the most customers out.
+func selectDueFeeders(parts []*feederSurvey, demanded []grid.FeederIndex, now time.Time) (feeders []grid.FeederIndex) {
+	isSelected := map[grid.FeederIndex]bool{}
+	isDue := func(feeder grid.FeederIndex) bool {
+		return len(parts[feeder].queriedSegments) > 0 && now.After(parts[feeder].queryDueAt) && !isSelected[feeder]
+	}
+	for _, feeder := range demanded {
+		if int(feeder) < len(parts) && isDue(feeder) &&
+			(parts[feeder].hasNewQuery || now.Sub(parts[feeder].queryDueAt) >= renewalAge) {
+			feeders, isSelected[feeder] = append(feeders, feeder), true
 		}
 	}
-	slices.SortFunc(feeders, func(a, b grid.FeederIndex) int {
-		return cmp.Or(parts[a].queryDueAt.Compare(parts[b].queryDueAt),
+	var others []grid.FeederIndex
+	for feeder := range grid.FeederIndex(len(parts)) {
+		if isDue(feeder) {
+			others = append(others, feeder)
+		}
+	}
+	getSortTime := func(part *feederSurvey) (dueAt time.Time) {
+		if !part.hasNewQuery {
+			dueAt = part.queryDueAt
+		}
+		return dueAt
+	}
+	slices.SortFunc(others, func(a, b grid.FeederIndex) int {
+		return cmp.Or(getSortTime(parts[a]).Compare(getSortTime(parts[b])),
 			cmp.Compare(parts[b].summary.CustomersOut, parts[a].summary.CustomersOut), cmp.Compare(a, b))
 	})
-	due, feederCount := map[string]dueQuery{}, 0
-	for _, feeder := range feeders {
-		earlierCount := len(due)
-		for _, segment := range parts[feeder].queriedSegments {
-			if now.Sub(time.UnixMilli(current.Segment(segment).DeadSinceWallMs)).Abs() <= queryDelay {
-				continue
-			}
-			logged := advisor.ExplainSegment(segment)
-			if q := buildLeaderQuery(current, segment, logged); now.After(parts[feeder].answers.getDueTime(q)) {
-				due[q.segment] = dueQuery{q, feeder, admissionInputs{current.Model, advisor.DigestAdmissionInputs(logged)}}
+	return append(feeders, others[:min(len(others), max(maxQueriedFeeders/4, maxQueriedFeeders-len(feeders)))]...)
+}
+
+// buildRequests returns the due queries of feeders by segment id, in at most maxRequestCount parts.
+func buildRequests(
+	current *state.State, parts []*feederSurvey, feeders []grid.FeederIndex, advisor *advice.Advisor, now time.Time,
+) (requests []map[string]dueQuery) {
+	for len(feeders) > 0 && len(requests) < maxRequestCount {
+		due := map[string]dueQuery{}
+		for count := 0; len(feeders) > 0 && count < maxQueriedFeeders && len(due) < maxQueriedSegments; count++ {
+			feeder := feeders[0]
+			feeders = feeders[1:]
+			for _, segment := range parts[feeder].queriedSegments {
+				logged := advisor.ExplainSegment(segment)
+				q := buildLeaderQuery(current, segment, logged)
+				if !isNewOutage(q.deadSinceMS, now) && now.After(parts[feeder].answers.getDueTime(q)) {
+					inputs := admissionInputs{current.Model, advisor.DigestAdmissionInputs(logged)}
+					due[q.segment] = dueQuery{q, feeder, inputs}
+				}
 			}
 		}
-		if len(due) > earlierCount {
-			feederCount++
-		}
-		if feederCount == maxQueriedFeeders || len(due) >= maxQueriedSegments {
-			break
+		if len(due) > 0 {
+			requests = append(requests, due)
 		}
 	}
-	return due
+	return requests
 }

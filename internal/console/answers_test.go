@@ -1,17 +1,18 @@
 package console
 
 import (
-	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/topology"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func TestAlarmOmitsAnOldAnswerOfTheLeader(t *testing.T) {
@@ -24,12 +25,46 @@ func TestAlarmOmitsAnOldAnswerOfTheLeader(t *testing.T) {
 	input := surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links, answers: leaderAnswers{
 		0: {map[leaderQuery]leaderAnswer{buildLeaderQuery(current, segment, logged): answer}},
 	}}
-	knownbug.ExpectFailure(t, "alarm-causes-outdated", func() error {
-		for _, alarm := range surveyState(current, input, now).overview.Alarms {
-			if strings.Contains(alarm.Text, detail) {
-				return fmt.Errorf("an alarm repeats an answer that is an hour old: %s", alarm.Text)
-			}
+	for _, alarm := range surveyState(current, input, now).overview.Alarms {
+		if strings.Contains(alarm.Text, detail) {
+			t.Errorf("an alarm repeats an answer that is an hour old: %s", alarm.Text)
 		}
-		return nil
-	})
+	}
+	// A survey that was built while the answer was current must end with it.
+	index := newFeederIndex(current, changes.NewTracker(current))
+	index.rollingCount = 0
+	for _, age := range []time.Duration{time.Second, maxAnswerAge} {
+		alarm := surveyIndex(index, input, answer.answeredAt.Add(age)).overview.Alarms[0]
+		if strings.Contains(alarm.Text, detail) != (age < maxAnswerAge) {
+			t.Errorf("with an answer of age %v and a limit of %v, the alarm says: %s", age, maxAnswerAge, alarm.Text)
+		}
+	}
+}
+
+func TestLeaderIsAskedAboutEveryFeederInDemandAndFewOthers(t *testing.T) {
+	const feederCount, demandedCount = 400, 100
+	model, now, entry := generateModel(t, feederCount), time.UnixMilli(100_000_000), &statepb.Entry{}
+	for feeder := range feederCount {
+		addIncident(entry, model, feeder, statepb.Segment{})
+	}
+	current, links := state.Restore(model, 0, 1, entry), newLinkSurvey(model)
+	index := newFeederIndex(current, changes.NewTracker(current))
+	result := surveyIndex(index, surveyInput{cluster: &fenmarkv1.ClusterView{}, links: links}, now)
+	demanded, lackingCount := result.listQueriedFeeders(result.alarms.entries[200 : 200+demandedCount])
+	if lackingCount != demandedCount {
+		t.Fatalf("%d alarms of the page lack an answer, expected %d", lackingCount, demandedCount)
+	}
+	feeders, askedFeeders := selectDueFeeders(index.parts, demanded, now), map[grid.FeederIndex]bool{}
+	for _, request := range buildRequests(current, index.parts, feeders, index.getAdvisor(links), now) {
+		if len(request) > maxQueriedFeeders {
+			t.Errorf("a request has %d feeders, expected at most %d", len(request), maxQueriedFeeders)
+		}
+		for _, q := range request {
+			askedFeeders[q.feeder] = true
+		}
+	}
+	if len(askedFeeders) > demandedCount+maxQueriedFeeders ||
+		slices.ContainsFunc(demanded, func(feeder grid.FeederIndex) bool { return !askedFeeders[feeder] }) {
+		t.Errorf("%d feeders are requested, expected the %d in demand and few more", len(askedFeeders), demandedCount)
+	}
 }

@@ -80,9 +80,8 @@ type backgroundCache[T any] struct {
 func (c *backgroundCache[T]) getValue(ctx context.Context, compute func(context.Context, T) (T, error)) (value T, err error) {
 	c.mutex.Lock()
 	if overdue := time.Since(c.expiresAt); overdue >= 0 && c.done == nil {
-		c.done, c.isObsolete = make(chan struct{}), overdue > 2*refreshInterval || time.Since(c.startedAt) > maxResultAge
-		c.runningSince = time.Now()
-		go c.refreshValue(ctx, c.value, compute)
+		c.isObsolete = overdue > 2*refreshInterval || time.Since(c.startedAt) > maxResultAge
+		c.startRefresh(ctx, compute)
 	}
 	done, isObsolete := c.done, c.isObsolete
 	c.mutex.Unlock()
@@ -96,6 +95,31 @@ func (c *backgroundCache[T]) getValue(ctx context.Context, compute func(context.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.value, c.err
+}
+
+// startRefresh needs the mutex.
+func (c *backgroundCache[T]) startRefresh(ctx context.Context, compute func(context.Context, T) (T, error)) {
+	c.done, c.runningSince = make(chan struct{}), time.Now()
+	go c.refreshValue(ctx, c.value, compute)
+}
+
+// renewValue waits for the end of a computation that begins after the call, and reports whether that preceded the end
+// of ctx.
+func (c *backgroundCache[T]) renewValue(ctx context.Context, compute func(context.Context, T) (T, error)) bool {
+	for calledAt, isLast := time.Now(), false; !isLast && ctx.Err() == nil; {
+		c.mutex.Lock()
+		if c.done == nil {
+			c.startRefresh(ctx, compute)
+		}
+		done := c.done
+		isLast = !c.runningSince.Before(calledAt)
+		c.mutex.Unlock()
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // limitWait returns the part of timeout that a running computation has not used yet, so that during a slow one, callers

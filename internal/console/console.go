@@ -1,7 +1,7 @@
 // Package console serves the web console and ConsoleService, the read models behind it.
 //
-// The replica's event loop gives only what is not in the log: its own condition,
-// the radio links, and the detail of one feeder. Everything that concerns the
+// The replica gives only what is not in the log: its own condition, the radio
+// links, and the detail of one feeder. Everything that concerns the
 // whole utility is computed from the history Recorder's copy of the state, one
 // feeder at a time, and again only for the feeders that a change affects. Each
 // result is cached briefly, so the loop's cost does not grow with the number of consoles.
@@ -35,12 +35,16 @@ const (
 
 // Host is the server that runs the replica.
 type Host struct {
-	// Inspect runs read on the event loop. After an error, read may still be running.
-	Inspect func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
-	// InspectInTurn is Inspect for a read that may take milliseconds.
-	InspectInTurn func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
-	// InspectAtOnce is Inspect with no new proof of the view.
+	// ProveView reports whether the replica has proved that it has applied every entry committed before the call.
+	ProveView func(ctx context.Context) (isProved bool, err error)
+	// InspectAtOnce runs read on the event loop, with no new proof. After an error, read may still be running.
 	InspectAtOnce func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
+	// InspectInTurn is InspectAtOnce for a read that may take milliseconds.
+	InspectInTurn func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
+	// SampleLinks is replica.Replica.SampleLinks at the present time.
+	SampleLinks func(model *grid.Model, switches []grid.SwitchIndex, samples []replica.LinkSample)
+	// BeginFeeder waits until few other calls build the view of a feeder. The call of ctx counts as one until it ends.
+	BeginFeeder func(ctx context.Context) error
 	// GetCaller returns the authenticated caller of a request.
 	GetCaller func(context.Context) replica.Caller
 	// CheckCaller fails if the token of a running request has since been revoked.
@@ -72,6 +76,7 @@ type Service struct {
 	feeders sync.Map // feeder id to *cache[*fenmarkv1.GetFeederResponse]
 	ranking backgroundCache[ranking]
 	answers backgroundCache[leaderAnswers]
+	demand  answerDemand
 
 	provisionalRanking cache[*fenmarkv1.ListRepairsResponse]
 	// Only the one running computation of ranking uses these.
@@ -153,7 +158,7 @@ func (s *Service) getNextSurvey(ctx context.Context) (*survey, error) {
 
 // GetOverview implements the RPC.
 func (s *Service) GetOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest) (*fenmarkv1.Overview, error) {
-	current, err := s.getNextSurvey(ctx)
+	current, err := s.getExplainedSurvey(ctx, func(current *survey) []alarmEntry { return current.alarms.leading })
 	if err != nil {
 		return nil, err
 	}

@@ -74,6 +74,18 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	if !exists || tagModel != current.model {
 		return nil, changedModelError
 	}
+	if _, isQueried := current.answersDueAt[feeder]; isQueried {
+		s.demand.addRequest(time.Now(), feeder)
+	}
+	// Only the visit to the event loop holds a slot, so that each turn can serve all slots.
+	if isProved, err := s.host.ProveView(context.WithoutCancel(ctx)); err != nil || !isProved {
+		return nil, cmp.Or(err, s.host.ConvertRefusal(replica.RefuseAsStale(int(current.overview.Cluster.Replica))))
+	}
+	if err := s.host.BeginFeeder(context.WithoutCancel(ctx)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := detachContext(ctx)
+	defer cancel()
 	var response *fenmarkv1.GetFeederResponse
 	var refusal *fenmarkv1.Refusal
 	var mask supervisor.PlanMask

@@ -36,12 +36,19 @@ type feederSurvey struct {
 	// queriedSegments need the leader's answer, the first of them from queryDueAt on.
 	queriedSegments []grid.SegmentIndex
 	queryDueAt      time.Time
+	// hasNewQuery means that one of them has had no answer.
+	hasNewQuery bool
+	// regionFeeders share a dead region with this one across one of its ties.
+	regionFeeders []grid.FeederIndex
 	// expiresAt, unless it is zero, is the wall time at which the survey is outdated. If isVolatile, it serves only once.
 	expiresAt  time.Time
 	isVolatile bool
 }
 
-// feederSurveyor builds a feederSurvey. If it reads more than feederIndex.listAffected allows for, it sets isVolatile.
+// distantReadLifetime is how long a survey lasts whose reason has advice.Reason.ReadsOtherFeeders.
+const distantReadLifetime = time.Second
+
+// feederSurveyor builds a feederSurvey. If it reads more than feederIndex allows for, it sets isVolatile or expiresAt.
 type feederSurveyor struct {
 	*feederSurvey
 	feeder             grid.FeederIndex
@@ -55,7 +62,7 @@ type feederSurveyor struct {
 }
 
 func surveyFeeder(current *state.State, advisor *advice.Advisor, input surveyInput,
-	feeder grid.FeederIndex) *feederSurvey {
+	feeder grid.FeederIndex, ties []grid.SwitchIndex) *feederSurvey {
 	s := feederSurveyor{
 		feederSurvey: &feederSurvey{summary: newSummary(current.Model.Feeders[feeder].ID), answers: input.answers[feeder]},
 		feeder:       feeder, model: current.Model, current: current, advisor: advisor, links: input.links,
@@ -71,6 +78,7 @@ func surveyFeeder(current *state.State, advisor *advice.Advisor, input surveyInp
 	for _, segment := range s.model.Feeders[feeder].Segments {
 		s.summary.TagCount += int32(len(current.ListSegmentTags(segment)))
 	}
+	s.regionFeeders = advisor.ListRegionFeeders(ties)
 	s.surveyOutages()
 	s.countUnknownCustomers()
 	for _, alarm := range listDangerAlarms(current, advisor, feeder) {

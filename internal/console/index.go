@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// Each refresh also surveys the next rollingFeederCount feeders. Should listAffected ever miss a dependency, the
+	// Each refresh also surveys the next rollingFeederCount feeders. Should findAffected ever miss a dependency, the
 	// error then lasts under a minute at 25,000 feeders, and a small utility is always surveyed whole.
 	rollingFeederCount = 64
 	feedersPerTask     = 128
@@ -79,8 +80,8 @@ func newFeederIndex(current *state.State, tracker *changes.Tracker) *feederIndex
 		feederLayout: newFeederLayout(current.Model), current: current, tracker: tracker, rollingCount: rollingFeederCount,
 		finishedPlans: map[grid.FeederIndex]finishedPlans{},
 	}
-	// The event loop keeps a core, and the field's sockets another.
-	for range min(max(1, runtime.GOMAXPROCS(0)-2), maxSurveyWorkers) {
+	// Most cores stay free for the event loop and its workers, which wait for the slowest of them in each stage.
+	for range min(max(1, 3*runtime.GOMAXPROCS(0)/8), maxSurveyWorkers) {
 		index.walkers = append(index.walkers, topology.NewWalker(current.Model))
 	}
 	return index
@@ -113,48 +114,61 @@ func (x *feederIndex) getAdvisor(links *linkSurvey) *advice.Advisor {
 // refreshFeeders surveys the feeders whose survey may be outdated, and returns the surveys of all.
 func (x *feederIndex) refreshFeeders(input surveyInput) []*feederSurvey {
 	input.links = input.links.matchModel(x.model)
-	outdated, parts := x.listOutdated(input), x.parts
+	parts, affected := x.parts, x.newFeederSet()
 	if x.parts = nil; parts == nil { // After a panic below, the next refresh starts again.
 		parts = make([]*feederSurvey, len(x.model.Feeders))
+	} else {
+		affected = x.findAffected(x.listChanged(input.links))
 	}
-	advisors, errs := make([]*advice.Advisor, len(x.walkers)), make([]error, len(x.walkers))
-	tasks := slices.Collect(slices.Chunk(outdated, feedersPerTask))
-	workers.Pool(len(x.walkers)).RunTasks(len(tasks), func(worker, task int) {
-		if advisors[worker] == nil {
-			advisors[worker] = input.links.newAdvisor(x.current, x.walkers[worker])
-		}
-		if errs[worker] == nil {
-			_, errs[worker] = recoverPanic(func() (any, error) {
-				for _, feeder := range tasks[task] {
-					parts[feeder] = surveyFeeder(x.current, advisors[worker], input, feeder)
-				}
-				return nil, nil
-			})
-		}
-	})
-	for _, err := range errs {
-		if err != nil {
-			panic(err) // The caller's goroutine recovers it, which that of a worker would not.
+	// The members of a region share its reason, so a change at one outdates those of its earlier and its present region.
+	outdated, regionMembers := x.listOutdated(parts, affected, input), x.newFeederSet()
+	addRegions := func() {
+		for _, feeder := range affected.feeders {
+			regionMembers.addFeeders(parts[feeder].regionFeeders...)
 		}
 	}
-	x.parts, x.sequence, x.links, x.surveyCount = parts, x.tracker.GetSequence(), input.links, x.surveyCount+len(outdated)
+	addRegions()
+	x.surveyFeeders(parts, outdated, input)
+	addRegions()
+	regionMembers.completeGroups()
+	x.surveyFeeders(parts, slices.DeleteFunc(regionMembers.feeders, func(feeder grid.FeederIndex) bool {
+		_, isSurveyed := slices.BinarySearch(outdated, feeder)
+		return isSurveyed
+	}), input)
+	x.parts, x.sequence, x.links = parts, x.tracker.GetSequence(), input.links
 	return parts
 }
 
-// listOutdated returns feeders in ascending order.
-func (x *feederIndex) listOutdated(input surveyInput) (outdated []grid.FeederIndex) {
-	feederCount := len(x.model.Feeders)
-	isOutdated := make([]bool, feederCount)
-	if x.parts != nil {
-		for _, feeder := range x.listAffected(x.listChanged(input.links)) {
-			isOutdated[feeder] = true
-		}
+// surveyFeeders replaces the elements of parts for feeders.
+func (x *feederIndex) surveyFeeders(parts []*feederSurvey, feeders []grid.FeederIndex, input surveyInput) {
+	tasks := slices.Collect(slices.Chunk(feeders, feedersPerTask))
+	errs := make([]error, len(tasks))
+	workers.Pool(len(x.walkers)).RunTasks(len(tasks), func(worker, task int) {
+		// The maps of one task's advisor fit the processor's cache.
+		advisor := input.links.newAdvisor(x.current, x.walkers[worker])
+		_, errs[task] = recoverPanic(func() (any, error) {
+			for _, feeder := range tasks[task] {
+				parts[feeder] = surveyFeeder(x.current, advisor, input, feeder, x.ties[feeder])
+			}
+			return nil, nil
+		})
+	})
+	if err := cmp.Or(errs...); err != nil {
+		panic(err) // The caller's goroutine recovers it, which that of a worker would not.
 	}
-	for range min(x.rollingCount, feederCount) {
-		isOutdated[x.nextRolling], x.nextRolling = true, (x.nextRolling+1)%feederCount
+	x.surveyCount += len(feeders)
+}
+
+// listOutdated returns, in ascending order, the feeders that are affected, have expired, or are next in rotation.
+func (x *feederIndex) listOutdated(
+	parts []*feederSurvey, affected *feederSet, input surveyInput,
+) (outdated []grid.FeederIndex) {
+	isOutdated := slices.Clone(affected.isMember)
+	for range min(x.rollingCount, len(parts)) {
+		isOutdated[x.nextRolling], x.nextRolling = true, (x.nextRolling+1)%len(parts)
 	}
-	for feeder := range grid.FeederIndex(feederCount) {
-		if x.parts == nil || isOutdated[feeder] || x.parts[feeder].hasExpired(input, feeder) {
+	for feeder := range grid.FeederIndex(len(parts)) {
+		if parts[feeder] == nil || isOutdated[feeder] || parts[feeder].hasExpired(input, feeder) {
 			outdated = append(outdated, feeder)
 		}
 	}
@@ -164,7 +178,7 @@ func (x *feederIndex) listOutdated(input surveyInput) (outdated []grid.FeederInd
 // listChanged returns the feeders with a changed record or radio link. It may repeat one.
 func (x *feederIndex) listChanged(links *linkSurvey) (changed []grid.FeederIndex) {
 	for feeder := range grid.FeederIndex(len(x.model.Feeders)) {
-		if x.tracker.HasChanged(feeder, x.sequence) {
+		if x.tracker.HasChangedBesidesLimits(feeder, x.sequence) {
 			changed = append(changed, feeder)
 		}
 	}
@@ -176,63 +190,78 @@ func (x *feederIndex) listChanged(links *linkSurvey) (changed []grid.FeederIndex
 	return changed
 }
 
-// listAffected returns the feeders whose survey may read something of changed.
-//
-// A survey follows supply paths and dead areas, which stay within a group of feeders that joining ties connect. From a
-// dead segment it also looks across any other tie, and follows the supply path there. A change that ends a join touches
-// both sides of the tie, so the present groups cover the earlier ones.
-func (x *feederIndex) listAffected(changed []grid.FeederIndex) (affected []grid.FeederIndex) {
-	isAffected := map[grid.FeederIndex]bool{}
-	addFeeder := func(feeder grid.FeederIndex) {
-		if !isAffected[feeder] {
-			isAffected[feeder], affected = true, append(affected, feeder)
+// feederSet is a set of the feeders of index, in the order of their addition.
+type feederSet struct {
+	index    *feederIndex
+	feeders  []grid.FeederIndex
+	isMember []bool
+	// completedCount of feeders have their group in the set.
+	completedCount int
+}
+
+func (x *feederIndex) newFeederSet() *feederSet {
+	return &feederSet{index: x, isMember: make([]bool, len(x.model.Feeders))}
+}
+
+func (s *feederSet) addFeeders(feeders ...grid.FeederIndex) {
+	for _, feeder := range feeders {
+		if !s.isMember[feeder] {
+			s.isMember[feeder], s.feeders = true, append(s.feeders, feeder)
 		}
 	}
-	next := 0
-	completeGroups := func() {
-		for ; next < len(affected); next++ {
-			for _, tie := range x.ties[affected[next]] {
-				if x.isJoining(tie) {
-					changes.VisitFeeders(x.model, tie, addFeeder)
-				}
+}
+
+// completeGroups adds the feeders that joining ties connect to the members.
+func (s *feederSet) completeGroups() {
+	for ; s.completedCount < len(s.feeders); s.completedCount++ {
+		for _, tie := range s.index.ties[s.feeders[s.completedCount]] {
+			if s.index.isJoining(tie) {
+				changes.VisitFeeders(s.index.model, tie, func(feeder grid.FeederIndex) { s.addFeeders(feeder) })
 			}
 		}
 	}
-	for _, feeder := range changed {
-		addFeeder(feeder)
-	}
-	completeGroups()
-	for _, feeder := range affected {
+}
+
+// findAffected returns the feeders whose survey may read something of changed, other than through a dead region.
+//
+// A survey follows supply paths and the closes of plans, which stay within the feeders that joining ties connect.
+// From a dead segment it also looks across any other tie, and follows the supply path there. A change that ends a join
+// touches both sides of the tie, so the present groups cover the earlier ones.
+func (x *feederIndex) findAffected(changed []grid.FeederIndex) *feederSet {
+	affected := x.newFeederSet()
+	affected.addFeeders(changed...)
+	affected.completeGroups()
+	for _, feeder := range affected.feeders {
 		for _, tie := range x.ties[feeder] {
 			for _, side := range x.model.Switches[tie].Segments {
 				if x.current.IsDead(side) {
-					addFeeder(x.model.Segments[side].Feeder)
+					affected.addFeeders(x.model.Segments[side].Feeder)
 				}
 			}
 		}
 	}
-	completeGroups()
+	affected.completeGroups()
 	for _, feeder := range changed { // The alarm off_normal of a displaced feeder waits for the end of this one's outage.
 		for _, id := range x.current.Feeder(feeder).DisplacedFeeders {
 			if displaced, exists := x.model.FeederByID[id]; exists {
-				addFeeder(displaced)
+				affected.addFeeders(displaced)
 			}
 		}
 	}
 	return affected
 }
 
-// isJoining reports a tie that may conduct, that a tag reaches across, or that lies within a dead area.
+// isJoining reports a tie that may conduct, that a tag reaches across, or that a plan moves.
 func (x *feederIndex) isJoining(tie grid.SwitchIndex) bool {
-	device := &x.model.Switches[tie]
-	return x.current.MayBeClosed(tie) || x.current.IsUnsettled(tie) || device.Kind == grid.Fuse ||
-		x.current.IsDead(device.Segments[grid.From]) && x.current.IsDead(device.Segments[grid.To])
+	_, step := x.current.FindStep(tie)
+	return x.current.MayBeClosed(tie) || x.current.IsUnsettled(tie) || x.model.Switches[tie].Kind == grid.Fuse ||
+		step != nil
 }
 
 // listFinishedPlans returns the retained plans with a step in the detail of feeder, ascending by version.
 func (x *feederIndex) listFinishedPlans(feeder grid.FeederIndex) []*statepb.Plan {
 	cached, exists := x.finishedPlans[feeder]
-	if !exists || x.tracker.HasChanged(feeder, cached.sequence) ||
+	if !exists || x.tracker.HasChangedBesidesLimits(feeder, cached.sequence) ||
 		len(cached.plans) > 0 && cached.plans[0].Version <= x.current.PrunedVersion() {
 		cached = finishedPlans{sequence: x.tracker.GetSequence()}
 		switches := listDrawnSwitches(x.model, feeder)

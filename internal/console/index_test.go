@@ -117,20 +117,25 @@ func TestIndexAgreesWithAWholeSurveyAfterEachChange(t *testing.T) {
 		c := changeSource{rand.New(rand.NewPCG(seed, 0)), newFeederIndex(current, changes.NewTracker(current)), surveyInput{
 			cluster: &fenmarkv1.ClusterView{}, links: &linkSurvey{model: current.Model}, wallTime: time.UnixMilli(1_000_000),
 		}}
-		c.index.rollingCount = 0
-		for step := range 300 {
-			actual, whole := c.index.refreshFeeders(c.input), newFeederIndex(current, c.index.tracker)
-			for feeder, expected := range whole.refreshFeeders(c.input) {
-				if !isSameSurvey(actual[feeder], expected) {
-					t.Fatalf("seed %d, step %d: feeder %d has\n%s\nexpected\n%s", seed, step, feeder,
-						formatSurvey(actual[feeder]), formatSurvey(expected))
-				}
+		checkIndexUnderChanges(t, seed, 300, c)
+	}
+}
+
+func checkIndexUnderChanges(t *testing.T, seed uint64, stepCount int, c changeSource) {
+	current := c.index.current
+	c.index.rollingCount = 0
+	for step := range stepCount {
+		actual, whole := c.index.refreshFeeders(c.input), newFeederIndex(current, c.index.tracker)
+		for feeder, expected := range whole.refreshFeeders(c.input) {
+			if !isSameSurvey(actual[feeder], expected) {
+				t.Fatalf("seed %d, step %d: feeder %d has\n%s\nexpected\n%s", seed, step, feeder,
+					formatSurvey(actual[feeder]), formatSurvey(expected))
 			}
-			entry := c.drawChange()
-			c.index.tracker.NoteEntry(entry)
-			current.Apply(0, entry)
-			c.input.wallTime = c.input.wallTime.Add(time.Second)
 		}
+		entry := c.drawChange()
+		c.index.tracker.NoteEntry(entry)
+		current.Apply(0, entry)
+		c.input.wallTime = c.input.wallTime.Add(time.Second)
 	}
 }
 

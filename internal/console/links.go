@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -17,8 +18,8 @@ import (
 
 const (
 	linkInterval = time.Second
-	// linkBatchSize controllers take the event loop about 2 ms. Each batch waits for a turn.
-	linkBatchSize = 65536
+	// linkBatchSize controllers keep the event loop from changing the statuses for about a millisecond.
+	linkBatchSize = 8192
 	// A collector is down when more than this share of its controllers is silent or routed.
 	collectorDownShare = 0.5
 )
@@ -34,6 +35,9 @@ type linkSurvey struct {
 	controllerCount int
 	collectors      []*fenmarkv1.Collector // by substation
 	silent          []silentController     // ascending by switch
+	// silentFlags is by switch. The first call of isSilent builds it.
+	silentFlags     []bool
+	silentFlagsOnce sync.Once
 	// isFieldUnreachable means that the silence is due to the replicas' links.
 	isFieldUnreachable bool
 	// mismatched holds the switches that disagree with the model on their line test.
@@ -68,21 +72,16 @@ func newLinkSurvey(model *grid.Model) *linkSurvey {
 func (s *Service) surveyLinks(ctx context.Context) (*linkSurvey, error) {
 	layout := s.getLayout()
 	model, links := layout.model, newLinkSurvey(layout.model)
+	buffer := make([]replica.LinkSample, min(linkBatchSize, len(layout.controllers)))
 	for switches := range slices.Chunk(layout.controllers, linkBatchSize) {
-		samples := make([]replica.LinkSample, len(switches))
-		if err := s.host.InspectAtOnce(ctx, func(now time.Duration, core *replica.Replica) {
-			if core.Model() == model {
-				core.SampleLinks(now, switches, samples)
-			}
-		}); err != nil {
-			return nil, err
-		}
+		samples := buffer[:len(switches)]
+		s.host.SampleLinks(model, switches, samples)
 		for i, sample := range samples {
 			links.addSample(switches[i], sample)
 		}
 	}
-	var cluster *fenmarkv1.ClusterView
-	if err := s.host.InspectAtOnce(ctx, func(now time.Duration, core *replica.Replica) { cluster = core.DescribeCluster(now) }); err != nil {
+	cluster, err := s.describeClusterAtOnce(ctx)
+	if err != nil {
 		return nil, err
 	}
 	links.judgeCollectors(cluster)
@@ -141,8 +140,16 @@ func (l *linkSurvey) findSilent(sw grid.SwitchIndex) (index int, isFound bool) {
 }
 
 func (l *linkSurvey) isSilent(sw grid.SwitchIndex) bool {
-	_, isFound := l.findSilent(sw)
-	return isFound
+	if len(l.silent) == 0 {
+		return false
+	}
+	l.silentFlagsOnce.Do(func() {
+		l.silentFlags = make([]bool, len(l.model.Switches))
+		for _, controller := range l.silent {
+			l.silentFlags[controller.sw] = true
+		}
+	})
+	return l.silentFlags[sw]
 }
 
 // getSilence returns 0 for a controller that is not silent.

@@ -177,6 +177,9 @@ func (s feederSurveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, i
 		alarm.Text += ". That is the last known state: no controller reports the voltage"
 	}
 	alarm.NextAction = cmp.Or(reason.NextAction, advice.Advise("Wait a few seconds."))
+	if reason.NextAction == nil && !isRecent {
+		alarm.NextAction = advice.Advise("Open its feeder, or run `fenmark outages`, for the leader's cause.")
+	}
 	switch cause := reason.Cause; {
 	case cause == advice.CauseApproval:
 		alarm.Priority, alarm.Kind = high, "approval"

@@ -17,9 +17,14 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// deadTimeStep is the unit to which a ranking rounds each outage's duration up, so that it can reuse its plans
-// meanwhile.
-const deadTimeStep = time.Minute
+const (
+	// deadTimeStep is the unit to which a ranking rounds each outage's duration up, so that it can reuse its plans
+	// meanwhile.
+	deadTimeStep = time.Minute
+	// With more faults, a ranking gives every outage its full cold load. Few of those are repaired before that, and
+	// the steps of all of them would outdate its plans faster than it can search.
+	maxPromptFaultCount = 500
+)
 
 // repairFacts is what a ranking reads of one feeder.
 type repairFacts struct {
@@ -151,6 +156,9 @@ func (input *rankingInput) buildState(settings supervisor.Settings, now time.Tim
 		}
 		for _, dead := range facts.dead {
 			deadTime := now.Sub(time.UnixMilli(dead.outageStartMS)).Truncate(deadTimeStep) + deadTimeStep
+			if len(input.faults) > maxPromptFaultCount {
+				deadTime = settings.ColdLoad.Ramp
+			}
 			factor := settings.ColdLoad.GetFactor(deadTime + closeDelay)
 			if actual.ColdFactors[dead.index] = max(actual.ColdFactors[dead.index], factor); dead.needsLineTest {
 				actual.NeedsLineTest[dead.index] = true

@@ -30,6 +30,8 @@ type survey struct {
 	streamInterval time.Duration
 	health         *fenmarkv1.GetHealthResponse
 	alarms         alarmList
+	// answersDueAt holds feederSurvey.queryDueAt of each feeder that needs the leader's answers.
+	answersDueAt map[grid.FeederIndex]time.Time
 	// feeders and substations are by index. A substation in its normal state is nil.
 	feeders, substations []*fenmarkv1.AreaSummary
 	sources              []*fenmarkv1.GetSubstationResponse_Source // by index
@@ -74,6 +76,8 @@ func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 			result = buildSurvey(current, feeders, s.index.getAdvisor(input.links), input)
 		})
 		result.rankAlarms(input.ranking)
+		leading, _ := result.listQueriedFeeders(result.alarms.leading)
+		s.demand.setLeading(leading)
 		result.overview.Trend, result.health.HistoryGaps = trend, gaps
 		result.streamInterval = time.Duration(proto.Size(result.overview)) * time.Second / streamBytesPerSecond
 		if !input.cluster.Serving {
@@ -93,9 +97,27 @@ func (s *Service) getLinks(ctx context.Context) (*linkSurvey, error) {
 	return s.links.getValue(ctx, linkInterval, s.surveyLinks)
 }
 
+// describeCluster returns a view that is Serving only under a new proof.
 func (s *Service) describeCluster(ctx context.Context) (*fenmarkv1.ClusterView, error) {
+	ctx, cancel := detachContext(ctx) // A long survey must not use up the timeout.
+	defer cancel()
+	isProved, err := s.host.ProveView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := s.describeClusterAtOnce(ctx)
+	if err == nil && !isProved {
+		cluster.Serving = false
+	}
+	return cluster, err
+}
+
+func (s *Service) describeClusterAtOnce(ctx context.Context) (*fenmarkv1.ClusterView, error) {
+	ctx, cancel := detachContext(ctx)
+	defer cancel()
 	var cluster *fenmarkv1.ClusterView
-	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { cluster = core.DescribeCluster(now) }); err != nil {
+	describe := func(now time.Duration, core *replica.Replica) { cluster = core.DescribeCluster(now) }
+	if err := s.host.InspectAtOnce(ctx, describe); err != nil {
 		return nil, err
 	}
 	return cluster, nil
@@ -115,7 +137,7 @@ func buildSurvey(current *state.State, parts []*feederSurvey, advisor *advice.Ad
 	input.links = input.links.matchModel(current.Model)
 	model, cluster, links := current.Model, input.cluster, input.links
 	s := surveyor{current: current, surveyInput: input, advisor: advisor, parts: parts, survey: &survey{
-		model: model, takenAt: input.provedAt,
+		model: model, takenAt: input.provedAt, answersDueAt: map[grid.FeederIndex]time.Time{},
 		feeders:     make([]*fenmarkv1.AreaSummary, len(model.Feeders)),
 		substations: make([]*fenmarkv1.AreaSummary, len(model.Substations)),
 		overview: &fenmarkv1.Overview{
@@ -178,6 +200,9 @@ func (s surveyor) addFeeder(feeder grid.FeederIndex, part *feederSurvey) {
 	own := part.summary
 	if s.feeders[feeder] = own; part.isNormal {
 		return
+	}
+	if len(part.queriedSegments) > 0 {
+		s.answersDueAt[feeder] = part.queryDueAt
 	}
 	total := s.getSubstationSummary(getSubstation(s.model, feeder))
 	total.CustomersOut += own.CustomersOut

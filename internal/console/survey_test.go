@@ -257,7 +257,7 @@ func BenchmarkReadModels(b *testing.B) {
 		b.Run(fmt.Sprint("links/", feederCount), func(b *testing.B) {
 			samples, switches := make([]replica.LinkSample, len(model.Switches)), newFeederLayout(model).controllers
 			for b.Loop() {
-				core.SampleLinks(now, switches, samples)
+				core.SampleLinks(func() time.Duration { return now }, model, switches, samples)
 			}
 		})
 		entry := &statepb.Entry{}

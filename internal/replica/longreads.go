@@ -40,14 +40,13 @@ func (r *Replica) startRead(id uint64, request proto.Message) {
 	})
 }
 
-// AwaitViewAndTurn is AwaitView for a read that may take milliseconds, and that queries should not wait for.
-func (r *Replica) AwaitViewAndTurn(now time.Duration, serve func(now time.Duration)) {
-	r.AwaitView(now, func(time.Duration) {
-		r.reads.long = append(r.reads.long, longRead{advance: func(int) bool {
-			serve(r.now)
-			return true
-		}})
-	})
+// AwaitTurn has a later Flush call serve, for a read that may take milliseconds. It does not prove the view.
+func (r *Replica) AwaitTurn(now time.Duration, serve func(now time.Duration)) {
+	r.now = now
+	r.reads.long = append(r.reads.long, longRead{advance: func(int) bool {
+		serve(r.now)
+		return true
+	}})
 }
 
 // CancelRead ends the work on the long read with that request id, which then gets no Response.

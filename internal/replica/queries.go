@@ -18,8 +18,8 @@ const maxShortQueryRows = 2048
 
 // sharedView is what a QueryServer reads of its Replica.
 type sharedView struct {
-	// stateMutex guards what supervisor.GetSwitchStates reads, and the Replica's status, clockLag and stallDetector.
-	// The Replica holds it to change them, which no step of a leader does.
+	// stateMutex guards what supervisor.GetSwitchStates and SampleLinks read, and the Replica's status, clockLag
+	// and stallDetector. The Replica holds it to change them, which no step of a leader does.
 	stateMutex sync.RWMutex
 	// published changes under both mutexes. publishedMutex is held only to copy it, so no view check waits for a Flush.
 	publishedMutex sync.Mutex
@@ -84,7 +84,7 @@ func (q *QueryServer) CountRows(request *fenmarkv1.GetSwitchStatesRequest) int {
 // CanServe reports whether request is one for HandleQuery. The Replica takes the others. Any goroutine may call it.
 func (q *QueryServer) CanServe(request *fenmarkv1.GetSwitchStatesRequest) bool {
 	view := q.replica.shared.copyPublished()
-	return !view.HasOlderPeer && supervisor.CountSwitchRows(view.model, request) <= maxShortQueryRows
+	return !view.HasOlderPeer && (request == nil || supervisor.CountSwitchRows(view.model, request) <= maxShortQueryRows)
 }
 
 // ConfirmView returns the reply to a peer's request, if data is one and this replica can confirm it. Any goroutine may
@@ -109,6 +109,7 @@ func (q *QueryServer) HandleReply(now time.Duration, from int, data []byte) {
 }
 
 // HandleQuery takes a request for which CanServe holds. A later Flush returns its Response.
+// A nil request asks only for a proof of the view, and its Response has no Message.
 func (q *QueryServer) HandleQuery(now time.Duration, id uint64, request *fenmarkv1.GetSwitchStatesRequest) {
 	q.waiting, q.deadline = append(q.waiting, waitingQuery{id, request, q.checker.RequestRound(), now}), now
 }
@@ -198,10 +199,12 @@ func (q *QueryServer) answerQueries(now time.Duration, wall time.Time) (hasMore 
 
 func (q *QueryServer) answerFirst(now time.Duration) (rowCount int) {
 	r, response := q.replica, Response{ID: q.waiting[0].id}
-	states, refusal := r.supervisor.GetSwitchStates(now, r.status.AppliedTerm, q.waiting[0].request)
-	if response.Refusal = refusal; refusal == nil {
-		response.Message = states
+	if request := q.waiting[0].request; request != nil {
+		states, refusal := r.supervisor.GetSwitchStates(now, r.status.AppliedTerm, request)
+		if response.Refusal = refusal; refusal == nil {
+			response.Message, rowCount = states, len(states.Switches)
+		}
 	}
 	q.output.Responses, q.waiting = append(q.output.Responses, response), q.waiting[1:]
-	return len(states.GetSwitches())
+	return rowCount
 }

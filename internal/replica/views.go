@@ -122,8 +122,18 @@ type LinkSample struct {
 	HasBlockRecord bool
 }
 
-// SampleLinks fills samples with one for each of switches.
-func (r *Replica) SampleLinks(now time.Duration, switches []grid.SwitchIndex, samples []LinkSample) {
+// SampleLinks fills samples with one for each of switches, or with zero values if model is no longer in force. Any
+// goroutine may call it. It calls readClock once the statuses cannot change.
+func (r *Replica) SampleLinks(
+	readClock func() time.Duration, model *grid.Model, switches []grid.SwitchIndex, samples []LinkSample,
+) {
+	r.shared.stateMutex.RLock()
+	defer r.shared.stateMutex.RUnlock()
+	if r.Model() != model {
+		clear(samples)
+		return
+	}
+	now := readClock()
 	links := r.supervisor.Links
 	for i, sw := range switches {
 		uplinkAge, downlinkAge := r.supervisor.GetLinkAges(now, sw)

@@ -105,6 +105,8 @@ func TestFewFeedersAndEventPagesAreBuiltAtATime(t *testing.T) {
 					if err := s.beginEventPage(ctx, page); err != nil {
 						return nil, err
 					}
+				} else if err := s.beginFeeder(ctx); err != nil {
+					return nil, err
 				}
 				startedCount.Add(1)
 				<-finish

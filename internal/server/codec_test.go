@@ -10,7 +10,8 @@ import (
 )
 
 func TestCodecsEncodeIntoAPooledBuffer(t *testing.T) {
-	for _, codec := range []connect.Codec{binaryCodec{}, strictJSON("json"), &overviewJSON{strictJSON: "json"}} {
+	for _, codec := range []connect.Codec{binaryCodec{}, strictJSON("json"),
+		&overviewCodec{appendingCodec: strictJSON("json")}} {
 		appender, canAppend := codec.(interface {
 			MarshalAppend([]byte, any) ([]byte, error)
 		})

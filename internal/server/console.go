@@ -3,13 +3,14 @@ package server
 import (
 	"context"
 	"net/http"
-	"sync"
 
 	"connectrpc.com/connect"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/console"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 )
 
@@ -18,9 +19,13 @@ type requestKey struct{}
 
 func (s *Server) mountConsole() {
 	service := console.NewService(console.Host{
-		Inspect: s.Inspect, InspectAtOnce: s.InspectAtOnce, GetCaller: getCaller, ConvertRefusal: convertRefusal, ListAlarms: s.listAlarms, ListOutages: s.buildOutageLister(),
+		ProveView: s.proveView, InspectAtOnce: s.InspectAtOnce, GetCaller: getCaller,
+		ConvertRefusal: convertRefusal, ListAlarms: s.listAlarms, ListOutages: s.buildOutageLister(),
 		Settings: convertSettings(s.directory.Config.Settings), LimitWork: runWithBatchSlot, BeginEventPage: s.beginEventPage,
-		BeginList: s.beginList, InspectInTurn: s.InspectInTurn,
+		BeginList: s.beginList, InspectInTurn: s.InspectInTurn, BeginFeeder: s.beginFeeder,
+		SampleLinks: func(model *grid.Model, switches []grid.SwitchIndex, samples []replica.LinkSample) {
+			s.core.SampleLinks(s.readClock, model, switches, samples)
+		},
 		GetSettings: func(ctx context.Context) (*fenmarkv1.GetSettingsResponse, error) {
 			response, err := s.Call(ctx, getCaller(ctx), &fenmarkv1.GetSettingsRequest{})
 			settings, _ := response.(*fenmarkv1.GetSettingsResponse)
@@ -31,7 +36,7 @@ func (s *Server) mountConsole() {
 			return err
 		},
 	}, s.recorder)
-	path, handler := fenmarkv1connect.NewConsoleServiceHandler(service, handlerOptions, connect.WithCodec(&overviewJSON{strictJSON: "json"}),
+	path, handler := fenmarkv1connect.NewConsoleServiceHandler(service, handlerOptions, buildOverviewOptions(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.limitConsoleCalls)))
 	s.mountHandler(path, fenmarkv1.Role_ROLE_VIEWER, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), requestKey{}, request)))
@@ -58,29 +63,4 @@ func (s *Server) buildOutageLister() func(context.Context, int, *fenmarkv1.ListO
 		call.RequestHeader().Set("Authorization", ctx.Value(requestKey{}).(*http.Request).Header.Get("Authorization"))
 		return fenmarkv1connect.NewSupervisorServiceClient(peers[leader], "https://"+s.directory.Manifest().Replicas[leader].Endpoints.API).ListOutages(ctx, request)
 	}
-}
-
-// overviewJSON encodes an Overview once, however many streams send it.
-type overviewJSON struct {
-	strictJSON
-	mutex    sync.Mutex
-	overview *fenmarkv1.Overview
-	data     []byte
-}
-
-func (c *overviewJSON) MarshalAppend(buffer []byte, message any) ([]byte, error) {
-	overview, isOverview := message.(*fenmarkv1.Overview)
-	if !isOverview {
-		return c.strictJSON.MarshalAppend(buffer, message)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if overview != c.overview {
-		data, err := c.Marshal(overview)
-		if err != nil {
-			return nil, err
-		}
-		c.overview, c.data = overview, data
-	}
-	return append(buffer, c.data...), nil
 }

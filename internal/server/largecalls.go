@@ -80,24 +80,24 @@ func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Mes
 	return s.Call(ctx, caller, request)
 }
 
-// limitConsoleCalls refuses an oversize request, and gives a slot to each report and each view of a feeder.
+// limitConsoleCalls refuses an oversize request, and gives a slot to each report.
 func (s *Server) limitConsoleCalls(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, call connect.AnyRequest) (connect.AnyResponse, error) {
 		if size := proto.Size(call.Any().(proto.Message)); size > maxConsoleRequestBytes {
 			return nil, convertRefusal(supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "the request has %d bytes in protobuf; expected at most %d", size, maxConsoleRequestBytes))
 		}
-		var err error
-		switch call.Any().(type) {
-		case *fenmarkv1.GetReportRequest:
-			err = s.beginLargeAnswer(ctx, s.admission.historyAnswers)
-		case *fenmarkv1.GetFeederRequest:
-			err = s.beginAnswer(ctx, s.admission.feederAnswers)
-		}
-		if err != nil {
-			return nil, err
+		if _, isReport := call.Any().(*fenmarkv1.GetReportRequest); isReport {
+			if err := s.beginLargeAnswer(ctx, s.admission.historyAnswers); err != nil {
+				return nil, err
+			}
 		}
 		return next(ctx, call)
 	}
+}
+
+// beginFeeder implements console.Host.BeginFeeder.
+func (s *Server) beginFeeder(ctx context.Context) error {
+	return s.beginAnswer(ctx, s.admission.feederAnswers)
 }
 
 // beginEventPage implements console.Host.BeginEventPage.

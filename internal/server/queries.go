@@ -31,6 +31,23 @@ func (l queryLoop) signalFlush() {
 	}
 }
 
+// proveView implements console.Host.ProveView.
+func (s *Server) proveView(ctx context.Context) (bool, error) {
+	if !s.queries.CanServe(nil) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		var isServing bool
+		err := s.Inspect(ctx, func(now time.Duration, core *replica.Replica) {
+			isServing = core.DescribeCluster(now).Serving
+		})
+		return err == nil && isServing, err
+	}
+	_, err := s.awaitResponse(ctx, s.queries.tasks, func(now time.Duration, id uint64) {
+		s.queries.HandleQuery(now, id, nil)
+	})
+	return err == nil, nil
+}
+
 // takeViewCheck implements peernet.Transport.Intercept.
 func (s *Server) takeViewCheck(message peernet.Message) (isTaken bool) {
 	isTaken, isReply := replica.IsViewCheck(message.Data)

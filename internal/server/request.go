@@ -61,9 +61,9 @@ func (s *Server) Inspect(ctx context.Context, read func(now time.Duration, core 
 	return s.inspectAfter(ctx, (*replica.Replica).AwaitView, read)
 }
 
-// InspectInTurn is Inspect for a read that may take milliseconds.
+// InspectInTurn is InspectAtOnce for a read that may take milliseconds.
 func (s *Server) InspectInTurn(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error {
-	return s.inspectAfter(ctx, (*replica.Replica).AwaitViewAndTurn, read)
+	return s.inspectAfter(ctx, (*replica.Replica).AwaitTurn, read)
 }
 
 func (s *Server) inspectAfter(

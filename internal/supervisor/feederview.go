@@ -187,7 +187,7 @@ func (s *Supervisor) describeLoadings(now time.Duration, feeders []grid.FeederIn
 		return loadings
 	}
 	for _, source := range sources {
-		loads, err := s.projectLoads(now, source)
+		loads, err := s.projectLoads(now, source, feeders)
 		if err != nil {
 			continue // The reserved load stays unknown.
 		}

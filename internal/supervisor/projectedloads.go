@@ -8,9 +8,9 @@ import (
 	"fenmark.example/fenmark/internal/powerflow"
 )
 
-// projectionLifetime is how long a view reuses the load flow of a source whose feeders have not changed. The forecast's
-// steps, cold load and load that a tie has brought from another source change without that.
-const projectionLifetime = 2 * time.Second
+// projectionLifetime is how long a view reuses the load flow of a source, while the feeders that it shows have not
+// changed. The forecast's steps, cold load, the source's voltage and load behind a tie change without that.
+const projectionLifetime = 4 * time.Second
 
 // projectedLoads is a result of Leader.ProjectLoads, as of a sequence number of the tracker.
 type projectedLoads struct {
@@ -20,11 +20,13 @@ type projectedLoads struct {
 	err       error
 }
 
-// projectLoads is Leader.ProjectLoads for a view, of which each console asks for several a second.
-func (s *Supervisor) projectLoads(now time.Duration, source grid.SourceIndex) ([]powerflow.FeederLoad, error) {
+// projectLoads is Leader.ProjectLoads for a view of shownFeeders, of which each console asks for several a second.
+func (s *Supervisor) projectLoads(
+	now time.Duration, source grid.SourceIndex, shownFeeders []grid.FeederIndex,
+) ([]powerflow.FeederLoad, error) {
 	cached, feeders := s.projections[source], s.Committed.Model.Sources[source].Feeders
 	hasChanged := func(feeder grid.FeederIndex) bool { return s.tracker.HasChanged(feeder, cached.sequence) }
-	if now >= cached.expiresAt || slices.ContainsFunc(feeders, hasChanged) {
+	if now >= cached.expiresAt || slices.ContainsFunc(shownFeeders, hasChanged) {
 		loads, err := s.Leader.ProjectLoads(source)
 		cached = projectedLoads{s.tracker.GetSequence(), now + projectionLifetime, slices.Clone(loads), err}
 		s.projections[source] = cached

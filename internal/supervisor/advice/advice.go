@@ -47,11 +47,12 @@ type Advisor struct {
 	isUnheard func(grid.SwitchIndex) bool
 
 	// These caches keep the cost of explaining every dead segment linear.
-	restoringPlans map[grid.SegmentIndex]*statepb.Plan
-	faults         map[grid.SegmentIndex][]grid.SegmentIndex
-	joinReasons    map[grid.SegmentIndex]*Reason
-	regionReasons  map[grid.SegmentIndex]*Reason
-	closeConflicts map[grid.SourceIndex]map[grid.SwitchIndex]error
+	restoringPlans    map[grid.SegmentIndex]*statepb.Plan
+	faults            map[grid.SegmentIndex][]grid.SegmentIndex
+	joinReasons       map[grid.SegmentIndex]*Reason
+	regions           map[grid.SegmentIndex]*region
+	lostSourceReasons map[grid.SwitchIndex]*Reason
+	closeConflicts    map[grid.SourceIndex]map[grid.SwitchIndex]error
 	// utilityPickups, unless it is nil, caches listUtilityPickups.
 	utilityPickups []grid.SwitchIndex
 	sourceDigests  map[grid.SourceIndex]uint64
@@ -66,7 +67,8 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 	return &Advisor{
 		Supply:  supply.NewView(current, walker, isSilent),
 		current: current, model: current.Model, walker: walker, isSilent: isSilent, faults: map[grid.SegmentIndex][]grid.SegmentIndex{},
-		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{}, regionReasons: map[grid.SegmentIndex]*Reason{},
+		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{},
+		regions: map[grid.SegmentIndex]*region{}, lostSourceReasons: map[grid.SwitchIndex]*Reason{},
 		closeConflicts: map[grid.SourceIndex]map[grid.SwitchIndex]error{}, sourceDigests: map[grid.SourceIndex]uint64{},
 		isInLargeRegion: map[grid.SegmentIndex]bool{},
 	}
@@ -105,6 +107,8 @@ type Reason struct {
 	NeedsLeader bool
 	// NeedsAdmission means that only the leader's NextAction can advise the close by hand that the log allows.
 	NeedsAdmission bool
+	// ReadsOtherFeeders means that the Reason rests on a search for a supply that left the feeder.
+	ReadsOtherFeeders bool
 
 	// blockedSupplies lead to a supply, and automation cannot close them.
 	blockedSupplies []grid.SwitchIndex

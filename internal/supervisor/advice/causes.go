@@ -45,22 +45,23 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 	}
 	restoring := a.FindRestoringPlan(segment)
 	var reason Reason
-	switch {
+	switch lost := a.explainLostSource(segment); {
 	case restoring.GetState() == statepb.PlanState_PLAN_STATE_PROPOSED:
 		return Reason{Cause: CauseApproval, Detail: fmt.Sprintf("plan %d waits for approval", restoring.Id), NextAction: AdviseApproval(restoring)}
 	case restoring != nil:
 		reason = Reason{
 			Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is restoring supply", restoring.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring]), NeedsLeader: true,
 		}
-	case a.explainLostSource(segment) != nil:
-		return *a.explainLostSource(segment)
+	case lost != nil:
+		return *lost
 	case a.findJoinObstacle(segment) != nil:
 		return *a.findJoinObstacle(segment)
 	default:
 		reason = *a.explainRegion(segment)
 	}
 	if a.current.Policy().ClosingStopped && (reason.Cause == "" || restoring.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION) {
-		return Reason{Cause: CauseStopped, Detail: "automatic closing is stopped", NextAction: AdviseResumption(), RejectedTies: reason.RejectedTies}
+		return Reason{Cause: CauseStopped, Detail: "automatic closing is stopped", NextAction: AdviseResumption(),
+			RejectedTies: reason.RejectedTies, ReadsOtherFeeders: reason.ReadsOtherFeeders}
 	}
 	return reason
 }
@@ -221,7 +222,11 @@ func (a *Advisor) findJoinObstacle(segment grid.SegmentIndex) *Reason {
 // explainJoin returns the Reason of the segments that sw, which no plan can open, joins to barrier.
 func (a *Advisor) explainJoin(barrier grid.SegmentIndex, sw grid.SwitchIndex) *Reason {
 	reason := &Reason{Cause: plan.CauseInseparable, Faults: a.selectFaulted(barrier)}
-	if !a.model.Switches[sw].Remote && !a.hasSupplyBeyond(barrier, sw) {
+	hasSupply := a.model.Switches[sw].Remote
+	if !hasSupply {
+		hasSupply, reason.ReadsOtherFeeders = a.hasSupplyBeyond(barrier, sw)
+	}
+	if !hasSupply {
 		reason.HasNoOtherSupply, reason.NextAction = true, a.findOwnObstacle(barrier).NextAction
 		reason.Detail = fmt.Sprintf("joined to %s, and no other supply can reach it", a.nameBarrier(barrier))
 		return reason
@@ -234,13 +239,18 @@ func (a *Advisor) explainJoin(barrier grid.SegmentIndex, sw grid.SwitchIndex) *R
 }
 
 // hasSupplyBeyond reports that switching could join the far side of sw to a live segment, past nothing that must stay
-// dead.
-func (a *Advisor) hasSupplyBeyond(barrier grid.SegmentIndex, sw grid.SwitchIndex) (hasSupply bool) {
+// dead. Past plan.MaxJoinedSegments on other feeders, it assumes so.
+func (a *Advisor) hasSupplyBeyond(barrier grid.SegmentIndex, sw grid.SwitchIndex) (hasSupply, readsOtherFeeders bool) {
+	foreignCount := 0
 	a.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		hasSupply = hasSupply || other != sw && !a.current.IsDead(far)
-		return other != sw && !hasSupply && !a.mustStayDead(far)
+		hasSupply = hasSupply || other != sw && !a.current.IsDead(far) || foreignCount > plan.MaxJoinedSegments
+		isCrossed := other != sw && !hasSupply && !a.mustStayDead(far)
+		if isCrossed && a.model.Segments[far].Feeder != a.model.Segments[barrier].Feeder {
+			foreignCount++
+		}
+		return isCrossed
 	}, a.model.Switches[sw].Across(barrier))
-	return hasSupply
+	return hasSupply, foreignCount > 0
 }
 
 // nameBarrier names a dead segment through which no supply may pass.

@@ -38,18 +38,57 @@ type regionBoundary struct {
 	rejectedTies []string
 }
 
+// region is a result of findRegion, in ascending order. reason and feeders are nil until they are needed.
+type region struct {
+	segments []grid.SegmentIndex
+	isWhole  bool
+	reason   *Reason
+	feeders  []grid.FeederIndex
+}
+
+func (a *Advisor) getRegion(segment grid.SegmentIndex) *region {
+	found := a.regions[segment]
+	if found == nil {
+		found = &region{}
+		found.segments, found.isWhole = a.findRegion(segment)
+		slices.Sort(found.segments) // The answer must not depend on the segment that is asked about first.
+		for _, member := range found.segments {
+			a.regions[member] = found
+		}
+	}
+	return found
+}
+
 // explainRegion returns the Reason that a restorable segment shares with all that switching could join to it.
 func (a *Advisor) explainRegion(segment grid.SegmentIndex) *Reason {
-	if reason := a.regionReasons[segment]; reason != nil {
-		return reason
+	found := a.getRegion(segment)
+	if found.reason == nil {
+		found.reason = a.explainBoundary(a.findBoundary(found.segments, found.isWhole))
 	}
-	region, isWhole := a.findRegion(segment)
-	slices.Sort(region) // The answer must not depend on the segment that is asked about first.
-	reason := a.explainBoundary(a.findBoundary(region, isWhole))
-	for _, member := range region {
-		a.regionReasons[member] = reason
+	return found.reason
+}
+
+// ListRegionFeeders returns the feeders of each region that extends across one of ties. Their segments share a Reason.
+func (a *Advisor) ListRegionFeeders(ties []grid.SwitchIndex) (feeders []grid.FeederIndex) {
+	for _, tie := range ties {
+		from, to := a.model.Switches[tie].Segments[grid.From], a.model.Switches[tie].Segments[grid.To]
+		if !a.current.IsDead(from) || !a.current.IsDead(to) || a.findCloseObstacle(tie) != nil ||
+			!a.isRestorable(from) || !a.isRestorable(to) {
+			continue
+		}
+		if found := a.getRegion(from); a.regions[to] == found {
+			if found.feeders == nil {
+				for _, member := range found.segments {
+					found.feeders = append(found.feeders, a.model.Segments[member].Feeder)
+				}
+				slices.Sort(found.feeders)
+				found.feeders = slices.Compact(found.feeders)
+			}
+			feeders = append(feeders, found.feeders...)
+		}
 	}
-	return reason
+	slices.Sort(feeders)
+	return slices.Compact(feeders)
 }
 
 // findRegion returns the restorable segments that switching could join to segment. Past plan.MaxJoinedSegments it
@@ -157,6 +196,7 @@ func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 		for _, barrier := range boundary.barriers {
 			obstacle := cmp.Or(a.findOwnObstacle(barrier), a.findJoinObstacle(barrier))
 			names, reason.NextAction = append(names, a.nameBarrier(barrier)), cmp.Or(reason.NextAction, obstacle.NextAction)
+			reason.ReadsOtherFeeders = reason.ReadsOtherFeeders || obstacle.ReadsOtherFeeders
 			reason.Faults = slices.Concat(reason.Faults, a.selectFaulted(barrier), obstacle.Faults)
 		}
 		reason.Cause, reason.Detail = plan.CauseNoPath, "cut off from every supply by "+wording.JoinNames(names)

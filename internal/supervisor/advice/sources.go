@@ -47,14 +47,17 @@ func (a *Advisor) explainLostSource(segment grid.SegmentIndex) *Reason {
 	if path == nil {
 		return nil
 	}
-	source := a.model.Feeders[a.model.Switches[path[len(path)-1]].Heads].Source
-	if !a.current.IsSourceLost(source) || !a.current.IsDead(a.getHead(path[len(path)-1])) {
+	breaker := path[len(path)-1]
+	source := a.model.Feeders[a.model.Switches[breaker].Heads].Source
+	if !a.current.IsSourceLost(source) || !a.current.IsDead(a.getHead(breaker)) {
 		return nil
 	}
-	reason := &Reason{Cause: CauseSourceLost, Detail: a.describeLoss(a.model.Sources[source].Segment)}
-	detail, action := a.explainClosedBreaker(path[len(path)-1])
-	reason.Detail, reason.NextAction = reason.Detail+", and "+detail, action
-	return reason
+	if a.lostSourceReasons[breaker] == nil {
+		detail, action := a.explainClosedBreaker(breaker)
+		detail = a.describeLoss(a.model.Sources[source].Segment) + ", and " + detail
+		a.lostSourceReasons[breaker] = &Reason{Cause: CauseSourceLost, Detail: detail, NextAction: action}
+	}
+	return a.lostSourceReasons[breaker]
 }
 
 // getHead returns the first segment behind breaker.

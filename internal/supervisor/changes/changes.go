@@ -14,6 +14,8 @@ type Tracker struct {
 	// at the last change of the policy.
 	sequence, allChangedAt uint64
 	changedAt              []uint64
+	// limitsChangedAt replaces allChangedAt for a change of only the forecast and the allowances.
+	limitsChangedAt uint64
 }
 
 // NewTracker returns the Tracker of current, at sequence number 0.
@@ -26,15 +28,27 @@ func (t *Tracker) GetSequence() uint64 { return t.sequence }
 
 // HasChanged reports that an entry after the one with that sequence number has touched feeder.
 func (t *Tracker) HasChanged(feeder grid.FeederIndex, sequence uint64) bool {
+	return t.limitsChangedAt > sequence || t.HasChangedBesidesLimits(feeder, sequence)
+}
+
+// HasChangedBesidesLimits is HasChanged for a view that reads neither the forecast nor the allowances.
+func (t *Tracker) HasChangedBesidesLimits(feeder grid.FeederIndex, sequence uint64) bool {
 	return max(t.changedAt[feeder], t.allChangedAt) > sequence
 }
 
 // NoteEntry must precede the State's Apply of entry. A record touches the feeders of the elements that it names, and of
 // those that the record which it replaces names. A switch belongs to the feeders on both sides.
 func (t *Tracker) NoteEntry(entry *statepb.Entry) {
-	if t.sequence++; entry.Policy != nil && encodePolicy(entry.Policy) != encodePolicy(t.current.Policy()) {
-		t.allChangedAt = t.sequence
-		return
+	if t.sequence++; entry.Policy != nil {
+		limits, rest := encodePolicy(entry.Policy)
+		previousLimits, previousRest := encodePolicy(t.current.Policy())
+		if rest != previousRest {
+			t.allChangedAt = t.sequence
+			return
+		}
+		if limits != previousLimits {
+			t.limitsChangedAt = t.sequence
+		}
 	}
 	for _, record := range entry.Switches {
 		t.noteSwitch(record.Index)
@@ -71,12 +85,18 @@ func (t *Tracker) NoteEntry(entry *statepb.Entry) {
 }
 
 // encodePolicy omits the fields that the leader changes by itself in a storm, and that no advice reads.
-func encodePolicy(policy *statepb.Policy) string {
-	stripped := policy.CloneVT()
-	stripped.Witnesses, stripped.PreviousWitnesses, stripped.SlowestController = nil, nil, nil
-	stripped.GrantVersion, stripped.ConfirmedScale = 0, 0
-	data, _ := stripped.MarshalVT() // It cannot fail.
-	return string(data)
+// limits covers the forecast and the allowances.
+func encodePolicy(policy *statepb.Policy) (limits, rest string) {
+	p := policy.CloneVT()
+	p.Witnesses, p.PreviousWitnesses, p.SlowestController = nil, nil, nil
+	p.GrantVersion, p.ConfirmedScale = 0, 0
+	limitData, _ := (&statepb.Policy{ // It cannot fail.
+		Allowances: p.Allowances, Forecast: p.Forecast, ForecastWallMs: p.ForecastWallMs,
+		ForecastAnchor: p.ForecastAnchor, ForecastMissedMs: p.ForecastMissedMs,
+	}).MarshalVT()
+	p.Allowances, p.Forecast, p.ForecastWallMs, p.ForecastAnchor, p.ForecastMissedMs = nil, nil, 0, nil, 0
+	data, _ := p.MarshalVT()
+	return string(limitData), string(data)
 }
 
 func (t *Tracker) noteFeeder(feeder grid.FeederIndex) { t.changedAt[feeder] = t.sequence }

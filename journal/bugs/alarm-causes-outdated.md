@@ -1,0 +1,19 @@
+# Alarms gave outdated causes, or none
+
+**Found by** a tester (a model), on real processes.
+
+**How it showed.** 30 s after an allowance was cleared, 84 of 100 alarms still advised clearing it, while `ListOutages` gave `limit` for all. With 1,000 open faults, a first `ListAlarms` said of 370 that their cause was not yet known.
+
+**Cause.** Each refresh asked the leader about 16 feeders, and an alarm used the other answers at any age.
+
+**Fix.** An alarm uses an answer for 4.5 s, and its feeder's survey expires then. After that it gives the log's reason, or points to the feeder and to `fenmark outages`.
+The leader cannot explain every outage of a storm that often, so the console notes the feeders in demand: those of the overview, and of the pages and feeders requested in the last 3 s.
+A refresh renews those, 16 to a request, for up to a second. `ListAlarms` and `GetOverview` wait up to 2 s for the answers that their alarms lack.
+
+**Cost.** The leader explains up to 512 feeders a refresh for each replica with readers, within the fifth of a turn that lists may take. The rotation through the other feeders drops from 16 to as few as 4 a refresh.
+A whole list of thousands of alarms has the leader's cause for only some.
+
+**Still so.** The ranking of repairs uses the last answer at any age, to know which segments need a line test or wait for an order's reservation. Without it, the ranking would assume that none does.
+The leader itself reuses an explanation for 5 s, unless the area is planned again.
+
+**Tests.** `TestAlarmOmitsAnOldAnswerOfTheLeader` and `TestLeaderIsAskedAboutEveryFeederInDemandAndFewOthers`.
