@@ -131,7 +131,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 			reason.NextAction
 	}
 	if record.Dead {
-		reason := s.explainSegment(now, advisor, index)
+		reason := s.explainSegment(s.buildExplainer(now), advisor, index)
 		described.DeadSinceUnixMs, described.NextAction = state.GetInterruptionStartMS(record), reason.NextAction
 		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
 		described.FaultSegments = advisor.ListIDs(advisor.FindFault(index))

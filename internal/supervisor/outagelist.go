@@ -29,7 +29,7 @@ func (m meteredAdmission) CheckManualClose(sw grid.SwitchIndex, assumedClosed, a
 	return m.Admission.CheckManualClose(sw, assumedClosed, assumedOpen)
 }
 
-// OutageQuery is a ListOutagesRequest with the progress of AdvanceOutages, which describes one feeder at a time.
+// OutageQuery is a ListOutagesRequest with the progress of AdvanceOutages, which describes a few feeders at a time.
 // It then describes again those that the log has changed meanwhile, so each row is as of Response.Version or later.
 type OutageQuery struct {
 	Request *fenmarkv1.ListOutagesRequest
@@ -56,6 +56,8 @@ type feederOutages struct {
 	sequence  uint64
 	rows      []outageRow
 	incidents []*fenmarkv1.LateralIncident
+	// cost is that of describing it, without the planner's and admission's.
+	cost int
 }
 
 type outageRow struct {
@@ -86,13 +88,17 @@ func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, maxCo
 			return true
 		}
 	}
-	for pageSize := int(query.Request.PageSize); len(query.parts) < query.feederCount &&
-		query.rowCount < cmp.Or(pageSize, math.MaxInt); {
+	pageSize := cmp.Or(int(query.Request.PageSize), math.MaxInt)
+	for len(query.parts) < query.feederCount && query.rowCount < pageSize {
 		if s.ReadCost >= maxCost {
 			return false
 		}
-		part := s.describeFeederOutages(now, advisor, query, query.getFeeder(len(query.parts)))
-		query.parts, query.rowCount = append(query.parts, part), query.rowCount+len(part.rows)+len(part.incidents)
+		for _, part := range s.describeOutageBatch(now, advisor, query, s.selectOutageBatch(query, pageSize, maxCost)) {
+			if query.rowCount < pageSize {
+				query.parts = append(query.parts, part)
+				query.rowCount += len(part.rows) + len(part.incidents)
+			}
+		}
 	}
 	if query.Response == nil {
 		query.Response = &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
@@ -103,7 +109,8 @@ func (s *Supervisor) AdvanceOutages(now time.Duration, query *OutageQuery, maxCo
 			if s.ReadCost >= maxCost {
 				return false
 			}
-			*part = s.describeFeederOutages(now, advisor, query, part.feeder)
+			*part = s.describeFeederOutages(now, s.buildExplainer(query.startedAt), advisor, query, part.feeder)
+			s.ReadCost += part.cost
 		}
 	}
 	if len(query.parts) < query.feederCount {
@@ -148,25 +155,25 @@ func (q *OutageQuery) getFeeder(index int) grid.FeederIndex {
 	return q.firstFeeder + grid.FeederIndex(index)
 }
 
+// describeFeederOutages changes nothing itself, so a worker may call it.
 func (s *Supervisor) describeFeederOutages(
-	now time.Duration, advisor *advice.Advisor, query *OutageQuery, feeder grid.FeederIndex,
+	now time.Duration, explain explainer, advisor *advice.Advisor, query *OutageQuery, feeder grid.FeederIndex,
 ) feederOutages {
 	draft, part := s.Leader.Draft(), feederOutages{feeder: feeder, sequence: s.tracker.GetSequence()}
 	segments := query.selected[feeder]
 	if query.selected == nil {
 		segments = append(advisor.SelectSegments(draft.IsDead, feeder), advisor.Supply.ListPossiblyDead(feeder)...)
 		part.incidents = advisor.ListLateralIncidents(feeder)
-		s.ReadCost += len(draft.Model.Feeders[feeder].Segments)/segmentsPerCost + rowsPerOutage*len(part.incidents)
+		part.cost += len(draft.Model.Feeders[feeder].Segments)/segmentsPerCost + rowsPerOutage*len(part.incidents)
 	}
-	slices.Sort(segments)
-	for _, segment := range slices.Compact(slices.Clone(segments)) {
-		if s.ReadCost++; draft.IsDead(segment) {
-			part.rows = append(part.rows, outageRow{int(segment), s.describeOutage(now, query.startedAt, advisor, segment)})
-			s.ReadCost += rowsPerOutage
+	for _, segment := range slices.Compact(slices.Sorted(slices.Values(segments))) {
+		if part.cost++; draft.IsDead(segment) {
+			part.rows = append(part.rows, outageRow{int(segment), s.describeOutage(now, explain, advisor, segment)})
+			part.cost += rowsPerOutage
 		} else if advisor.Supply.GetSupply(segment).Supply == supply.Unknown {
 			order := len(draft.Model.Segments) + int(segment)
 			part.rows = append(part.rows, outageRow{order, describePossibleOutage(draft.Model, advisor, segment)})
-			s.ReadCost += possibleOutageCost
+			part.cost += possibleOutageCost
 		}
 	}
 	return part

@@ -6,12 +6,18 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/supply"
 )
 
 func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
-	advisor := advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
+	return s.newWorkerAdvisor(now, current, 0)
+}
+
+// newWorkerAdvisor uses the tools of the worker with that index.
+func (s *Supervisor) newWorkerAdvisor(now time.Duration, current *state.State, worker int) *advice.Advisor {
+	advisor := advice.New(current, s.tools[worker].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
 	// Silence counts from this replica's start, and a controller that it has never heard has shown it no voltage.
 	advisor.SetUnheard(func(sw grid.SwitchIndex) bool { return !s.Links.Link(sw).IsHeard() })
 	advisor.IsRevoked = s.config.IsRevoked
@@ -35,24 +41,38 @@ func (s *Supervisor) isSilent(now time.Duration, sw grid.SwitchIndex) bool {
 	return advice.IsSilent(uplinkAge, downlinkAge, s.GetHeartbeat(sw))
 }
 
-// explainSegment returns why a dead segment is dead. On a follower, Cause may be empty.
-// It reuses the planner's explanation if that was valid at the time validAt.
-func (s *Supervisor) explainSegment(validAt time.Duration, advisor *advice.Advisor, segment grid.SegmentIndex) advice.Reason {
-	reason := advisor.ExplainSegment(segment)
-	if reason.NeedsLeader && s.Leader != nil && s.Leader.Draft().IsDead(segment) {
+// explainer returns the planner's reason for a dead segment.
+type explainer func(grid.SegmentIndex) plan.Reason
+
+// buildExplainer returns one that reuses the planner's explanation if that was valid at the time validAt.
+func (s *Supervisor) buildExplainer(validAt time.Duration) explainer {
+	return func(segment grid.SegmentIndex) plan.Reason {
 		planned, isCached := s.Leader.FindExplanation(segment, validAt)
 		if !isCached {
 			planned = s.Leader.Explain(segment)
 			s.ReadCost += explanationCost
 		}
-		reason = advisor.CompleteReason(segment, reason, planned)
+		return planned
+	}
+}
+
+// explainSegment returns why a dead segment is dead. On a follower, Cause may be empty.
+func (s *Supervisor) explainSegment(
+	explain explainer, advisor *advice.Advisor, segment grid.SegmentIndex,
+) advice.Reason {
+	reason := advisor.ExplainSegment(segment)
+	if reason.NeedsLeader && s.Leader != nil && s.Leader.Draft().IsDead(segment) {
+		reason = advisor.CompleteReason(segment, reason, explain(segment))
 	}
 	return advisor.AddPossibleFault(segment, reason)
 }
 
-func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.Advisor, index grid.SegmentIndex) *fenmarkv1.DeadSegment {
+func (s *Supervisor) describeOutage(
+	now time.Duration, explain explainer, advisor *advice.Advisor, index grid.SegmentIndex,
+) *fenmarkv1.DeadSegment {
 	draft := s.Leader.Draft()
-	segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(validAt, advisor, index)
+	segment, record := &draft.Model.Segments[index], draft.Segment(index)
+	reason := s.explainSegment(explain, advisor, index)
 	return &fenmarkv1.DeadSegment{
 		Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
 		DeadSinceUnixMs: state.GetInterruptionStartMS(record), Incident: state.GetIncident(record), Held: record.Held,

@@ -21,6 +21,9 @@ const (
 	startTimeout = 2 * time.Minute
 	callTimeout  = 5 * time.Second
 	pageSize     = 200
+	// A whole list has the pages of `fenmark outages`.
+	wholeListPageSize = 2000
+	wholeListTimeout  = time.Minute
 	// settlingTime lets a new leader review the open outages before the first read.
 	settlingTime = 3 * time.Second
 )
@@ -89,6 +92,7 @@ func measureCluster(preparedPath, program string) {
 	c.runLoad()
 	printUse()
 	fmt.Println(c.provisionalCount, "pages of repairs were provisional")
+	c.timeCall("all pages of outages", wholeListTimeout, c.readAllOutages)
 	if *emptiesReplica {
 		follower := (c.waitUntilServing("", 0) + 1) % replicaCount
 		c.stopReplica(follower)
@@ -125,6 +129,15 @@ func (c *runningCluster) readRepairs(ctx context.Context) error {
 		c.provisionalCount++
 	}
 	return err
+}
+
+func (c *runningCluster) readAllOutages(ctx context.Context) error {
+	for request := (&fenmarkv1.ListOutagesRequest{PageSize: wholeListPageSize}); ; {
+		page, err := c.api.ListOutages(ctx, request)
+		if request.PageToken = page.GetNextPageToken(); request.PageToken == "" {
+			return err
+		}
+	}
 }
 
 // drawFeeder returns the id of a feeder that prepareCluster has written.

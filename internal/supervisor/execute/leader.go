@@ -214,6 +214,11 @@ func (l *Leader) NextDeadline() time.Duration {
 // Explain returns why a dead segment is dead.
 func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason { return l.restorer.Explain(segment) }
 
+// ExplainAreas is restore.Restorer.ExplainAreas.
+func (l *Leader) ExplainAreas(segments []grid.SegmentIndex) int {
+	return l.restorer.ExplainAreas(segments)
+}
+
 // FindExplanation is restore.Restorer.FindExplanation.
 func (l *Leader) FindExplanation(segment grid.SegmentIndex, validAt time.Duration) (plan.Reason, bool) {
 	return l.restorer.FindExplanation(segment, validAt)

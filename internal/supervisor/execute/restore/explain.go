@@ -75,8 +75,38 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 	if reason, isCached := r.FindExplanation(segment, r.Now); isCached {
 		return reason
 	}
+	r.ExplainAreas([]grid.SegmentIndex{segment})
+	return r.explanations[segment].reason
+}
+
+// ExplainAreas renews, on workers, the results of Explain for the areas of dead segments, and returns their number.
+func (r *Restorer) ExplainAreas(segments []grid.SegmentIndex) (areaCount int) {
+	var areas [][]grid.SegmentIndex
+	isCovered := map[grid.SegmentIndex]bool{}
+	for _, segment := range segments {
+		if !isCovered[segment] {
+			areas = append(areas, r.findArea([]grid.SegmentIndex{segment}))
+			for _, member := range areas[len(areas)-1] {
+				isCovered[member] = true
+			}
+		}
+	}
 	r.refreshReservations()
-	v := r.newPlanView(r.findArea([]grid.SegmentIndex{segment}))
+	reasons := make([][]plan.Reason, len(areas))
+	r.RunOnWorkers(len(areas), func(own *term.Term, task int) {
+		reasons[task] = r.copyWithTerm(own).explainArea(areas[task])
+	})
+	for task, area := range areas {
+		for index, member := range area {
+			r.explanations[member] = explanation{reasons[task][index], r.Now + term.TransferInterval}
+		}
+	}
+	return len(areas)
+}
+
+// explainArea returns the reason of each segment of area. It changes nothing, so a worker may call it.
+func (r *Restorer) explainArea(area []grid.SegmentIndex) (explained []plan.Reason) {
+	v := r.newPlanView(area)
 	v.allowsApproval, v.avoidsStuck = true, true
 	v.isolateFaults()
 	reasons := map[grid.SegmentIndex]plan.Reason{}
@@ -103,9 +133,9 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 		if marked, isBlamed := blamed[member]; isBlamed && reason.Cause != causeStopped {
 			reason = marked
 		}
-		r.explanations[member] = explanation{reason, r.Now + term.TransferInterval}
+		explained = append(explained, reason)
 	}
-	return r.explanations[segment].reason
+	return explained
 }
 
 // FindExplanation returns the cached result of Explain, unless it had expired by the time validAt or the segment's area has changed.
