@@ -1,7 +1,6 @@
 package restore_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func setAllowance(f *leadertest.Fixture, source string, kw float64) {
@@ -188,10 +186,79 @@ func TestUtilityAllowanceServesSegmentsOfAllAreasByPriority(t *testing.T) {
 	setAllowance(f, "", 1100)
 	f.SetClosingStopped(false)
 	f.AdvanceTime(pickupTime)
-	knownbug.ExpectFailure(t, "allowance-serves-low-priority-first", func() error {
-		if f.GetSegment("b1").Dead && !f.GetSegment("a2").Dead {
-			return errors.New("a2 of priority 1 has supply, while b1 of priority 9 waits")
+	f.ExpectDead("a2 a3 a4 c1")
+}
+
+func TestAllowanceOfASourceServesSegmentsOfAllAreasByPriority(t *testing.T) {
+	const feederCount = 60 // Their segments are too many to be planned jointly.
+	f := leadertest.StartFixture(t, removeTies, addRankedFeeders(feederCount, "b0"))
+	cycleSources(f, "b")
+	setAllowance(f, "b", 20*feederCount)
+	f.SetClosingStopped(false)
+	f.AdvanceTime(pickupTime)
+	expectCriticalLoadLive(f, feederCount)
+}
+
+func TestUtilityAllowanceServesSmallCriticalLoadsOfLaterRounds(t *testing.T) {
+	const feederCount = 60
+	f := leadertest.StartFixture(t, removeTies, addRankedFeeders(feederCount, "b0"), func(network *grid.Network) {
+		for index := range 9000 { // These fill the first round.
+			leadertest.AddLateralOfKindFuse("c1", fmt.Sprint("l", index))(network)
+			network.Buses[len(network.Buses)-1].KW = 0.001
 		}
-		return nil
-	})
+	}, changeBus("c1", func(bus *grid.BusRecord) { bus.KW = 10 * feederCount }))
+	cycleSources(f, "a", "b", "c")
+	setAllowance(f, "", 17*feederCount)
+	f.SetClosingStopped(false)
+	f.AdvanceTime(pickupTime)
+	expectCriticalLoadLive(f, feederCount)
+}
+
+func TestEndOfAColdLoadFreesTheUtilityAllowanceForTheHighestPriority(t *testing.T) {
+	for _, urgent := range []string{"b1", "c1"} {
+		f := leadertest.StartFixture(t, removeTies,
+			changeBus("a1", func(bus *grid.BusRecord) { bus.KW, bus.Priority = 4000, new(10.0) }),
+			changeBus("a2", func(bus *grid.BusRecord) { bus.KW = 10_000 }),
+			changeBus(urgent, func(bus *grid.BusRecord) { bus.Priority = new(5.0) }))
+		cycleSources(f, "a", "b", "c")
+		f.AdvanceTime(20 * time.Minute)
+		setAllowance(f, "", 6100)
+		f.SetClosingStopped(false)
+		f.AdvanceTime(pickupTime)
+		f.ExpectDead("a2 a3 a4 b1 c1")
+		f.AdvanceTime(16 * time.Minute)
+		leadertest.ExpectEqual(t, "the number of dead segments", f.GetTerm().Draft.CountDeadSegments(), 4)
+		leadertest.ExpectEqual(t, "whether "+urgent+" is dead", f.GetSegment(urgent).Dead, false)
+	}
+}
+
+// addRankedFeeders adds feeders on sourceBus whose first segment has 10 kW of a high priority, and whose four others
+// have 100 kW of priority 1.
+func addRankedFeeders(count int, sourceBus string) func(*grid.Network) {
+	return func(network *grid.Network) {
+		for index := range count {
+			id := fmt.Sprint("x", index)
+			network.Feeders = append(network.Feeders, grid.FeederRecord{ID: id, Breaker: id + "-cb"})
+			network.Buses = append(network.Buses, grid.BusRecord{ID: id + "-0", KW: 10, Priority: new(5 + float64(index%5))})
+			network.Switches = append(network.Switches,
+				grid.SwitchRecord{ID: id + "-cb", Kind: "breaker", From: sourceBus, To: id + "-0"})
+			for position := range 4 {
+				bus := fmt.Sprint(id, "-", position+1)
+				network.Buses = append(network.Buses, grid.BusRecord{ID: bus, KW: 100})
+				network.Switches = append(network.Switches,
+					grid.SwitchRecord{ID: "s" + bus, From: fmt.Sprint(id, "-", position), To: bus})
+			}
+		}
+	}
+}
+
+func expectCriticalLoadLive(f *leadertest.Fixture, feederCount int) {
+	f.T.Helper()
+	deadCount := 0
+	for index := range feederCount {
+		if f.GetSegment(fmt.Sprint("x", index, "-0")).Dead {
+			deadCount++
+		}
+	}
+	leadertest.ExpectEqual(f.T, "the number of dead segments of a high priority", deadCount, 0)
 }

@@ -22,6 +22,8 @@ type decision struct {
 	backups   []grid.SourceIndex
 	// approvalFrom is the index of the first step that was planned with an approval in mind.
 	approvalFrom int
+	// bid holds the pickups that await an auction, or is nil.
+	bid *bid
 }
 
 // decide surveys an area, and chooses its steps. It changes nothing.
@@ -32,12 +34,12 @@ func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
 	}
 	if d.survey = r.surveyor.SurveyArea(d.estimate, area); !d.survey.ChangesInputs() {
 		d.deferToReclosing()
-		d.chooseSteps()
+		r.chooseSteps(d)
 	}
 	return d
 }
 
-func (d *decision) chooseSteps() {
+func (r *Restorer) chooseSteps(d *decision) {
 	d.isolateFaults()
 	if d.approvalFrom = len(d.steps); d.Draft.Policy().ClosingStopped || !d.excludeAwaitingTransfer() {
 		return
@@ -46,24 +48,24 @@ func (d *decision) chooseSteps() {
 	// What can be restored without an approval does not wait for one.
 	mayNeedApproval := !d.Draft.IsAllAutomatic() && slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder)
 	d.isAutomaticOnly, d.keepsStuckClosed = true, true
-	result := d.addPickups(d.planInDeadTimes)
+	result := r.rationPickups(d, d.choosePickups(d.planInDeadTimes))
+	d.addSteps(result.Steps...)
 	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if mayNeedApproval {
-		d.addPickups(d.planForApproval)
+		d.addSteps(d.choosePickups(d.planForApproval).Steps...)
 	}
 	if d.isLimited = result.Limited; d.isLimited || len(d.steps) > 0 {
 		d.backups = d.findBackupSources()
 	}
 }
 
-// addPickups adds the steps of a plan, which it makes again if they needed unknown switches enclosed.
-func (d *decision) addPickups(makePlan func() plan.Result) plan.Result {
+// choosePickups returns a plan, which it makes again if its steps needed unknown switches enclosed.
+func (d *decision) choosePickups(makePlan func() plan.Result) plan.Result {
 	result := d.preferNormalCloses(makePlan)
 	if d.encloseUnknownSwitches(result.Steps) {
 		result = d.preferNormalCloses(makePlan)
 	}
-	d.addSteps(result.Steps...)
 	return result
 }
 

@@ -34,9 +34,7 @@ func (r *Restorer) sortByPriority(decisions []*decision) {
 // findHighestPriority returns the highest mean priority among the segments that the closes of d energize, or 0.
 func (d *decision) findHighestPriority() (priority float64) {
 	for _, index := range listPickups(d.termServices, d.LoadView, d.steps) {
-		if segment := &d.Model.Segments[index]; segment.KW > 0 {
-			priority = max(priority, segment.Weight/segment.KW)
-		}
+		priority = max(priority, getSegmentPriority(&d.Model.Segments[index]))
 	}
 	return priority
 }

@@ -56,14 +56,18 @@ type Restorer struct {
 	faultRate    faultRate
 	recentFaults faultHistory
 	reservations utilityReservations
+	auctions     map[grid.SourceIndex]*auction
 	workInStep   int
 }
 
 type segmentMark struct {
-	// round is the number of the last round that claimed the segment.
-	round uint64
+	// round is the number of the last round that claimed the segment, and appliedRound that of the last whose
+	// decision for it was applied.
+	round, appliedRound uint64
 	// isLimited means that a limit left load of its area dead then.
 	isLimited bool
+	// isAwarded means that it may be picked up under a contested allowance.
+	isAwarded bool
 	// polledAt is when polls were last sent for an area that began with the segment.
 	polledAt time.Duration
 	// transferSearchAt is the earliest time of the next search for a transfer, and failedSearchCount the number of
@@ -80,6 +84,7 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 		backlog:      term.NewDenseTimers[grid.SegmentIndex](t.Tables, len(t.Model.Segments)),
 		marks:        memory.MakeSlice[segmentMark](t.Tables, len(t.Model.Segments)),
 		explanations: map[grid.SegmentIndex]explanation{},
+		auctions:     map[grid.SourceIndex]*auction{},
 		watchers:     make([][]review, len(t.Model.Sources)),
 	}
 }
@@ -93,6 +98,7 @@ func (r *Restorer) Step() {
 	for hasBudget := r.StartEstimateBudget(); r.workInStep < maxWorkPerStep && hasBudget() && r.getAreaDeadline() <= r.Now; {
 		r.reconcileAreas(r.collectAreas())
 	}
+	r.closeAuctions()
 }
 
 // takeSeeds returns the dead segments from which the next round starts.
@@ -211,6 +217,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.ShareEstimate(d.area, d.estimate)
 	}
 	r.recordFaultEffects(d)
+	r.recordAwards(d)
 	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	r.probeFaults(d)

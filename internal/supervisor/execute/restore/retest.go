@@ -37,7 +37,7 @@ type retestCandidate struct {
 
 // retestSuspects starts retests, or adds to d the opens that they need, for the suspects that no step tests.
 func (r *Restorer) retestSuspects(d *decision) {
-	if d.approvalFrom < len(d.steps) {
+	if d.approvalFrom < len(d.steps) || d.bid != nil {
 		return
 	}
 	var suspects, lastSuspects []grid.SegmentIndex

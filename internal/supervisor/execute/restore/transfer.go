@@ -85,7 +85,7 @@ type transferChoice struct {
 
 // chooseTransfer plans a settled area that lacks capacity with transfers allowed. It returns nil if none may start now.
 func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
-	if !d.isLimited || len(d.steps) > 0 {
+	if !d.isLimited || len(d.steps) > 0 || d.bid != nil {
 		return nil
 	}
 	if r.isOverloaded() {

@@ -10,6 +10,8 @@ import (
 // UtilityLoad bounds the load that may be connected in the whole utility, as an allowance counts it.
 type UtilityLoad struct {
 	KW float64
+	// DeadNominalKW is the load of the dead segments at a scale of 1.
+	DeadNominalKW float64
 	// summedAt and version identify the step that computed KW. Each close that is released since has added to it.
 	summedAt time.Duration
 	version  uint64
@@ -27,7 +29,10 @@ func (t *Term) RefreshUtilityLoad(maxAge time.Duration) {
 	for segment := range grid.SegmentIndex(len(t.Model.Segments)) {
 		if !t.Draft.IsDead(segment) {
 			load.KW += view.GetKW(segment)
-		} else if slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			continue
+		}
+		load.DeadNominalKW += max(0, t.Model.Segments[segment].KW)
+		if slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 			return t.Draft.MayConduct(sw) && !t.Draft.IsDead(t.Model.Switches[sw].Across(segment))
 		}) {
 			joined = append(joined, segment)
