@@ -102,7 +102,7 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 		if startsRetest {
 			err = r.prepareRetest(active)
 		} else if step.UnderLoad && index+1 < len(active.Steps) {
-			err = r.prepareTransfer(sw, grid.SwitchIndex(active.Steps[index+1].Switch), active.Purpose)
+			err = r.prepareTransfer(active, sw, grid.SwitchIndex(active.Steps[index+1].Switch))
 		}
 		if err == nil {
 			err = r.releaseStep(active, step)

@@ -1,7 +1,6 @@
 package release
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -81,7 +80,10 @@ func (r *Releaser) prepareRetest(active *statepb.Plan) error {
 	for _, step := range active.Steps[:len(active.Steps)-1] {
 		switches = append(switches, grid.SwitchIndex(step.Switch))
 	}
-	return cmp.Or(r.CheckRetest(Retest{switches[0], switches[1:]}, nil), r.checkContact(switches...))
+	if err := r.checkReadiness(active, switches...); err != nil {
+		return err
+	}
+	return r.CheckRetest(Retest{switches[0], switches[1:]}, nil)
 }
 
 // maxRecordedSearches bounds the searches whose interruptions the record of one segment holds.

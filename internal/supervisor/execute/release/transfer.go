@@ -20,17 +20,26 @@ var errSilentBoundary = errors.New("a silent controller could leave the interrup
 
 // prepareTransfer allows an interruption only when the pickup would be admitted
 // and both controllers have just answered.
-func (r *Releaser) prepareTransfer(opened, closed grid.SwitchIndex, purpose statepb.Purpose) error {
+func (r *Releaser) prepareTransfer(active *statepb.Plan, opened, closed grid.SwitchIndex) error {
 	if r.Draft.Policy().ClosingStopped {
 		return errStopped
 	}
 	if !r.IsOperable(closed) || r.Draft.HasDefect(closed, true) {
 		return errors.New("the switch that would pick up the load is not operable")
 	}
-	if err := r.CheckTransfer(opened, closed, getAuthority(&statepb.Plan{Purpose: purpose}, nil)); err != nil {
+	if err := r.checkReadiness(active, opened, closed); err != nil {
 		return err
 	}
-	return r.checkContact(opened, closed)
+	return r.CheckTransfer(opened, closed, getAuthority(&statepb.Plan{Purpose: active.Purpose}, nil))
+}
+
+// checkReadiness is checkContact, and also waits for the blocks that the open of the first of switches has requested.
+// It precedes the admission of an interruption, which every attempt would otherwise repeat.
+func (r *Releaser) checkReadiness(active *statepb.Plan, switches ...grid.SwitchIndex) error {
+	if err := r.checkContact(switches...); err != nil || len(r.Blocker.ListAwaitedBlocks(active.Id, switches[0])) > 0 {
+		return errAwaitingStatus
+	}
+	return nil
 }
 
 // checkContact polls the controllers of switches, and returns errAwaitingStatus unless all have just answered.
