@@ -105,7 +105,7 @@ func (h *Handler) markOrderStep(sw grid.SwitchIndex, isClosed bool) {
 		h.Draft.PutOrder(order)
 	}
 	if order != nil {
-		h.WakeAllAreas() // It may free a reservation, or renew one.
+		h.WakeAroundOrder(order) // It may free a reservation, or renew one.
 	}
 }
 
@@ -118,5 +118,5 @@ func (h *Handler) noteOrderChange(order *statepb.Order) {
 	for _, step := range order.Steps {
 		h.DueBlockPaths.Schedule(grid.SwitchIndex(step.Switch), h.Now)
 	}
-	h.WakeAllAreas()
+	h.WakeAroundOrder(order)
 }

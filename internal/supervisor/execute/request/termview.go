@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // termServices lists the methods of term.Term that this stage may call.
@@ -30,6 +31,7 @@ type termServices interface {
 	StampLogTime() time.Duration
 	ToLocalTime(logTimeMS uint64) time.Duration
 	WakeAllAreas()
+	WakeAroundOrder(order *statepb.Order)
 	WakeSegment(segment grid.SegmentIndex)
 	WakeSegments(segments []int32)
 	WakeSupplied(segment grid.SegmentIndex)

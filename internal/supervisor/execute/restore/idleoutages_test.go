@@ -234,6 +234,17 @@ func TestChangeDuringThePauseOfASearchPermitsATransfer(t *testing.T) {
 	f.ExpectDead("a3")
 }
 
+func TestOrderPlansNoOutageElsewhere(t *testing.T) {
+	t.Parallel()
+	f := leadertest.StartFixture(t, removeTies)
+	f.PlayFault("a2")
+	f.AdvanceTime(10 * time.Minute)
+	before := f.GetTerm().Counters["area_decided"]
+	f.SendWrite(&fenmarkv1.OpenOrderRequest{Buses: []string{"b1"}}, "")
+	f.AdvanceTime(time.Minute)
+	leadertest.ExpectEqual(t, "the number of decisions", f.GetTerm().Counters["area_decided"]-before, 0)
+}
+
 // addLimitedFeeders adds feeders whose second segment, with laterals of backlog size, fits no backup.
 func addLimitedFeeders(count int) func(*grid.Network) {
 	return func(network *grid.Network) {
