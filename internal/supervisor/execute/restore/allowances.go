@@ -1,7 +1,9 @@
 package restore
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
@@ -95,4 +97,56 @@ func (r *Restorer) reserveUtilityLoad(d *decision) bool {
 	}
 	r.reservations.totalKW += max(0, addedKW)
 	return true
+}
+
+// utilityWatcher is an area that is reviewed once the load that counts toward the utility's allowance has fallen below
+// maxKW. That load may fall anywhere.
+type utilityWatcher struct {
+	review
+	maxKW float64
+}
+
+const utilityWatchInterval = reviewInterval << maxSuppliedReviewLevel
+
+// watchUtilityLoad has next done once the utility's load is lower than d has read it, and leaves room for some segment.
+func (r *Restorer) watchUtilityLoad(d *decision, next review) {
+	minKW := math.Inf(1)
+	for _, segment := range d.area {
+		if anchor := r.Draft.Laterals.GetAnchor(segment); anchor == segment || !d.contains(anchor) {
+			minKW = min(minKW, d.GetKW(segment))
+		}
+	}
+	if len(r.utilityWatchers) == 0 {
+		r.utilityCheckAt = r.Now + utilityWatchInterval
+	}
+	loadKW := r.UtilityLoad.KW + d.reservations.totalKW
+	r.utilityWatchers = append(r.utilityWatchers,
+		utilityWatcher{next, min(loadKW*(1-1e-9), r.Draft.GetAllowanceKW(grid.None)-minKW)})
+}
+
+// checkUtilityWatchers schedules the reviews of the areas for which the utility's load has fallen far enough.
+func (r *Restorer) checkUtilityWatchers() {
+	if r.Now < r.getUtilityCheckDeadline() {
+		return
+	}
+	r.refreshReservations()
+	r.utilityCheckAt = r.Now + utilityWatchInterval
+	r.utilityWatchers = slices.DeleteFunc(r.utilityWatchers, func(watcher utilityWatcher) bool {
+		if !r.trimReview(&watcher.review) || !r.Draft.HasUtilityAllowance() {
+			return true
+		}
+		hasRoom := r.UtilityLoad.KW+r.reservations.totalKW <= watcher.maxKW
+		if hasRoom {
+			watcher.dueAt = r.Now + reviewInterval
+			r.reviews[0] = append(r.reviews[0], watcher.review)
+		}
+		return hasRoom
+	})
+}
+
+func (r *Restorer) getUtilityCheckDeadline() time.Duration {
+	if len(r.utilityWatchers) == 0 {
+		return term.NoDeadline
+	}
+	return r.utilityCheckAt
 }

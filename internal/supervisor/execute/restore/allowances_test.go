@@ -232,6 +232,18 @@ func TestEndOfAColdLoadFreesTheUtilityAllowanceForTheHighestPriority(t *testing.
 	}
 }
 
+func TestOutageIsNotPlannedWhileTheUtilityAllowanceStaysFull(t *testing.T) {
+	f := leadertest.StartFixture(t, removeTies)
+	cycleSources(f, "b")
+	setAllowance(f, "", 5500)
+	f.SetClosingStopped(false)
+	f.AdvanceTime(10 * time.Minute)
+	leadertest.ExpectEqual(t, "the number of decisions", countDuring(f, "area_decided", 2*time.Minute), 0)
+	f.PlayFault("a3")
+	f.AdvanceTime(30 * time.Second)
+	f.ExpectDead("a3 a4")
+}
+
 // addRankedFeeders adds feeders on sourceBus whose first segment has 10 kW of a high priority, and whose four others
 // have 100 kW of priority 1.
 func addRankedFeeders(count int, sourceBus string) func(*grid.Network) {

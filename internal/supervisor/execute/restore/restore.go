@@ -50,6 +50,9 @@ type Restorer struct {
 	marks      []segmentMark // by segment
 	watchers   [][]review    // by source
 	roundCount uint64
+	// utilityWatchers are next checked at utilityCheckAt.
+	utilityWatchers []utilityWatcher
+	utilityCheckAt  time.Duration
 	// competitors lists, for each source, dead segments that have a use for its capacity.
 	competitors  map[grid.SourceIndex][]grid.SegmentIndex
 	explanations map[grid.SegmentIndex]explanation
@@ -94,6 +97,7 @@ func (r *Restorer) Step() {
 	r.wakeCompetitors()
 	r.pauseFailedTransfers()
 	r.resumeDeferredSearches()
+	r.checkUtilityWatchers()
 	r.workInStep = 0
 	for hasBudget := r.StartEstimateBudget(); r.workInStep < maxWorkPerStep && hasBudget() && r.getAreaDeadline() <= r.Now; {
 		r.reconcileAreas(r.collectAreas())
@@ -156,7 +160,8 @@ func (r *Restorer) NextDeadline() time.Duration {
 	if len(r.FreedSources) > 0 || len(r.RetaggedSegments) > 0 {
 		return r.Now
 	}
-	return min(r.getAreaDeadline(), max(r.deferredSearches.GetDeadline(), r.backloggedUntil))
+	return min(r.getAreaDeadline(), max(r.deferredSearches.GetDeadline(), r.backloggedUntil),
+		r.getUtilityCheckDeadline())
 }
 
 func (r *Restorer) getAreaDeadline() time.Duration {

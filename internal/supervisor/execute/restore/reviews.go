@@ -119,8 +119,7 @@ func (r *Restorer) prepareReview(d *decision) {
 	}
 	level := d.getReviewLevel()
 	if level > maxSuppliedReviewLevel && slices.ContainsFunc(d.area, d.bordersSupply) {
-		// A step may stall, and the load that counts toward the utility's allowance may fall anywhere.
-		if d.approvalFrom > 0 || d.transfer != nil && len(d.transfer.Steps) > 0 || r.Draft.HasUtilityAllowance() {
+		if d.approvalFrom > 0 || d.transfer != nil && len(d.transfer.Steps) > 0 { // A step may stall.
 			level = maxSuppliedReviewLevel
 		} else {
 			r.chooseWatchedSources(d)
@@ -140,6 +139,9 @@ func (r *Restorer) scheduleReview(d *decision) time.Duration {
 	for _, source := range d.watchedSources {
 		others := slices.DeleteFunc(r.watchers[source], func(other review) bool { return !r.trimReview(&other) })
 		r.watchers[source] = append(others, next)
+	}
+	if d.watchedSources != nil && r.Draft.HasUtilityAllowance() {
+		r.watchUtilityLoad(d, next)
 	}
 	if d.reviewLevel == lastReviewLevel {
 		return term.NoDeadline

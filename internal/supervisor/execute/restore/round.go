@@ -75,6 +75,8 @@ type preparation struct {
 	transfer     *transferChoice
 	// isSearchDeferred means that an overload has kept the search for a transfer from being made.
 	isSearchDeferred bool
+	// isSearchPaused means that wakeAt is no later than the time from which that search may be made.
+	isSearchPaused bool
 	// needsReview means that time alone may change the decision. The next timed review is then at reviewLevel.
 	needsReview bool
 	reviewLevel int

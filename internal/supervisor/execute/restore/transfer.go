@@ -96,7 +96,7 @@ func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
 	for _, segment := range d.area {
 		pace := findPace(r.termView, selectTransfers, segment)
 		if pauseEnd := max(pace.notBefore, r.marks[segment].transferSearchAt); r.Now < pauseEnd {
-			d.wakeAt = min(d.wakeAt, pauseEnd) // Whatever caused this decision may permit a transfer.
+			d.wakeAt, d.isSearchPaused = min(d.wakeAt, pauseEnd), true // Whatever caused this decision may permit a transfer.
 			return nil
 		}
 		if d.isUnsettled(segment) || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {

@@ -15,7 +15,7 @@ import (
 // the next cold load there ends.
 func (r *Restorer) chooseWatchedSources(d *decision) {
 	suppliers := d.findBackupSources()
-	if d.isLimited { // A transfer can move load to the neighbours of a backup.
+	if d.isLimited && !d.isSearchPaused { // A transfer can move load to the neighbours of a backup.
 		for _, source := range d.backups {
 			suppliers = r.appendNeighbourSources(suppliers, source)
 		}
