@@ -38,6 +38,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 	}
 	search := newPathSearch(newRegion(r, start, &subscription{}))
 	search.findPaths()
+	r.pauseAfterLargeRegion(search.region)
 	var safe, withoutSuspects, withPositions *safeSearch
 	if r.findsUndecidable {
 		safe, withoutSuspects = searchSafePaths(search, false), searchSafePaths(search, true)
@@ -153,30 +154,30 @@ func (r *replay) isHeld(h *hold) bool { return h.isStanding() || h != nil && !r.
 // findObstacle returns why no path may include a dead segment, or "".
 func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 	state, operations := &r.segments[segment], &r.timeline.operations
-	o, id := state.outage, r.model.SegmentID(segment)
+	o, getID := state.outage, func() string { return r.model.SegmentID(segment) }
 	switch {
 	case r.now < o.countsFrom && o.isSourceLoss:
-		return fmt.Sprintf("segment %q lost its source less than source_loss_delay_s ago", id)
+		return fmt.Sprintf("segment %q lost its source less than source_loss_delay_s ago", getID())
 	case r.now < o.countsFrom:
-		return fmt.Sprintf("a reclose may still supply segment %q", id)
+		return fmt.Sprintf("a reclose may still supply segment %q", getID())
 	case len(state.faults) > 0:
-		return fmt.Sprintf("segment %q is not healthy", id)
+		return fmt.Sprintf("segment %q is not healthy", getID())
 	case r.isTagged(segment):
-		return fmt.Sprintf("segment %q is tagged", id)
+		return fmt.Sprintf("segment %q is tagged", getID())
 	case len(r.listBlockingTags([]grid.SegmentIndex{segment}, &variant{}, 0, r.isInForce)) > 0:
-		return fmt.Sprintf("a tag with no attested fuse blocks the zone of segment %q", id)
+		return fmt.Sprintf("a tag with no attested fuse blocks the zone of segment %q", getID())
 	case state.openOrderCount > 0:
-		return fmt.Sprintf("an open switching order covers the zone of segment %q", id)
+		return fmt.Sprintf("an open switching order covers the zone of segment %q", getID())
 	case r.isHeld(o.hold):
-		return fmt.Sprintf("segment %q is held by an operator or a crew", id)
+		return fmt.Sprintf("segment %q is held by an operator or a crew", getID())
 	case !r.isInformed && operations.closingStopped.contains(r.now):
 		return r.describeStop()
 	case operations.notRestored[r.model.Segments[segment].Feeder].contains(r.now):
-		return fmt.Sprintf("the feeder mode of segment %q forbids restoration", id)
+		return fmt.Sprintf("the feeder mode of segment %q forbids restoration", getID())
 	case r.isInformed:
 		return ""
 	case o.trip != nil && (r.isInFaultZone(segment, o.trip) || r.wasInFaultZone(segment)), o.trip == nil && r.hasFalseEntry(segment, o.start):
-		return fmt.Sprintf("the indications place segment %q in the zone of a fault", id)
+		return fmt.Sprintf("the indications place segment %q in the zone of a fault", getID())
 	}
 	for _, index := range r.model.Segments[segment].Switches {
 		if r.isOperable(index) {
@@ -184,11 +185,13 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 		}
 		s := &r.model.Switches[index]
 		if r.switches[index].movedAt >= o.start-recentMoveTime {
-			return fmt.Sprintf("segment %q borders switch %q, which moved and is inoperable", id, s.ID)
+			return fmt.Sprintf("segment %q borders switch %q, which moved and is inoperable",
+				getID(), s.ID)
 		}
 		for _, period := range r.timeline.switches[index].inoperable.getSuffix(o.start) {
 			if s.NormallyOpen && period.start >= o.start && period.start <= min(o.start+tieLossTime, r.now) {
-				return fmt.Sprintf("segment %q borders tie %q, which became inoperable just after the loss of supply", id, s.ID)
+				return fmt.Sprintf("segment %q borders tie %q, which became inoperable just after the loss of supply",
+					getID(), s.ID)
 			}
 		}
 	}

@@ -49,6 +49,9 @@ type outage struct {
 func (r *replay) beginOutages(lost []grid.SegmentIndex, source grid.SourceIndex, template outage) {
 	template.start, template.accountedAt, template.hasReferenceRadio = r.now, r.now, r.hasReferenceRadioAround(lost...)
 	template.firstLossAt = r.now
+	if r.now < r.pausedUntil {
+		template.blockedBy = "it has not been evaluated"
+	}
 	for _, segment := range lost {
 		state, o := &r.segments[segment], new(template)
 		state.lostSupply, state.lastSource, state.outage = true, source, o

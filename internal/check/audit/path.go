@@ -96,6 +96,9 @@ func (s *pathSearch) extendPath(through grid.SwitchIndex, g *group) {
 		s.verifyPath(length - 1)
 		s.infeasibleLength = min(s.infeasibleLength, length)
 	}
+	if s.isWidespreadLoss && length < s.infeasibleLength && length-s.feasibleLength >= maxUnverifiedLength {
+		s.verifyPath(length)
+	}
 	for _, e := range g.exits {
 		if e.next != nil {
 			s.extendPath(e.index, e.next)

@@ -55,6 +55,8 @@ type replay struct {
 	liveSourceCount   int
 	// awaitingSource holds the segments that were evaluated while liveSourceCount was 0.
 	awaitingSource []grid.SegmentIndex
+	// pausedUntil is the time before which notified segments are not evaluated, or -forever.
+	pausedUntil time.Duration
 	// isLightLoadLimiting: less load can break a limit.
 	isLightLoadLimiting bool
 
@@ -165,6 +167,7 @@ func newReplay(d *runData) *replay {
 		watchers:            newWatchers(d.model),
 		pathCaches:          make([]pathCache, len(d.model.Sources)),
 		liveSourceCount:     len(d.model.Sources),
+		pausedUntil:         -forever,
 		solver:              powerflow.NewSolver(d.model),
 		normalExcess:        map[normalKey]map[element]float64{},
 	}

@@ -146,6 +146,9 @@ func (r *replay) notifyAll() {
 }
 
 func (r *replay) evaluateNotified() {
+	if r.now < r.pausedUntil {
+		return
+	}
 	w := &r.watchers
 	for _, segment := range w.notified {
 		r.updateIsolation(segment)

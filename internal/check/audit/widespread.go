@@ -24,6 +24,10 @@ const (
 	// The numbers of segments with which a group, and the load behind a source's switches in doubt, are first tried.
 	minPartialGroupSize = 32
 	minPartialLoadSize  = 128
+	// maxUnverifiedLength is the number of groups by which a descent extends a path before it checks the limits.
+	maxUnverifiedLength = 16
+	// largeRegionSize is the number of groups from which the informed replay evaluates only every recheckPeriod.
+	largeRegionSize = 2000
 )
 
 // hasWidespreadLoss takes the losses in order of their start.
@@ -69,4 +73,13 @@ func (r *replay) countLiveSource(isLive bool) {
 		r.watchers.enqueue(segment)
 	}
 	r.awaitingSource = nil
+}
+
+// pauseAfterLargeRegion postpones the informed replay's next evaluations. That replay ignores the stop of closing, so
+// while sources are being lost, each loss would cost an evaluation of the whole network. It checks no promise.
+func (r *replay) pauseAfterLargeRegion(dead *region) {
+	if r.isWidespreadLoss && r.isInformed && len(dead.groups) >= largeRegionSize {
+		r.pausedUntil = min(r.now+recheckPeriod, r.end)
+		r.setTimer(r.pausedUntil, func() {})
+	}
 }
