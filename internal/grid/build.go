@@ -22,6 +22,7 @@ type builder struct {
 	problems *input.Error
 	// unresolved is set when a reference is invalid, so topology cannot be checked.
 	unresolved bool
+	ids        idPacker
 }
 
 // element names one record in a problem.
@@ -63,6 +64,7 @@ func buildModel(n *Network, problems *input.Error) (*Model, error) {
 	if err := problems.Err(); err != nil {
 		return nil, err
 	}
+	b.model.packLists()
 	b.model.indexControllers()
 	b.model.TimingSamples = b.model.listTimingSamples()
 	return b.model, nil
@@ -140,6 +142,7 @@ func (b *builder) addBuses(records []BusRecord) {
 	m := b.model
 	m.Buses, m.BusByID = make([]Bus, len(records)), make(map[string]BusIndex, len(records))
 	for index, r := range records {
+		r.ID = b.ids.copyID(r.ID)
 		e := element{"bus", index, r.ID}
 		registerID(b, m.BusByID, e)
 		if (r.X == nil) != (r.Y == nil) {
@@ -169,6 +172,7 @@ func (b *builder) addLines(records []LineRecord) {
 	m.Lines = make([]Line, len(records))
 	lineByID := make(map[string]LineIndex, len(records))
 	for index, r := range records {
+		r.ID = b.ids.copyID(r.ID)
 		e := element{"line", index, r.ID}
 		registerID(b, lineByID, e)
 		m.Lines[index] = Line{
@@ -184,6 +188,7 @@ func (b *builder) addSwitches(records []SwitchRecord) {
 	m := b.model
 	m.Switches, m.SwitchByID = make([]Switch, len(records)), make(map[string]SwitchIndex, len(records))
 	for index, r := range records {
+		r.ID = b.ids.copyID(r.ID)
 		e := element{"switch", index, r.ID}
 		registerID(b, m.SwitchByID, e)
 		kind := slices.Index(kindNames, input.NormalizeKeyword(cmp.Or(r.Kind, Sectionalizer.String())))
