@@ -51,10 +51,10 @@ func (m machine) Snapshot() []byte {
 }
 
 // snapshotStepIndexCount keeps one step of a snapshot to a few milliseconds. A follower waits a turn for each step.
-const snapshotStepIndexCount = 8192
+const snapshotStepIndexCount = 16_384
 
 func (m machine) prepareSnapshot() bool {
-	isReady, err := m.supervisor.Committed.PrepareSnapshot(snapshotStepIndexCount)
+	isReady, err := m.supervisor.Committed.PrepareSnapshot(m.config.Workers, snapshotStepIndexCount)
 	m.failure = cmp.Or(m.failure, err)
 	return isReady
 }

@@ -167,7 +167,7 @@ func (s *Supervisor) IsReplaceable() bool { return s.isLastEntryReplaceable }
 func (s *Supervisor) ListWitnesses() []uint32 { return s.Committed.ListWitnesses(s.initialWitnesses) }
 
 // Snapshot encodes the committed state.
-func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.EncodeSnapshot() }
+func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.EncodeSnapshot(s.config.Workers) }
 
 // Restore replaces the committed state with a snapshot taken at index.
 func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error {

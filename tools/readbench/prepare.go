@@ -55,7 +55,7 @@ func simulateStorm() *state.State {
 
 func prepareCluster(path string) {
 	tile := simulateStorm()
-	network, data := tile.Model.Network(), requireValue(tile.EncodeSnapshot())
+	network, data := tile.Model.Network(), requireValue(tile.EncodeSnapshot(1))
 	whole := requireValue(state.Decode(data))
 	for copyIndex := 1; copyIndex < *tileCount; copyIndex++ {
 		prefix := fmt.Sprint("c", copyIndex)

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"errors"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // Snapshot returns an entry that turns a new State into this one. It shares
@@ -79,14 +81,31 @@ func (p *partialSnapshot) noteChanges(entry *statepb.Entry) {
 	}
 }
 
-func (p *partialSnapshot) appendEntry(entry *statepb.Entry) error {
-	start, size := len(p.data), entry.SizeVT()
-	if start+size > cap(p.data) {
-		p.data = slices.Grow(p.data, start+size) // Doubling copies less than append's growth by a quarter.
+// indexesPerPart makes one part of a snapshot about a millisecond of work.
+const indexesPerPart = 2048
+
+// appendParts encodes, on pool, the entries that addRecords builds for consecutive ranges of the numbers below count.
+func (p *partialSnapshot) appendParts(
+	pool workers.Pool, count int, addRecords func(entry *statepb.Entry, start, end int),
+) error {
+	partCount := (count + indexesPerPart - 1) / indexesPerPart
+	entries, offsets, errs := make([]statepb.Entry, partCount), make([]int, partCount+1), make([]error, partCount)
+	pool.RunTasks(partCount, func(_, part int) {
+		addRecords(&entries[part], part*indexesPerPart, min((part+1)*indexesPerPart, count))
+		offsets[part+1] = entries[part].SizeVT()
+	})
+	offsets[0] = len(p.data)
+	for part := range partCount {
+		offsets[part+1] += offsets[part]
 	}
-	p.data = p.data[:start+size]
-	_, err := entry.MarshalToSizedBufferVT(p.data[start:])
-	return err
+	if offsets[partCount] > cap(p.data) {
+		p.data = slices.Grow(p.data, offsets[partCount]) // Doubling copies less than append's growth by a quarter.
+	}
+	p.data = p.data[:offsets[partCount]]
+	pool.RunTasks(partCount, func(_, part int) {
+		_, errs[part] = entries[part].MarshalToSizedBufferVT(p.data[offsets[part]:offsets[part+1]])
+	})
+	return errors.Join(errs...)
 }
 
 // snapshotBytesPerSwitch is a little above the usual, so that the buffer of a snapshot is seldom copied.
@@ -94,40 +113,56 @@ const snapshotBytesPerSwitch = 112
 
 // PrepareSnapshot encodes the records of indexCount more indexes, and reports whether none is left.
 // The State may change between calls, but only through Apply.
-func (s *State) PrepareSnapshot(indexCount int) (isReady bool, err error) {
+func (s *State) PrepareSnapshot(pool workers.Pool, indexCount int) (isReady bool, err error) {
 	if s.partial == nil {
-		s.partial = &partialSnapshot{data: make([]byte, 0, snapshotBytesPerSwitch*len(s.Model.Switches))}
+		usualBytes := max(snapshotBytesPerSwitch*len(s.Model.Switches), s.snapshotBytes+s.snapshotBytes/4)
+		s.partial = &partialSnapshot{data: make([]byte, 0, usualBytes)}
 	}
-	var entry statepb.Entry
-	start := s.partial.nextIndex
-	s.partial.nextIndex = min(start+indexCount, s.getIndexCount())
-	s.addIndexedRecords(&entry, start, s.partial.nextIndex)
-	return s.partial.nextIndex == s.getIndexCount(), s.partial.appendEntry(&entry)
+	first := s.partial.nextIndex
+	s.partial.nextIndex = min(first+indexCount, s.getIndexCount())
+	err = s.partial.appendParts(pool, s.partial.nextIndex-first, func(entry *statepb.Entry, start, end int) {
+		s.addIndexedRecords(entry, first+start, first+end)
+	})
+	return s.partial.nextIndex == s.getIndexCount(), err
 }
 
 // EncodeSnapshot returns an encoded entry with the effect of Snapshot. It does only what PrepareSnapshot has left.
-func (s *State) EncodeSnapshot() ([]byte, error) {
-	if _, err := s.PrepareSnapshot(s.getIndexCount()); err != nil {
+func (s *State) EncodeSnapshot(pool workers.Pool) ([]byte, error) {
+	if _, err := s.PrepareSnapshot(pool, s.getIndexCount()); err != nil {
 		return nil, err
 	}
-	partial, entry := s.partial, s.buildUnindexedRecords()
+	partial := s.partial
 	s.partial = nil
-	for _, index := range listDistinct(partial.switches) {
-		observation := s.observations[index]
+	switches, segments := listDistinct(partial.switches), listDistinct(partial.segments)
+	feeders := listDistinct(partial.feeders)
+	count := max(len(switches), len(segments), len(feeders), 1)
+	err := partial.appendParts(pool, count, func(entry *statepb.Entry, start, end int) {
+		if start == 0 {
+			*entry = *s.buildUnindexedRecords()
+		}
+		getPart := func(indexes []int32) []int32 { return indexes[min(start, len(indexes)):min(end, len(indexes))] }
+		s.addChangedRecords(entry, getPart(switches), getPart(segments), getPart(feeders))
+	})
+	s.snapshotBytes = len(partial.data)
+	return partial.data, err
+}
+
+// addChangedRecords adds the records with the given indexes, even if they equal those of a new State.
+func (s *State) addChangedRecords(entry *statepb.Entry, switches, segments, feeders []int32) {
+	for _, sw := range ConvertIndexes[grid.SwitchIndex](switches) {
+		observation := s.observations[sw]
 		if len(observation.Events) == 0 {
 			observation = &estimate.Observation{}
 		}
-		entry.Switches = append(entry.Switches, new(s.switches.copyRecord(grid.SwitchIndex(index))))
-		entry.Observations = append(entry.Observations, EncodeObservation(grid.SwitchIndex(index), observation, true))
+		entry.Switches = append(entry.Switches, new(s.switches.copyRecord(sw)))
+		entry.Observations = append(entry.Observations, EncodeObservation(sw, observation, true))
 	}
-	for _, index := range listDistinct(partial.segments) {
+	for _, index := range segments {
 		entry.Segments = append(entry.Segments, &s.segments[index])
 	}
-	for _, index := range listDistinct(partial.feeders) {
+	for _, index := range feeders {
 		entry.Feeders = append(entry.Feeders, &s.feeders[index])
 	}
-	err := partial.appendEntry(entry)
-	return partial.data, err
 }
 
 func listDistinct(indexes []int32) []int32 {

@@ -42,6 +42,8 @@ type State struct {
 
 	modelRecord *statepb.Model
 	partial     *partialSnapshot
+	// snapshotBytes is the length of the last result of EncodeSnapshot.
+	snapshotBytes int
 	// reads is nil, except in the view of a ReadTracker.
 	reads *accessSet
 

@@ -212,10 +212,10 @@ func TestSnapshotInPartsHoldsTheChangesBetweenThem(t *testing.T) {
 			changes.draft.Begin(0, time.UnixMilli(int64(index)), index)
 			changes.makeChange()
 			changes.makeChange()
-			if commitDraft(t, changes.draft, committed); !mustSucceed(committed.PrepareSnapshot(1)) {
+			if commitDraft(t, changes.draft, committed); !mustSucceed(committed.PrepareSnapshot(2, 1)) {
 				continue
 			}
-			restored := Restore(testModel, 0, index, mustSucceed(Decode(mustSucceed(committed.EncodeSnapshot()))))
+			restored := Restore(testModel, 0, index, mustSucceed(Decode(mustSucceed(committed.EncodeSnapshot(2)))))
 			if !slices.Equal(mustSucceed(restored.Snapshot().MarshalVT()), mustSucceed(restoreSnapshot(committed, 0).Snapshot().MarshalVT())) {
 				t.Fatalf("seed %d, entry %d:\nactual:   %s\nexpected: %s", seed, index, describeState(restored), describeState(committed))
 			}

@@ -8,10 +8,14 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-func TestFuseGetsItsOwnRecordAtItsFirstChange(t *testing.T) {
-	options := generate.NetworkOptions{Family: generate.FamilyOrdinary, FeederCount: 2, Seed: 1}
+func newOrdinaryState(feederCount int) *State {
+	options := generate.NetworkOptions{Family: generate.FamilyOrdinary, FeederCount: feederCount, Seed: 1}
 	options.SwitchCount = options.GetDefaultSwitchCount()
-	committed := New(mustSucceed(mustSucceed(generate.Network(options)).Build()), 0)
+	return New(mustSucceed(mustSucceed(generate.Network(options)).Build()), 0)
+}
+
+func TestFuseGetsItsOwnRecordAtItsFirstChange(t *testing.T) {
+	committed := newOrdinaryState(2)
 	var fuses []grid.SwitchIndex
 	for sw, device := range committed.Model.Switches {
 		if committed.IsClosed(grid.SwitchIndex(sw)) == device.NormallyOpen {
