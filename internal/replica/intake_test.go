@@ -12,7 +12,8 @@ import (
 	"fenmark.example/fenmark/internal/supervisor"
 )
 
-func TestReportsOfWitnessesAreNotDeferred(t *testing.T) {
+// newUnconnectedReplica returns a follower of 1,600 controllers.
+func newUnconnectedReplica(t *testing.T) *Replica {
 	network, err := generate.Network(generate.NetworkOptions{FeederCount: 200, SwitchCount: 1600, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -28,6 +29,12 @@ func TestReportsOfWitnessesAreNotDeferred(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return r
+}
+
+func TestReportsOfWitnessesAreNotDeferred(t *testing.T) {
+	r := newUnconnectedReplica(t)
+	model := r.Model()
 	r.takeReports(1)
 	report := fieldlink.Report{Status: fieldlink.Status{Cabinet: 1, Boot: 1, Time: time.Second}, Flags: fieldlink.AllGroups}
 	for address := range uint32(len(model.Switches)) {

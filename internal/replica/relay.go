@@ -10,7 +10,6 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
-	"fenmark.example/fenmark/internal/util/workers"
 )
 
 const (
@@ -39,8 +38,7 @@ type relay struct {
 	// urgent holds events and replies, and routine the other statuses, which are due at flushAt.
 	urgent, routine fieldlink.ReportBatch
 	flushAt         time.Duration
-	// resentTerm is the last term whose leader got the statuses of resendPending.
-	resentTerm uint64
+	resend          resendQueue
 	// incomplete holds the addresses whose full statuses the next control message requests.
 	incomplete []uint32
 }
@@ -66,25 +64,7 @@ func (r *relay) getDeadline() time.Duration {
 	if len(r.urgent)+len(r.output.Messages) > 0 {
 		return r.now
 	}
-	return r.flushAt
-}
-
-// resendPending gives each new leader the stored statuses of the switches with unlogged events or an unresolved
-// command. The leader may have restarted since, and a controller that is now silent cannot repeat them.
-func (r *relay) resendPending() {
-	if r.resentTerm == r.status.AppliedTerm {
-		return
-	}
-	r.resentTerm = r.status.AppliedTerm
-	if r.status.Leading || r.isVoteOnly(r.config.Index) {
-		return
-	}
-	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
-		record := r.supervisor.Committed.Switch(sw)
-		return record.Pending != nil || r.supervisor.Links.Link(sw).Status.Sequence > record.Sequence
-	}) {
-		r.addReports(r.encodeStoredStatus(nil, sw), nil)
-	}
+	return min(r.flushAt, r.resend.getDeadline())
 }
 
 // encodeStoredStatus appends the stored status of sw, if there is one, to batch as a full report.
