@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 type discardingField struct{}
@@ -67,5 +68,35 @@ func BenchmarkFirstTurnOfATerm(b *testing.B) {
 		runtime.GC()
 		b.StartTimer()
 		playFirstTurn(b, s, term)
+	}
+}
+
+func TestNewLeaderInALargeStormPlansItsRecentOutagesFirst(t *testing.T) {
+	s := newFleetSupervisor(t, 250)
+	model, entry := s.Committed.Model, &statepb.Entry{Policy: &statepb.Policy{ClosingStopped: true, HasRestrictions: true}}
+	for index, feeder := range model.Feeders {
+		entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(feeder.Breaker)})
+		for _, segment := range feeder.Segments {
+			entry.Segments = append(entry.Segments, &statepb.Segment{
+				Index: int32(segment), Dead: true, Incident: uint64(index + 1), DeadSinceWallMs: int64(-index * 1000),
+			})
+		}
+	}
+	s.Committed.Apply(0, entry)
+	s.Lead(0, 1, false)
+	isPlannedAt := func(now time.Duration, feeder int) bool {
+		for range 10 {
+			s.Leader.Begin(now, time.Unix(0, 0).Add(now), execute.Progress{NextIndex: 2})
+			if err := s.Leader.Step(false, func([]byte) error { return nil }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return !s.Leader.IsStale(model.Feeders[feeder].Segments[0])
+	}
+	if !isPlannedAt(0, 0) || isPlannedAt(0, 249) {
+		t.Error("the first steps did not plan the newest outage, or planned the oldest")
+	}
+	if !isPlannedAt(5*time.Second, 249) {
+		t.Error("the oldest outage is not planned after 5 s")
 	}
 }

@@ -115,7 +115,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		}) {
 			l.DisableFeedersOfUndeclaredDevice(sw)
 		}
-		l.WakeAllAreas()
+		l.ResumeAreas()
 		for _, active := range l.Draft().ActivePlans() {
 			l.DuePlans.Schedule(active.Id, now)
 		}
