@@ -121,7 +121,8 @@ func hasSupplyOutlastedOpen(l *timeline.Timeline, t timeline.Terminal) bool {
 // mayHaveEnergized reports whether the close in doubt of the switch of t may have happened with t as its dead side.
 func mayHaveEnergized(l *timeline.Timeline, t timeline.Terminal) bool {
 	supply := t.GetOpposite()
-	if len(t.Events) == 0 || t.Command.CanCloseDead && !hasStayedLive(l, t) && !hasStayedLive(l, supply) {
+	if len(t.Events) == 0 || t.Command.MayCloseByHand ||
+		t.Command.CanCloseDead && !hasStayedLive(l, t) && !hasStayedLive(l, supply) {
 		return true
 	}
 	isTarget := t.Command.Target == grid.None || t.Command.Target == t.GetNearSegment()

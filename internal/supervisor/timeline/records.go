@@ -119,6 +119,8 @@ type Sighting struct {
 
 // Command is a released command with no known result.
 type Command struct {
+	// MayCloseByHand means that a person may have closed the switch, whatever the voltages of its sides.
+	MayCloseByHand bool
 	// CanClose and CanOpen both hold for the commands that a lost log entry may have released.
 	CanClose, CanOpen bool
 	// CanCloseDead means that the close may need no supply.

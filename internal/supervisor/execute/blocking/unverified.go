@@ -48,7 +48,8 @@ type verificationWait struct {
 // soon end, or the search has passed maxCrossedCount others.
 func (w *verificationWait) awaitsVerification(sw grid.SwitchIndex) bool {
 	if record := w.Draft.Switch(sw); !record.Unverified || w.Draft.IsClosed(sw) || record.Pending.GetClose() ||
-		w.Draft.MayReclose(sw) || !w.Model.Switches[sw].Remote || slices.Contains(w.crossed, sw) {
+		record.ClosedByOrder || w.Draft.MayReclose(sw) || !w.Model.Switches[sw].Remote ||
+		slices.Contains(w.crossed, sw) {
 		return false
 	}
 	if w.verificationEnd != 0 || len(w.crossed) == maxCrossedCount {

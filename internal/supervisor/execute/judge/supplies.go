@@ -142,7 +142,8 @@ func (j *Judge) NoteUnseenClose(sw grid.SwitchIndex) {
 func (j *Judge) mayHaveClosedUnseen(sw grid.SwitchIndex) bool {
 	record := j.Draft.Switch(sw)
 	return !record.Closed &&
-		(record.Pending.GetClose() || record.InSequence || record.Unverified && !j.IsLogProvedComplete())
+		(record.Pending.GetClose() || record.InSequence || record.ClosedByOrder ||
+			record.Unverified && !j.IsLogProvedComplete())
 }
 
 // RecordUnseenClose precedes the end of the doubt about sw, if nothing shows that it has stayed open.

@@ -60,7 +60,7 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex, mayInfer func() bool) {
 	}
 	if record.Unverified {
 		o.Contacts.RequestStatus(sw, max(0, settledAt+o.Links.RoundTrip(sw)-o.Now), false)
-		if isSilent && o.Now >= settledAt && o.IsLogProvedComplete() {
+		if isSilent && o.Now >= settledAt && o.IsLogProvedComplete() && !record.ClosedByOrder {
 			o.Counters["open_proved_by_log"]++
 			o.markVerified(sw)
 		} else if isSilent && o.Now >= settledAt && o.isClosedInLiveLine(sw) {
@@ -174,7 +174,7 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 	sighting.LogTimeMs = term.RoundUpMS(o.StampLogTime())
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Inferred, record.Pending, record.Unverified, record.UnverifiedUntilMs = sighting, nil, false, 0
-		record.InSequence = record.InSequence && record.Closed
+		record.InSequence, record.ClosedByOrder = record.InSequence && record.Closed, false
 	})
 	if !o.Draft.IsClosed(sw) {
 		o.noteFreedCapacity(sw)

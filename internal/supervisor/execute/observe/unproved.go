@@ -56,8 +56,23 @@ func (o *Observer) markUnverifiedSince(sw grid.SwitchIndex, releasedBefore time.
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified, record.UnverifiedUntilMs = true, untilMS })
 }
 
+// AwaitOrderedClose follows the completion of an order that closes sw. If its controller has not reported that close,
+// sw is in doubt until a later status or its neighbours show its position.
+func (o *Observer) AwaitOrderedClose(sw grid.SwitchIndex) {
+	if !o.Model.Switches[sw].Remote || o.Draft.IsClosed(sw) {
+		return
+	}
+	o.markUnverifiedSince(sw, o.Now-o.GetCloseDelay())
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ClosedByOrder = true })
+	o.inferences.Schedule(sw, o.Now)
+	o.Judge.NoteUnseenClose(sw)
+	o.noteChange(sw)
+}
+
 func (o *Observer) markVerified(sw grid.SwitchIndex) {
-	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified, record.UnverifiedUntilMs = false, 0 })
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Unverified, record.UnverifiedUntilMs, record.ClosedByOrder = false, 0, false
+	})
 	o.noteFreedCapacity(sw)
 	o.Judge.NoteChange(sw)
 	o.WakeSwitch(sw)

@@ -73,7 +73,8 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 	switch {
 	case logged.Unverified:
 		return &estimate.Command{
-			CanClose: true, CanOpen: true, CanCloseDead: r.MayLackLineTest(sw), HasLoggedClose: pending.GetClose(),
+			CanClose: true, CanOpen: true, CanCloseDead: logged.ClosedByOrder || r.MayLackLineTest(sw),
+			MayCloseByHand: logged.ClosedByOrder, HasLoggedClose: pending.GetClose(),
 			Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs())),
 		}
 	case r.Draft.MayReclose(sw):
