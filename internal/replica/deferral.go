@@ -138,22 +138,24 @@ func (d *deferral) getDeferralTest() func(grid.SwitchIndex) bool {
 // them, and queues them as relayed reports.
 func (r *Replica) deferUnloggedStatuses() {
 	links := r.supervisor.Links
-	unlogged := workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
-		if !r.Model().Switches[sw].Remote {
-			return false
-		}
+	unlogged := workers.SelectElements(r.config.Workers, r.Model().Controllers, func(sw grid.SwitchIndex) bool {
 		record, status := r.supervisor.Committed.Switch(sw), &links.Link(sw).Status
 		return status.Cabinet == record.Cabinet && status.Sequence > record.Sequence
 	})
 	if len(unlogged) <= maxUrgentCount {
 		return
 	}
-	var batch fieldlink.ReportBatch
-	for _, sw := range unlogged {
-		batch = r.relay.encodeStoredStatus(batch, sw)
-		links.DiscardLink(sw)
+	parts := slices.Collect(slices.Chunk(unlogged, maxUrgentCount))
+	batches := make([]fieldlink.ReportBatch, len(parts))
+	r.config.Workers.RunTasks(len(parts), func(_, index int) {
+		for _, sw := range parts[index] {
+			batches[index] = r.relay.encodeStoredStatus(batches[index], sw)
+			links.DiscardLink(sw)
+		}
+	})
+	for _, batch := range batches {
+		r.queueReports(batch, noReceiver)
 	}
-	r.queueReports(batch, noReceiver)
 	r.addCount("status_deferred_at_election", len(unlogged))
 }
 
