@@ -15,7 +15,9 @@ func TestTimingSamplesCoverEachTimingOfAController(t *testing.T) {
 	if actual, expected := model.listTimingSamples(), []SwitchIndex{0, 2, 3, 5}; !slices.Equal(actual, expected) {
 		t.Errorf("the samples are %v, expected %v", actual, expected)
 	}
-	if expected := []int32{0, 5, 1, 2, 3, 4, 5}; !slices.Equal(model.controllerIndexes, expected) {
-		t.Errorf("the controller indexes are %v, expected %v", model.controllerIndexes, expected)
+	for sw, expected := range []int{0, 5, 1, 2, 3, 4, 5} {
+		if actual := model.GetControllerIndex(SwitchIndex(sw)); actual != expected {
+			t.Errorf("switch %d has the controller index %d, expected %d", sw, actual, expected)
+		}
 	}
 }

@@ -78,7 +78,7 @@ type Model struct {
 	FeederByID     map[string]FeederIndex
 	SubstationByID map[string]SubstationIndex
 
-	controllerIndexes []int32 // by switch
+	radioEntries []radioEntry // by switch
 	// addresses and switchByAddress are nil while each address equals its switch index.
 	addresses       []uint32
 	switchByAddress []SwitchIndex

@@ -78,7 +78,7 @@ func (t *routeTable) getRoute(sw grid.SwitchIndex) *route {
 	if t.bySubstation == nil || t.model != t.Model() || sw == grid.None {
 		return nil
 	}
-	return &t.bySubstation[t.model.Switches[sw].Substation]
+	return &t.bySubstation[t.model.GetSubstation(sw)]
 }
 
 // observeReply takes a reply that the controller of sw sent directly to the replica with the index receiver.

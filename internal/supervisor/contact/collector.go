@@ -52,12 +52,21 @@ func (b *tokenBucket) spendTokens(now, cost time.Duration) { b.fullAt = max(b.fu
 
 // collector is the leader's model of one substation's radio collector.
 type collector struct {
+	// Each Flush reads the first fields of every collector whose messages wait, so they are adjacent.
+	isBusy bool
+	// queuedMask has a bit for each of queues that is not empty, and staleMask for each that may list a contact whose
+	// priority is another.
+	queuedMask, staleMask uint16
+	downlink, polls       tokenBucket
+	uplink                uplinkQueue
+	// A restoration is probably using the collector until activeUntil.
+	activeUntil time.Duration
+	// polledAt is when the last poll left.
+	polledAt time.Duration
 	// byteTime is the air time of one byte.
 	byteTime  time.Duration
 	heartbeat time.Duration
 	probedAt  time.Duration
-	// A restoration is probably using the collector until activeUntil.
-	activeUntil time.Duration
 	// directStatusAt is when a status last came through it. The backhaul counts as lost some time after that.
 	directStatusAt time.Duration
 	isBackhaulLost bool
@@ -67,14 +76,9 @@ type collector struct {
 	// answeredAt is when one of its controllers last answered a poll or a command.
 	answeredAt                   time.Duration
 	controllerCount, silentCount int
-	downlink, polls              tokenBucket
-	uplink                       uplinkQueue
 	// Until lossyUntil, its links are known to lose so much that silence rules out no working one.
 	lossyUntil time.Duration
-	// polledAt is when the last poll left.
-	polledAt time.Duration
-	isBusy   bool
-	queues   [priorityCount][]grid.SwitchIndex
+	queues     [priorityCount][]grid.SwitchIndex
 }
 
 func newCollectors(config Config, now time.Duration) []collector {
@@ -87,7 +91,7 @@ func newCollectors(config Config, now time.Duration) []collector {
 }
 
 func (m *Manager) getCollector(sw grid.SwitchIndex) *collector {
-	return &m.collectors[m.Model.Switches[sw].Substation]
+	return &m.collectors[m.Model.GetSubstation(sw)]
 }
 
 // queueMessage queues one message to sw, or raises the priority of the queued one. Its content is decided when it leaves.
@@ -98,6 +102,7 @@ func (m *Manager) queueMessage(sw grid.SwitchIndex, p priority) {
 	}
 	s := m.getShard(sw)
 	s.queuedCount++
+	collector.queuedMask, collector.staleMask = collector.queuedMask|1<<p, collector.staleMask|1<<c.priority
 	c.priority, collector.queues[p], s.drainAt = p, append(collector.queues[p], sw), m.now
 	if !collector.isBusy {
 		collector.isBusy, s.busyCollectors = true, append(s.busyCollectors, collector)
@@ -120,6 +125,13 @@ func (m *Manager) drainCollectors(s *shard) {
 func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 	dueAt := noDeadline
 	for p := priorityCommand; p > priorityNone; p-- {
+		if collector.queuedMask&(1<<p) == 0 {
+			continue
+		}
+		if allowedAt := m.getAllowedTime(s, collector, p); allowedAt > m.now && collector.staleMask&(1<<p) == 0 {
+			dueAt = min(dueAt, allowedAt)
+			continue
+		}
 		queue := collector.queues[p]
 		for ; len(queue) > 0; queue = queue[1:] {
 			if m.getContact(queue[0]).priority != p {
@@ -134,6 +146,7 @@ func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 		}
 		if len(queue) == 0 {
 			queue = collector.queues[p][:0]
+			collector.queuedMask, collector.staleMask = collector.queuedMask&^(1<<p), collector.staleMask&^(1<<p)
 		}
 		collector.queues[p] = queue
 	}

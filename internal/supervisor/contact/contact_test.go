@@ -40,7 +40,8 @@ func TestSwitchWithNoControllerLeavesTheSharedRecordsUnchanged(t *testing.T) {
 	if f.advanceTime(time.Second); f.IsReady(manualTie, 0) || f.GetBurstTime(manualTie) == 0 {
 		t.Error("the switch is ready, or has no burst time")
 	}
-	if *f.getContact(manualTie) != expectedContact || !reflect.DeepEqual(*f.Links.Link(manualTie), expectedLink) {
+	if !reflect.DeepEqual(*f.getContact(manualTie), expectedContact) ||
+		!reflect.DeepEqual(*f.Links.Link(manualTie), expectedLink) {
 		t.Errorf("the shared records are %+v and %+v", f.getContact(manualTie), f.Links.Link(manualTie))
 	}
 }

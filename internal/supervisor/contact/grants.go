@@ -149,16 +149,6 @@ func (m *Manager) findGrantBoundary(sw grid.SwitchIndex, side grid.Side) []zone.
 	return z.Boundary
 }
 
-// listGrantPeers returns the switches with whose controllers the grant of sw shares keys.
-func (m *Manager) listGrantPeers(sw grid.SwitchIndex) (peers []grid.SwitchIndex) {
-	for _, terminal := range slices.Concat(m.findGrantBoundary(sw, grid.From), m.findGrantBoundary(sw, grid.To)) {
-		if terminal.Switch != sw && !slices.Contains(peers, terminal.Switch) {
-			peers = append(peers, terminal.Switch)
-		}
-	}
-	return peers
-}
-
 // buildGrantSide returns the grant of sw for the zone on one side, or nil if findGrantBoundary finds none.
 func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.GrantSide {
 	boundary := m.findGrantBoundary(sw, side)

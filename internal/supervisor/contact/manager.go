@@ -131,6 +131,7 @@ type contact struct {
 	// The command of epoch was not sent before this local time and this wall time.
 	sendableAt     time.Duration
 	sendableWallMS int64
+	peerCache      peerCache
 }
 
 // Manager runs the exchanges of one term.
@@ -147,6 +148,8 @@ type Manager struct {
 	minMatch          uint64
 	// announcedGrantVersion is the highest committed grant version whose controllers have been scheduled for a poll.
 	announcedGrantVersion uint64
+	// peerEpoch is above 0, and rises with each change of the peers of any grant.
+	peerEpoch uint32
 
 	// contacts is indexed by grid.Model.GetControllerIndex, and so is overdueAt. Nothing changes the last contact.
 	contacts []contact
@@ -172,6 +175,7 @@ func NewManager(config Config, now time.Duration) *Manager {
 		isSilent:   memory.RepeatValue(config.Tables, true, len(config.Model.Switches)),
 		overdueAt:  memory.MakeSlice[time.Duration](config.Tables, count),
 		collectors: newCollectors(config, now),
+		peerEpoch:  1,
 	}
 	m.contacts[count] = contact{isSilent: true, silentSince: state.Never, firstAttemptAt: state.Never}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)
@@ -198,6 +202,7 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	m.discardUnprovedCabinet(sw)
 	c, link, record := m.getContact(sw), m.Links.Link(sw), m.Draft.Switch(sw)
 	*c = contact{sentAt: state.Never, firstAttemptAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
+	c.peerCache.isIndicatorBad = record.IndicatorBad
 	c.burstSize, m.isSilent[sw] = m.getBurstSize(sw), false
 	m.setOverdueTime(sw, m.now+m.getHeartbeatGap(sw))
 	switch {
@@ -243,6 +248,7 @@ func (m *Manager) HandleStatus(sw grid.SwitchIndex) {
 func (m *Manager) HandleCommit(entry *statepb.Entry) {
 	for _, record := range entry.Switches {
 		m.markDue(grid.SwitchIndex(record.Index))
+		m.outdatePeers(record)
 	}
 	m.announceGrants(entry)
 }

@@ -114,7 +114,7 @@ func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
 	if collector.answeredAt = m.now; !hasReturned {
 		return
 	}
-	for _, other := range m.Model.Substations[m.Model.Switches[sw].Substation].Switches {
+	for _, other := range m.Model.Substations[m.Model.GetSubstation(sw)].Switches {
 		if c := m.getContact(other); c.isSilent && m.Model.HasController(other) {
 			c.firstAttemptAt, c.attemptCount, c.nextAttemptAt = state.Never, 0, m.now
 			m.setOverdueTime(other, m.now+m.getHeartbeatGap(other))

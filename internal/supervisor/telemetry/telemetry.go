@@ -175,7 +175,7 @@ func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[t.model.GetCon
 
 // RoundTrip returns the median of the recent round trips through the collector of sw, or over its route.
 func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
-	r := &t.roundTrips[t.model.Switches[sw].Substation]
+	r := &t.roundTrips[t.model.GetSubstation(sw)]
 	return r.recent + time.Duration(t.Link(sw).GetHopCount())*r.perHop
 }
 
@@ -257,10 +257,10 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 	}
 	if contactAt != state.Never {
 		sample := now - contactAt - (report.Time - report.ContactTime)
-		t.roundTrips[t.model.Switches[sw].Substation].addSample(sample, link.GetHopCount())
+		t.roundTrips[t.model.GetSubstation(sw)].addSample(sample, link.GetHopCount())
 	}
 	if report.Flags.Has(fieldlink.FlagProbeGap) {
-		t.bandwidths[t.model.Switches[sw].Substation].addSample(report.ProbeGap)
+		t.bandwidths[t.model.GetSubstation(sw)].addSample(report.ProbeGap)
 	}
 	return nil
 }
