@@ -20,7 +20,6 @@ var (
 	queriesPerS      = flag.Int("queries-per-s", 1000, "measure: switch-state queries of one feeder")
 	profileDirectory = flag.String("profiles", "", "measure: save each replica's CPU and heap profiles under load in this directory")
 	emptiesReplica   = flag.Bool("empty-replica", true, "measure: end with the start of a follower on an empty disk")
-	killsLeader      = flag.Bool("kill-leader", false, "measure: end with the leader's kill, and time the failover")
 	duration         = flag.Duration("duration", 15*time.Second, "time under load")
 )
 

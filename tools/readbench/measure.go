@@ -100,27 +100,7 @@ func measureCluster(preparedPath, program string) {
 		c.startReplica(follower)
 		c.waitUntilServing("start of an empty replica", follower)
 	}
-	if *killsLeader {
-		c.measureFailover()
-	}
 	c.printTable()
-}
-
-// measureFailover times the election and the first turn that follow the leader's kill.
-func (c *runningCluster) measureFailover() {
-	leader := c.waitUntilServing("", 0)
-	successor := c.api.Replica((leader + 1) % replicaCount)
-	defer c.stopReplica(leader)
-	checkError(c.processes[leader].Process.Kill())
-	c.timeCall("failover, to the end of the first turn", callTimeout, func(ctx context.Context) error {
-		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			status, _ := successor.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
-			if status.GetServing() && int(status.Leader) != leader {
-				break
-			}
-		}
-		return ctx.Err()
-	})
 }
 
 func (c *runningCluster) readRepairs(ctx context.Context) error {
