@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -70,7 +71,10 @@ func (r *replay) checkOpenInFirstDeadTime(index grid.SwitchIndex, record *trace.
 		return
 	}
 	startedAt, senseTime := r.getOpenStart(index, record), scenario.Milliseconds(r.scenario.Switching.SenseMS)
-	for _, s := range r.sequenceStates {
+	first := sort.Search(len(r.sequenceStates), func(i int) bool {
+		return startedAt < r.sequenceStates[i].start+r.longestFirstDeadTime
+	})
+	for _, s := range r.sequenceStates[first:] {
 		recloser := &r.model.Switches[s.device]
 		if startedAt > s.start+senseTime && startedAt < min(s.settledAt, s.start+recloser.ListDeadTimes()[0]) &&
 			s.outages[device.Segments[grid.From]] != nil && s.outages[device.Segments[grid.To]] != nil {

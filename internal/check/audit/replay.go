@@ -28,6 +28,8 @@ type replay struct {
 	outages []*outage
 	// sequenceStates is in order of the first trips.
 	sequenceStates []*sequenceState
+	// longestFirstDeadTime is that of the devices of sequenceStates.
+	longestFirstDeadTime time.Duration
 	// isSelected accepts the outages whose blocking this replay measures, with their undecidability if findsUndecidable.
 	isSelected                     outageSelector
 	findsUndecidable, skipsRatings bool

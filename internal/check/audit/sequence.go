@@ -88,6 +88,7 @@ func (r *replay) findSequence(index grid.SwitchIndex) *sequenceState {
 	}
 	state.sequence = &sequenceState{sequence: r.sequences[index][i], outages: map[grid.SegmentIndex]*outage{}}
 	r.sequenceStates = append(r.sequenceStates, state.sequence)
+	r.longestFirstDeadTime = max(r.longestFirstDeadTime, r.model.Switches[index].ListDeadTimes()[0])
 	return state.sequence
 }
 
