@@ -11,6 +11,8 @@ Found by `fuzz`, in the default seed 61172112, and in 42002834 and 90001105 of `
 
 **Failed attempts.** The first fix alone left 7 of 82 runs failing. Telling the admitted segments by the test's logged list left 46 of 62, since that list grows with the extent.
 
+The stricter proof then expired with age in 1 of 31 runs of `mark-during-unanswered-test`, so it is now logged as soon as it holds.
+
 **Cost.** A segment beyond a late closed mark needs a line test even if a late report shows that it was cut off before the failed one.
 
 **Tests.** The three cases. They failed in 5 of 22, 7 of 22 and 2 of 24 runs, and now in none of 122, 62 and 48.

@@ -18,6 +18,7 @@ func (x *Sets) findExtent(set *FailedSet) {
 			set.positions[t.Index] = x.getPositionInTest(set, t, entries)
 		}
 		entries[t.GetFarSegment()] = t.GetOpposite()
+		set.bordersHandClose = set.bordersHandClose || t.WasClosedByHand()
 		if positions := set.positions[t.Index]; positions == position.Unknown && t.WasClosedByHand() ||
 			positions != position.Open && slices.Contains(set.joinedByHand, t.GetNearSegment()) {
 			set.joinedByHand = append(set.joinedByHand, t.GetFarSegment())
@@ -69,6 +70,8 @@ func (x *Sets) getPositionInTest(
 		positions = position.GetAt(l, t.Switch, x.dateAt(set, t, entries))
 	}
 	switch {
+	case positions == position.Closed && !t.Device.Remote && t.Sighting == nil && x.mayBeOpenUnmarked(t):
+		return position.Unknown
 	case positions != position.Unknown:
 	case x.wasClosedUntilLaterOpen(set, t.Switch) || x.wasClosedAcrossCabinets(t.Switch, set.moment):
 		return position.Closed
@@ -138,4 +141,24 @@ func (x *Sets) IsExtentFinal(set *FailedSet) bool {
 				!x.timeline.IsCompleteBeyond(t.Switch, set.moment)
 		})
 	})
+}
+
+// mayBeOpenUnmarked reports that the switch of t, which has no controller, lies in a zone between a segment that is
+// dead and one that has had supply since. One of the switches between those two is open, whatever their records show.
+func (x *Sets) mayBeOpenUnmarked(t timeline.Terminal) bool {
+	l := x.timeline
+	listSensors := func(start grid.SegmentIndex) []*timeline.Segment {
+		joined, _ := l.Walk(start, func(other timeline.Terminal) bool {
+			return other.Switch != t.Switch && !other.Device.Remote && other.IsKnownClosed()
+		})
+		return slices.DeleteFunc(joined, func(s *timeline.Segment) bool { return s.Phase == timeline.Unmeasured })
+	}
+	return !l.Settings.Laterals.ContainsSwitch(t.Device) &&
+		slices.ContainsFunc(listSensors(t.GetFarSegment()), func(far *timeline.Segment) bool {
+			return timeline.IsDeadPhase(far.Phase) &&
+				slices.ContainsFunc(listSensors(t.GetNearSegment()), func(near *timeline.Segment) bool {
+					return near.Phase&^1 >= near.FirstPhase &&
+						l.IsBeforeBy(l.DatePhase(far, far.Phase), l.DatePhase(near, near.Phase|1), 2*l.Window)
+				})
+		})
 }

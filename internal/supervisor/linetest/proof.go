@@ -27,14 +27,14 @@ func (x *Sets) hadNoSupply(set *FailedSet) bool {
 
 // hasProofSince is hasOwnProofSince for s or, if nothing measures it, for the segments whose voltage it has. A fault
 // behind a fuse would have failed their test, or blown its fuse.
-func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
+func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet, isJoinedByHand bool) bool {
 	l := x.timeline
 	if l.HasDisturbedSwitchAbove(s.Index, func(above *timeline.Switch) bool {
 		return above.Sighting != nil || !above.IsKnownClosed()
 	}) {
 		return false
 	}
-	hasOwnProof := func(sensor *timeline.Segment) bool { return x.hasOwnProofSince(sensor, set) }
+	hasOwnProof := func(sensor *timeline.Segment) bool { return x.hasOwnProofSince(sensor, set, isJoinedByHand) }
 	s = l.GetSegment(l.Settings.Laterals.GetAnchor(s.Index))
 	return hasOwnProof(s) || l.AreJoinedSensors(s, hasOwnProof) || l.AreFusedSensors(s, hasOwnProof)
 }
@@ -42,10 +42,10 @@ func (x *Sets) hasProofSince(s *timeline.Segment, set *FailedSet) bool {
 // hasOwnProofSince reports that s has had a lasting supply, or has passed a line test, since the test of set.
 // A supply that had not ended at the release of the test proves s too: the test then did not reach it, unless a close
 // by hand has joined it to the admitted segments.
-func (x *Sets) hasOwnProofSince(s *timeline.Segment, set *FailedSet) bool {
+func (x *Sets) hasOwnProofSince(s *timeline.Segment, set *FailedSet, isJoinedByHand bool) bool {
 	l, start := x.timeline, timeline.NewLogInstant(set.ReleasedAt)
 	// No entry dates the start of a reclose, or of a close whose entry is lost.
-	if set.ReleasedAt == 0 || slices.Contains(set.joinedByHand, s.Index) ||
+	if set.ReleasedAt == 0 || isJoinedByHand ||
 		set.IsUnanswered && set.Switch != grid.None && l.Model.Switches[set.Switch].HasReclosing() {
 		start = set.moment
 	}

@@ -19,6 +19,9 @@ type FailedSet struct {
 	// Exonerated are those that have had a lasting supply or passed a line test since, and no repair before it.
 	// If the test had no supply, all are.
 	Exonerated []grid.SegmentIndex
+	// Unlogged lists the segments that Passed lacks, and whose supply has outlasted a test beside a close by hand. Only
+	// time bounds show that, and they widen with age, so it must be logged.
+	Unlogged []grid.SegmentIndex
 	// IsVoid means that the test restricts no close: it never happened, or no segment is suspect.
 	IsVoid bool
 	// IsExplained means that a suspect which it reached is known to hold a fault, or belongs to a smaller failed set.
@@ -27,6 +30,8 @@ type FailedSet struct {
 	Awaited []grid.SwitchIndex
 
 	mayBeExplained bool
+	// bordersHandClose means that a person has closed a switch of a member of Possible.
+	bordersHandClose bool
 	// joinedByHand lists the members of Possible beyond a close by hand that cannot be ordered against the test.
 	joinedByHand []grid.SegmentIndex
 	// hasLateralRepair means that one of repaired lies on an ordinary lateral whose fuses may well have been closed.
@@ -59,11 +64,17 @@ func (x *Sets) getFailedSet(test Test) *FailedSet {
 			set.repaired = append(set.repaired, segment)
 			set.hasLateralRepair = set.hasLateralRepair ||
 				l.Settings.Laterals.Contains(segment) && !l.HasOwnOutage(segment)
-		case x.hasProofSince(l.GetSegment(segment), set):
+		case x.hasProofSince(l.GetSegment(segment), set, slices.Contains(set.joinedByHand, segment)):
 			set.Exonerated = append(set.Exonerated, segment)
 		case !x.facts.IsConfirmedLive(segment):
 			set.Suspects = append(set.Suspects, segment)
 		}
+	}
+	if set.bordersHandClose && !test.IsUnanswered {
+		set.Unlogged = slices.DeleteFunc(slices.Clone(test.Segments), func(segment grid.SegmentIndex) bool {
+			return slices.Contains(test.Passed, segment) || x.facts.GetRepairTime(segment) >= max(1, test.ReleasedAt) ||
+				!x.hasProofSince(l.GetSegment(segment), set, true)
+		})
 	}
 	// A test that fails energizes nothing.
 	hasPassed := test.IsUnanswered && isSubset(set.Reached, set.Exonerated) && !set.HasRepair() &&

@@ -308,10 +308,11 @@ func hasUnloggedSuspect(set *estimate.FailedSet) bool {
 func (o *Observer) extendTests(segment grid.SegmentIndex) {
 	tests := slices.Clone(o.Draft.FailedTestsOf(segment))
 	for index, set := range o.NewEstimate().ListFailedSets(segment) {
-		if !hasUnloggedSuspect(set) {
+		if !hasUnloggedMember(set) {
 			continue
 		}
 		test := tests[index].CloneVT()
+		test.Passed = append(test.Passed, state.ConvertIndexes[int32](set.Unlogged)...)
 		for _, member := range set.Possible {
 			if !slices.Contains(set.Segments, member) {
 				test.Segments = append(test.Segments, int32(member))
@@ -332,4 +333,9 @@ func (o *Observer) orderOpenAfterTests(sw grid.SwitchIndex, command *statepb.Com
 			o.Draft.PutFailedTest(test)
 		}
 	}
+}
+
+// hasUnloggedMember reports that extendTests has a suspect or a proof of set to log.
+func hasUnloggedMember(set *estimate.FailedSet) bool {
+	return len(set.Unlogged) > 0 || hasUnloggedSuspect(set)
 }

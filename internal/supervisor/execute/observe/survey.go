@@ -77,7 +77,7 @@ func (s Surveyor) SurveyArea(e *estimate.Estimate, area []grid.SegmentIndex) (su
 		} else if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
 			survey.conditions = append(survey.conditions, conditionChange{segment, condition})
 		}
-		if extendsTest := slices.ContainsFunc(e.ListFailedSets(segment), hasUnloggedSuspect); extendsTest || !isDead(t, e, segment) || hasVoidTest(e, segment) {
+		if extendsTest := slices.ContainsFunc(e.ListFailedSets(segment), hasUnloggedMember); extendsTest || !isDead(t, e, segment) || hasVoidTest(e, segment) {
 			survey.outdated, survey.extendsTest = append(survey.outdated, segment), survey.extendsTest || extendsTest
 		}
 		if e.IsLostTestRefuted(segment) {
