@@ -80,7 +80,7 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 // runOnce simulates and audits the case until the end of its scenario.
 func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
-	options.ReplayMonitor = monitor
+	options.ReplayMonitor, options.ChecksWakes = monitor, true
 	sensed := newSensingLog()
 	options.Monitor, options.ReadingMonitor = monitor, readingMonitors{sensed, monitor.Monitor}
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
@@ -93,6 +93,9 @@ func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	}
 	if count := result.Counters["replica."+term.CounterRefusedLowerings]; count > 0 {
 		failures = append(failures, &Failure{KindUnprovedLowering, fmt.Sprintf("%d verdicts were lowered with no proof", count)})
+	}
+	if result.MissedWake != nil {
+		failures = append(failures, &Failure{KindMissedWake, result.MissedWake.Error()})
 	}
 	summary := audit.Check(c.Model, c.Scenario, result.Records)
 	result.Counters["audit.faults"] = uint64(summary.Faults)

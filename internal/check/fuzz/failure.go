@@ -19,6 +19,8 @@ const (
 	KindSilentOverload = "silent_overload"
 	// KindUnprovedLowering: a leader tried to lower a verdict with no proof that covers it, which its draft refused.
 	KindUnprovedLowering = "unproved_lowering"
+	// KindMissedWake: at the quiet end, planning an area that nothing has woken changes the log.
+	KindMissedWake = "missed_wake"
 	// KindLostWrite: a leader lacked an acknowledged write.
 	KindLostWrite = "lost_write"
 	KindRunFailed = "run_failed"
@@ -47,7 +49,7 @@ func (f *Failure) getSeverity() severity {
 	switch kind := audit.Kind(f.Kind); {
 	case kind == audit.UntestedSuspect:
 		return severityUntestedSuspect
-	case kind == KindStranded, kind == KindOscillation,
+	case kind == KindStranded, kind == KindOscillation, kind == KindMissedWake,
 		audit.Violation{Kind: kind, Message: f.Message}.IsDelayOrRefusal():
 		return severityAvailability
 	case kind == KindSilentOverload, kind == KindUnconfirmed:

@@ -44,3 +44,10 @@ func (s *simulation) measureResidue() *Residue {
 	}
 	return &Residue{RestrictionCount: count, GrowthBytes: snapshot.SizeVT() - s.initialStateBytes}
 }
+
+// checkWakes sets missedWake. It changes the leader, so nothing may be read after it.
+func (s *simulation) checkWakes() {
+	if s.ChecksWakes && s.err == nil && s.getCommittedState() != nil {
+		s.missedWake = s.replicas[s.leader].core.GetActiveLeader().ReplanIdleAreas()
+	}
+}

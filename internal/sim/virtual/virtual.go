@@ -61,6 +61,8 @@ type Options struct {
 	OmitDebugLog bool
 	// LogDatagrams adds each delivered field datagram but heartbeats and their acknowledgements.
 	LogDatagrams bool
+	// ChecksWakes has the last leader plan its idle areas once the results have been collected.
+	ChecksWakes bool
 	// Monitor may be nil.
 	Monitor Monitor
 	// ReadingMonitor may be nil.
@@ -108,6 +110,8 @@ type Result struct {
 	LostWrite string
 	// Residue is nil if the run has failed, or ends with no leader.
 	Residue *Residue
+	// MissedWake is set, under Options.ChecksWakes, if planning an idle area at the end changes the log.
+	MissedWake error
 }
 
 // Outage is the stated reason for which a segment is dead.
@@ -165,6 +169,7 @@ type simulation struct {
 	// initialStateBytes is the size of a snapshot at time 0.
 	initialStateBytes int
 	residue           *Residue
+	missedWake        error
 }
 
 // Run plays a validated scenario. An error means that the run itself failed: a
@@ -187,7 +192,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
 		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages, LostWrite: s.ledger.loss}, s.err
-		result.Residue = s.residue
+		result.Residue, result.MissedWake = s.residue, s.missedWake
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
@@ -205,6 +210,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 	s.residue = s.measureResidue()
 	s.collectOutages()
 	s.collectCounters()
+	s.checkWakes()
 	s.counters["simulation.acknowledged_writes"] = uint64(len(s.ledger.writes))
 	return
 }

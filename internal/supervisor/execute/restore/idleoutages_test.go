@@ -245,6 +245,18 @@ func TestOrderPlansNoOutageElsewhere(t *testing.T) {
 	leadertest.ExpectEqual(t, "the number of decisions", f.GetTerm().Counters["area_decided"]-before, 0)
 }
 
+func TestReplanningFindsAChangeThatWokeNoArea(t *testing.T) {
+	t.Parallel()
+	for ratingKVA, isMissed := range map[float64]bool{1500: false, 5000: true} {
+		f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.LimitBackup)
+		f.PlayFault("a2")
+		f.AdvanceTime(10 * time.Minute)
+		f.GetTerm().Model.Feeders[1].RatingKVA = ratingKVA
+		err := f.Replica.GetActiveLeader().ReplanIdleAreas()
+		leadertest.ExpectEqual(t, fmt.Sprintf("whether the error %v is set", err), err != nil, isMissed)
+	}
+}
+
 // addLimitedFeeders adds feeders whose second segment, with laterals of backlog size, fits no backup.
 func addLimitedFeeders(count int) func(*grid.Network) {
 	return func(network *grid.Network) {
