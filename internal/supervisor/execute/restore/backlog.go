@@ -34,6 +34,11 @@ const maxRanksPerRound = 16_384
 // rankDueAreas moves the due areas to the backlog.
 func (r *Restorer) rankDueAreas() {
 	r.DueAreas.RunDue(r.Now, term.NewCountBudget(maxRanksPerRound), func(segment grid.SegmentIndex) {
+		if r.isPlannedWithAnchor(segment) {
+			if segment = r.Draft.Laterals.GetAnchor(segment); r.backlog.IsScheduled(segment) {
+				return
+			}
+		}
 		rank, weight := r.Now, r.Model.Segments[segment].Weight
 		if age := r.Draft.GetOutageAge(r.Draft.Segment(segment)); age < progressTime || len(r.Draft.PlansServing(segment)) > 0 {
 			rank -= min(max(age, 0), progressTime) + progressTime
@@ -42,6 +47,16 @@ func (r *Restorer) rankDueAreas() {
 			rank = r.Now - 3*progressTime // Before every other area, since the batteries end.
 		}
 		r.backlog.Schedule(segment, rank-time.Duration(float64(maxWeightCredit)*weight/(weight+typicalWeight)))
+	})
+}
+
+// isPlannedWithAnchor reports a segment of an ordinary lateral that is in every area of its anchor. Three quarters of
+// a dead feeder's segments are, and the anchor stands for them in the backlog.
+func (r *Restorer) isPlannedWithAnchor(segment grid.SegmentIndex) bool {
+	laterals := r.Draft.Laterals
+	return laterals.Contains(segment) && !laterals.HasSwitchAbove(r.Model, segment, func(sw grid.SwitchIndex) bool {
+		sides := r.Model.Switches[sw].Segments
+		return !r.Draft.IsClosed(sw) || !r.Draft.IsDead(sides[grid.From]) || !r.Draft.IsDead(sides[grid.To])
 	})
 }
 

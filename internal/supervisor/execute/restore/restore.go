@@ -107,8 +107,14 @@ func (r *Restorer) Step() {
 
 // takeSeeds returns the dead segments from which the next round starts.
 func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
-	r.backlog.RunDue(r.Now, func() bool { return len(seeds) < maxSeedsPerRound }, func(seed grid.SegmentIndex) { seeds = append(seeds, seed) })
-	if len(seeds) >= backlogSeedCount || r.Progress.InputDelay >= backlogInputDelay {
+	dueCount := 0
+	r.backlog.RunDue(r.Now, func() bool { return dueCount < maxSeedsPerRound }, func(seed grid.SegmentIndex) {
+		laterals := r.Draft.Laterals.ListSegments(seed)
+		if seeds, dueCount = append(seeds, seed), dueCount+1+len(laterals); !r.Draft.IsDead(seed) {
+			seeds = append(seeds, laterals...) // It may have stood for one that is still dead.
+		}
+	})
+	if dueCount >= backlogSeedCount || r.Progress.InputDelay >= backlogInputDelay {
 		if !r.isBacklogged() {
 			r.backloggedSince = r.Now
 		}
@@ -117,7 +123,7 @@ func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
 	if r.hasBacklog() {
 		r.Counters["planning_round_full"]++
 	}
-	seeds = r.takeReviews(seeds, max(minReviewsPerRound, backlogSeedCount-len(seeds)))
+	seeds = r.takeReviews(seeds, max(minReviewsPerRound, backlogSeedCount-dueCount))
 	return slices.DeleteFunc(seeds, func(seed grid.SegmentIndex) bool { return !r.Draft.IsDead(seed) })
 }
 

@@ -26,20 +26,43 @@ func (t *Term) RefreshUtilityLoad(maxAge time.Duration) {
 	}
 	view, load := t.NewLoadView(t.Now), UtilityLoad{summedAt: t.Now, version: t.Draft.Version}
 	var joined []grid.SegmentIndex
-	for segment := range grid.SegmentIndex(len(t.Model.Segments)) {
-		if !t.Draft.IsDead(segment) {
-			load.KW += view.GetKW(segment)
-			continue
-		}
-		load.DeadNominalKW += max(0, t.Model.Segments[segment].KW)
-		if slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			return t.Draft.MayConduct(sw) && !t.Draft.IsDead(t.Model.Switches[sw].Across(segment))
-		}) {
-			joined = append(joined, segment)
-		}
+	parts := make([]loadPart, len(t.Model.Segments)/loadPartLength+1)
+	t.Workers.RunTasks(len(parts), func(_, task int) {
+		parts[task] = view.sumPart(task*loadPartLength, min((task+1)*loadPartLength, len(t.Model.Segments)))
+	})
+	for _, part := range parts {
+		load.KW, load.DeadNominalKW = load.KW+part.liveKW, load.DeadNominalKW+part.deadNominalKW
+		joined = append(joined, part.joined...)
 	}
 	load.KW += view.SumKW(t.ListJoinedDead(t.Draft.MayConduct, joined))
 	t.UtilityLoad = load
+}
+
+// loadPartLength is the number of segments that one task sums. It is fixed, so that no sum depends on the workers.
+const loadPartLength = 8192
+
+// loadPart is the load of a range of segments.
+type loadPart struct {
+	liveKW, deadNominalKW float64
+	// joined lists the dead ones that a switch may join to a live one.
+	joined []grid.SegmentIndex
+}
+
+// sumPart covers the segments from start to end. It uses no Tools.
+func (v LoadView) sumPart(start, end int) (part loadPart) {
+	for segment := grid.SegmentIndex(start); int(segment) < end; segment++ {
+		if !v.Draft.IsDead(segment) {
+			part.liveKW += v.GetKW(segment)
+			continue
+		}
+		part.deadNominalKW += max(0, v.Model.Segments[segment].KW)
+		if slices.ContainsFunc(v.Model.GetAdjacency().ListEdges(segment), func(edge grid.Edge) bool {
+			return !v.Draft.IsDead(edge.Far) && v.Draft.MayConduct(edge.Switch)
+		}) {
+			part.joined = append(part.joined, segment)
+		}
+	}
+	return part
 }
 
 // GetKW returns the load of segment at its LoadScale.
