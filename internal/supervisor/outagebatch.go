@@ -21,8 +21,9 @@ const (
 // selectOutageBatch returns the next feeders of query. They may cost up to maxCost, and about fill its page.
 func (s *Supervisor) selectOutageBatch(query *OutageQuery, pageSize, maxCost int) (feeders []grid.FeederIndex) {
 	draft, rowCount, cost := s.Leader.Draft(), query.rowCount, 0
+	budget := max(1, maxCost-s.ReadCost-explanationCost) // The batch also waits for its last task.
 	for index := len(query.parts); index < query.feederCount && len(feeders) < maxBatchFeeders &&
-		rowCount < pageSize && cost/assumedWorkerCount < maxCost-s.ReadCost; index++ {
+		rowCount < pageSize && cost/assumedWorkerCount < budget; index++ {
 		feeder := query.getFeeder(index)
 		segments, deadCount := query.selected[feeder], 0
 		if query.selected == nil {
