@@ -49,6 +49,8 @@ type Config struct {
 	SnapshotEntries int
 	// Workers runs the parts of a call that are independent. Its size changes no result.
 	Workers workers.Pool
+	// Thresholds is zero, except in tests.
+	Thresholds execute.Thresholds
 	// Observer may be nil.
 	Observer Observer
 }
@@ -110,6 +112,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.supervisor = supervisor.New(supervisor.Config{
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
 		MinRecoveryTime: replication.WitnessWindow, Workers: config.Workers, IsRevoked: r.isRevoked,
+		Thresholds:  config.Thresholds,
 		IsEntryLost: func(term, index, history uint64) bool { return r.node.IsEntryLost(term, index, history) },
 	}, now)
 	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}

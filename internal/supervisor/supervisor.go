@@ -51,6 +51,8 @@ type Config struct {
 	Field   contact.Field
 	Logger  *slog.Logger
 	Workers workers.Pool
+	// Thresholds is zero, except in tests.
+	Thresholds execute.Thresholds
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
 	// IsEntryLost reports that the log lacks a committed entry. Concurrent calls of it are safe.
@@ -192,7 +194,7 @@ func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool)
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Workers: s.config.Workers, WorkerTools: s.tools, Field: s.config.Field,
 		Counters: s.Counters, Logger: s.config.Logger, Number: term, UnprovedElection: unprovedElection,
 		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime, InitialWitnesses: s.initialWitnesses,
-		Tables: s.termTables, History: s.History, IsEntryLost: s.config.IsEntryLost,
+		Tables: s.termTables, History: s.History, Thresholds: s.config.Thresholds, IsEntryLost: s.config.IsEntryLost,
 	}, now)
 }
 

@@ -83,6 +83,7 @@ func (s *simulation) startReplica(node *replicaNode) {
 		Seed:            s.random.Uint64(),
 		Settings:        s.createSettings(),
 		Workers:         s.Workers,
+		Thresholds:      s.Thresholds,
 		SnapshotEntries: cmp.Or(int(s.scenario.SnapshotEntries), s.tuning.snapshotEntries),
 		Logger:          s.logger.With("node", node.index),
 	}, node.clock.anchorLocal)

@@ -53,6 +53,8 @@ type Options struct {
 	Perturb bool
 	// Workers is replica.Config.Workers.
 	Workers workers.Pool
+	// Thresholds is replica.Config.Thresholds.
+	Thresholds term.Thresholds
 	// BatchWindow, if not 0, is the least time between two flushes of a replica, as if it were busy.
 	BatchWindow time.Duration
 	// Log, if set, receives every node's debug log, stamped with virtual time.

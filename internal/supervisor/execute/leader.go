@@ -29,6 +29,7 @@ type (
 	Settings     = term.Settings
 	ColdLoad     = term.ColdLoad
 	Progress     = term.Progress
+	Thresholds   = term.Thresholds
 	ForecastStep = request.ForecastStep
 	RepairReport = request.RepairReport
 )

@@ -149,10 +149,8 @@ func (d *Draft) UpdatePolicy(update func(*statepb.Policy)) {
 func (d *Draft) PutPlan(plan *statepb.Plan) {
 	plan.Version = d.Version
 	d.setPlanLocation(plan)
-	for _, version := range [...]*statepb.Plan{d.activePlans[plan.Id], plan} {
-		for _, step := range version.GetSteps() {
-			d.writes.addSwitch(grid.SwitchIndex(step.Switch))
-		}
+	if d.writes != nil {
+		d.writes.addPlanWrite(d.activePlans[plan.Id], plan)
 	}
 	d.putPlan(plan)
 	if index, exists := d.planIndexes[plan.Id]; exists {

@@ -1,15 +1,18 @@
 package state
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // Workers compute results from the draft at once, and the leader then uses them one by one, changing the draft in
 // between. A result equals what the leader would compute at its turn if none of its inputs has changed. So a worker
 // records the switches and segments that it reads, and the draft those that are written.
 //
-// A switch stands for its record, its events and its plan, and a segment for its record. A change of any other part
-// of the state outdates every read set.
+// A switch stands for its record, its events and its plan, and a segment for its record and the list of its plans.
+// A change of any other part of the state outdates every read set.
 
 // accessSet has one bit for each switch and each segment.
 type accessSet struct {
@@ -48,6 +51,29 @@ func (a *accessSet) addAll() {
 	}
 }
 
+// addPlanRead adds one of the switches that each later version of plan will write. plan may be nil.
+func (a *accessSet) addPlanRead(plan *statepb.Plan) {
+	if steps := plan.GetSteps(); len(steps) > 0 {
+		a.addSwitch(grid.SwitchIndex(steps[0].Switch))
+	} else {
+		a.addAll()
+	}
+}
+
+// addPlanWrite adds the switches of both versions of a plan, and the segments that it begins or ceases to serve.
+func (a *accessSet) addPlanWrite(previous, next *statepb.Plan) {
+	changesSegments := next.State >= statepb.PlanState_PLAN_STATE_APPLIED ||
+		!slices.Equal(previous.GetSegments(), next.Segments)
+	for _, version := range [...]*statepb.Plan{previous, next} {
+		for _, step := range version.GetSteps() {
+			a.addSwitch(grid.SwitchIndex(step.Switch))
+		}
+		for index := 0; changesSegments && index < len(version.GetSegments()); index++ {
+			a.addSegment(grid.SegmentIndex(version.Segments[index]))
+		}
+	}
+}
+
 // readEpoch identifies a call of Draft.StartReads, and holds the counts that every switch or segment can change.
 type readEpoch struct {
 	number                             uint64
@@ -64,6 +90,9 @@ type ReadSet struct {
 	words       []indexedWord
 	isUnbounded bool
 }
+
+// IsBounded reports that the set lists every read. Otherwise it is never unchanged.
+func (r *ReadSet) IsBounded() bool { return !r.isUnbounded }
 
 // indexedWord is a nonzero element of accessSet.words.
 type indexedWord struct {

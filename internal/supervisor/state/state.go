@@ -238,8 +238,11 @@ func (s *State) Tags() []*statepb.Tag { return append([]*statepb.Tag{}, s.sorted
 
 // ActivePlan returns the unfinished plan with that id, or nil.
 func (s *State) ActivePlan(id uint64) *statepb.Plan {
-	s.reads.addAll()
-	return s.activePlans[id]
+	plan := s.activePlans[id]
+	if s.reads != nil {
+		s.reads.addPlanRead(plan)
+	}
+	return plan
 }
 
 // ActivePlans returns the unfinished plans in order of id.
@@ -292,7 +295,7 @@ func (s *State) FindStep(sw grid.SwitchIndex) (*statepb.Plan, *statepb.Step) {
 
 // PlansServing returns the ids of the unfinished plans that serve segment.
 func (s *State) PlansServing(segment grid.SegmentIndex) []uint64 {
-	s.reads.addAll()
+	s.reads.addSegment(segment)
 	return s.plansBySegment.listIDs(segment)
 }
 

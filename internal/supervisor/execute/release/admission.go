@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/util/indexmap"
 	"fenmark.example/fenmark/internal/util/planted"
 )
 
@@ -37,10 +39,15 @@ type admissionView struct {
 	// assumedOpen lists the switches that crews are assumed to have opened, which the log does not hold.
 	assumedOpen []grid.SwitchIndex
 	term        *termView
+	// setLossTime takes each new value of term.SegmentTimes.LostAfter, which the LoadView must read from then on.
+	setLossTime func(grid.SegmentIndex, time.Duration)
 }
 
 func (t *termView) newAdmissionView(e *estimate.Estimate, authority Authority) admissionView {
-	return admissionView{WorstCase: WorstCase{t.NewLoadView(t.Now), grid.None}, estimate: e, authority: authority, term: t}
+	return admissionView{
+		WorstCase: WorstCase{t.NewLoadView(t.Now), grid.None}, estimate: e, authority: authority, term: t,
+		setLossTime: t.SetLossTime,
+	}
 }
 
 func (v admissionView) IsDead(segment grid.SegmentIndex) bool {
@@ -63,7 +70,7 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 	}
 	for _, segment := range segments {
 		if v.Draft.IsDead(segment) {
-			v.term.SetLossTime(segment, v.term.BoundLossTime(v.estimate, segment))
+			v.setLossTime(segment, v.term.BoundLossTime(v.estimate, segment))
 		}
 	}
 	if v.isProbe(sw, segments) {
@@ -185,12 +192,45 @@ func (r *Releaser) CheckClose(sw grid.SwitchIndex, authority Authority) error {
 	if r.IsDeadSwitch(sw) {
 		return admit.ErrNoSupply
 	}
-	_, err := r.checkClose(r.NewEstimate(), sw, authority)
+	_, err := r.applyCloseCheck(r.computeCloseCheck(r.NewEstimate(), sw, authority))
 	return err
 }
 
-// checkClose runs the admission check, and returns the segments that the close energizes.
-func (r *Releaser) checkClose(e *estimate.Estimate, sw grid.SwitchIndex, authority Authority) ([]grid.SegmentIndex, error) {
+// closeCheck is the result of the admission check.
+type closeCheck struct {
+	energized []grid.SegmentIndex
+	err       error
+	// lossTimes holds the bounds that the estimate gives the outages of the segments that the close reaches.
+	lossTimes []lossTime
+}
+
+type lossTime struct {
+	segment   grid.SegmentIndex
+	lostAfter time.Duration
+}
+
+// computeCloseCheck changes nothing but Data.UtilityLoad, and that only under an allowance for the whole utility.
+func (r *Releaser) computeCloseCheck(e *estimate.Estimate, sw grid.SwitchIndex, authority Authority) (check closeCheck) {
 	view := r.newAdmissionView(e, authority)
-	return r.Admission.CheckClose(view, sw, view.PeakScale)
+	var lostAfter indexmap.Map[grid.SegmentIndex, *lossTime]
+	view.setLossTime = func(segment grid.SegmentIndex, at time.Duration) {
+		check.lossTimes = append(check.lossTimes, lossTime{segment, at})
+		lostAfter.Set(segment, &check.lossTimes[len(check.lossTimes)-1])
+	}
+	view.GetLossTime = func(segment grid.SegmentIndex) time.Duration {
+		if bound := lostAfter.Get(segment); bound != nil {
+			return r.ResolveLossTime(segment, bound.lostAfter)
+		}
+		return r.ResolveLossTime(segment, r.Times[segment].LostAfter)
+	}
+	check.energized, check.err = r.Admission.CheckClose(view, sw, view.PeakScale)
+	return check
+}
+
+// applyCloseCheck stores the loss times of check, and returns the segments that the close energizes.
+func (r *Releaser) applyCloseCheck(check closeCheck) ([]grid.SegmentIndex, error) {
+	for _, bound := range check.lossTimes {
+		r.SetLossTime(bound.segment, bound.lostAfter)
+	}
+	return check.energized, check.err
 }

@@ -24,7 +24,7 @@ func (r *Releaser) advancePlan(id uint64) {
 	case active.Purpose != statepb.Purpose_PURPOSE_RESTORATION:
 		r.expireRequest(active)
 		r.advanceSequence(r.Draft.ActivePlan(id))
-	case !slices.ContainsFunc(active.Segments, func(segment int32) bool { return r.IsStale(grid.SegmentIndex(segment)) }):
+	case !r.isPlanStale(active):
 		r.advanceRestoration(r.updateApproval(active))
 	case slices.ContainsFunc(active.Steps, state.IsUnfinished):
 		return // The planning of its area, or the end of the outage, has it advanced.
@@ -36,6 +36,11 @@ func (r *Releaser) advancePlan(id uint64) {
 	case slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return IsWaiting(step) && !IsAwaitingApproval(active, step) }):
 		r.waitingPlans.Schedule(id, r.Now+term.StepInterval)
 	}
+}
+
+// isPlanStale reports that the area of a restoration plan is to be planned again.
+func (r *Releaser) isPlanStale(active *statepb.Plan) bool {
+	return slices.ContainsFunc(active.Segments, func(segment int32) bool { return r.IsStale(grid.SegmentIndex(segment)) })
 }
 
 // requestMissingReports polls each switch whose command a sighting has ended, and whose step still waits for its own report.
@@ -60,6 +65,8 @@ func (r *Releaser) advanceRestoration(active *statepb.Plan) {
 		case !isNeeded || !step.Close && !r.IsDeadSwitch(sw):
 			r.withdrawStep(sw)
 		case IsAwaitingApproval(active, step):
+		case r.deferOutdatedClose(active, sw):
+			awaitsStatus = true
 		default:
 			err := r.releaseStep(active, step)
 			awaitsStatus = awaitsStatus || errors.Is(err, errAwaitingStatus)

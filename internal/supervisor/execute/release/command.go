@@ -156,7 +156,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if r.awaitsBlocks(active, sw) {
 		return errAwaitingStatus
 	}
-	energized, err := r.checkClose(e, sw, getAuthority(active, step))
+	energized, err := r.applyCloseCheck(r.getCloseCheck(e, sw, getAuthority(active, step)))
 	if err != nil {
 		return err
 	}

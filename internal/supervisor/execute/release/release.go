@@ -1,5 +1,6 @@
 // Package release is the leader's last stage. It keeps the plans in the log, and releases each
-// step as a command when that is safe. Every close passes its one, serial admission check.
+// step as a command when that is safe. Every close passes its one admission check, against the draft
+// with all earlier closes.
 package release
 
 import (
@@ -32,6 +33,9 @@ type Releaser struct {
 	// replacedRecords holds the last record that a new cabinet replaced while its switch was in failedPlans.
 	replacedRecords map[grid.SwitchIndex]*replacedRecord
 	pacer           pacer
+	// preparedChecks holds those of the present wave, and budget what is left of the step's.
+	preparedChecks map[grid.SwitchIndex]*preparedCheck
+	budget         int
 }
 
 // stepFailure is the latest failure of a switch's step.
@@ -60,17 +64,6 @@ func (r *Releaser) CopyWithTerm(own *term.Term) *Releaser {
 	releaser := *r
 	releaser.termView = newTermView(own)
 	return &releaser
-}
-
-// One step advances at most maxPlansPerStep plans for which something has changed, and maxRetriesPerStep that only
-// wait.
-// The cost of waiting would otherwise grow with a backlog.
-const maxPlansPerStep, maxRetriesPerStep = 512, 32
-
-// Step advances the plans that are due, as far as its budget allows.
-func (r *Releaser) Step() {
-	r.DuePlans.RunDue(r.Now, term.NewCountBudget(maxPlansPerStep), r.advancePlan)
-	r.waitingPlans.RunDue(r.Now, term.NewCountBudget(maxRetriesPerStep), r.advancePlan)
 }
 
 // NextDeadline returns when Step is next due.

@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -42,6 +43,8 @@ type termServices interface {
 	NewEstimate() *estimate.Estimate
 	NewLoadView(since time.Duration) term.LoadView
 	RefreshUtilityLoad(maxAge time.Duration)
+	ResolveLossTime(segment grid.SegmentIndex, lostAfter time.Duration) time.Duration
+	RunTracked(taskCount int, run func(own *term.Term, task int)) []state.ReadSet
 	SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration)
 	StampLogTime() time.Duration
 	ToLocalTime(logTimeMS uint64) time.Duration

@@ -157,11 +157,15 @@ func (t *Term) FindColdLoadEnd(segments []grid.SegmentIndex) time.Duration {
 
 // GetDeadTime returns an upper bound on how long a dead segment has been so.
 func (t *Term) GetDeadTime(segment grid.SegmentIndex) time.Duration {
-	lostAfter := t.Times[segment].LostAfter
+	return telemetry.Lengthen(t.Now - t.ResolveLossTime(segment, t.Times[segment].LostAfter))
+}
+
+// ResolveLossTime returns lostAfter, a value of SegmentTimes.LostAfter, or the logged bound if that is state.Never.
+func (t *Term) ResolveLossTime(segment grid.SegmentIndex, lostAfter time.Duration) time.Duration {
 	if lostAfter == state.Never {
-		lostAfter = t.getLoggedLossTime(segment)
+		return t.getLoggedLossTime(segment)
 	}
-	return telemetry.Lengthen(t.Now - lostAfter)
+	return lostAfter
 }
 
 // GetDeadTime is Term.GetDeadTime by the view's loss times.
@@ -190,8 +194,10 @@ func (t *Term) BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) ti
 
 // SetLossTime stores a result of BoundLossTime from the present step.
 func (t *Term) SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration) {
-	t.Times[segment].LostAfter, t.Times[segment].boundedAt = lostAfter, t.Now
-	t.Draft.NoteSegmentWrite(segment)
+	if times := &t.Times[segment]; times.LostAfter != lostAfter || times.boundedAt != t.Now {
+		times.LostAfter, times.boundedAt = lostAfter, t.Now
+		t.Draft.NoteSegmentWrite(segment)
+	}
 }
 
 // GetRetainedDeadTime bounds, on the local clock, the logged outage of segment by the last value of SegmentTimes.LostAfter, for when

@@ -62,7 +62,7 @@ func (t *Term) RunTracked(taskCount int, run func(own *Term, task int)) []state.
 	t.Workers.RunTasks(taskCount, func(worker, task int) {
 		own := &copies[worker]
 		if own.Draft == t.Draft {
-			own.Draft = own.readTracker.Attach(t.Draft)
+			own.Draft, own.areaEstimates = own.readTracker.Attach(t.Draft), nil // An estimate serves one goroutine.
 		}
 		run(own, task)
 		reads[task] = own.readTracker.TakeReads()

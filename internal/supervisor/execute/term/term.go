@@ -29,6 +29,8 @@ type Config struct {
 	Committed *state.State
 	Links     *telemetry.Table
 	Workers   workers.Pool
+	// Thresholds is zero, except in tests.
+	Thresholds Thresholds
 	// Tables supplies the slices that have an element for each switch or segment. The previous term has returned them.
 	Tables *memory.Recycler
 	// WorkerTools has the Tools of each worker. The first are also those of the leader's own goroutine.
