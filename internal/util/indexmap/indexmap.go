@@ -55,3 +55,12 @@ func (m *Map[K, V]) Set(key K, value V) {
 	}
 	*s = slot[V]{uint32(key) + 1, value}
 }
+
+// Clear removes every key. It keeps only a small allocation, so its cost does not depend on earlier contents.
+func (m *Map[K, V]) Clear() {
+	if len(m.slots) > initialSlotCount*growthFactor {
+		m.slots = nil
+	}
+	clear(m.slots)
+	m.count = 0
+}

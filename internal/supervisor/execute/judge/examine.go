@@ -78,11 +78,11 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 	x := examination{
 		reader: r, segment: segment, next: *r.Draft.Segment(segment), nowMS: term.RoundUpMS(r.Draft.LogTime(r.Now)),
 		sides: r.listSides(segment), lastOutage: j.getOutageNumber(segment), recheckAt: term.NoDeadline,
-		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.hasNewEvents[segment],
-		awaitsStatus: j.awaitsStatus[segment], hasNewMarks: j.hasNewMarks[segment],
+		energizedBy: state.Never, sharedAfter: r.Now, hasNewEvents: j.watches.Get(segment).hasNewEvents,
+		awaitsStatus: j.watches.Get(segment).awaitsStatus, hasNewMarks: j.watches.Get(segment).hasNewMarks,
 	}
-	x.hasAddedEvents = j.hasAddedEvents(j.inputs[segment])
-	x.hasEmptyRecord = j.hasEmptyRecords[segment] && !x.hasAddedEvents
+	x.hasAddedEvents = j.hasAddedEvents(j.watches.Get(segment).inputs)
+	x.hasEmptyRecord = j.watches.Get(segment).hasEmptyRecords && !x.hasAddedEvents
 	x.next.Restriction = cmp.Or(x.next.Restriction.CloneVT(), &statepb.Restriction{})
 	if energizedBy, isKnown := j.energizedBy[segment]; isKnown {
 		x.energizedBy = energizedBy
@@ -93,13 +93,13 @@ func (j *Judge) examineSegment(r reader, segment grid.SegmentIndex) examination 
 	if sharedAfter, isShared := j.sharedAfter[segment]; isShared {
 		x.sharedAfter = sharedAfter
 	}
-	if d := j.doubts[segment]; d <= possibleSupply {
+	if d := j.watches.Get(segment).doubt; d <= possibleSupply {
 		x.doubtedAfterMS = j.doubtedAfterMS[segment]
 	}
 	x.applySupplies()
 	x.reinstateFault()
 	x.applyRepair()
-	x.addOutages(j.doubts[segment])
+	x.addOutages(j.watches.Get(segment).doubt)
 	if x.isOpen() {
 		x.applyCounts()
 	}

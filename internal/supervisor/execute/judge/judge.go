@@ -15,11 +15,12 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 const (
-	// segmentsPerTask is how many segments repay the waking of a worker.
-	segmentsPerTask = 4
+	// minSegmentsPerTask is how many segments repay the waking of a worker. A larger feeder than maxSegmentsPerTask is divided.
+	minSegmentsPerTask, maxSegmentsPerTask = 3, 12
 	// maxTimersPerStep bounds the examinations that no report has caused. Each decision of a turn may make a Step, so
 	// maxTimersPerRefill bounds them between two calls of RefillTimers.
 	maxTimersPerStep   = 128
@@ -41,8 +42,14 @@ type Judge struct {
 	timers term.Timers[grid.SegmentIndex]
 	// timerCount counts the timers that have fired since RefillTimers.
 	timerCount int
+	// results is the buffer of Step.
+	results []examination
 
-	doubts map[grid.SegmentIndex]doubt
+	watches indexmap.Table[grid.SegmentIndex, watch]
+	// readers is the inverse of watch.inputs.
+	readers indexmap.Table[grid.SwitchIndex, []grid.SegmentIndex]
+	// doubtCount is the number of segments with a doubt.
+	doubtCount int
 	// energizedBy holds, by segment, a local time after the start of the latest supply that its own switches may not
 	// have reported.
 	energizedBy map[grid.SegmentIndex]time.Duration
@@ -53,14 +60,18 @@ type Judge struct {
 	sharedAfter map[grid.SegmentIndex]time.Duration
 	// eventsAfter holds a local time before the events that each switch has added since the last Step.
 	eventsAfter map[grid.SwitchIndex]time.Duration
-	// inputs holds the switches that the last examination of each restricted segment has read. readers is its inverse.
-	inputs  map[grid.SegmentIndex][]grid.SwitchIndex
-	readers map[grid.SwitchIndex][]grid.SegmentIndex
-	// awaitsStatus holds the segments whose verdict a status with no event can change.
-	awaitsStatus map[grid.SegmentIndex]bool
-	// hasNewEvents holds the restricted segments of which an input has gained an event since their examination.
-	// hasNewMarks is the same for the marks of indicators, and hasEmptyRecords for new cabinets with no event.
-	hasNewEvents, hasNewMarks, hasEmptyRecords map[grid.SegmentIndex]bool
+}
+
+// watch is what the next examination of a segment needs.
+type watch struct {
+	// inputs holds the switches that its last examination has read, if it is restricted.
+	inputs []grid.SwitchIndex
+	doubt  doubt
+	// awaitsStatus means that a status with no event can change its verdict.
+	awaitsStatus bool
+	// hasNewEvents means that an input has gained an event since that examination. hasNewMarks is the same for the marks
+	// of indicators, and hasEmptyRecords for new cabinets with no event.
+	hasNewEvents, hasNewMarks, hasEmptyRecords bool
 }
 
 // doubt is why a segment needs a new proof.
@@ -76,22 +87,29 @@ const (
 	newOutage
 )
 
+func (j *Judge) setDoubt(segment grid.SegmentIndex, d doubt) {
+	w := j.watches.GetPointer(segment)
+	if w.doubt != noDoubt {
+		j.doubtCount--
+	}
+	if w.doubt = d; d != noDoubt {
+		j.doubtCount++
+	}
+}
+
 func (j *Judge) addDoubt(segment grid.SegmentIndex, d doubt) {
-	if earlier := j.doubts[segment]; earlier != noDoubt && earlier != d {
+	if earlier := j.watches.Get(segment).doubt; earlier != noDoubt && earlier != d {
 		d = newOutage
 	}
-	j.doubts[segment] = d
+	j.setDoubt(segment, d)
 }
 
 // New returns the Judge of a term.
 func New(t *term.Term) *Judge {
 	return &Judge{
-		termView: newTermView(t), doubts: map[grid.SegmentIndex]doubt{}, energizedBy: map[grid.SegmentIndex]time.Duration{},
-		inputs: map[grid.SegmentIndex][]grid.SwitchIndex{}, readers: map[grid.SwitchIndex][]grid.SegmentIndex{},
+		termView: newTermView(t), energizedBy: map[grid.SegmentIndex]time.Duration{},
 		sharedAfter: map[grid.SegmentIndex]time.Duration{}, eventsAfter: map[grid.SwitchIndex]time.Duration{},
 		doubtedAfterMS: map[grid.SegmentIndex]uint64{},
-		awaitsStatus:   map[grid.SegmentIndex]bool{}, hasNewEvents: map[grid.SegmentIndex]bool{},
-		hasNewMarks: map[grid.SegmentIndex]bool{}, hasEmptyRecords: map[grid.SegmentIndex]bool{},
 	}
 }
 
@@ -106,7 +124,7 @@ func (j *Judge) NoteSegment(segment grid.SegmentIndex) {
 // which its every supply passes, and so needs no restriction for them.
 func (j *Judge) NoteOutage(segment grid.SegmentIndex) {
 	if !j.Draft.Laterals.Contains(segment) {
-		j.doubts[segment] = newOutage
+		j.setDoubt(segment, newOutage)
 		j.NoteSegment(segment)
 		j.noteUnansweredCloses(segment)
 	}
@@ -131,11 +149,11 @@ func (j *Judge) NoteReview(sw grid.SwitchIndex) { j.noteChangeAfter(sw, term.NoD
 // noteChangeAfter notes that the record of sw has gained something that happened after the local time changedAfter.
 func (j *Judge) noteChangeAfter(sw grid.SwitchIndex, changedAfter time.Duration) {
 	// A fault that the flags point at is not judged again for a later change, which would only widen the time bounds.
-	for _, segment := range j.readers[sw] {
+	for _, segment := range j.readers.Get(sw) {
 		restriction := j.Draft.Segment(segment).Restriction
 		if counted := restriction.GetCounted(); counted != doubtful && counted != faulted ||
 			changedAfter <= j.ToLocalTime(restriction.RaisedMs)+getReportHorizon(j.termView) {
-			j.hasNewEvents[segment] = true
+			j.watches.GetPointer(segment).hasNewEvents = true
 		}
 	}
 	j.noteInput(sw)
@@ -152,12 +170,12 @@ func (j *Judge) NoteStatus(sw grid.SwitchIndex) {
 
 // NoteRepair follows the repair report of segment.
 func (j *Judge) NoteRepair(segment grid.SegmentIndex) {
-	j.hasNewEvents[segment] = true
+	j.watches.GetPointer(segment).hasNewEvents = true
 	j.NoteSegment(segment)
 }
 
 func (j *Judge) noteInput(sw grid.SwitchIndex) {
-	for _, segment := range j.readers[sw] {
+	for _, segment := range j.readers.Get(sw) {
 		j.noteReader(segment)
 	}
 	for _, side := range j.Model.Switches[sw].Segments {
@@ -169,10 +187,10 @@ func (j *Judge) noteInput(sw grid.SwitchIndex) {
 
 // NoteHeartbeat follows a status of sw that has changed nothing.
 func (j *Judge) NoteHeartbeat(sw grid.SwitchIndex) {
-	for _, segment := range j.readers[sw] {
-		if j.awaitsStatus[segment] && slices.Contains(j.Model.Switches[sw].Segments[:], segment) {
+	for _, segment := range j.readers.Get(sw) {
+		if j.watches.Get(segment).awaitsStatus && slices.Contains(j.Model.Switches[sw].Segments[:], segment) {
 			j.NoteSegment(segment)
-		} else if j.awaitsStatus[segment] {
+		} else if j.watches.Get(segment).awaitsStatus {
 			j.noteReader(segment)
 		}
 	}
@@ -181,16 +199,16 @@ func (j *Judge) NoteHeartbeat(sw grid.SwitchIndex) {
 // noteReader has segment examined after a change of one of its inputs. While its reports are awaited, a segment deep in
 // a large feeder reads every switch up to the breaker. No close can reach it then, so it takes their changes together.
 func (j *Judge) noteReader(segment grid.SegmentIndex) {
-	if j.Draft.Segment(segment).Restriction.GetCounted() != pending || len(j.inputs[segment]) <= maxPromptInputCount {
+	if j.Draft.Segment(segment).Restriction.GetCounted() != pending || len(j.watches.Get(segment).inputs) <= maxPromptInputCount {
 		j.due = append(j.due, segment)
 	} else {
-		j.timers.Schedule(segment, j.Now+time.Duration(len(j.inputs[segment]))*delayPerInput)
+		j.timers.Schedule(segment, j.Now+time.Duration(len(j.watches.Get(segment).inputs))*delayPerInput)
 	}
 }
 
 // IsInput reports that the verdict of a restricted segment may yet change by the events of sw.
 func (j *Judge) IsInput(sw grid.SwitchIndex) bool {
-	return slices.ContainsFunc(j.readers[sw], func(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(j.readers.Get(sw), func(segment grid.SegmentIndex) bool {
 		counted := j.Draft.Segment(segment).Restriction.GetCounted()
 		return counted != cleared && counted != faulted
 	})
@@ -223,10 +241,17 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 	slices.Sort(j.due)
 	segments := slices.Compact(j.due)
 	j.due = nil
-	results := make([]examination, len(segments))
+	j.results = slices.Grow(j.results[:0], len(segments))
+	results := j.results[:len(segments)]
+	defer clear(results)
 	caches := make([]stepCache, min(len(segments), len(j.WorkerTools)))
-	j.RunInChunks(len(segments), segmentsPerTask, func(own *term.Term, index int) {
-		results[index] = j.examineSegment(reader{newTermView(own), &caches[own.WorkerIndex]}, segments[index])
+	tasks := j.divideByFeeder(segments)
+	j.RunOnWorkers(len(tasks)-1, func(own *term.Term, task int) {
+		r := reader{newTermView(own), &caches[own.WorkerIndex]}
+		r.selectFeeder(j.Model.Segments[segments[tasks[task]]].Feeder)
+		for index := tasks[task]; index < tasks[task+1]; index++ {
+			results[index] = j.examineSegment(r, segments[index])
+		}
 	})
 	j.Counters["segment_judged"] += uint64(len(segments))
 	for index := range results {
@@ -245,6 +270,19 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 	return changed
 }
 
+// divideByFeeder returns the index in segments at which each task starts, and their length. The segments of a feeder
+// share its reports and its tree, which each worker would otherwise derive again.
+func (j *Judge) divideByFeeder(segments []grid.SegmentIndex) []int {
+	starts := []int{0}
+	for index := 1; index < len(segments); index++ {
+		isNewFeeder := j.Model.Segments[segments[index]].Feeder != j.Model.Segments[segments[index-1]].Feeder
+		if length := index - starts[len(starts)-1]; length == maxSegmentsPerTask || isNewFeeder && length >= minSegmentsPerTask {
+			starts = append(starts, index)
+		}
+	}
+	return append(starts, len(segments))
+}
+
 // recordExamination logs x, and reports whether it has changed the verdict.
 func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	if j.awaitsNewRecord(x) {
@@ -252,10 +290,9 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 		return false
 	}
 	logged := *j.Draft.Segment(x.segment)
-	delete(j.hasNewMarks, x.segment)
-	delete(j.hasEmptyRecords, x.segment)
-	if delete(j.hasNewEvents, x.segment); !x.keepsDoubt {
-		delete(j.doubts, x.segment)
+	w := j.watches.GetPointer(x.segment)
+	if w.hasNewMarks, w.hasEmptyRecords, w.hasNewEvents = false, false, false; !x.keepsDoubt {
+		j.setDoubt(x.segment, noDoubt)
 	}
 	if x.next.Restriction == nil {
 		x.inputs, x.awaited, x.awaitsStatus, x.recheckAt = nil, nil, false, term.NoDeadline
@@ -264,16 +301,14 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	if x.next.Restriction.GetOpenedMs() == 0 && !x.keepsDoubt || x.doubtedAfterMS == 0 {
 		delete(j.doubtedAfterMS, x.segment)
 	}
-	earlierInputs := j.inputs[x.segment]
+	earlierInputs := w.inputs
 	j.setInputs(x.segment, x.inputs)
 	defer func() {
 		for _, sw := range earlierInputs {
 			j.releaseReplacedRecord(sw)
 		}
 	}()
-	if delete(j.awaitsStatus, x.segment); x.awaitsStatus {
-		j.awaitsStatus[x.segment] = true
-	}
+	w.awaitsStatus = x.awaitsStatus
 	if j.timers.Cancel(x.segment); x.recheckAt != term.NoDeadline {
 		if len(x.awaited) > 0 {
 			age := j.Now - j.ToLocalTime(x.next.Restriction.RaisedMs)
@@ -352,21 +387,19 @@ func isSameRestriction(a, b *statepb.Restriction) bool {
 }
 
 func (j *Judge) setInputs(segment grid.SegmentIndex, inputs []grid.SwitchIndex) {
-	if slices.Equal(j.inputs[segment], inputs) {
+	w := j.watches.GetPointer(segment)
+	if slices.Equal(w.inputs, inputs) {
 		return
 	}
-	for _, sw := range j.inputs[segment] {
-		remaining := slices.DeleteFunc(j.readers[sw], func(other grid.SegmentIndex) bool { return other == segment })
-		if j.readers[sw] = remaining; len(remaining) == 0 {
-			delete(j.readers, sw)
-		}
+	for _, sw := range w.inputs {
+		readers := j.readers.GetPointer(sw)
+		*readers = slices.DeleteFunc(*readers, func(other grid.SegmentIndex) bool { return other == segment })
 	}
 	for _, sw := range inputs {
-		j.readers[sw] = append(j.readers[sw], segment)
+		readers := j.readers.GetPointer(sw)
+		*readers = append(*readers, segment)
 	}
-	if j.inputs[segment] = inputs; inputs == nil {
-		delete(j.inputs, segment)
-	}
+	w.inputs = inputs
 }
 
 // Impose gives segment at least verdict, until its repair report, its lasting supply or a passed line test.
@@ -397,8 +430,8 @@ func (j *Judge) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
 	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.IndicatorBad, record.EarlierEquipment = isBad, earlier
 	})
-	for _, segment := range slices.Clone(j.readers[sw]) {
-		j.hasNewMarks[segment] = true
+	for _, segment := range slices.Clone(j.readers.Get(sw)) {
+		j.watches.GetPointer(segment).hasNewMarks = true
 		j.NoteSegment(segment)
 		if counted := j.Draft.Segment(segment).Restriction.GetCounted(); !isBad && counted == doubtful {
 			j.Impose(segment, counted)
@@ -432,7 +465,7 @@ func (j *Judge) reopenOutages(segment grid.SegmentIndex, number uint32) {
 			}
 		})
 		if j.NoteSegment(member); logged.Dead {
-			j.doubts[member] = newOutage
+			j.setDoubt(member, newOutage)
 		}
 	}
 }

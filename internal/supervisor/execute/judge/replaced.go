@@ -20,8 +20,8 @@ import (
 func (j *Judge) RecordReplacement(sw grid.SwitchIndex) {
 	j.RecordUnseenClose(sw)
 	j.NoteChange(sw)
-	for _, segment := range j.readers[sw] {
-		j.hasEmptyRecords[segment] = j.hasEmptyRecords[segment] || j.Links.Link(sw).Status.Sequence == 0
+	for _, segment := range j.readers.Get(sw) {
+		j.watches.GetPointer(segment).hasEmptyRecords = j.watches.Get(segment).hasEmptyRecords || j.Links.Link(sw).Status.Sequence == 0
 	}
 	if logged := j.Draft.Observation(sw); j.IsInput(sw) && len(logged.Events) > 1 {
 		kept := timeline.Observation{Events: logged.Events, CompleteUntil: getCompleteUntil(j.termView, sw)}
@@ -74,7 +74,7 @@ func (r reader) getReplacedReport(sw grid.SwitchIndex, raisedMS uint64) *evidenc
 // has returned has a new cabinet, of which the log holds nothing yet.
 func (j *Judge) awaitsNewRecord(x *examination) bool {
 	return j.Draft.Segment(x.segment).Restriction.GetCounted() == unproved && x.next.Restriction.GetCounted() == cleared &&
-		slices.ContainsFunc(j.inputs[x.segment], func(sw grid.SwitchIndex) bool {
+		slices.ContainsFunc(j.watches.Get(x.segment).inputs, func(sw grid.SwitchIndex) bool {
 			link := j.Links.Link(sw)
 			return link.IsHeard() && !j.Contacts.IsSilent(sw) && link.Status.Cabinet != j.Draft.Switch(sw).Cabinet
 		})

@@ -25,6 +25,17 @@ type reader struct {
 type stepCache struct {
 	reports indexmap.Map[grid.SwitchIndex, *evidence.Report]
 	trees   indexmap.Map[grid.SegmentIndex, []*closedTree]
+	// feeder is that of the last task.
+	feeder grid.FeederIndex
+}
+
+// selectFeeder precedes a task. Another feeder's entries would only make the tables outgrow the processor's cache.
+func (c *stepCache) selectFeeder(feeder grid.FeederIndex) {
+	if c.feeder != feeder {
+		c.feeder = feeder
+		c.reports.Clear()
+		c.trees.Clear()
+	}
 }
 
 // getReport returns nil for a switch that has no events.

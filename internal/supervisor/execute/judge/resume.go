@@ -100,7 +100,7 @@ func (j *Judge) getProofTime(segment grid.SegmentIndex) uint64 {
 // been counted. Otherwise it returns 0.
 func (j *Judge) GetClearTime(segment grid.SegmentIndex) uint64 {
 	if record := j.Draft.Segment(segment); !record.Dead || record.Restriction.GetOpenedMs() != 0 ||
-		j.doubts[segment] != noDoubt {
+		j.watches.Get(segment).doubt != noDoubt {
 		return 0
 	}
 	return uint64(j.Draft.LogTime(j.Now).Milliseconds())

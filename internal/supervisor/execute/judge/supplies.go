@@ -16,7 +16,7 @@ import (
 
 // NoteEvent follows the logging of event, which comes after previous in the record of sw.
 func (j *Judge) NoteEvent(sw grid.SwitchIndex, previous, event *switchio.Event) {
-	if _, isDated := j.eventsAfter[sw]; !isDated && len(j.readers[sw]) > 0 {
+	if _, isDated := j.eventsAfter[sw]; !isDated && len(j.readers.Get(sw)) > 0 {
 		if j.eventsAfter[sw] = state.Never; event.Sequence == previous.Sequence+1 {
 			j.eventsAfter[sw], _ = boundReading(j.termView, sw, event.Time)
 		}
@@ -68,7 +68,7 @@ func (j *Judge) shareLoss(segment grid.SegmentIndex, number uint32, lostAfter ti
 		if earlier, isKnown := j.sharedAfter[member]; !isKnown || lostAfter < earlier {
 			j.sharedAfter[member] = lostAfter
 		}
-		if j.hasNewEvents[member] = true; !j.Draft.IsDead(member) ||
+		if j.watches.GetPointer(member).hasNewEvents = true; !j.Draft.IsDead(member) ||
 			j.Draft.Segment(member).Restriction.GetOpenedMs() == 0 {
 			j.addDoubt(member, sharedLoss)
 		}
@@ -248,7 +248,7 @@ func (j *Judge) spreadSupply(
 			j.energizedBy[segment] = before
 		}
 		if j.Draft.IsDead(segment) {
-			if j.doubts[segment] == noDoubt && j.Draft.Segment(segment).Restriction.GetOpenedMs() == 0 {
+			if j.watches.Get(segment).doubt == noDoubt && j.Draft.Segment(segment).Restriction.GetOpenedMs() == 0 {
 				j.doubtedAfterMS[segment] = afterMS
 			}
 			j.addDoubt(segment, possibleSupply)
@@ -329,13 +329,13 @@ func (j *Judge) findFeederSide(sw grid.SwitchIndex) grid.SegmentIndex {
 func (j *Judge) recordPossibleClose(sw grid.SwitchIndex) {
 	nowMS := term.RoundUpMS(j.StampLogTime())
 	j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.ClosedUntilMs = nowMS })
-	if len(j.doubts) == 0 {
+	if j.doubtCount == 0 {
 		return
 	}
 	for _, segment := range j.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return (j.Draft.IsClosed(other) || j.Draft.Switch(other).Pending.GetClose()) && !j.Draft.Laterals.Contains(far)
 	}, j.Model.Switches[sw].Segments[:]...).Segments {
-		if j.doubts[segment] != noDoubt {
+		if j.watches.Get(segment).doubt != noDoubt {
 			j.NoteSegment(segment)
 		}
 	}

@@ -19,6 +19,7 @@ type termServices interface {
 	IsStatusDated(sw grid.SwitchIndex) bool
 	NewEstimate() *estimate.Estimate
 	RunInChunks(count, chunkLength int, run func(own *term.Term, index int))
+	RunOnWorkers(taskCount int, run func(own *term.Term, task int))
 	StampLogTime() time.Duration
 	ToLocalTime(logTimeMS uint64) time.Duration
 	WakeSegment(segment grid.SegmentIndex)

@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // The history dates events by the leader's wall clock, so each step of that clock is logged, and durations exclude it.
@@ -159,5 +160,5 @@ func (o *Observer) logClockStep(step time.Duration) {
 		}
 	}
 	clear(o.lastOutages)
-	clear(o.loggedOutages)
+	o.loggedOutages = indexmap.Table[grid.SegmentIndex, []loggedOutage]{}
 }

@@ -192,15 +192,15 @@ type loggedOutage struct {
 func (o *Observer) noteLoggedOutage(record *statepb.Segment) {
 	segment := grid.SegmentIndex(record.Index)
 	noted := loggedOutage{outageStart{state.GetIncident(record), state.GetOutageStartMS(record)}, o.Draft.WallMS()}
-	logged := slices.DeleteFunc(o.loggedOutages[segment],
+	logged := slices.DeleteFunc(o.loggedOutages.Get(segment),
 		func(other loggedOutage) bool { return other.startMS == noted.startMS })
-	o.loggedOutages[segment] = append(logged[max(0, len(logged)-maxLoggedOutages+1):], noted)
+	o.loggedOutages.Set(segment, append(logged[max(0, len(logged)-maxLoggedOutages+1):], noted))
 }
 
 // findLoggedIncident returns the incident of the logged outage of segment that began close to startMS, or that late
 // reports have dated between it and endMS. Of several, it takes the one whose start and end are nearest.
 func (o *Observer) findLoggedIncident(segment grid.SegmentIndex, startMS, endMS int64) (incident uint64, isFound bool) {
-	candidates := slices.DeleteFunc(slices.Clone(o.loggedOutages[segment]),
+	candidates := slices.DeleteFunc(slices.Clone(o.loggedOutages.Get(segment)),
 		func(logged loggedOutage) bool {
 			return !areClose(logged.startMS, startMS) && (logged.startMS < startMS || logged.startMS > endMS)
 		})

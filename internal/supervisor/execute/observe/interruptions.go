@@ -23,6 +23,37 @@ type outageStart struct {
 	startMS  int64
 }
 
+// areOutagesLogged reports that the log has the supply of s, and the count, the start and the clock readings of each of
+// its outages. Most reports of an outage change none of those. It changes nothing.
+func areOutagesLogged(t *termView, s *sectionSupply) bool {
+	if len(s.ended)+len(s.changed) > 0 || slices.ContainsFunc(s.segments, func(segment grid.SegmentIndex) bool {
+		record := t.Draft.Segment(segment)
+		isPresentCounted := record.Dead && s.estimate.IsMeasured(segment) && record.UnconfirmedOutageCount == 1
+		return record.Settling || record.UnconfirmedOutageCount > 0 && !isPresentCounted
+	}) {
+		return false
+	}
+	for index, segment := range s.stillDead {
+		if !s.estimate.IsMeasured(segment) {
+			continue
+		}
+		record := t.Draft.Segment(segment)
+		if t.NeedsLossClocks(segment, s.lossTimes[index]) ||
+			isMuchEarlier(t.dateLoss(s.estimate, segment), state.GetOutageStartMS(record)) {
+			return false
+		}
+		for member := range t.iterateRepresented(s.estimate, segment) {
+			if t.Draft.Segment(member).OutageOffsetMs != record.OutageOffsetMs {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isMuchEarlier reports that the wall time lostMS precedes startMS by enough to replace it as the start of an outage.
+func isMuchEarlier(lostMS, startMS int64) bool { return lostMS < startMS-lateReportAge.Milliseconds() }
+
 // listChangingRecords returns a copy of the record of each segment of s that reconcileOutages must examine.
 // The result is valid until the next call.
 func (o *Observer) listChangingRecords(s *sectionSupply) []statepb.Segment {
@@ -89,7 +120,7 @@ func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segmen
 		}
 	default:
 		closedCount = max(0, closedCount-len(ended))
-		if lostMS := o.dateLoss(e, segment); closedCount == 0 && openCount > 0 && lostMS < startMS-lateReportAge.Milliseconds() {
+		if lostMS := o.dateLoss(e, segment); closedCount == 0 && openCount > 0 && isMuchEarlier(lostMS, startMS) {
 			startMS = lostMS
 		}
 	}
@@ -173,11 +204,11 @@ func (o *Observer) findIncident(feeder grid.FeederIndex, startMS int64) uint64 {
 }
 
 // dateLoss returns the wall time at which the present outage of segment began.
-func (o *Observer) dateLoss(e *estimate.Estimate, segment grid.SegmentIndex) int64 {
+func (t *termView) dateLoss(e *estimate.Estimate, segment grid.SegmentIndex) int64 {
 	if age := e.EstimateDeadTime(segment); age > lateReportAge {
-		return o.Draft.WallMS() - age.Milliseconds()
+		return t.Draft.WallMS() - age.Milliseconds()
 	}
-	return o.Draft.WallMS()
+	return t.Draft.WallMS()
 }
 
 // dateLossAfter is dateLoss after the corrections for ended. It dates a recent loss by the records too, as those are,
@@ -229,20 +260,20 @@ func (o *Observer) shareOutageStart(e *estimate.Estimate, segment grid.SegmentIn
 
 // iterateRepresented yields segment, and the members of its manual zone that have no sensor and share its outage. A lateral
 // follows its anchor if that has a sensor. Any other member follows the zone's first segment with one.
-func (o *Observer) iterateRepresented(e *estimate.Estimate, segment grid.SegmentIndex) iter.Seq[grid.SegmentIndex] {
+func (t *termView) iterateRepresented(e *estimate.Estimate, segment grid.SegmentIndex) iter.Seq[grid.SegmentIndex] {
 	return func(yield func(grid.SegmentIndex) bool) {
-		isJoint := func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote && o.Draft.IsClosed(sw) }
-		trunk, own := []grid.SegmentIndex{segment}, o.Draft.Segment(segment)
-		if slices.ContainsFunc(o.Draft.Laterals.ListOuterSwitches(o.Model, segment), isJoint) {
-			trunk = o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-				return !o.Draft.Laterals.Contains(far) && isJoint(sw)
+		isJoint := func(sw grid.SwitchIndex) bool { return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) }
+		trunk, own := []grid.SegmentIndex{segment}, t.Draft.Segment(segment)
+		if slices.ContainsFunc(t.Draft.Laterals.ListOuterSwitches(t.Model, segment), isJoint) {
+			trunk = t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+				return !t.Draft.Laterals.Contains(far) && isJoint(sw)
 			}, segment).Segments
 		}
 		if slices.ContainsFunc(trunk, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) }) {
 			trunk = trunk[:1]
 		}
 		sharesOutage := func(member grid.SegmentIndex) bool {
-			return o.Draft.IsDead(member) == own.Dead && o.Draft.Segment(member).DeadSinceWallMs == own.DeadSinceWallMs
+			return t.Draft.IsDead(member) == own.Dead && t.Draft.Segment(member).DeadSinceWallMs == own.DeadSinceWallMs
 		}
 		for _, member := range trunk {
 			if member != segment && e.IsMeasured(member) {
@@ -251,8 +282,8 @@ func (o *Observer) iterateRepresented(e *estimate.Estimate, segment grid.Segment
 			if sharesOutage(member) && !yield(member) {
 				return
 			}
-			for _, lateral := range o.Draft.Laterals.ListSegments(member) {
-				if sharesOutage(lateral) && o.isConnectedLateral(lateral) && !yield(lateral) {
+			for _, lateral := range t.Draft.Laterals.ListSegments(member) {
+				if sharesOutage(lateral) && t.isConnectedLateral(lateral) && !yield(lateral) {
 					return
 				}
 			}

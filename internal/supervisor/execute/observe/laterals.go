@@ -73,12 +73,12 @@ func (o *Observer) hasMarkAbove(segment grid.SegmentIndex) bool {
 
 // isConnectedLateral reports a segment of an ordinary lateral that is recorded as joined to its anchor.
 // A hold of the anchor covers it, so it needs none of its own.
-func (o *Observer) isConnectedLateral(segment grid.SegmentIndex) bool {
-	return o.Draft.Laterals.Contains(segment) &&
-		!o.Draft.Laterals.HasSwitchAbove(
-			o.Model,
+func (t *termView) isConnectedLateral(segment grid.SegmentIndex) bool {
+	return t.Draft.Laterals.Contains(segment) &&
+		!t.Draft.Laterals.HasSwitchAbove(
+			t.Model,
 			segment,
-			func(sw grid.SwitchIndex) bool { return !o.Draft.IsClosed(sw) },
+			func(sw grid.SwitchIndex) bool { return !t.Draft.IsClosed(sw) },
 		)
 }
 

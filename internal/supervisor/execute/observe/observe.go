@@ -13,6 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/indexmap"
 )
 
 // maxPassagesPerStep bounds the estimates for lateral incidents in one step.
@@ -80,9 +81,9 @@ type Observer struct {
 	// lastOutages gives an outage that is reported late the incident of its feeder's other segments.
 	lastOutages map[grid.FeederIndex]outageStart
 	// loggedOutages holds the last outages that this term has logged for each segment.
-	loggedOutages map[grid.SegmentIndex][]loggedOutage
+	loggedOutages indexmap.Table[grid.SegmentIndex, []loggedOutage]
 	// sharedLosses holds the loss of each dead segment.
-	sharedLosses map[grid.SegmentIndex]*sharedLoss
+	sharedLosses indexmap.Table[grid.SegmentIndex, *sharedLoss]
 	// changingRecords is the buffer of listChangingRecords.
 	changingRecords []statepb.Segment
 	// tripFinder caches the result of getTripFinder.
@@ -99,13 +100,12 @@ func New(t *term.Term) *Observer {
 	view := newTermView(t)
 	inheritSequences(view)
 	return &Observer{
-		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{}, sharedLosses: map[grid.SegmentIndex]*sharedLoss{},
+		Judge: judge.New(t), lastSags: map[grid.SwitchIndex]sag{},
 		termView: view, revocableLostTests: map[grid.SegmentIndex]bool{},
 		seenDeadTimes:     map[grid.SwitchIndex]uint64{},
 		lockoutsSeenAt:    map[grid.SwitchIndex]time.Duration{},
 		eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
 		wall:              wallTracker{wallMS: t.Draft.WallMS(), readAt: state.Never, confirmedAt: t.Now},
-		loggedOutages:     map[grid.SegmentIndex][]loggedOutage{},
 		lastOutages:       map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
 	}
 }

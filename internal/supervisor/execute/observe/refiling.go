@@ -48,10 +48,10 @@ func (o *Observer) boundLoss(e *estimate.Estimate, segment grid.SegmentIndex) (b
 // getSharedLoss returns the loss of a dead segment. One that shares none yet gets its own.
 func (o *Observer) getSharedLoss(segment grid.SegmentIndex) *sharedLoss {
 	incident := o.Draft.Segment(segment).Incident
-	if loss := o.sharedLosses[segment]; loss == nil || loss.incident != incident {
-		o.sharedLosses[segment] = &sharedLoss{incident: incident}
+	if loss := o.sharedLosses.Get(segment); loss == nil || loss.incident != incident {
+		o.sharedLosses.Set(segment, &sharedLoss{incident: incident})
 	}
-	return o.sharedLosses[segment]
+	return o.sharedLosses.Get(segment)
 }
 
 // isCurrent reports that loss has been dated, and that the local clock cannot have stopped since.
@@ -64,7 +64,7 @@ func (o *Observer) shareLoss(segment grid.SegmentIndex, members []grid.SegmentIn
 	if index := slices.IndexFunc(members, func(member grid.SegmentIndex) bool {
 		return member != segment && o.Draft.Segment(member).Incident == incident
 	}); index >= 0 {
-		o.sharedLosses[segment] = o.getSharedLoss(members[index])
+		o.sharedLosses.Set(segment, o.getSharedLoss(members[index]))
 	}
 }
 
@@ -72,7 +72,7 @@ func (o *Observer) shareLoss(segment grid.SegmentIndex, members []grid.SegmentIn
 func (o *Observer) refileOutages(s *sectionSupply) {
 	for _, segment := range s.stillDead {
 		if slices.Contains(s.ended, segment) {
-			delete(o.sharedLosses, segment) // Its present outage is not the one that it shared.
+			o.sharedLosses.Set(segment, nil) // Its present outage is not the one that it shared.
 		}
 	}
 	// The segments that were dead before date a loss first, so they keep its incident.
@@ -102,7 +102,7 @@ func (o *Observer) refileOutages(s *sectionSupply) {
 func (o *Observer) splitLoss(assumed *sharedLoss, segment grid.SegmentIndex, bounds interval) *sharedLoss {
 	candidates := slices.Clone(assumed.splits)
 	for _, member := range o.Walker.WalkClosed(o.Draft.MayBeClosed, segment).Segments {
-		if loss := o.sharedLosses[member]; loss != nil && o.Draft.IsDead(member) && loss.after != state.Never {
+		if loss := o.sharedLosses.Get(member); loss != nil && o.Draft.IsDead(member) && loss.after != state.Never {
 			candidates = append(candidates, loss)
 		}
 	}
@@ -127,7 +127,7 @@ func (o *Observer) moveToLoss(e *estimate.Estimate, segment grid.SegmentIndex, l
 	earlier := o.Draft.Segment(segment).Incident
 	for member := range o.iterateRepresented(e, segment) {
 		if o.Draft.Segment(member).Incident == earlier {
-			o.sharedLosses[member] = loss
+			o.sharedLosses.Set(member, loss)
 			o.Draft.UpdateSegment(member, func(record *statepb.Segment) { record.Incident = loss.incident })
 			o.shareOutageCause(member)
 			o.WakeSegment(member)

@@ -110,6 +110,8 @@ type sectionSupply struct {
 	proved  []grid.SegmentIndex
 	origins []originChange
 	finder  *origin.Finder
+	// areOutagesLogged is the result of that function.
+	areOutagesLogged bool
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
@@ -151,6 +153,7 @@ func estimateSupply(t *termView, e *estimate.Estimate, section []grid.SegmentInd
 	}
 	s.finder = newOriginFinder(t, e.Timeline, s.ended)
 	s.origins = listOriginChanges(t, s.finder, dead, s.ended)
+	s.areOutagesLogged = areOutagesLogged(t, s)
 	return s
 }
 
@@ -162,6 +165,30 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	if len(s.ended) == 0 { // Otherwise it ignores the logged origins of those.
 		o.tripFinder = s.finder
 	}
+	if s.areOutagesLogged {
+		o.recordUnchangedSection(s)
+	} else {
+		o.recordChangedSection(s)
+	}
+	o.refileOutages(s)
+	for _, segment := range s.unrefuted {
+		o.markInZone(segment)
+	}
+}
+
+// recordUnchangedSection is recordChangedSection without the steps that s.areOutagesLogged shows to log nothing.
+func (o *Observer) recordUnchangedSection(s *sectionSupply) {
+	for index, segment := range s.stillDead {
+		o.SetLossTime(segment, s.lossTimes[index])
+		o.noteLoggedOutage(o.Draft.Segment(segment))
+	}
+	for _, segment := range s.unconfirmed {
+		o.awaitConfirmation(segment)
+	}
+	o.recordOrigins(s.origins)
+}
+
+func (o *Observer) recordChangedSection(s *sectionSupply) {
 	earlier := o.listChangingRecords(s)
 	o.recordColdLoads(s)
 	for index, segment := range s.stillDead {
@@ -191,10 +218,6 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	}
 	for i := range earlier {
 		o.shareOutageStart(s.estimate, grid.SegmentIndex(earlier[i].Index))
-	}
-	o.refileOutages(s)
-	for _, segment := range s.unrefuted {
-		o.markInZone(segment)
 	}
 }
 
@@ -338,7 +361,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 // endOutage logs segment as live. update ends its hold and its finding.
 func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Segment)) {
 	load := o.EndOutageSample(segment)
-	delete(o.sharedLosses, segment)
+	o.sharedLosses.Set(segment, nil)
 	proofs := []state.Proof{o.buildPresentProof(state.TrunkSupply, segment)}
 	if o.Draft.Laterals.Contains(segment) { // No sensor can confirm its supply later.
 		proofs = append(proofs, o.buildPresentProof(state.HoldSupply, segment))

@@ -43,6 +43,7 @@ type termServices interface {
 	LogLossClocks(segment grid.SegmentIndex)
 	MayRegainSupply(segment grid.SegmentIndex) bool
 	MayTestLine(sw grid.SwitchIndex) bool
+	NeedsLossClocks(segment grid.SegmentIndex, lostAfter time.Duration) bool
 	NewEstimate() *estimate.Estimate
 	NewTimeline() *timeline.Timeline
 	ProveSourceVoltage(source grid.SourceIndex, since time.Duration) bool

@@ -17,8 +17,8 @@ const lossClockMargin = 2 * time.Second
 
 // LogLossClocks logs readings that precede SegmentTimes.LostAfter of a dead segment, unless the logged ones do.
 func (t *Term) LogLossClocks(segment grid.SegmentIndex) {
-	lostAfter, logged := t.Times[segment].LostAfter, t.getLoggedLossTime(segment)
-	if lostAfter == state.Never || logged != state.Never && logged <= lostAfter {
+	lostAfter := t.Times[segment].LostAfter
+	if !t.NeedsLossClocks(segment, lostAfter) {
 		return
 	}
 	var clocks []*statepb.ClockReading
@@ -32,9 +32,15 @@ func (t *Term) LogLossClocks(segment grid.SegmentIndex) {
 			clocks = append(clocks, &statepb.ClockReading{Address: uint32(t.Model.GetAddress(sw)), Cabinet: link.Status.Cabinet, TimeMs: uint64(reading.Milliseconds())})
 		}
 	}
-	if len(clocks) > 0 || logged != state.Never {
+	if len(clocks) > 0 || t.getLoggedLossTime(segment) != state.Never {
 		t.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LossClocks = clocks })
 	}
+}
+
+// NeedsLossClocks reports that the logged readings of segment do not precede the local time lostAfter.
+func (t *Term) NeedsLossClocks(segment grid.SegmentIndex, lostAfter time.Duration) bool {
+	logged := t.getLoggedLossTime(segment)
+	return lostAfter != state.Never && (logged == state.Never || logged > lostAfter)
 }
 
 // getLoggedLossTime returns a local time before the start of the outage of segment by its logged readings, or state.Never.
