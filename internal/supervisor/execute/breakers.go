@@ -14,7 +14,7 @@ import (
 // lost source and opens its breakers. No event is logged without its outage, so every other decision sees a late report.
 
 const (
-	// maxEarlyOpensPerStep bounds the opens of postponed breakers in one step.
+	// maxEarlyOpensPerStep bounds the opens that one step releases without planning.
 	maxEarlyOpensPerStep = 1024
 	// maxEarlyRecordsPerStep bounds the statuses that one step logs before the turn of their region.
 	maxEarlyRecordsPerStep = 64
@@ -23,21 +23,17 @@ const (
 // breakerQueue holds the breakers whose newest status awaits its logging.
 type breakerQueue struct {
 	switches []grid.SwitchIndex
-	// stages is indexed by the feeder that a breaker heads.
-	stages []breakerStage
+	// feeders is indexed by the feeder that a breaker heads.
+	feeders []breakerState
 	// hasDueOpens means that the last step has used up maxEarlyOpensPerStep.
 	hasDueOpens bool
 }
 
-type breakerStage uint8
-
-const (
-	notPostponed breakerStage = iota
-	// awaitingOpen: its open may be released before its status is logged.
-	awaitingOpen
-	// awaitingRecord: it has had that attempt.
-	awaitingRecord
-)
+type breakerState struct {
+	isPostponed bool
+	// attemptedIncident is that of the last loss of its source for which an early open was attempted.
+	attemptedIncident uint64
+}
 
 // postponeStatus queues the status of sw instead of logging it, and reports whether it has.
 func (l *Leader) postponeStatus(sw grid.SwitchIndex) bool {
@@ -45,11 +41,11 @@ func (l *Leader) postponeStatus(sw grid.SwitchIndex) bool {
 	if feeder == grid.None {
 		return false
 	}
-	if stage := &l.breakers.stages[feeder]; *stage == notPostponed {
+	if breaker := &l.breakers.feeders[feeder]; !breaker.isPostponed {
 		if !l.Links.Link(sw).IsHeard() || l.IsLogged(sw) || l.Progress.IsDeferred == nil || !l.Progress.IsDeferred(sw) {
 			return false
 		}
-		*stage, l.breakers.switches = awaitingOpen, append(l.breakers.switches, sw)
+		breaker.isPostponed, l.breakers.switches = true, append(l.breakers.switches, sw)
 	}
 	l.observer.NoteUnloggedStatus(sw)
 	return true
@@ -65,7 +61,7 @@ func (l *Leader) takePostponedStatuses() (taken []grid.SwitchIndex) {
 			}
 			earlyCount++
 		}
-		l.breakers.stages[l.Model.Switches[sw].Heads], taken = notPostponed, append(taken, sw)
+		l.breakers.feeders[l.Model.Switches[sw].Heads].isPostponed, taken = false, append(taken, sw)
 		return true
 	})
 	return taken
@@ -78,7 +74,8 @@ func (l *Leader) needsEarlyRecord(sw grid.SwitchIndex) bool {
 	if draft.IsDead(device.Segments[l.GetSourceSide(sw).Opposite()]) {
 		return true
 	}
-	if l.breakers.stages[device.Heads] != awaitingRecord {
+	loss := draft.GetSourceLoss(l.GetBreakerSource(sw))
+	if loss == nil || l.breakers.feeders[device.Heads].attemptedIncident != loss.Incident {
 		return false
 	}
 	pending, status := draft.Switch(sw).Pending, &l.Links.Link(sw).Status
@@ -86,21 +83,27 @@ func (l *Leader) needsEarlyRecord(sw grid.SwitchIndex) bool {
 	return status.Closed && (pending == nil || isResolved && result != fieldlink.ResultDone)
 }
 
-// openPostponedBreakers releases the opens of the postponed breakers whose source has outlasted its delay.
-func (l *Leader) openPostponedBreakers() {
-	count := 0
-	for _, sw := range l.breakers.switches {
-		stage, source := &l.breakers.stages[l.Model.Switches[sw].Heads], l.GetBreakerSource(sw)
-		if *stage != awaitingOpen || !l.Draft().IsSourceLost(source) || !l.Draft().GetSourceLoss(source).Lasting {
-			continue
-		}
-		if count++; count > maxEarlyOpensPerStep {
-			break
-		}
-		*stage = awaitingRecord
-		l.releaser.OpenBreakerEarly(sw)
+// openBreakersEarly releases the opens of the breakers whose source has outlasted its delay, while reports are deferred.
+// Planning then waits behind the logging too, so this includes the breakers whose loss is logged.
+func (l *Leader) openBreakersEarly() {
+	if l.breakers.hasDueOpens = false; l.Progress.IsDeferred == nil {
+		return
 	}
-	l.breakers.hasDueOpens = count > maxEarlyOpensPerStep
+	draft, count := l.Draft(), 0
+	for _, source := range draft.ListLostSources() {
+		loss := draft.GetSourceLoss(source)
+		for _, feeder := range l.Model.Sources[source].Feeders {
+			breaker, sw := &l.breakers.feeders[feeder], l.Model.Feeders[feeder].Breaker
+			if !loss.Lasting || breaker.attemptedIncident == loss.Incident || !breaker.isPostponed && !l.IsDeadSwitch(sw) {
+				continue
+			}
+			if l.breakers.hasDueOpens = count == maxEarlyOpensPerStep; l.breakers.hasDueOpens {
+				return
+			}
+			breaker.attemptedIncident, count = loss.Incident, count+1
+			l.releaser.OpenBreakerEarly(sw)
+		}
+	}
 }
 
 // HasDueOpens reports that breakers of lost sources wait for the next step, so that it should take few other reports.

@@ -69,7 +69,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 		Handler: request.New(t, observer, releaser), Term: config.Number, sharedTerm: t, proposedAt: now,
 		observer: observer, restorer: restore.New(t, observer, releaser), reviewer: feeders.New(t, releaser), releaser: releaser,
 		blocker: releaser.Blocker, securer: newSecurer(t, now),
-		breakers: breakerQueue{stages: make([]breakerStage, len(t.Model.Feeders))},
+		breakers: breakerQueue{feeders: make([]breakerState, len(t.Model.Feeders))},
 	}
 }
 
@@ -184,7 +184,7 @@ func (l *Leader) finishCommands() {
 // Step does the work that is due, and passes any resulting log entry to propose.
 // With force it proposes an entry even if nothing changed.
 func (l *Leader) Step(force bool, propose func(data []byte) error) error {
-	l.openPostponedBreakers()
+	l.openBreakersEarly()
 	l.reviewer.MeasureBackups()
 	l.restorer.Step()
 	l.finishCommands()
