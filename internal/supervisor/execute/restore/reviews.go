@@ -56,11 +56,10 @@ func (d *decision) getReviewLevel() int {
 }
 
 // mayAwaitTimeout reports that a step, a reclosing sequence, a report or a refusal of the area of d is unresolved.
-// Each of those can end by time alone.
+// Each of those can end by time alone. The extent of a failed test can change with each heartbeat.
 func (d *decision) mayAwaitTimeout() bool {
-	if len(d.steps)+len(d.ownPlans)+len(d.survey.AwaitingLockout) > 0 ||
-		slices.ContainsFunc(d.polls, func(p poll) bool { return !d.Contacts.IsSilent(p.sw) }) ||
-		slices.ContainsFunc(d.failedSets, func(set *estimate.FailedSet) bool { return len(set.Awaited) > 0 }) {
+	if len(d.steps)+len(d.ownPlans)+len(d.survey.AwaitingLockout)+len(d.failedSets) > 0 ||
+		slices.ContainsFunc(d.polls, func(p poll) bool { return !d.Contacts.IsSilent(p.sw) }) {
 		return true
 	}
 	for index, segment := range d.area {
