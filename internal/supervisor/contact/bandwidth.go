@@ -38,7 +38,8 @@ func (m *Manager) updateBandwidth(sw grid.SwitchIndex) {
 
 // sendProbe follows the message that has just gone to sw with the second of a packet pair, if one is due.
 func (m *Manager) sendProbe(sw grid.SwitchIndex) {
-	if collector := m.getCollector(sw); m.now-collector.probedAt >= m.Links.GetProbeInterval(sw) {
+	collector := m.getCollector(sw)
+	if m.now-collector.probedAt >= m.Links.GetProbeInterval(sw, m.Settings.CollectorKbitS, collector.silentCount > 0) {
 		collector.probedAt = m.now
 		collector.downlink.spendTokens(m.now, fieldlink.ProbeBytes*collector.byteTime)
 		m.Field.Send(sw, &fieldlink.Downlink{IsProbe: true})

@@ -25,6 +25,9 @@ const (
 	firstProbeInterval        = 200 * time.Millisecond
 	measuredProbeInterval     = 30 * time.Second
 	unmeasurableProbeInterval = 10 * time.Minute
+	// Jitter can hide a narrow collector for a while, and its heartbeats then crowd out some controllers. A looser
+	// agreement would throttle a link that delays each datagram separately, so such a collector is only probed on.
+	suspectProbeInterval = time.Second
 )
 
 // bandwidth holds the latest packet-pair gaps of one collector.
@@ -66,8 +69,9 @@ func (b *bandwidth) addSample(gap time.Duration) {
 	}
 }
 
-// GetProbeInterval returns how often the collector of sw should be probed.
-func (t *Table) GetProbeInterval(sw grid.SwitchIndex) time.Duration {
+// GetProbeInterval returns how often the collector of sw should be probed. hasSilence means that one of its
+// controllers is silent.
+func (t *Table) GetProbeInterval(sw grid.SwitchIndex, configuredKbitS float64, hasSilence bool) time.Duration {
 	switch b := &t.bandwidths[t.model.Switches[sw].Substation]; {
 	case b.isContradicted:
 		return firstProbeInterval
@@ -75,18 +79,36 @@ func (t *Table) GetProbeInterval(sw grid.SwitchIndex) time.Duration {
 		return measuredProbeInterval
 	case b.sampleCount < maxFirstProbes:
 		return firstProbeInterval
+	case hasSilence && b.isNarrowBesideOutliers(configuredKbitS):
+		return suspectProbeInterval
 	}
 	return unmeasurableProbeInterval
 }
 
-// GetByteTime returns the air time of one byte at the collector of sw. The measured
-// bandwidth replaces configuredKbitS if it is under two thirds of it, which no jitter explains.
+// isNarrowBesideOutliers reports that all but outlierCount of a full window of gaps show a narrow collector.
+func (b *bandwidth) isNarrowBesideOutliers(configuredKbitS float64) bool {
+	sorted := b.gaps
+	slices.Sort(sorted[:])
+	return isNarrow(sorted[outlierCount]/fieldlink.ProbeBytes, configuredKbitS)
+}
+
+// isNarrow reports that byteTime means under two thirds of configuredKbitS, which no jitter explains.
+func isNarrow(byteTime time.Duration, configuredKbitS float64) bool {
+	return 2*byteTime >= 3*convertBandwidth(configuredKbitS)
+}
+
+// convertBandwidth returns the air time of one byte.
+func convertBandwidth(kbitS float64) time.Duration {
+	return time.Duration(8 * float64(time.Millisecond) / kbitS)
+}
+
+// GetByteTime returns the air time of one byte at the collector of sw. The measured one replaces that of
+// configuredKbitS only if it is narrow.
 func (t *Table) GetByteTime(sw grid.SwitchIndex, configuredKbitS float64) time.Duration {
-	measured, configured := t.bandwidths[t.model.Switches[sw].Substation].byteTime, time.Duration(8*float64(time.Millisecond)/configuredKbitS)
-	if 2*measured < 3*configured {
-		return configured
+	if measured := t.bandwidths[t.model.Switches[sw].Substation].byteTime; isNarrow(measured, configuredKbitS) {
+		return measured
 	}
-	return measured
+	return convertBandwidth(configuredKbitS)
 }
 
 // GetHeartbeat returns the heartbeat period under the collector of sw.
