@@ -23,7 +23,7 @@ type longRead struct {
 
 // startRead has a later Flush answer the request with that id, under a new proof of the view.
 func (r *Replica) startRead(id uint64, request proto.Message) {
-	r.AwaitView(r.now, func(now time.Duration) {
+	r.AwaitView(r.now, func(time.Duration) {
 		switch read := request.(type) {
 		case *fenmarkv1.ListOutagesRequest:
 			r.reads.long = append(r.reads.long, r.buildOutageRead(id, read))
@@ -31,11 +31,10 @@ func (r *Replica) startRead(id uint64, request proto.Message) {
 			if long := r.buildSwitchRead(id, read); !long.advance(r.supervisor.ReadCost + maxShortReadCost) {
 				r.reads.long = append(r.reads.long, long)
 			}
-		case *fenmarkv1.ListOrdersRequest:
-			r.serveOrders(id, read)
 		default:
-			message, refusal := r.ServeRead(now, request)
-			r.respond(id, message, refusal)
+			response := r.buildReadResponse(request)
+			response.ID = id
+			r.output.Responses = append(r.output.Responses, response)
 		}
 	})
 }
@@ -77,16 +76,6 @@ func (r *Replica) buildSwitchRead(id uint64, request *fenmarkv1.GetSwitchStatesR
 		}
 		return true
 	}}
-}
-
-// serveOrders leaves the description of the orders, which may have millions of segments, to CompleteMessage.
-func (r *Replica) serveOrders(id uint64, request *fenmarkv1.ListOrdersRequest) {
-	if !r.isServing() {
-		r.respond(id, nil, RefuseAsStale(r.config.Index))
-		return
-	}
-	list, complete := r.supervisor.ListOrders(r.now, request)
-	r.output.Responses = append(r.output.Responses, Response{ID: id, Message: list, complete: complete})
 }
 
 func (r *Replica) buildOutageRead(id uint64, request *fenmarkv1.ListOutagesRequest) longRead {

@@ -179,26 +179,43 @@ func (r *Replica) retryWrites() {
 
 // ServeRead answers a read from the last proof of the view. AwaitView obtains a new one.
 func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Message, *fenmarkv1.Refusal) {
-	if r.now = now; !r.isServing() {
-		return nil, RefuseAsStale(r.config.Index)
+	r.now = now
+	response := r.buildReadResponse(message)
+	response.CompleteMessage()
+	return response.Message, response.Refusal
+}
+
+// buildReadResponse leaves the rows of a list of plans or of orders to CompleteMessage. Its result has no ID.
+func (r *Replica) buildReadResponse(message proto.Message) (response Response) {
+	if !r.isServing() {
+		return Response{Refusal: RefuseAsStale(r.config.Index)}
 	}
 	switch read := message.(type) {
 	case *fenmarkv1.GetSwitchStatesRequest:
-		return r.supervisor.GetSwitchStates(r.now, r.status.AppliedTerm, read)
+		response.Message, response.Refusal = r.supervisor.GetSwitchStates(r.now, r.status.AppliedTerm, read)
 	case *fenmarkv1.ListPlansRequest:
-		if r.supervisor.HasUnsecuredPlanThrough(r.status.TermStartIndex) { // An earlier leader may have shown it as applied, or a rollback may still remove it.
-			return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "the state of a plan is unknown until every replica, or a quorum of the witness controllers, answers")
+		// An earlier leader may have shown such a plan as applied, or a rollback may still remove it.
+		if r.supervisor.HasUnsecuredPlanThrough(r.status.TermStartIndex) {
+			return Response{Refusal: supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE,
+				"the state of a plan is unknown until every replica, or a quorum of the witness controllers, answers")}
 		}
-		return r.supervisor.ListSecuredPlans(r.now, read), nil
+		response.Message, response.complete = r.supervisor.ListSecuredPlans(r.now, read)
+	case *fenmarkv1.ListOrdersRequest:
+		response.Message, response.complete = r.supervisor.ListOrders(r.now, read)
 	case *fenmarkv1.GetSettingsRequest:
-		return r.supervisor.GetSettings(r.now), nil
+		response.Message = r.supervisor.GetSettings(r.now)
 	case *fenmarkv1.ListOutagesRequest:
-		if refusal := r.checkOutageRead(); refusal != nil {
-			return nil, refusal
+		if response.Refusal = r.checkOutageRead(); response.Refusal == nil {
+			response.Message, response.Refusal = r.supervisor.ListOutages(r.now, read)
 		}
-		return r.supervisor.ListOutages(r.now, read)
+	default:
+		name := message.ProtoReflect().Descriptor().Name()
+		response.Refusal = supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "unknown request %s", name)
 	}
-	return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "unknown request %s", message.ProtoReflect().Descriptor().Name())
+	if response.Refusal != nil {
+		response.Message = nil
+	}
+	return response
 }
 
 func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {

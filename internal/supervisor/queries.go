@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -110,30 +109,6 @@ func (s *Supervisor) describePlan(advisor *advice.Advisor, plan *statepb.Plan) *
 	}
 	described.Restores = advisor.CountCustomers(restored)
 	return described
-}
-
-// ListPlans returns the committed plans that changed after a version.
-func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRequest) *fenmarkv1.ListPlansResponse {
-	response := &fenmarkv1.ListPlansResponse{Version: s.Committed.Version, PrunedVersion: s.Committed.PrunedVersion()}
-	advisor := s.newAdvisor(now, s.Committed)
-	for _, plan := range slices.Concat(s.Committed.FinishedPlans(request.GetAfterVersion()), s.Committed.ActivePlans()) {
-		if plan.Version > request.GetAfterVersion() {
-			response.Plans = append(response.Plans, s.describePlan(advisor, plan))
-		}
-	}
-	model := s.Committed.Model
-	for feeder := range grid.FeederIndex(len(model.Feeders)) {
-		if s.Committed.Feeder(feeder).ReturnRequested {
-			pending := &fenmarkv1.PendingReturn{Feeder: model.Feeders[feeder].ID,
-				Obstacle: advisor.ExplainPendingReturn(feeder)}
-			for _, sw := range s.Committed.ListReturning(feeder) {
-				pending.Switches = append(pending.Switches, model.Switches[sw].ID)
-			}
-			response.PendingReturns = append(response.PendingReturns, pending)
-		}
-	}
-	slices.SortFunc(response.Plans, func(a, b *fenmarkv1.Plan) int { return cmp.Compare(a.Id, b.Id) })
-	return response
 }
 
 // ListTags returns the committed tags that have one of ids, or with no ids, all of them. The response lacks

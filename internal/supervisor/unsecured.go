@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"slices"
-	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -64,23 +63,6 @@ func (m PlanMask) MaskPlan(plan *fenmarkv1.Plan) *fenmarkv1.Plan {
 		return plan
 	}
 	return m.Previous[plan.Id]
-}
-
-// ListSecuredPlans is ListPlans with each applied plan at its previous version, until its entry is secured.
-func (s *Supervisor) ListSecuredPlans(now time.Duration, request *fenmarkv1.ListPlansRequest) *fenmarkv1.ListPlansResponse {
-	response, mask := s.ListPlans(now, request), s.BuildPlanMask()
-	committed := response.Plans
-	response.Plans = committed[:0]
-	for _, plan := range committed {
-		shown := mask.MaskPlan(plan)
-		if shown != plan {
-			response.Version = min(response.Version, plan.Version-1) // The next request must list the plan again.
-		}
-		if shown.GetVersion() > request.GetAfterVersion() {
-			response.Plans = append(response.Plans, shown)
-		}
-	}
-	return response
 }
 
 // HasUnsecuredPlanThrough reports that a plan was applied at or before version, and that its entry is not known to be secured.

@@ -195,7 +195,9 @@ func (c *runningCluster) downloadProfile(index int, query, extension string) {
 
 // runConsole streams the overview from one replica, and asks the leader for a feeder after each.
 func (c *runningCluster) runConsole(replica, leader int) {
-	ctx, cancel := context.WithTimeout(context.Background(), *duration)
+	// A deadline would reach the replica, which could then end the stream with an error just before it.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer time.AfterFunc(*duration, cancel).Stop()
 	defer cancel()
 	time.Sleep(rand.N(time.Second))
 	api, feeder := requireValue(client.Open(c.ProfilePath("admin"))), drawFeeder()
