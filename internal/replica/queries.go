@@ -30,7 +30,7 @@ type sharedView struct {
 type publishedView struct {
 	replication.PublishedState
 	model *grid.Model
-	// provedAt is that of the status, and servingUntil the result of getServingDeadline.
+	// provedAt is that of the status. servingUntil is 0 unless the replica mayServe, and passes if it stops flushing.
 	provedAt, servingUntil time.Duration
 }
 
@@ -41,7 +41,10 @@ func (r *Replica) publishView(failure error) {
 	defer r.shared.publishedMutex.Unlock()
 	view := &r.shared.published
 	r.node.PublishState(&view.PublishedState)
-	view.model, view.provedAt, view.servingUntil = r.Model(), r.status.ProvedAt, r.getServingDeadline()
+	view.model, view.provedAt, view.servingUntil = r.Model(), r.status.ProvedAt, 0
+	if r.mayServe() {
+		view.servingUntil = r.now + maxViewAge
+	}
 	if failure != nil {
 		*view = publishedView{model: view.model}
 	}
@@ -67,10 +70,10 @@ type QueryServer struct {
 	replica *Replica
 	checker replication.ViewChecker
 	waiting []waitingQuery // in order of arrival
-	// unprovedAt is when the last query arrived that got no proof.
-	unprovedAt time.Duration
-	deadline   time.Duration
-	output     Output
+	// provedAt and unprovedAt are when the last query arrived that got a proof, and the last that got none.
+	provedAt, unprovedAt time.Duration
+	deadline             time.Duration
+	output               Output
 }
 
 // GetQueryServer returns the Replica's only one.
@@ -159,8 +162,8 @@ func (q *QueryServer) Flush(now time.Duration, wall time.Time) *Output {
 // refuseQueries refuses those that have timed out. Later ones are refused at once, until the node's next proof.
 func (q *QueryServer) refuseQueries(now time.Duration, view *publishedView) {
 	for len(q.waiting) > 0 {
-		first := q.waiting[0]
-		switch isServing := now < view.servingUntil && view.provedAt >= q.unprovedAt; {
+		first, provedAt := q.waiting[0], max(view.provedAt, q.provedAt)
+		switch isServing := now < min(view.servingUntil, provedAt+maxViewAge) && provedAt >= q.unprovedAt; {
 		case !isServing || len(q.waiting) > maxWaitingReads:
 		case now < first.arrivedAt+proofTimeout:
 			return
@@ -192,6 +195,7 @@ func (q *QueryServer) answerQueries(now time.Duration, wall time.Time) (hasMore 
 		if rowCount >= maxShortQueryRows {
 			return true
 		}
+		q.provedAt = q.waiting[0].arrivedAt
 		rowCount += shortReadCost + q.answerFirst(now)
 	}
 	return false

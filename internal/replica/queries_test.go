@@ -67,6 +67,23 @@ func TestQueriesAreAnsweredWhileNoReplicaFlushes(t *testing.T) {
 	}
 }
 
+// The follower's loop gets no proof while the leader is in a long turn, so its other reads time out.
+func TestFollowerAnswersQueriesThroughoutALongTurnOfTheLeader(t *testing.T) {
+	d := detachQueries(startModelGroup(t, 0))
+	leader := d.findLeader()
+	follower := d.replicas[(leader+1)%groupSize]
+	follower.AwaitView(d.now, func(time.Duration) {})
+	for range 100 {
+		id := d.submitQuery((leader + 1) % groupSize)
+		if d.advanceQueries(25*time.Millisecond, allReplicas); d.responses[id].Message == nil {
+			t.Fatalf("the response at %v is %+v, expected an answer", d.now, d.responses[id])
+		}
+		follower.HandlePeer(d.now, leader, replica.EncodeBusyNotice())
+		_, err := follower.Flush(d.now, time.UnixMilli(d.now.Milliseconds()))
+		d.check(err)
+	}
+}
+
 func TestQueryNeedsAMajorityWithTheLeader(t *testing.T) {
 	for offset := range groupSize {
 		d := detachQueries(startModelGroup(t, 0))

@@ -101,16 +101,13 @@ func (r *Replica) getReadDeadline() time.Duration {
 }
 
 // isServing reports that the committed state is provably recent.
-func (r *Replica) isServing() bool { return r.now < r.getServingDeadline() }
+func (r *Replica) isServing() bool {
+	return r.mayServe() && r.status.ProvedAt >= r.reads.unprovedStamp && r.now-r.status.ProvedAt < maxViewAge ||
+		planted.IsActive(planted.StaleRead)
+}
 
-// getServingDeadline returns when the last proof of the view becomes too old. After a skip of terms, it is 0 until the
-// skip is secured: a later recovery could otherwise choose a lower term, and so give lower versions.
-func (r *Replica) getServingDeadline() time.Duration {
-	switch {
-	case planted.IsActive(planted.StaleRead):
-		return never
-	case r.status.Recovering || r.status.ProvedAt < r.reads.unprovedStamp || r.status.SecuredIndex < r.status.SkipIndex:
-		return 0
-	}
-	return r.status.ProvedAt + maxViewAge
+// mayServe reports that a new proof of the view is enough. After a skip of terms, it waits until the skip is secured:
+// a later recovery could otherwise choose a lower term, and so give lower versions.
+func (r *Replica) mayServe() bool {
+	return !r.status.Recovering && r.status.ProvedAt >= 0 && r.status.SecuredIndex >= r.status.SkipIndex
 }
