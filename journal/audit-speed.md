@@ -71,11 +71,12 @@ The simulated traces are those of `fenmark bench WORKLOAD --mode simulate --feed
 A full-size run in which every breaker opens should take about 1,600 s of CPU, by the rows for 1,600 and 6,400. That has not been measured.
 
 The auditor of 8cbb2449 and this one gave the same summaries and samples in about 5,500 audits: the package's tests, the stories, the regression cases, fuzz cases and the 11 planted bugs.
-Each was also audited as a widespread loss, with the same samples and the same number of violations. So was the lost grid of 400 feeders. Its 15,617 samples were equal,
+Most of those preceded the last two changes. Each was also audited as a widespread loss, with the same restoration times and the same number of violations. So was the lost grid of 400 feeders. Its 15,617 samples were equal,
 and 354 of its 4,851 blocked segments had another reason.
 
 Still open:
 
 - A large dead region of operable switches beside live ones, with closing allowed, is searched whole at each event. A partial loss of the grid whose controllers keep running would make one.
 - Load flows take most of the time. Any close on a source discards all its cached paths, although most fail on their own feeder.
-- The full hurricane's second replay is its longest part. Half of that is the load flows of retests after a transfer, which are not cached.
+- The audit of the full hurricane was stopped in its second replay, after 232 s and 919 s of CPU on that machine, so its whole time is not measured.
+  That replay is its longest part. Half of that is the load flows of retests after a transfer, which are not cached.
