@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/util/indexmap"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
 // idIndex holds, for each segment or switch, the ascending ids of the records that name it. The zero value is empty.
@@ -14,7 +15,9 @@ type idIndex[Key ~int32] struct {
 	keyCount int
 }
 
-func (x *idIndex[Key]) clone() idIndex[Key] { return idIndex[Key]{x.lists.Clone(), x.keyCount} }
+func (x *idIndex[Key]) clone(pool workers.Pool) idIndex[Key] {
+	return idIndex[Key]{x.lists.Clone(pool), x.keyCount}
+}
 
 // listIDs returns the ids of key, or nil. The result is shared.
 func (x *idIndex[Key]) listIDs(key Key) []uint64 { return x.lists.Get(key) }

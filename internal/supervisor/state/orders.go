@@ -23,7 +23,7 @@ func newOrderTable() orderTable {
 }
 
 func (t *orderTable) clone() orderTable {
-	return orderTable{maps.Clone(t.byID), t.bySegment.clone(), maps.Clone(t.bySwitch)}
+	return orderTable{maps.Clone(t.byID), t.bySegment.clone(1), maps.Clone(t.bySwitch)}
 }
 
 func (t *orderTable) putOrder(order *statepb.Order) {

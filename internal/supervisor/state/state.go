@@ -129,9 +129,10 @@ func (s *State) clone(tables *memory.Recycler) *State {
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
 	c.deadSegments, c.planBySwitch = s.deadSegments.clone(), memory.CloneSlice(tables, s.planBySwitch)
-	c.plansBySegment, c.testsBySegment = s.plansBySegment.clone(), s.testsBySegment.clone()
 	c.lateralIncidents = maps.Clone(s.lateralIncidents)
-	c.incidentsBySegment, c.incidentsBySwitch = s.incidentsBySegment.clone(), s.incidentsBySwitch.clone()
+	pool := tables.GetPool()
+	c.plansBySegment, c.testsBySegment = s.plansBySegment.clone(pool), s.testsBySegment.clone(pool)
+	c.incidentsBySegment, c.incidentsBySwitch = s.incidentsBySegment.clone(pool), s.incidentsBySwitch.clone(pool)
 	c.receiptByKey, c.expiredKeys = maps.Clone(s.receiptByKey), slices.Clone(s.expiredKeys)
 	c.sortedTags, c.segmentTags, c.switchTags = slices.Clone(s.sortedTags), cloneTagLists(s.segmentTags), cloneTagLists(s.switchTags)
 	return &c

@@ -1,6 +1,10 @@
 package indexmap
 
-import "slices"
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/util/workers"
+)
 
 const pageLength = 32
 
@@ -34,12 +38,16 @@ func (t *Table[K, V]) GetPointer(key K) *V {
 func (t *Table[K, V]) Set(key K, value V) { *t.GetPointer(key) = value }
 
 // Clone returns a shallow copy of each element.
-func (t *Table[K, V]) Clone() Table[K, V] {
-	pages := make([]*[pageLength]V, len(t.pages))
-	for index, page := range t.pages {
-		if page != nil {
-			pages[index] = new(*page)
+func (t *Table[K, V]) Clone(pool workers.Pool) Table[K, V] {
+	const pagesPerTask = 1024
+	pages := slices.Clone(t.pages)
+	parts := slices.Collect(slices.Chunk(pages, pagesPerTask))
+	pool.RunTasks(len(parts), func(_, task int) {
+		for index, page := range parts[task] {
+			if page != nil {
+				parts[task][index] = new(*page)
+			}
 		}
-	}
+	})
 	return Table[K, V]{pages}
 }

@@ -15,7 +15,7 @@ func TestTableAndItsCloneAgreeWithMaps(t *testing.T) {
 		key := random.Int32N(keyCount)
 		table.Set(key, value)
 		if expected[key] = value; value == 20 {
-			cloned, expectedClone = table.Clone(), maps.Clone(expected)
+			cloned, expectedClone = table.Clone(2), maps.Clone(expected)
 		}
 	}
 	for key := int32(-1); key < 2*keyCount; key++ {

@@ -26,7 +26,11 @@ func (o *Observer) Resume() {
 		o.recordUnprovedElection()
 	}
 	inherited := workers.SelectIndexes(o.Workers, len(o.Model.Switches), o.mayBeUnfinished)
-	for index, sw := range inherited {
+	first := inherited[:min(len(inherited), firstInheritedCount)]
+	urgent := workers.SelectElements(o.Workers, inherited[len(first):], func(sw grid.SwitchIndex) bool {
+		return o.hasUnfinishedStatus(sw) || o.Draft.Switch(sw).MayHaveTripped
+	})
+	for index, sw := range slices.Concat(first, urgent) {
 		if record := o.Draft.Switch(sw); record.Unverified && record.UnverifiedUntilMs == 0 {
 			o.markUnverified(sw)
 		}
