@@ -84,13 +84,14 @@ func getAge(stored *atomic.Int64, now time.Duration) time.Duration {
 
 // takeNotice reports whether a busy notice is due and within the budget. cpuTime is that of the process.
 func (w *stallWatch) takeNotice(now, cpuTime time.Duration) bool {
-	turnTime, isComputing := getAge(&w.turnStart, now), (cpuTime-w.cpuTime)*minCPUDivisor >= now-w.checkedAt
+	turnTime, heartbeatGap := getAge(&w.turnStart, now), getAge(&w.heartbeatSentAt, now)
+	busyTime, isComputing := max(turnTime, heartbeatGap), (cpuTime-w.cpuTime)*minCPUDivisor >= now-w.checkedAt
 	w.cpuTime, w.checkedAt = cpuTime, now
 	fullAt := max(now, w.budgetFullAt) + slowTurnTime*busyRefillDivisor
 	switch {
-	case turnTime < 2*slowTurnTime && getAge(&w.heartbeatSentAt, now) < maxHeartbeatGap:
+	case turnTime < 2*slowTurnTime && heartbeatGap < maxHeartbeatGap:
 		return false
-	case turnTime < time.Duration(w.termStartTime.Load()) || isComputing && turnTime < maxComputeTime:
+	case busyTime < time.Duration(w.termStartTime.Load()) || isComputing && busyTime < maxComputeTime:
 		return true
 	case fullAt-now > maxBusyTime*busyRefillDivisor:
 		return false

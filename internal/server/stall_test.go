@@ -32,3 +32,17 @@ func TestBusyNoticesCoverShortTurnsBetweenTwoHeartbeats(t *testing.T) {
 		t.Error("a replica that has stepped down sent a notice between turns")
 	}
 }
+
+func TestBusyNoticesEndForALeaderThatSpinsBetweenTurns(t *testing.T) {
+	const sentAt = time.Hour
+	var watch stallWatch
+	watch.takeNotice(sentAt, sentAt)
+	watch.observeOutput(sentAt, sentAt+50*time.Millisecond)
+	covered := 2 * slowTurnTime
+	for covered < time.Minute && watch.takeNotice(sentAt+covered, sentAt+covered) {
+		covered += slowTurnTime
+	}
+	if limit := maxComputeTime + maxBusyTime*5/4; covered > limit {
+		t.Errorf("notices covered %v with no heartbeat, expected at most %v", covered, limit)
+	}
+}
