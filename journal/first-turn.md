@@ -21,3 +21,28 @@ Two designs were rejected on paper. A draft that shares the committed state's pa
 A second state that each follower keeps current would save the copy of 0.6 GB, which takes about 40 ms on 8 cores, and would apply every entry twice.
 
 What remains is serial scans of all switches or segments, each of 15 to 40 ms, and the work for each open outage.
+
+## The second attempt
+
+At `0218cacd` the first close came 2.4 s after the loss of a site, against a limit of 0.3 s: 0.28 s for the election, and then turns of 0.66 and 0.46 s.
+I played that turn from the state that `readbench prepare` writes, with a status for each controller, on 8 cores of a loaded machine. It has 50,000 dead segments, of which 9,600 are restricted.
+Figures are the CPU time of the loop's thread, which includes its share of the workers' tasks, in five terms each.
+
+| | creating the term | `Begin` | the first four steps |
+| --- | --- | --- | --- |
+| before | 77 to 101 ms | 335 to 413 ms | 152 to 199 ms, and then about 170, 160 and 130 |
+| [smaller tables](replica-size.md), and the scans on workers | 43 to 51 ms | 209 to 260 ms, and 416 in the first | 135 to 205 ms, and then about 160 |
+| and old outages later | 44 to 58 ms | 211 to 237 ms | 77 to 100 ms, and then about 110, 40 and 15 |
+
+The first two rows also log a step of the wall clock, by a mistake of the harness. It took 30 to 50 ms of `Begin`, and part of the first step. Other changes to planning came between the last two.
+
+| change | what it gains by itself |
+| --- | --- |
+| Six serial scans of all switches or segments run on workers, or over the controllers, or over one switch of each timing. | Each took 10 to 40 ms. |
+| The judge's walks for unproved supplies run on workers. | They took 60 ms serially, and merging their results takes 15. |
+| With over 8,192 dead segments, an outage with no plan waits for a twentieth of its age, up to 5 s, unless an event wakes it. A lost source's does not. | The third row. The cost is that delay, for an outage that the previous leader had left unplanned. |
+| A follower resends 512 unlogged statuses in 50 ms, not all at once. A new leader encodes its own on the workers. | Not timed. In a lost grid, both were in the stacks of turns over 0.4 s, and each follower sent every peer most of the fleet's statuses. |
+| The draft's indexes are copied, and the unfinished statuses selected, on the workers. | They took about 19 ms, and 20 to 40 ms. |
+
+**What stands in the way.** The judge examines every restricted segment before the first event is logged, since only that finds the switches that each verdict rests on. That is over half of the CPU time of `Begin` here, and grows with the storm.
+To defer it needs either those inputs in the log, or a proof of which switches an examination can read. A missed input would leave a verdict that a late report should have raised, so I did not guess one.
