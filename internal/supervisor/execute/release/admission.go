@@ -212,19 +212,25 @@ type lossTime struct {
 // computeCloseCheck changes nothing but Data.UtilityLoad, and that only under an allowance for the whole utility.
 func (r *Releaser) computeCloseCheck(e *estimate.Estimate, sw grid.SwitchIndex, authority Authority) (check closeCheck) {
 	view := r.newAdmissionView(e, authority)
-	var lostAfter indexmap.Map[grid.SegmentIndex, *lossTime]
-	view.setLossTime = func(segment grid.SegmentIndex, at time.Duration) {
-		check.lossTimes = append(check.lossTimes, lossTime{segment, at})
-		lostAfter.Set(segment, &check.lossTimes[len(check.lossTimes)-1])
-	}
-	view.GetLossTime = func(segment grid.SegmentIndex) time.Duration {
-		if bound := lostAfter.Get(segment); bound != nil {
-			return r.ResolveLossTime(segment, bound.lostAfter)
-		}
-		return r.ResolveLossTime(segment, r.Times[segment].LostAfter)
-	}
+	view.collectLossTimes(&check.lossTimes)
 	check.energized, check.err = r.Admission.CheckClose(view, sw, view.PeakScale)
 	return check
+}
+
+// collectLossTimes makes v append its new loss times to lossTimes, and read them there, so that it changes no Times.
+func (v *admissionView) collectLossTimes(lossTimes *[]lossTime) {
+	var lostAfter indexmap.Map[grid.SegmentIndex, *lossTime]
+	t := v.term
+	v.setLossTime = func(segment grid.SegmentIndex, at time.Duration) {
+		*lossTimes = append(*lossTimes, lossTime{segment, at})
+		lostAfter.Set(segment, &(*lossTimes)[len(*lossTimes)-1])
+	}
+	v.GetLossTime = func(segment grid.SegmentIndex) time.Duration {
+		if bound := lostAfter.Get(segment); bound != nil {
+			return t.ResolveLossTime(segment, bound.lostAfter)
+		}
+		return t.ResolveLossTime(segment, t.Times[segment].LostAfter)
+	}
 }
 
 // applyCloseCheck stores the loss times of check, and returns the segments that the close energizes.

@@ -60,6 +60,7 @@ func (r *Releaser) checkContact(switches ...grid.SwitchIndex) (err error) {
 func (r *Releaser) newInterruptedView(opened grid.SwitchIndex, authority Authority) admissionView {
 	view := r.newAdmissionView(r.NewEstimate(), authority)
 	view.Opened, view.interrupted = opened, r.FindInterrupted(opened)
+	view.collectLossTimes(new([]lossTime))
 	return view
 }
 

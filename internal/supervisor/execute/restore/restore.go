@@ -229,7 +229,9 @@ func (r *Restorer) applyDecision(d *decision) {
 	}
 	r.recordFaultEffects(d)
 	r.recordAwards(d)
-	r.retestSuspects(d)
+	if d.mayRetest {
+		r.retestSuspects(d)
+	}
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	r.probeFaults(d)
 	d.wakeAt = min(d.wakeAt, r.sendPolls(d))

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -37,10 +38,40 @@ type retestCandidate struct {
 
 // retestSuspects starts retests, or adds to d the opens that they need, for the suspects that no step tests.
 func (r *Restorer) retestSuspects(d *decision) {
-	if d.approvalFrom < len(d.steps) || d.bid != nil {
-		return
+	suspects, lastSuspects := r.listUntestedSuspects(d)
+	if !r.retestSegments(d, suspects) && !r.retestSegments(d, lastSuspects) {
+		r.transferToTester(d, suspects)
 	}
-	var suspects, lastSuspects []grid.SegmentIndex
+}
+
+// mayStartRetest reports that retestSuspects may have something to do. It changes only d, so that a worker makes the
+// searches that find nothing, which are nearly all.
+func (r *Restorer) mayStartRetest(d *decision) bool {
+	if d.approvalFrom < len(d.steps) || d.bid != nil {
+		return false
+	}
+	if r.Draft.HasUtilityAllowance() { // Each worker's admission would sum the load of the whole utility.
+		return true
+	}
+	suspects, lastSuspects := r.listUntestedSuspects(d)
+	for _, targets := range [...][]grid.SegmentIndex{suspects, lastSuspects} {
+		isPending := false
+		for _, selected := range r.iterateRetests(d, targets) {
+			if isPending = true; selected != nil {
+				return true
+			}
+		}
+		if isPending {
+			return false
+		}
+	}
+	suspect, _ := r.chooseTransferToTester(d, suspects, func(_, _ grid.SwitchIndex, _ release.Authority) bool { return true })
+	return suspect != grid.None
+}
+
+// listUntestedSuspects returns the segments of d that a retest may serve, and those that it serves only if there is no
+// other.
+func (r *Restorer) listUntestedSuspects(d *decision) (suspects, lastSuspects []grid.SegmentIndex) {
 	for _, set := range d.failedSets {
 		switch {
 		case !set.IsOpen() || len(set.Awaited) > 0:
@@ -56,9 +87,7 @@ func (r *Restorer) retestSuspects(d *decision) {
 			suspects = append(suspects, segment)
 		}
 	}
-	if !r.retestSegments(d, suspects) && !r.retestSegments(d, lastSuspects) {
-		r.transferToTester(d, suspects)
-	}
+	return suspects, lastSuspects
 }
 
 // isRemainingSuspect reports a suspect that is probably healthy, since a known fault or a repair explains each of its tests, or they are unanswered.
@@ -117,46 +146,58 @@ func (v *planView) bordersStep(segment grid.SegmentIndex) bool {
 	})
 }
 
-// retestSegments tests as many of suspects as it can, in one retest for each tester. Joints that have
-// failed to move come last. It reports whether a retest has started, or waits for other steps.
+// retestSegments tests as many of suspects as it can, in one retest for each tester. It reports whether a retest has
+// started, or waits for other steps.
 func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex) (isPending bool) {
-	d.allowsApproval, d.isAutomaticOnly = false, true
-	candidates := d.listRetestCandidates(suspects)
-	if len(candidates) == 0 {
-		return false
-	}
-	searched := d.listSearchedSegments()
-	isBusy := func(segment grid.SegmentIndex) bool {
-		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || slices.Contains(searched, segment) ||
-			r.Now < findPace(r.termView, selectRetests, segment).notBefore
-	}
-	for _, retriesJoints := range []bool{false, true} {
-		for _, candidate := range candidates {
-			// A retest that started before its region has settled would leave a part of it to another interruption.
-			scope := retestScope{retestCandidate: candidate, suspects: suspects, retriesJoints: retriesJoints}
-			region := d.findRetestRegion(scope)
-			if slices.ContainsFunc(candidate.interrupted, d.bordersStep) ||
-				slices.ContainsFunc(region, func(edge retestEdge) bool { return isBusy(edge.segment) }) {
-				isPending = true
-				continue
-			}
-			selected := d.selectRetest(scope, region)
-			if !slices.ContainsFunc(selected.tested, func(segment grid.SegmentIndex) bool {
-				return slices.Contains(suspects, segment)
-			}) {
-				continue
-			}
-			if len(selected.opens) == 0 {
-				r.startRetest(candidate, selected)
-			}
-			for _, sw := range selected.opens {
-				d.addSteps(plan.Step{Switch: sw})
-			}
-			d.approvalFrom, isPending = len(d.steps), true
-			d.proposals, searched = d.listProposals(), d.listSearchedSegments()
+	for candidate, selected := range r.iterateRetests(d, suspects) {
+		if isPending = true; selected == nil {
+			continue
 		}
+		if len(selected.opens) == 0 {
+			r.startRetest(candidate, *selected)
+		}
+		for _, sw := range selected.opens {
+			d.addSteps(plan.Step{Switch: sw})
+		}
+		d.approvalFrom = len(d.steps)
+		d.proposals = d.listProposals()
 	}
 	return isPending
+}
+
+// iterateRetests yields each tester that can test some of suspects with its retest, or with nil if that must wait for
+// other steps. Joints that have failed to move come last.
+func (r *Restorer) iterateRetests(d *decision, suspects []grid.SegmentIndex) iter.Seq2[retestCandidate, *retestSelection] {
+	return func(yield func(retestCandidate, *retestSelection) bool) {
+		d.allowsApproval, d.isAutomaticOnly = false, true
+		candidates := d.listRetestCandidates(suspects)
+		if len(candidates) == 0 {
+			return
+		}
+		searched := d.listSearchedSegments()
+		isBusy := func(edge retestEdge) bool {
+			return d.bordersStep(edge.segment) || d.isAwaitingInterruption(edge.segment) ||
+				slices.Contains(searched, edge.segment) || r.Now < findPace(r.termView, selectRetests, edge.segment).notBefore
+		}
+		isSuspect := func(segment grid.SegmentIndex) bool { return slices.Contains(suspects, segment) }
+		for _, retriesJoints := range []bool{false, true} {
+			for _, candidate := range candidates {
+				// A retest that started before its region has settled would leave a part of it to another interruption.
+				scope := retestScope{retestCandidate: candidate, suspects: suspects, retriesJoints: retriesJoints}
+				region := d.findRetestRegion(scope)
+				if slices.ContainsFunc(candidate.interrupted, d.bordersStep) || slices.ContainsFunc(region, isBusy) {
+					if !yield(candidate, nil) {
+						return
+					}
+				} else if selected := d.selectRetest(scope, region); slices.ContainsFunc(selected.tested, isSuspect) {
+					if !yield(candidate, &selected) {
+						return
+					}
+					searched = d.listSearchedSegments()
+				}
+			}
+		}
+	}
 }
 
 // listSearchedSegments returns the suspects of each failed set whose search goes on with no new interruption.

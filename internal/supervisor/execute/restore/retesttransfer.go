@@ -13,40 +13,51 @@ import (
 // A suspect whose live neighbours have no tester on their supply paths can still be retested, once a transfer has
 // moved one of them to a feeder that has one.
 
-// transferToTester starts such a transfer for one of suspects, if their area has settled.
+// transferToTester starts such a transfer for one of suspects.
 func (r *Restorer) transferToTester(d *decision, suspects []grid.SegmentIndex) {
+	suspect, pair := r.chooseTransferToTester(d, suspects, r.releaser.CanTransfer)
+	if suspect == grid.None {
+		return
+	}
+	r.Counters["transfer_to_tester_started"]++
+	for _, displaced := range r.FindInterrupted(pair[0].Switch) {
+		r.releaser.RecordDisplacement(suspect, displaced)
+	}
+	r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, pair, d.area)
+	next := r.getPace(findPace(r.termView, selectTransfers, suspect).count+1, maxTransfersPerOutage)
+	next.notBefore = max(next.notBefore, r.Now+term.TransferInterval)
+	r.putPace(selectTransfers, suspect, next)
+}
+
+// transferCheck is the type of release.Releaser.CanTransfer.
+type transferCheck func(opened, closed grid.SwitchIndex, authority release.Authority) bool
+
+// chooseTransferToTester returns one of suspects and the steps of such a transfer for it, if their area has settled.
+// Otherwise it returns grid.None.
+func (r *Restorer) chooseTransferToTester(
+	d *decision, suspects []grid.SegmentIndex, canTransfer transferCheck,
+) (grid.SegmentIndex, []plan.Step) {
 	if len(suspects) == 0 || len(d.steps) > 0 || d.Draft.Policy().ClosingStopped ||
 		slices.ContainsFunc(d.area, func(segment grid.SegmentIndex) bool {
 			return d.isUnsettled(segment) || d.isAwaitingInterruption(segment) || d.bordersStep(segment)
 		}) {
-		return
+		return grid.None, nil
 	}
 	for _, suspect := range suspects {
-		pace := findPace(r.termView, selectTransfers, suspect)
-		if r.Now < pace.notBefore {
+		if pace := findPace(r.termView, selectTransfers, suspect); r.Now < pace.notBefore {
 			d.wakeAt = min(d.wakeAt, pace.notBefore)
-			continue
+		} else if opened, tie := d.findTransferToTester(suspect, canTransfer); opened != grid.None {
+			return suspect, []plan.Step{{Switch: opened, UnderLoad: true}, {Switch: tie, Close: true}}
 		}
-		opened, tie := d.findTransferToTester(suspect)
-		if opened == grid.None {
-			continue
-		}
-		r.Counters["transfer_to_tester_started"]++
-		pair := []plan.Step{{Switch: opened, UnderLoad: true}, {Switch: tie, Close: true}}
-		for _, displaced := range r.FindInterrupted(opened) {
-			r.releaser.RecordDisplacement(suspect, displaced)
-		}
-		r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, pair, d.area)
-		next := r.getPace(pace.count+1, maxTransfersPerOutage)
-		next.notBefore = max(next.notBefore, r.Now+term.TransferInterval)
-		r.putPace(selectTransfers, suspect, next)
-		return
 	}
+	return grid.None, nil
 }
 
 // findTransferToTester returns the open and the close of the smallest transfer after which suspect could be
 // retested within the limits, or grid.None twice.
-func (v *planView) findTransferToTester(suspect grid.SegmentIndex) (opened, tie grid.SwitchIndex) {
+func (v *planView) findTransferToTester(
+	suspect grid.SegmentIndex, canTransfer transferCheck,
+) (opened, tie grid.SwitchIndex) {
 	if !v.contains(suspect) || !v.getSegment(suspect).needsLineTest {
 		return grid.None, grid.None
 	}
@@ -57,7 +68,7 @@ func (v *planView) findTransferToTester(suspect grid.SegmentIndex) (opened, tie 
 			continue
 		}
 		for _, opened := range slices.Clone(v.Walker.FindSupplyPath(v.Draft.IsClosed, supply)) {
-			if tie := v.findTieToTester(opened, joint); tie != grid.None {
+			if tie := v.findTieToTester(opened, joint, canTransfer); tie != grid.None {
 				return opened, tie
 			}
 		}
@@ -66,7 +77,7 @@ func (v *planView) findTransferToTester(suspect grid.SegmentIndex) (opened, tie 
 }
 
 // findTieToTester returns a tie that can take the load behind opened, and then the dead side of joint in a retest.
-func (v *planView) findTieToTester(opened, joint grid.SwitchIndex) grid.SwitchIndex {
+func (v *planView) findTieToTester(opened, joint grid.SwitchIndex, canTransfer transferCheck) grid.SwitchIndex {
 	if !v.CanOpenUnderLoad(opened) {
 		return grid.None
 	}
@@ -88,7 +99,7 @@ func (v *planView) findTieToTester(opened, joint grid.SwitchIndex) grid.SwitchIn
 			}
 			path := v.Walker.FindSupplyPath(after.IsClosed, segment)
 			if len(path) > 0 && v.Limits.Check(after, v.Model.Switches[path[len(path)-1]].Heads, v.PeakScale) == nil &&
-				v.releaser.CanTransfer(opened, tie, release.Automatic) {
+				canTransfer(opened, tie, release.Automatic) {
 				return tie
 			}
 		}

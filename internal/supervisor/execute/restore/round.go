@@ -77,6 +77,8 @@ type preparation struct {
 	isSearchDeferred bool
 	// isSearchPaused means that wakeAt is no later than the time from which that search may be made.
 	isSearchPaused bool
+	// mayRetest is the result of mayStartRetest.
+	mayRetest bool
 	// needsReview means that time alone may change the decision. The next timed review is then at reviewLevel.
 	needsReview bool
 	reviewLevel int
@@ -98,6 +100,7 @@ func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 			d.proposals, d.wakeAt = d.listProposals(), d.choosePolls()
 			d.transfer = reader.chooseTransfer(d)
 			reader.prepareReview(d)
+			d.mayRetest = reader.mayStartRetest(d)
 		}
 		decisions[task] = d
 	})

@@ -62,7 +62,7 @@ func (t *Term) RunTracked(taskCount int, run func(own *Term, task int)) []state.
 	t.Workers.RunTasks(taskCount, func(worker, task int) {
 		own := &copies[worker]
 		if own.Draft == t.Draft {
-			own.Draft, own.areaEstimates = own.readTracker.Attach(t.Draft), nil // An estimate serves one goroutine.
+			own.Draft = own.readTracker.Attach(t.Draft)
 		}
 		run(own, task)
 		reads[task] = own.readTracker.TakeReads()
@@ -75,7 +75,7 @@ func (t *Term) copyForWorkers(taskCount int) []Term {
 	copies := make([]Term, min(taskCount, len(t.WorkerTools)))
 	for worker := range copies {
 		copies[worker] = *t
-		copies[worker].Tools = t.WorkerTools[worker]
+		copies[worker].Tools, copies[worker].areaEstimates = t.WorkerTools[worker], nil // An estimate serves one goroutine.
 	}
 	return copies
 }
