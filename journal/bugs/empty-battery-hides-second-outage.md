@@ -1,12 +1,16 @@
-# An earlier cold load hid the outage that emptied a battery
+# An empty battery hid an outage's cold load
 
-Found by `fuzz --ordinary --practices --with crews,undeclared-work,orders`, in seed 880000220. Admission allowed for a factor of 1.75 on a segment whose cold load was 2.15.
+Found by `fuzz --ordinary --practices`, in seed 880000220 with `crews,undeclared-work,orders`, and in 920000074, 920000223 and 920000403 with `crews,orders,batteries`. Admission allowed for too little cold load, such as 1.0 for 1.37.
 
-**Cause.** The segment's only controller lost its events with its battery, in a second outage. A new cabinet adds the highest cold load for such an outage, unless the log has it.
-Any held cold load counted as that outage's, even the one of an earlier and shorter outage.
+**Cause.** A segment's only controllers lost their events with their batteries. Their new cabinets added no cold load in two cases:
 
-**Fix.** Only a cold load from an outage whose end the old record lacks counts.
+- The segment held one already, of an earlier outage, or of a supply that was only assumed.
+- It was logged as dead, and no switch had reported that loss, so no loss count stood for the outage.
 
-**Cost.** A new cabinet with a battery, within the hold of an earlier outage, reserves the highest cold load for a segment with no other sensor.
+**Fix.** A new cabinet with a battery always adds one. After a logged pickup, its factor grows by the time since then. A logged outage that a new record ends adds its own, whatever the counts.
 
-**Test.** The case `empty-battery-hides-second-outage`, which failed in 14 of 20 runs, and now in none of 60.
+**Failed attempt.** Skipping only a cold load that the old record could not have caused fixed the first seed, and missed the assumed supply.
+
+**Cost.** After each empty battery, the cold load of a segment with no other sensor counts about 10 s more of dead time, and lasts that much longer.
+
+**Tests.** The cases `empty-battery-hides-second-outage`, `empty-battery-hides-late-close` and `empty-batteries-hide-whole-outage`. They failed in 14 of 20, 9 of 9 and 7 of 9 runs, and now each in none of 26.

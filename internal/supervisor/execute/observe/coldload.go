@@ -95,7 +95,7 @@ func (o *Observer) addColdLoad(segment grid.SegmentIndex, factor float64, minAge
 }
 
 // recordBatteryOutage precedes the replacement of the record of sw. Its battery may have run out in an outage of
-// unknown length, which the log lacks for a side that has no later cold load and no other sensor in contact.
+// unknown length, which the log lacks for a side that has no other sensor in contact.
 func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
 	device := &o.Model.Switches[sw]
 	if device.BatteryS == 0 || o.Draft.Switch(sw).Cabinet == o.Links.Link(sw).Status.Cabinet {
@@ -106,20 +106,29 @@ func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
 	}
 	for _, side := range device.Segments {
 		if o.Draft.IsDead(side) || o.Model.Segments[side].Source != grid.None ||
-			o.hasColdLoadBeyondRecord(sw, side) ||
 			slices.ContainsFunc(o.Model.Segments[side].Switches, isOtherSensor) {
 			continue
 		}
+		factor := o.boundUnseenColdFactor(side)
 		for _, segment := range append([]grid.SegmentIndex{side}, o.Draft.Laterals.ListSegments(side)...) {
-			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp), 0, true)
+			o.addColdLoad(segment, factor, 0, true)
 		}
 	}
 }
 
-// hasColdLoadBeyondRecord reports that side has a cold load from an outage whose end the record of sw lacks.
-func (o *Observer) hasColdLoadBeyondRecord(sw grid.SwitchIndex, side grid.SegmentIndex) bool {
-	record, events, index := o.Draft.Segment(side), o.Draft.Observation(sw).Events, o.Model.Switches[sw].SideOf(side)
-	return term.GetHeldColdFactor(record, o.StampLogTime()) > 1 &&
-		(len(events) == 0 || countEstimated(record.ColdLoads) > 0 || !events[len(events)-1].Live[index] ||
-			record.OutageCount > events[len(events)-1].LossCounts[index])
+// boundUnseenColdFactor returns the highest multiplier that an unrecorded outage can have given segment. That outage
+// followed the pickup of a logged cold load, or prolonged its outage if the supply was only assumed.
+func (o *Observer) boundUnseenColdFactor(segment grid.SegmentIndex) float64 {
+	settings, logTime := o.Settings.ColdLoad, o.StampLogTime()
+	maxFactor, latest := settings.GetFactor(settings.Ramp), (*statepb.ColdLoad)(nil)
+	for _, cold := range o.Draft.Segment(segment).ColdLoads {
+		if cold.UntilMs > latest.GetUntilMs() {
+			latest = cold
+		}
+	}
+	if latest == nil {
+		return maxFactor
+	}
+	pickupTime := term.FromMS(latest.UntilMs) - telemetry.Lengthen(settings.Hold) - term.ExpiryMargin
+	return min(maxFactor, latest.Factor+settings.GetFactor(telemetry.Lengthen(logTime-pickupTime))-1)
 }

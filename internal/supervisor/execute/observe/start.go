@@ -112,10 +112,11 @@ func (o *Observer) recordUnseenTrip(sw grid.SwitchIndex, start *switchio.Event) 
 }
 
 // recordDroppedColdLoads logs the cold load of each outage that ended before start, the first event of the new record of sw, and that no other record holds.
+// If no switch has reported its start either, no loss count stands for it.
 func (o *Observer) recordDroppedColdLoads(sw grid.SwitchIndex, start *switchio.Event) {
 	for side, segment := range o.Model.Switches[sw].Segments {
 		record := o.Draft.Segment(segment)
-		if record.Dead && start.Live[side] && start.LossCounts[side] > record.OutageCount && len(o.NewEstimate().ListOutages(segment, record.OutageCount)) == 0 {
+		if record.Dead && start.Live[side] && len(o.NewEstimate().ListOutages(segment, record.OutageCount)) == 0 {
 			o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, false)
 		}
 	}
