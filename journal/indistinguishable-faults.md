@@ -15,3 +15,17 @@ Two more are defects.
 - `paused-leader-tests-located-fault`: a lossy radio delays the report of an entry until its controller counts as silent. A further wait of 2 s before such a test lowered the failures from 4 to 2 in 120 runs, and delayed every restoration beside a silent controller, so it was dropped.
 - `open-mark-unlists-tripped-manual-recloser`: a recloser with no controller trips, and the indicators locate the fault beyond the next controller, so no incident opens. An open mark between the two then explains the
   loss of voltage, and the segment between the recloser and the mark shows as live. A fix must keep an inferred trip when a later mark gives another explanation.
+
+## The two histories, played
+
+Each pair was played with instant sensors, and the counts of each switch's sensed changes were compared.
+
+| case | result |
+| --- | --- |
+| `open-of-unmarked-backfeed-is-not-held` | The same counts as for a later loss of that source, until the first command. `TestUnmarkedBackfeedSensesLikeALaterSourceLoss` shows that. Only the measured currents may differ, and the leader keeps none from before a loss. |
+| `located-fault-tested-after-unmarked-close` | The same, but that the closed tie of the far segment senses no sag in the loop. A switch in a loop may sense none, so that was not used. |
+| `two-faults-in-loop-share-one-entry` | **They differ, so the first table is wrong for this case.** The current also passes two breakers that do not trip, and a breaker never fails. That shows a second fault nearer to the source, in any of the zones between. The count rule reads one zone at a time, and a rule for the whole path was not built. |
+
+For `paused-leader-tests-located-fault`, the wait that a silent boundary gets was also given to the reason `outer_flags_only`. That lowered the failures from 6 to 2 in 150 runs, and was dropped again, since no timeout rules out a lossy link.
+
+`open-of-unmarked-tie-before-election` has had no attempt. The tie is recorded as open, so its open mark cuts nothing off, and the new leader logs the outage only after that mark.

@@ -11,7 +11,9 @@ Found by `fuzz`, in the default seed 61172112, and in 42002834 and 90001105 of `
 
 **Failed attempts.** The first fix alone left 7 of 82 runs failing. Telling the admitted segments by the test's logged list left 46 of 62, since that list grows with the extent.
 
-The stricter proof then expired with age in 1 of 31 runs of `mark-during-unanswered-test`, so it is now logged as soon as it holds.
+The stricter proof then expired with age in 1 of 31 runs of `mark-during-unanswered-test`, and 4 of 31 of `closed-mark-locates-neighbours-fault`. So it is now logged as soon as it holds, also for the live side beyond such a close.
+
+**Open,** as `new-cabinet-widens-failed-test`: the tester's clock orders a close by hand against its test, and a new cabinet loses that order while the closed switch is silent. The wider set is no longer one zone.
 
 **Cost.** A segment beyond a late closed mark needs a line test even if a late report shows that it was cut off before the failed one.
 

@@ -33,6 +33,30 @@ func (x *Sets) findExtent(set *FailedSet) {
 	}
 }
 
+// listUnloggedProofs returns FailedSet.Unlogged.
+func (x *Sets) listUnloggedProofs(set *FailedSet) (proved []grid.SegmentIndex) {
+	l := x.timeline
+	for _, segment := range set.Segments {
+		if !slices.Contains(set.Passed, segment) && x.facts.GetRepairTime(segment) < max(1, set.ReleasedAt) &&
+			x.hasProofSince(l.GetSegment(segment), set, true) {
+			proved = append(proved, segment)
+		}
+	}
+	for _, start := range set.liveBeyondHandCloses {
+		for _, s := range l.WalkWithLaterals(start, func(t timeline.Terminal) bool {
+			far := l.GetSegment(t.GetFarSegment())
+			// A later mark may show that the test has reached a dead segment by another way.
+			wasDead := timeline.IsDeadPhase(far.Phase) && l.IsBefore(l.DatePhase(far, far.Phase), set.moment)
+			return !wasDead && !slices.Contains(set.Possible, far.Index) && position.MayBeClosedAt(l, t.Switch, set.moment)
+		}) {
+			if !slices.Contains(set.Passed, s.Index) && !slices.Contains(proved, s.Index) {
+				proved = append(proved, s.Index)
+			}
+		}
+	}
+	return proved
+}
+
 // listReached returns the segments that the test reached if, of the switches whose position is unknown, only those in
 // closed were closed.
 func (x *Sets) listReached(set *FailedSet, closed []*timeline.Switch) []grid.SegmentIndex {
@@ -54,7 +78,12 @@ func (x *Sets) getPositionInTest(
 		// Admission has kept no move there apart from the test, so only time bounds order them. Those change with each
 		// heartbeat, and so narrow no logged extent.
 		return position.Unknown
-	case l.IsSource(far) || l.WasLiveAt(l.GetSegment(far), set.moment):
+	case l.IsSource(far):
+		return position.Open
+	case l.WasLiveAt(l.GetSegment(far), set.moment):
+		if t.WasClosedByHand() {
+			set.liveBeyondHandCloses = append(set.liveBeyondHandCloses, far)
+		}
 		return position.Open
 	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, near):
 		if t.Device.Remote && position.GetAt(l, t.Switch, set.moment) == position.Open {

@@ -19,8 +19,8 @@ type FailedSet struct {
 	// Exonerated are those that have had a lasting supply or passed a line test since, and no repair before it.
 	// If the test had no supply, all are.
 	Exonerated []grid.SegmentIndex
-	// Unlogged lists the segments that Passed lacks, and whose supply has outlasted a test beside a close by hand. Only
-	// time bounds show that, and they widen with age, so it must be logged.
+	// Unlogged lists the segments that Passed lacks, and whose supply, or that of the segment which joins them to a close
+	// by hand, has outlasted the test. Only time bounds show that, and they widen with age, so it must be logged.
 	Unlogged []grid.SegmentIndex
 	// IsVoid means that the test restricts no close: it never happened, or no segment is suspect.
 	IsVoid bool
@@ -32,6 +32,8 @@ type FailedSet struct {
 	mayBeExplained bool
 	// bordersHandClose means that a person has closed a switch of a member of Possible.
 	bordersHandClose bool
+	// liveBeyondHandCloses lists the far sides of such switches that were live during the test.
+	liveBeyondHandCloses []grid.SegmentIndex
 	// joinedByHand lists the members of Possible beyond a close by hand that cannot be ordered against the test.
 	joinedByHand []grid.SegmentIndex
 	// hasLateralRepair means that one of repaired lies on an ordinary lateral whose fuses may well have been closed.
@@ -71,10 +73,7 @@ func (x *Sets) getFailedSet(test Test) *FailedSet {
 		}
 	}
 	if set.bordersHandClose && !test.IsUnanswered {
-		set.Unlogged = slices.DeleteFunc(slices.Clone(test.Segments), func(segment grid.SegmentIndex) bool {
-			return slices.Contains(test.Passed, segment) || x.facts.GetRepairTime(segment) >= max(1, test.ReleasedAt) ||
-				!x.hasProofSince(l.GetSegment(segment), set, true)
-		})
+		set.Unlogged = x.listUnloggedProofs(set)
 	}
 	// A test that fails energizes nothing.
 	hasPassed := test.IsUnanswered && isSubset(set.Reached, set.Exonerated) && !set.HasRepair() &&
