@@ -33,23 +33,24 @@ func (e *evidence) releaseSupplySigns() {
 func (a *Adapter) insertHiddenSupply(changes []change) []change {
 	e, last := &a.evidence, &a.durable.Reading.Event
 	hadVoltage, closeIndex := last.Live, slices.IndexFunc(changes, change.isClose)
-	hasCurrent := false
+	var hasCurrent [2]bool
 	for _, c := range changes {
 		switch {
 		case c.isReturn():
 			hadVoltage[slices.Index(voltageSignals, c.signal)] = true
 		case c.isPassage():
-			hasCurrent = true
-		case c.isTrip: // Unless a recent loss or a passage stands for its current.
-			hasCurrent = hasCurrent || c.timeMS > e.lostAtMS+minDeadTimeMS &&
-				(e.passedAt < e.lostAt-a.config.SenseTime || c.heldSince-e.passedAt > a.getOverlapTime())
+			hasCurrent = [2]bool{true, true}
+		case c.isTrip: // Unless a passage, or a recent loss of that side, stands for its current.
+			lacksPassage := e.passedAt < e.lostAt-a.config.SenseTime || c.heldSince-e.passedAt > a.getOverlapTime()
+			for side, lostAtMS := range e.lostAtMS {
+				hasCurrent[side] = hasCurrent[side] || lacksPassage && c.timeMS > lostAtMS+minDeadTimeMS
+			}
 		}
 	}
-	if hasCurrent && (last.Closed || closeIndex >= 0) || closeIndex >= 0 && hadVoltage != [2]bool{} {
-		for side, name := range voltageSignals {
-			if !hadVoltage[side] { // The loss follows any return of the other side, which belongs to the same supply.
-				changes = append(slices.Insert(changes, closeIndex+1, a.createChange(name, true)), a.createChange(name, false))
-			}
+	for side, name := range voltageSignals {
+		wasSupplied := hasCurrent[side] && (last.Closed || closeIndex >= 0) || closeIndex >= 0 && hadVoltage != [2]bool{}
+		if wasSupplied && !hadVoltage[side] { // The loss follows any return of the other side, of the same supply.
+			changes = append(slices.Insert(changes, closeIndex+1, a.createChange(name, true)), a.createChange(name, false))
 		}
 	}
 	return changes

@@ -55,8 +55,8 @@ type evidence struct {
 	passedAt, flaggedAt, lostAt, returnedAt time.Duration
 	// isPassageOpen means that the latest passage belongs to the latest supply.
 	isPassageOpen bool
-	// lostAtMS is the device's time of the latest recorded loss.
-	lostAtMS uint64
+	// lostAtMS is the device's time of the latest recorded loss of each side.
+	lostAtMS [2]uint64
 	// trippedAt is the time of a rise of `tripped` that no open has followed yet.
 	trippedAt time.Duration
 	// clearedAt is when a fault flag last fell while current could pass. It may have hidden a passage until then.
@@ -305,7 +305,7 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 			e.returnedAt, event.Live[side] = now, true
 		default:
 			// No device reports a sag, and a loss without one would count as no trip's.
-			e.lostAt, e.lostAtMS, event.Live[side], event.HasSag = now, c.timeMS, false, true
+			e.lostAt, e.lostAtMS[side], event.Live[side], event.HasSag = now, c.timeMS, false, true
 			event.LossCounts[side] = r.Event.LossCounts[side] + 1
 		}
 		a.recordEvent(event)
