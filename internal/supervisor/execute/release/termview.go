@@ -33,6 +33,7 @@ type termServices interface {
 	IsDebugging() bool
 	IsLogged(sw grid.SwitchIndex) bool
 	IsStale(segment grid.SegmentIndex) bool
+	LacksLaterSupply(sensor grid.SwitchIndex, segment grid.SegmentIndex) bool
 	IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.SwitchIndex) bool) bool
 	IsUnderWay(sw grid.SwitchIndex) bool
 	MayHaveLostTag(sw grid.SwitchIndex) bool

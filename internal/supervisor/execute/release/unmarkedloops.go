@@ -11,21 +11,39 @@ import (
 )
 
 // A crew may have closed a manual switch with no mark. A recloser beyond it then supplies the dead section too, and
-// its shots could drive fault current through a sectionalizer with a start interlock.
+// its shots could drive fault current through a sectionalizer with a start interlock. The same holds for a switch
+// with a controller, until it reports that close: an adapter reports no position while a crew moves the contacts.
 
-// listSegmentsBeyondManualSwitches returns the far side of each open manual switch around the dead section of sw.
+// listSegmentsBeyondManualSwitches returns the far side of each open switch around the dead section of sw that a crew
+// may have closed unreported.
 func (r *Releaser) listSegmentsBeyondManualSwitches(sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
 	if !r.HasReclosing() || !r.IsDeadSwitch(sw) {
 		return nil
 	}
 	r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device, isClosed := &r.Model.Switches[other], r.Draft.IsClosed(other)
-		if !isClosed && !device.Remote && !r.Draft.Laterals.ContainsSwitch(device) {
+		if !isClosed && !r.Draft.Laterals.ContainsSwitch(device) &&
+			(!device.Remote || r.mayHaveUnreportedClose(other, far)) {
 			segments = append(segments, far)
 		}
 		return isClosed && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
 	}, r.Model.Switches[sw].Segments[grid.From])
 	return segments
+}
+
+// mayHaveUnreportedClose reports that the record of sw, which is open between a dead segment and far, lacks the last
+// supply of that segment, or has fault current since its last open.
+func (r *Releaser) mayHaveUnreportedClose(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	if r.Model.Segments[far].Source != grid.None {
+		return false
+	}
+	events := r.Draft.Observation(sw).Events
+	for index := len(events) - 1; index > 0 && !events[index].Closed && !events[index-1].Closed; index-- {
+		if events[index].Passage != switchio.NoPassage && !events[index].TestFailed {
+			return true
+		}
+	}
+	return r.LacksLaterSupply(sw, r.Model.Switches[sw].Across(far))
 }
 
 // mayLoopHideSequence reports that sw, a dead start sectionalizer, may share an unreported sequence with a segment

@@ -122,8 +122,9 @@ func (t *Term) findLockout(segment grid.SegmentIndex, path, reclosing []grid.Swi
 	}
 	for _, sw := range path {
 		record := t.Draft.Switch(sw)
-		// Only its own report tells that a lost source has returned to a breaker.
-		mayHaveSupply := !t.IsDeadSwitch(sw) || t.Model.Switches[sw].Heads != grid.None && t.Contacts.IsSilent(sw)
+		// Only its own report tells that a lost source has returned to a breaker, or that it did not trip before that loss.
+		mayHaveSupply := !t.IsDeadSwitch(sw) ||
+			t.Model.Switches[sw].Heads != grid.None && (t.Contacts.IsSilent(sw) || t.Links.Link(sw).Status.Live != [2]bool{})
 		hasUnreportedTrip := record.Closed && mayHaveSupply && !record.RecloseBlock.GetConfirmed() &&
 			(record.InSequence || t.Links.Link(sw).SampledAfter < changedBefore+t.Settings.SenseTime)
 		if isInDeadTime(sw) || hasUnreportedTrip && t.Model.Switches[sw].HasReclosing() && isRecent(sw) {
@@ -210,7 +211,7 @@ func (t *Term) BoundLastShot(sw grid.SwitchIndex) time.Duration {
 	for _, member := range t.Walker.WalkClosed(isJoint, device.Segments[:]...).Segments {
 		for _, sensor := range t.Model.Segments[member].Switches {
 			if excess := t.measureDeadTime(sensor, member) - sequenceTime; sensor != sw && excess > 0 &&
-				!t.lacksLaterSupply(sensor, member) {
+				!t.LacksLaterSupply(sensor, member) {
 				bound = min(bound, t.Links.Link(sensor).ReceivedAt-telemetry.Shorten(excess))
 			}
 		}
@@ -218,9 +219,9 @@ func (t *Term) BoundLastShot(sw grid.SwitchIndex) time.Duration {
 	return bound
 }
 
-// lacksLaterSupply reports that another switch has shown a supply of segment that the record of sensor, which ends
+// LacksLaterSupply reports that another switch has shown a supply of segment that the record of sensor, which ends
 // dead, does not hold. That supply may have begun another sequence.
-func (t *Term) lacksLaterSupply(sensor grid.SwitchIndex, segment grid.SegmentIndex) bool {
+func (t *Term) LacksLaterSupply(sensor grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	getPhase := func(sw grid.SwitchIndex) int {
 		record := timeline.Switch{SwitchRecord: timeline.SwitchRecord{Observation: *t.Draft.Observation(sw)}}
 		return timeline.Terminal{Switch: &record, Side: t.Model.Switches[sw].SideOf(segment)}.GetLastPhase()
