@@ -111,8 +111,8 @@ Line tests, and a device's fault counter, which would count what a flag merges.
 
 The simulated outstation gained `switching.dnp3`. With a collapse forced in `--ordinary --practices` (seeds from 54000001), 71 of 600 seeds
 closed onto a shown fault, and then 4 of 250 after [the first fix](bugs/close-onto-bolted-fault-shows-no-voltage.md). After the later fixes, 81 of the first 458 seeds fail.
-Six of them move unsafely: 54000329 has a fuse and a trip at the same instant, and fails with ideal devices too. Not traced are a close onto a shown fault (54000419),
-two opens in a first dead time (54000290, 54000382), and two closes onto what a person de-energized (54000133, 54000185). 15 have a wrong estimate.
+Six of them move unsafely: 54000329 has a fuse and a trip at the same instant, and fails with ideal devices too. Since fixed are [a close onto a shown fault](bugs/trip-with-no-flag-shows-on-one-side.md) (54000419),
+[two opens in a first dead time](bugs/start-switch-opens-in-unreported-sequence.md) (54000290, 54000382), and [two closes onto what a person de-energized](bugs/unrelated-trip-explains-open-by-hand.md) (54000133, 54000185). 15 have a wrong estimate.
 With the default draws, 384 new seeds from 54200001 gave 59 failures: one close onto a fault, since fixed, five wrong estimates, and otherwise mostly late or stranded load.
 Three of those five omit a blown fuse from the outages (54200187, 54200233, 54200298; not traced). In 54200235 a fuse blew 59 ms before a trip.
 With ideal devices, the release failed 66 of 600.

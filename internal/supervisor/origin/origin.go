@@ -52,7 +52,11 @@ func NewFinder(l *timeline.Timeline, getUnexplainedTime func(grid.SegmentIndex) 
 func (f *Finder) GetOrigin(segment grid.SegmentIndex) (first Origin) {
 	for _, m := range f.listPresentMembers(segment) {
 		// A later loss is only possible, so the outage may have begun with either.
-		switch origin := f.judgeMember(m); {
+		origin := f.judgeMember(m)
+		if origin == Trip && f.mayPrecedeTrip(m) {
+			origin = Unreported
+		}
+		switch {
 		case first == NoLoss:
 			first = origin
 		case origin != first && max(origin, first) >= PossiblePerson:
@@ -60,6 +64,28 @@ func (f *Finder) GetOrigin(segment grid.SegmentIndex) (first Origin) {
 		}
 	}
 	return first
+}
+
+// maxReportSpread allows for the radio's delays in a proof that a trip came with a loss on another switch's clock.
+const maxReportSpread = time.Second
+
+// mayPrecedeTrip reports that a closed mark has joined m to other segments since its outage was logged as unexplained, and
+// that no fault is proved to be as early as its loss. A time with no leader can leave a much later one unordered.
+func (f *Finder) mayPrecedeTrip(m *member) bool {
+	p, loggedAt := f.getPart(m), f.getUnexplainedTime(m.Index)
+	if loggedAt == 0 || !p.hasUncontrolledBorder || !containsBorder(p.members, func(b *border) bool {
+		return !b.Device.Remote && b.Sighting != nil && b.Sighting.IsClosed && b.Sighting.LogTime > loggedAt
+	}) {
+		return false
+	}
+	return !containsBorder(p.members, func(b *border) bool {
+		if !b.isReported || !f.hasMeasuredFaultSign(b) {
+			return false
+		}
+		faultAt := f.DateEvent(b.Switch, b.Index)
+		return f.IsBefore(faultAt, timeline.NewLogInstant(loggedAt)) ||
+			m.phase != 0 && f.IsBeforeBy(faultAt, f.DatePhase(m.Segment, m.phase), -2*f.Window-maxReportSpread)
+	})
 }
 
 // ListTripSegments returns the segments that may have lost voltage together with segment, at its latest loss.

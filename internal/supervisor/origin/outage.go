@@ -102,18 +102,25 @@ func (f *Finder) getMember(s *timeline.Segment, phase int) *member {
 // dateLoss returns when a dead phase of s began. If no switch has that event, the log may still bound it.
 func (f *Finder) dateLoss(s *timeline.Segment, phase int) timeline.Moment {
 	moment := f.DatePhase(s, phase)
-	if loggedAt := f.getUnexplainedTime(s.Index); loggedAt != 0 && phase == s.Phase &&
-		!slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool { return t.FindPhaseStart(phase) >= 0 }) {
+	if loggedAt := f.getUnexplainedTime(s.Index); loggedAt != 0 && phase == s.Phase && !hasLossEvent(s, phase) {
 		return moment.Intersect(timeline.NewMomentBetween(timeline.Moment{}, timeline.NewLogInstant(loggedAt)))
 	}
 	return moment
 }
 
+// hasLossEvent reports that a switch of s has the event with which phase began.
+func hasLossEvent(s *timeline.Segment, phase int) bool {
+	return slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool { return t.FindPhaseStart(phase) >= 0 })
+}
+
+// addMember lets o stand for the loss of s, unless only that loss has an event. The moment of o may then span several
+// losses, and the trip of one would explain the others.
 func (f *Finder) addMember(o *outage, s *timeline.Segment, phase int) *member {
 	m := &member{Segment: s, outage: o, phase: phase}
 	o.members = append(o.members, m)
 	o.byIndex.Set(s.Index, m)
-	if phase != 0 && f.findMember(s.Index, phase) == nil {
+	if first := o.members[0]; phase != 0 && f.findMember(s.Index, phase) == nil &&
+		(hasLossEvent(first.Segment, first.phase) || !hasLossEvent(s, phase)) {
 		m.next = f.members.Get(s.Index)
 		f.members.Set(s.Index, m)
 	}
