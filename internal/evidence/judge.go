@@ -129,6 +129,9 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 			result = z.assessBehindSilence(section)
 		}
 	}
+	if isSensed {
+		result = z.assessHiddenSupply(segment, section, histories)
+	}
 	awaitsOwnReport := !isSensed &&
 		slices.ContainsFunc(z.Terminals, func(t Terminal) bool { return t.Segment == segment && !t.IsSilent })
 	for _, h := range histories {
@@ -138,6 +141,9 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 				continue
 			}
 			judgement := loss.judgeLoss(z)
+			if judgement.Reason == NoReason && loss.awaitsTrip(histories) {
+				judgement = Judgement{Reason: ReportMissing, AwaitsReport: true}
+			}
 			judgement.HasWrongFlag = judgement.Reason == Contradiction
 			isPlaced := judgement.Reason == EntryLeftOver || judgement.Reason == EntryBesideSilence
 			if isPlaced && slices.ContainsFunc(histories, func(other history) bool {

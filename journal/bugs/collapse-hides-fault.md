@@ -1,0 +1,17 @@
+# A voltage collapse hid a second fault
+
+Found by `fuzz --devices dnp3 --ordinary --practices --with voltage-collapse`, and left open by [an earlier fix](close-onto-bolted-fault-shows-no-voltage.md).
+
+**Causes.**
+
+1. A zone was cleared at its loss of voltage, while the collapsing fault still burned. A second fault that began before the trip counted as clear until its flag arrived (seed 54200211).
+2. A reclose onto a bolted fault brings no voltage to the segments behind it. A segment behind a silent switch took its tie's lasting outage as proof that no shot had reached it (seeds 54000060 and 54000172).
+
+**Fix.** Both rules are in `internal/evidence/collapse.go`, and apply only to devices with `latched_flags`.
+
+1. A loss is cleared only once each closed switch that may have supplied it has reported beyond the longest trip.
+2. If a supply may have passed a silent switch since a segment's last loss, that segment is also judged by the losses above that switch, as one with no sensor is.
+
+**Cost.** A zone below the tripped switch is cleared about one trip allowance later, 0.5 s by default, and needs one more poll.
+
+**Tests.** The cases `fault-during-collapse-is-cleared` and `collapse-behind-silent-switch`. The first still leaves a healthy segment `unproved`, so it is marked as `bolted-fault-reclose-strands-far-side`, which allows no wrong estimate.
