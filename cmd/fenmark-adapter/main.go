@@ -23,7 +23,7 @@ import (
 const usage = `Usage:
   fenmark-adapter --map FILE --device ADDRESS --sense-ms N --switch PATH --state DIRECTORY [--read-only]
         Serves a DNP3 device to its controller.
-  fenmark-adapter check --map FILE [--network FILE] [--device ADDRESS --sense-ms N]
+  fenmark-adapter check --map FILE [--network FILE] [--device ADDRESS --sense-ms N [--test-select]]
         Compares the map with the network, and reads the device. It moves nothing.
 
 `
@@ -45,11 +45,12 @@ func main() {
 		fmt.Fprint(flag.CommandLine.Output(), usage)
 		flag.PrintDefaults()
 	}
-	arguments, networkPath := os.Args[1:], ""
+	arguments, networkPath, testsSelectTimeout := os.Args[1:], "", false
 	isCheck := len(arguments) > 0 && arguments[0] == "check"
 	if isCheck {
 		arguments = arguments[1:]
 		flag.StringVar(&networkPath, "network", "", "network `file` to compare the map with")
+		flag.BoolVar(&testsSelectTimeout, "test-select", false, "test the select timeout with a late reset_fault")
 	} else {
 		flag.StringVar(&config.SwitchSocket, "switch", "", "`path` of the Unix socket to serve the controller on")
 		flag.StringVar(&config.StateDirectory, "state", "", "`directory` for the state file")
@@ -89,7 +90,7 @@ func main() {
 	if isCheck {
 		exitstatus.ExitOnError(
 			exitstatus.Failure,
-			host.CheckDevice(os.Stdout, config.Dial, config.Map, config.SenseTime),
+			host.CheckDevice(os.Stdout, config.Dial, config.Map, config.SenseTime, testsSelectTimeout),
 		)
 		return
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -19,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"fenmark.example/fenmark/internal/adapter/adaptertest"
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/switchio"
@@ -147,6 +149,22 @@ func TestDeviceWithAnotherAuthorityIsRefused(t *testing.T) {
 		arguments...).CombinedOutput(); err == nil ||
 		!strings.Contains(string(output), "x509") {
 		t.Fatalf("ended with %v: %s", err, output)
+	}
+}
+
+func TestCheckRefusesASelectTimeoutLongerThanMapped(t *testing.T) {
+	t.Parallel()
+	server := startDevice(t)
+	arguments := append(serveTCP(t, server), "--test-select")
+	if output, err := runCheck(t, arguments...); err != nil || server.listOperations() != nil {
+		t.Fatalf("ended with %v after the operations %+v: %s", err, server.listOperations(), output)
+	}
+	points, err := pointmap.Load(recloserMapPath)
+	checkError(t, err)
+	points.SelectTimeout = time.Hour
+	server.updateDevice(func(time.Duration) { server.device = adaptertest.NewDevice(points) })
+	if output, err := runCheck(t, arguments...); err == nil || !bytes.Contains(output, []byte("expected a timeout")) {
+		t.Fatalf("ended with %v, expected a refusal: %s", err, output)
 	}
 }
 

@@ -25,10 +25,10 @@ type operation struct {
 	IsAnswered, HasMoved bool
 }
 
-// getSelectBound returns the select timeout, with a margin for the device's timer.
-func (a *Adapter) getSelectBound() time.Duration {
+// GetSelectBound returns the select timeout, with a margin for the device's timer.
+func GetSelectBound(points *pointmap.Map) time.Duration {
 	const marginDivisor = 20
-	return a.points.SelectTimeout + a.points.SelectTimeout/marginDivisor
+	return points.SelectTimeout + points.SelectTimeout/marginDivisor
 }
 
 // getExpiry returns when an operation becomes too late to operate.
@@ -36,7 +36,7 @@ func (a *Adapter) getExpiry(o *operation) time.Duration {
 	if o == nil || o.IsOperated {
 		return math.MaxInt64
 	}
-	return o.Request.Deadline - a.getSelectBound()
+	return o.Request.Deadline - GetSelectBound(a.points)
 }
 
 func (a *Adapter) isMovingTo(isClosed bool) bool {
@@ -208,7 +208,7 @@ func (a *Adapter) handleSelectResponse(now time.Duration, response *master.Respo
 	switch o := a.selected; {
 	case o == nil:
 	case slices.Equal(response.Controls, []application.Control{a.points.Controls[o.Control]}):
-		o.StartBy = now + a.getSelectBound()
+		o.StartBy = now + GetSelectBound(a.points)
 	case len(response.Controls) == 1 && response.Controls[0].Status == application.StatusLocal:
 		a.endOperation(o, switchio.OutcomeLocal)
 	default:

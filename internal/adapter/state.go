@@ -64,7 +64,7 @@ func (a *Adapter) restoreState(now time.Duration) error {
 	if a.durable.ClockID != a.config.ClockID {
 		a.durable = durableState{ClockID: a.config.ClockID}
 		if a.canControl {
-			a.durable.BusyUntil = now + a.getSelectBound() + a.points.TravelTime
+			a.durable.BusyUntil = now + GetSelectBound(a.points) + a.points.TravelTime
 		}
 	}
 	a.durable.Reading.Limitations = a.points.GetLimitations()

@@ -34,14 +34,23 @@ type survey struct {
 }
 
 // CheckDevice reads a device's static values, and prints each mapped point, the delay and what is missing.
-// It sends no control, and leaves the device's events in its buffer.
-func CheckDevice(output io.Writer, dial Dialer, points *pointmap.Map, senseTime time.Duration) error {
+// It leaves the device's events in its buffer, and sends a control only with testsSelectTimeout.
+func CheckDevice(
+	output io.Writer, dial Dialer, points *pointmap.Map, senseTime time.Duration, testsSelectTimeout bool,
+) error {
 	connection, err := dial()
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	s, err := surveyDevice(connection, points)
+	session := startCheckSession(connection, points)
+	defer close(session.done)
+	if testsSelectTimeout {
+		if err := checkSelectTimeout(output, session); err != nil {
+			return err
+		}
+	}
+	s, err := surveyDevice(session)
 	if err != nil {
 		return err
 	}
@@ -120,46 +129,70 @@ func printPoints(output io.Writer, points *pointmap.Map, values pointmap.Values)
 	return problems
 }
 
-func surveyDevice(connection io.ReadWriter, points *pointmap.Map) (*survey, error) {
-	chunks, failed, done := make(chan []byte), make(chan error, 1), make(chan struct{})
-	defer close(done)
+// checkSession is a master that confirms no event. Closing done ends its reader.
+type checkSession struct {
+	*master.Master
+	connection io.ReadWriter
+	points     *pointmap.Map
+	chunks     chan []byte
+	failed     chan error
+	done       chan struct{}
+	timer      *time.Timer
+}
+
+// startCheckSession returns a session with one request outstanding.
+func startCheckSession(connection io.ReadWriter, points *pointmap.Map) *checkSession {
+	s := &checkSession{
+		master.New(master.Config{
+			MasterAddress: points.MasterAddress, OutstationAddress: points.OutstationAddress,
+			ResponseTimeout: adapter.ResponseTimeout, KeepsEvents: true,
+		}),
+		connection, points, make(chan []byte), make(chan error, 1), make(chan struct{}), time.NewTimer(0),
+	}
 	go func() {
-		failed <- readStream(connection, func(data []byte) {
+		s.failed <- readStream(connection, func(data []byte) {
 			select {
-			case chunks <- data:
-			case <-done:
+			case s.chunks <- data:
+			case <-s.done:
 			}
 		})
 	}()
-	m := master.New(master.Config{
-		MasterAddress: points.MasterAddress, OutstationAddress: points.OutstationAddress,
-		ResponseTimeout: adapter.ResponseTimeout, KeepsEvents: true,
-	})
-	s := &survey{values: pointmap.Values{}}
 	// A device answers no read while it waits for the confirmation of an unsolicited response.
-	m.SendRequest(posix.ReadClock(), application.DisableUnsolicited, application.EncodeClasses(1, 2, 3))
-	for timer := time.NewTimer(0); !s.hasReadEvents; {
+	s.SendRequest(posix.ReadClock(), application.DisableUnsolicited, application.EncodeClasses(1, 2, 3))
+	return s
+}
+
+// awaitResponses sends the master's output, and returns the responses, if any, that the next input completes.
+func (s *checkSession) awaitResponses() ([]master.Response, error) {
+	if _, err := s.connection.Write(s.TakeOutput()); err != nil {
+		return nil, err
+	}
+	posix.ResetTimer(s.timer, s.NextDeadline())
+	select {
+	case err := <-s.failed:
+		return nil, fmt.Errorf("the link to the device ended: %w", err)
+	case <-s.timer.C:
+		if err := s.CheckTimeout(posix.ReadClock()); err != nil {
+			return nil, fmt.Errorf("%w; check master_address (%d) and outstation_address (%d)",
+				err, s.points.MasterAddress, s.points.OutstationAddress)
+		}
+		return nil, nil
+	case data := <-s.chunks:
+		return s.Receive(posix.ReadClock(), data), nil
+	}
+}
+
+func surveyDevice(m *checkSession) (*survey, error) {
+	s := &survey{values: pointmap.Values{}}
+	for !s.hasReadEvents {
 		if m.IsIdle() && len(s.roundTrips) == checkPollCount { // An event that cannot be parsed would block every poll.
 			m.SendRequest(posix.ReadClock(), application.Read, application.EncodeClasses(1, 2, 3))
 		} else if m.IsIdle() {
 			m.SendRequest(posix.ReadClock(), application.Read, application.EncodeClasses(0))
 		}
-		if _, err := connection.Write(m.TakeOutput()); err != nil {
+		responses, err := m.awaitResponses()
+		if err := cmp.Or(err, s.addResponses(responses)); err != nil {
 			return nil, err
-		}
-		posix.ResetTimer(timer, m.NextDeadline())
-		select {
-		case err := <-failed:
-			return nil, fmt.Errorf("the link to the device ended: %w", err)
-		case <-timer.C:
-			if err := m.CheckTimeout(posix.ReadClock()); err != nil {
-				return nil, fmt.Errorf("%w; check master_address (%d) and outstation_address (%d)",
-					err, points.MasterAddress, points.OutstationAddress)
-			}
-		case data := <-chunks:
-			if err := s.addResponses(m.Receive(posix.ReadClock(), data)); err != nil {
-				return nil, err
-			}
 		}
 	}
 	return s, nil
