@@ -3,6 +3,7 @@ package contact
 import (
 	"math"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
@@ -114,6 +115,21 @@ func (m *Manager) scheduleGrant(sw grid.SwitchIndex) {
 	}
 }
 
+// tripAnnouncementTimeout is how long a switch behind an adapter waits for the announcement of a trip if nothing
+// recloses. With fieldlink.StartRenewalTimeout it stays within fieldlink.StartEvidenceTimeout.
+const tripAnnouncementTimeout = 1500 * time.Millisecond
+
+// getLockoutTimeout returns how long the grant of sw waits for an announced lockout, or 0 if it needs none.
+// An adapter measures no sag, so only that announcement tells a trip from a false flag at a brief loss of the source.
+func (m *Manager) getLockoutTimeout(sw grid.SwitchIndex) time.Duration {
+	isAdapted := func(device *grid.Switch) bool { return device.LatchedFlags && device.Interlock == grid.InterlockStart }
+	if device := &m.Model.Switches[sw]; m.Settings.MaxSequenceTime == 0 && isAdapted(device) &&
+		(device.Feeder == grid.None || isAdapted(&m.Model.Switches[m.Model.Feeders[device.Feeder].Breaker])) {
+		return tripAnnouncementTimeout
+	}
+	return m.Settings.MaxSequenceTime
+}
+
 // buildMissingGrant returns the committed grant if the controller lacks it, or nil.
 func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	if !m.isGrantMissing(sw) {
@@ -122,7 +138,7 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	grant := &fieldpb.Grant{
 		Version: m.getCommittedGrantVersion(sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To),
 		SenseUs: new(GetGrantSenseUS(m.Committed.Policy())), ReportsIsolation: true,
-		MaxSequenceMs:     uint32(m.Settings.MaxSequenceTime.Milliseconds()),
+		MaxSequenceMs:     uint32(m.getLockoutTimeout(sw).Milliseconds()),
 		BatteryMs:         uint64(m.Model.Switches[sw].BatteryS * 1000),
 		LacksIndicator:    m.Model.Switches[sw].Indicator == grid.IndicatorNone,
 		HasStartInterlock: m.Model.Switches[sw].Interlock == grid.InterlockStart,
