@@ -15,3 +15,7 @@ Found by `fuzz --devices dnp3 --ordinary --practices --with voltage-collapse`, a
 **Cost.** A zone below the tripped switch is cleared about one trip allowance later, 0.5 s by default, and needs one more poll.
 
 **Tests.** The cases `fault-during-collapse-is-cleared` and `collapse-behind-silent-switch`. The first still leaves a healthy segment `unproved`, so it is marked as `bolted-fault-reclose-strands-far-side`, which allows no wrong estimate.
+
+**What remains.** A second fault nearer the source that begins between the first one's flags and its trip takes over the current. Each flag has then risen once, as for the first fault alone (seed 54000170,
+`second-fault-takes-current-before-trip`, expected to fail). Only a device whose flag rises again after each reset could show that the exit's current ended early, and only for a trip that outlasts a reset and its poll. Not built.
+Seeds 54000335 and 54000536 still clear a shown fault, and are not traced.
