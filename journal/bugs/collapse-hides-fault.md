@@ -14,6 +14,8 @@ Found by `fuzz --devices dnp3 --ordinary --practices --with voltage-collapse`, a
 
 **Cost.** A zone below the tripped switch is cleared about one trip allowance later, 0.5 s by default, and needs one more poll.
 
+With these and the fixes of the same sweep, 85 of the first 480 seeds from 54000001 failed, against 84 of the first 482 before. Most of those strand load or restore it late.
+
 **Tests.** The cases `fault-during-collapse-is-cleared` and `collapse-behind-silent-switch`. The first still leaves a healthy segment `unproved`, so it is marked as `bolted-fault-reclose-strands-far-side`, which allows no wrong estimate.
 
 **What remains.** A second fault nearer the source that begins between the first one's flags and its trip takes over the current. Each flag has then risen once, as for the first fault alone (seed 54000170,

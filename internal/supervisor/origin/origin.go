@@ -78,7 +78,11 @@ func (f *Finder) mayPrecedeTrip(m *member) bool {
 	}) {
 		return false
 	}
-	return !containsBorder(p.members, func(b *border) bool {
+	// A person may have made an open that only the neighbours have shown, even at the time of a fault beyond the mark.
+	hasUnreportedOpen := containsBorder(p.members, func(b *border) bool {
+		return b.Device.Remote && !b.isReported && b.Sighting != nil && !b.Sighting.IsClosed
+	})
+	return hasUnreportedOpen || !containsBorder(p.members, func(b *border) bool {
 		if !b.isReported || !f.hasMeasuredFaultSign(b) {
 			return false
 		}
