@@ -50,7 +50,8 @@ func (a *Adapter) insertHiddenSupply(changes []change) []change {
 	for side, name := range voltageSignals {
 		wasSupplied := hasCurrent[side] && (last.Closed || closeIndex >= 0) || closeIndex >= 0 && hadVoltage != [2]bool{}
 		if wasSupplied && !hadVoltage[side] { // The loss follows any return of the other side, of the same supply.
-			changes = append(slices.Insert(changes, closeIndex+1, a.createChange(name, true)), a.createChange(name, false))
+			changes = slices.Insert(changes, closeIndex+1, a.createChange(name, true))
+			changes = append(changes, a.createChange(name, false))
 		}
 	}
 	return changes

@@ -69,8 +69,8 @@ func (f *Finder) GetOrigin(segment grid.SegmentIndex) (first Origin) {
 // maxReportSpread allows for the radio's delays in a proof that a trip came with a loss on another switch's clock.
 const maxReportSpread = time.Second
 
-// mayPrecedeTrip reports that a closed mark has joined m to other segments since its outage was logged as unexplained, and
-// that no fault is proved to be as early as its loss. A time with no leader can leave a much later one unordered.
+// mayPrecedeTrip reports that a closed mark has joined m to other segments since its outage was logged as unexplained,
+// and that no fault is proved to be as early as its loss. A time with no leader can leave a much later one unordered.
 func (f *Finder) mayPrecedeTrip(m *member) bool {
 	p, loggedAt := f.getPart(m), f.getUnexplainedTime(m.Index)
 	if loggedAt == 0 || !p.hasUncontrolledBorder || !containsBorder(p.members, func(b *border) bool {

@@ -86,12 +86,17 @@ func (o *Observer) reviewAlignment(sw grid.SwitchIndex) {
 }
 
 // mayRestartRecord reports that sw has been sampled since the last change of segment. A real device beyond a bolted
-// fault senses none of its shots. Its record is kept until it has shown that no current passed it in those.
+// fault senses none of its shots. Its record is kept until it has shown that no current passed it in those, or
+// in a close that is under way.
 func mayRestartRecord(t *termView, sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	sampledAfter, changedBefore := t.Links.Link(sw).SampledAfter, t.Times[segment].ChangedBefore
 	if !t.Model.Switches[sw].LatchedFlags {
 		return sampledAfter > changedBefore
 	}
+	isClosing := func(other grid.SwitchIndex) bool {
+		return other != sw && t.Draft.Switch(other).Pending.GetClose() && !t.Contacts.IsSilent(other)
+	}
 	return sampledAfter > changedBefore+2*switchio.GetGroupWindow(t.Settings.SenseTime) &&
+		!slices.ContainsFunc(t.Draft.Laterals.ListOuterSwitches(t.Model, segment), isClosing) &&
 		t.FindAwaitedLockout(segment) == grid.None
 }

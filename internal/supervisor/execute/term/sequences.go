@@ -122,9 +122,9 @@ func (t *Term) findLockout(segment grid.SegmentIndex, path, reclosing []grid.Swi
 	}
 	for _, sw := range path {
 		record := t.Draft.Switch(sw)
-		// Only its own report tells that a lost source has returned to a breaker, or that it did not trip before that loss.
-		mayHaveSupply := !t.IsDeadSwitch(sw) ||
-			t.Model.Switches[sw].Heads != grid.None && (t.Contacts.IsSilent(sw) || t.Links.Link(sw).Status.Live != [2]bool{})
+		// Only a breaker's own report tells that its lost source has returned, or that it had not tripped by then.
+		mayHaveSupply := !t.IsDeadSwitch(sw) || t.Model.Switches[sw].Heads != grid.None &&
+			(t.Contacts.IsSilent(sw) || t.Links.Link(sw).Status.Live != [2]bool{})
 		hasUnreportedTrip := record.Closed && mayHaveSupply && !record.RecloseBlock.GetConfirmed() &&
 			(record.InSequence || t.Links.Link(sw).SampledAfter < changedBefore+t.Settings.SenseTime)
 		if isInDeadTime(sw) || hasUnreportedTrip && t.Model.Switches[sw].HasReclosing() && isRecent(sw) {
