@@ -15,7 +15,7 @@ so nothing ordered that fault after the loss, 3.6 s earlier, and it counted as t
 | Demand the proof, if the tie leads to a dead segment | 5 of 16: the current on the way to the source explained the loss instead |
 | Demand it for any such mark | 0 of 24 |
 
-The whole seed still failed, with the breaker unreported and a fault that passed that proof. So no fault explains such an outage while a switch of it is only inferred to be open.
+The whole seed still failed, with the breaker unreported and a fault that passed that proof. So no fault explains such an outage while a switch of it is only inferred to be open, or was opened by hand at an unknown time.
 
 **Cost.** An outage that only a late closed mark connects to its trip may need a release.
 

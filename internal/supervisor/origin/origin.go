@@ -78,9 +78,10 @@ func (f *Finder) mayPrecedeTrip(m *member) bool {
 	}) {
 		return false
 	}
-	// A person may have made an open that only the neighbours have shown, even at the time of a fault beyond the mark.
+	// An open that no event dates may be a person's, even at the time of a fault beyond the mark.
 	hasUnreportedOpen := containsBorder(p.members, func(b *border) bool {
-		return b.Device.Remote && !b.isReported && b.Sighting != nil && !b.Sighting.IsClosed
+		return b.hasUndatedPersonOpen() ||
+			b.Device.Remote && !b.isReported && b.Sighting != nil && !b.Sighting.IsClosed
 	})
 	return hasUnreportedOpen || !containsBorder(p.members, func(b *border) bool {
 		if !b.isReported || !f.hasMeasuredFaultSign(b) {
