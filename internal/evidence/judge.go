@@ -104,6 +104,8 @@ type Judgement struct {
 	Trippers []int
 	// AwaitsReport means that a newer report of a switch that is not silent could lower Reason.
 	AwaitsReport bool
+	// UnfinishedSuppliers lists the switches whose report must outlast a trip before a collapse counts as clear.
+	UnfinishedSuppliers []int
 	// HasWrongFlag means that the flags or the positions at one loss gave Contradiction, and not a later supply.
 	HasWrongFlag bool
 }
@@ -141,8 +143,8 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 				continue
 			}
 			judgement := loss.judgeLoss(z)
-			if judgement.Reason == NoReason && loss.awaitsTrip(histories) {
-				judgement = Judgement{Reason: ReportMissing, AwaitsReport: true}
+			if unfinished := loss.listUnfinishedSuppliers(histories); judgement.Reason == NoReason && unfinished != nil {
+				judgement, result.UnfinishedSuppliers = Judgement{Reason: ReportMissing, AwaitsReport: true}, unfinished
 			}
 			judgement.HasWrongFlag = judgement.Reason == Contradiction
 			isPlaced := judgement.Reason == EntryLeftOver || judgement.Reason == EntryBesideSilence

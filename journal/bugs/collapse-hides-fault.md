@@ -12,6 +12,8 @@ Found by `fuzz --devices dnp3 --ordinary --practices --with voltage-collapse`, a
 1. A loss is cleared only once each closed switch that may have supplied it has reported beyond the longest trip.
 2. If a supply may have passed a silent switch since a segment's last loss, that segment is also judged by the losses above that switch, as one with no sensor is.
 
+At first nothing polled that switch again, so an early answer left the zone `unproved` for good. The judgement now names it as awaited.
+
 **Cost.** A zone below the tripped switch is cleared about one trip allowance later, 0.5 s by default, and needs one more poll.
 
 With these and the fixes of the same sweep, 85 of the first 480 seeds from 54000001 failed, against 84 of the first 482 before. Most of those strand load or restore it late.

@@ -312,6 +312,11 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 	if result.reason.GetVerdict() == evidence.Incomplete || judgement.AwaitsReport ||
 		result.reason == evidence.Contradiction {
 		result.awaited = x.listAwaited()
+		for _, sw := range judgement.UnfinishedSuppliers {
+			if !slices.Contains(result.awaited, grid.SwitchIndex(sw)) {
+				result.awaited = append(result.awaited, grid.SwitchIndex(sw))
+			}
+		}
 	}
 	if result.reason == evidence.OutageUnreported && len(result.awaited) == 0 {
 		// Every controller in contact has kept its supply, so an open of a switch with no controller began the outage.
