@@ -16,9 +16,10 @@ At first nothing polled that switch again, so an early answer left the zone `unp
 
 **Cost.** A zone below the tripped switch is cleared about one trip allowance later, 0.5 s by default, and needs one more poll.
 
-With these and the fixes of the same sweep, 85 of the first 480 seeds from 54000001 failed, against 84 of the first 482 before. Most of those strand load or restore it late.
+With these and the fixes of the same sweep, 85 of the first 480 seeds from 54000001 failed, against 84 of the first 482 before. That run preceded the poll above, and most of its failures strand load or restore it late.
+Of 150 default DNP3 seeds from 79000001, 19 failed against 20 before, and the one close onto a fault (79000104) is now a wrong estimate, which is not traced.
 
-**Tests.** The cases `fault-during-collapse-is-cleared` and `collapse-behind-silent-switch`. The first still leaves a healthy segment `unproved`, so it is marked as `bolted-fault-reclose-strands-far-side`, which allows no wrong estimate.
+**Tests.** The cases `fault-during-collapse-is-cleared` and `collapse-behind-silent-switch`. The first was expected to fail.
 
 **What remains.** A second fault nearer the source that begins between the first one's flags and its trip takes over the current. Each flag has then risen once, as for the first fault alone (seed 54000170,
 `second-fault-takes-current-before-trip`, expected to fail). Only a device whose flag rises again after each reset could show that the exit's current ended early, and only for a trip that outlasts a reset and its poll. Not built.
