@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -79,7 +80,8 @@ func (s story) build(t testing.TB) (*grid.Model, *scenario.Scenario, []trace.Rec
 	return model, parsed, trace.Merge(records)
 }
 
-// audit also compares the summary with that of an audit without pathCache.
+// audit also compares the summary with that of an audit without pathCache, and the violations with those of an audit
+// with the bounded evaluations of a widespread loss.
 func (s story) audit(t testing.TB) *Summary {
 	t.Helper()
 	model, parsed, records := s.build(t)
@@ -90,8 +92,21 @@ func (s story) audit(t testing.TB) *Summary {
 		if expected := checkRun(uncached); !reflect.DeepEqual(summary, expected) {
 			t.Errorf("summary = %+v, expected %+v as without the cache", summary, expected)
 		}
+		bounded := newRunData(model, parsed, records, &Summary{Violations: []Violation{}})
+		bounded.isWidespreadLoss = true
+		if actual := checkRun(bounded).Violations; !slices.EqualFunc(actual, summary.Violations, isSameViolation) {
+			t.Errorf("violations with bounded evaluations = %v, expected %v", actual, summary.Violations)
+		}
 	}
 	return summary
+}
+
+// isSameViolation ignores which of its feasible paths a late restoration names.
+func isSameViolation(a, b Violation) bool {
+	const pathPrefix = "(last feasible path:"
+	a.Message, _, _ = strings.Cut(a.Message, pathPrefix)
+	b.Message, _, _ = strings.Cut(b.Message, pathPrefix)
+	return reflect.DeepEqual(a, b)
 }
 
 // parseLine reads "TIME VERB ARGUMENTS" with options as KEY=VALUE. An open or
