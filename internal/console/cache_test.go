@@ -50,3 +50,18 @@ func TestCallerThatWaitsForTheExpiryOfASlowResultGetsANewOne(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamsReuseALongOverviewUntilTheNextIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s Service // It has no host, so a new survey would panic.
+		long := &survey{takenAt: time.Now(), streamInterval: time.Minute}
+		s.lastSurvey.Store(long)
+		time.Sleep(3 * refreshInterval)
+		if current, _ := s.getStreamSurvey(t.Context()); current != long {
+			t.Errorf("the survey is %v, expected the last one", current)
+		}
+		if lifetime := long.getReuseDeadline().Sub(long.takenAt); lifetime >= keepaliveInterval {
+			t.Errorf("the survey is reused for %v, expected under %v", lifetime, keepaliveInterval)
+		}
+	})
+}

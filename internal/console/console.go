@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -71,12 +72,13 @@ type Service struct {
 	host     Host
 	recorder *history.Recorder
 
-	surveys cache[*survey]
-	links   cache[*linkSurvey]
-	feeders sync.Map // feeder id to *cache[*fenmarkv1.GetFeederResponse]
-	ranking backgroundCache[ranking]
-	answers backgroundCache[leaderAnswers]
-	demand  answerDemand
+	surveys    cache[*survey]
+	lastSurvey atomic.Pointer[survey]
+	links      cache[*linkSurvey]
+	feeders    sync.Map // feeder id to *cache[*fenmarkv1.GetFeederResponse]
+	ranking    backgroundCache[ranking]
+	answers    backgroundCache[leaderAnswers]
+	demand     answerDemand
 
 	provisionalRanking cache[*fenmarkv1.ListRepairsResponse]
 	// Only the one running computation of ranking uses these.
@@ -169,7 +171,7 @@ func (s *Service) GetOverview(ctx context.Context, _ *fenmarkv1.GetOverviewReque
 func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest, stream *connect.ServerStream[fenmarkv1.Overview]) error {
 	var sent *survey
 	for {
-		current, err := s.getSurvey(ctx)
+		current, err := s.getStreamSurvey(ctx)
 		if err != nil {
 			return err
 		}
@@ -179,7 +181,11 @@ func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewReq
 			}
 			sent = current
 		}
-		if err := s.waitForRefresh(ctx, s.surveys.getExpiry(current.takenAt)); err != nil {
+		refreshAt := s.surveys.getExpiry(current.takenAt)
+		if reusedUntil := current.getReuseDeadline(); reusedUntil.After(refreshAt) {
+			refreshAt = reusedUntil
+		}
+		if err := s.waitForRefresh(ctx, refreshAt); err != nil {
 			return err
 		}
 	}

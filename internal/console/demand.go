@@ -14,8 +14,9 @@ import (
 const (
 	// demandLifetime is how long after a request the leader's answers for its feeders are kept current.
 	demandLifetime = 3 * time.Second
-	// answerWaitTimeout bounds a request's wait for the answers that its alarms lack.
-	answerWaitTimeout = 2 * time.Second
+	// answerWaitTimeout bounds a request's wait for the answers that its alarms lack. With the survey that follows, it
+	// stays below the 2 s after which a client tries another replica.
+	answerWaitTimeout = time.Second
 )
 
 // answerDemand holds the feeders whose alarms somebody reads. The leader cannot explain every outage of a storm each

@@ -57,7 +57,7 @@ func (s *Service) findIncidentFeeder(ctx context.Context, incident uint64) (feed
 }
 
 func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.GetFeederResponse, error) {
-	current, err := s.getSurvey(ctx)
+	current, err := s.getStreamSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,19 @@ type surveyInput struct {
 	hostAlarms []*fenmarkv1.Alarm
 }
 
+// getReuseDeadline returns when a stream next needs a survey, which is later after a long overview.
+func (s *survey) getReuseDeadline() time.Time {
+	return s.takenAt.Add(min(s.streamInterval, keepaliveInterval-refreshInterval))
+}
+
+// getStreamSurvey is getSurvey for what a console reads at the pace of its stream.
+func (s *Service) getStreamSurvey(ctx context.Context) (*survey, error) {
+	if last := s.lastSurvey.Load(); last != nil && time.Now().Before(last.getReuseDeadline()) {
+		return last, nil
+	}
+	return s.getSurvey(ctx)
+}
+
 func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 	return s.surveys.getValue(ctx, refreshInterval, func(ctx context.Context) (result *survey, err error) {
 		input, err := s.readSurveyInput(ctx)
@@ -83,6 +96,7 @@ func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 		if !input.cluster.Serving {
 			result.overview = &fenmarkv1.Overview{Cluster: input.cluster}
 		}
+		s.lastSurvey.Store(result)
 		return result, nil
 	})
 }

@@ -8,7 +8,8 @@
 
 **Fix.** An alarm uses an answer for 4.5 s, and its feeder's survey expires then. After that it gives the log's reason, or points to the feeder and to `fenmark outages`.
 The leader cannot explain every outage of a storm that often, so the console notes the feeders in demand: those of the overview, and of the pages and feeders requested in the last 3 s.
-A refresh renews those, 16 to a request, for up to a second. `ListAlarms` and `GetOverview` wait up to 2 s for the answers that their alarms lack.
+A refresh renews those, 16 to a request, for up to a second. `ListAlarms` and `GetOverview` wait up to 1 s for the answers that their alarms lack.
+A first version waited 2 s, after which the Go client leaves a replica: with a starved leader, 2 of 52 overviews then got no answer in 5 s.
 
 **Cost.** The leader explains up to 512 feeders a refresh for each replica with readers, within the fifth of a turn that lists may take. The rotation through the other feeders drops from 16 to as few as 4 a refresh.
 A whole list of thousands of alarms has the leader's cause for only some.
