@@ -20,7 +20,9 @@ type feederSurvey struct {
 	summary *fenmarkv1.AreaSummary
 	// isNormal means that the feeder adds nothing to a survey.
 	isNormal bool
-	alarms   []alarmEntry
+	// hasLiveOpen means that a normally closed switch is open between two live segments.
+	hasLiveOpen bool
+	alarms      []alarmEntry
 	// incidents have a dead segment here, and the alarms of outages name the proposed plans in awaitedPlanIDs.
 	incidents, awaitedPlanIDs []uint64
 	kwOut                     float64
@@ -115,6 +117,7 @@ func (s feederSurveyor) surveySwitch(sw grid.SwitchIndex) {
 	device, record := &s.model.Switches[sw], s.current.Switch(sw)
 	if record.Closed == device.NormallyOpen {
 		s.summary.OffNormalCount++
+		s.hasLiveOpen = s.hasLiveOpen || !record.Closed && !slices.ContainsFunc(device.Segments[:], s.current.IsDead)
 	}
 	s.summary.TagCount += int32(len(s.current.ListSwitchTags(sw)))
 	isSilent := device.Remote && s.links.isSilent(sw)

@@ -140,7 +140,8 @@ func checkIndexUnderChanges(t *testing.T, seed uint64, stepCount int, c changeSo
 }
 
 func isSameSurvey(a, b *feederSurvey) bool {
-	return proto.Equal(a.summary, b.summary) && reflect.DeepEqual(a.repairs, b.repairs) &&
+	return proto.Equal(a.summary, b.summary) && a.hasLiveOpen == b.hasLiveOpen &&
+		reflect.DeepEqual(a.repairs, b.repairs) &&
 		slices.Equal(a.queriedSegments, b.queriedSegments) && slices.Equal(a.problemSwitches, b.problemSwitches) &&
 		a.inferredCustomerCount == b.inferredCustomerCount && a.unobservedCustomerCount == b.unobservedCustomerCount &&
 		slices.EqualFunc(a.alarms, b.alarms, func(x, y alarmEntry) bool { return proto.Equal(x.alarm, y.alarm) })

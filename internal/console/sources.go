@@ -3,6 +3,7 @@ package console
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -43,7 +44,11 @@ func (s surveyor) addSourceAlarms() {
 		s.overview.CustomersOut += int32(bus.Customers)
 		s.overview.KwOut += bus.KW
 	}
+	hasLiveOpen := func(feeder grid.FeederIndex) bool { return s.parts[feeder].hasLiveOpen }
 	for source := range grid.SourceIndex(len(s.model.Sources)) {
+		if !slices.ContainsFunc(s.model.Sources[source].Feeders, hasLiveOpen) {
+			continue // The advice would visit every switch of the source, and find none.
+		}
 		if text, action := s.advisor.AdviseOnReturnedSource(source); action != nil {
 			s.addSourceAlarm(source, &fenmarkv1.Alarm{
 				Id:          "returned/" + s.model.Sources[source].ID,

@@ -7,11 +7,13 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/util/workers"
 )
 
-// plansPerTask unfinished plans take a worker about a millisecond.
-const plansPerTask = 64
+// rowsPerTask unfinished plans, or pending returns, take a worker about a millisecond.
+const rowsPerTask = 64
 
 // ListSecuredPlans returns the committed plans that changed after a version, with each applied plan at its previous
 // version until its entry is secured. As with ListTags, the response is incomplete until complete has run.
@@ -20,7 +22,8 @@ func (s *Supervisor) ListSecuredPlans(
 ) (response *fenmarkv1.ListPlansResponse, complete func()) {
 	model, afterVersion, mask := s.Committed.Model, request.GetAfterVersion(), s.BuildPlanMask()
 	response = &fenmarkv1.ListPlansResponse{
-		Version: s.Committed.Version, PrunedVersion: s.Committed.PrunedVersion(), PendingReturns: s.listPendingReturns(now),
+		Version: s.Committed.Version, PrunedVersion: s.Committed.PrunedVersion(),
+		PendingReturns: s.listPendingReturns(now),
 	}
 	finished, plans := slices.Clone(s.Committed.FinishedPlans(afterVersion)), s.describeActivePlans(now, afterVersion)
 	return response, func() {
@@ -45,28 +48,36 @@ func (s *Supervisor) describeActivePlans(now time.Duration, afterVersion uint64)
 	active := slices.DeleteFunc(s.Committed.ActivePlans(), func(plan *statepb.Plan) bool {
 		return plan.Version <= afterVersion
 	})
-	described := make([]*fenmarkv1.Plan, len(active))
-	s.config.Workers.RunTasks((len(active)+plansPerTask-1)/plansPerTask, func(worker, task int) {
-		advisor := s.newWorkerAdvisor(now, s.Committed, worker)
-		for i := task * plansPerTask; i < min((task+1)*plansPerTask, len(active)); i++ {
-			described[i] = s.describePlan(advisor, active[i])
-		}
-	})
-	return described
+	return describeOnWorkers(s, now, active, s.describePlan)
 }
 
-func (s *Supervisor) listPendingReturns(now time.Duration) (returns []*fenmarkv1.PendingReturn) {
-	model, advisor := s.Committed.Model, s.newAdvisor(now, s.Committed)
-	for feeder := range grid.FeederIndex(len(model.Feeders)) {
-		if s.Committed.Feeder(feeder).ReturnRequested {
-			pending := &fenmarkv1.PendingReturn{
-				Feeder: model.Feeders[feeder].ID, Obstacle: advisor.ExplainPendingReturn(feeder),
-			}
-			for _, sw := range s.Committed.ListReturning(feeder) {
-				pending.Switches = append(pending.Switches, model.Switches[sw].ID)
-			}
-			returns = append(returns, pending)
+// describeOnWorkers returns the result of describe for each of items, with an Advisor of the committed state.
+func describeOnWorkers[Item, Row any](
+	s *Supervisor, now time.Duration, items []Item, describe func(*advice.Advisor, Item) Row,
+) []Row {
+	rows := make([]Row, len(items))
+	s.config.Workers.RunTasks((len(items)+rowsPerTask-1)/rowsPerTask, func(worker, task int) {
+		advisor := s.newWorkerAdvisor(now, s.Committed, worker)
+		for i := task * rowsPerTask; i < min((task+1)*rowsPerTask, len(items)); i++ {
+			rows[i] = describe(advisor, items[i])
 		}
+	})
+	return rows
+}
+
+func (s *Supervisor) listPendingReturns(now time.Duration) []*fenmarkv1.PendingReturn {
+	model := s.Committed.Model
+	feeders := workers.SelectIndexes(s.config.Workers, len(model.Feeders), func(feeder grid.FeederIndex) bool {
+		return s.Committed.Feeder(feeder).ReturnRequested
+	})
+	describeReturn := func(advisor *advice.Advisor, feeder grid.FeederIndex) *fenmarkv1.PendingReturn {
+		pending := &fenmarkv1.PendingReturn{
+			Feeder: model.Feeders[feeder].ID, Obstacle: advisor.ExplainPendingReturn(feeder),
+		}
+		for _, sw := range s.Committed.ListReturning(feeder) {
+			pending.Switches = append(pending.Switches, model.Switches[sw].ID)
+		}
+		return pending
 	}
-	return returns
+	return describeOnWorkers(s, now, feeders, describeReturn)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestPlanListIsCompletedFromTheStateAtItsVersion(t *testing.T) {
-	const planCount = 3 * plansPerTask
+	const planCount = 3 * rowsPerTask
 	s, entry := leadOutages(t), &statepb.Entry{}
 	for id := range uint64(planCount) { // The even ones are unfinished, and close a breaker.
 		plan := &statepb.Plan{Id: id + 1, Version: 1, State: statepb.PlanState_PLAN_STATE_CANCELLED}

@@ -133,7 +133,7 @@ func (a *Advisor) adviseOnSwitch(kind fenmarkv1.NextAction_Kind, sw grid.SwitchI
 
 // NameSegments returns the ids of segments as a list in a sentence.
 func (a *Advisor) NameSegments(segments []grid.SegmentIndex) string {
-	return wording.JoinNames(a.ListIDs(segments))
+	return wording.JoinFirstNames(a.ListIDs(segments[:min(len(segments), wording.MaxListedNames)]), len(segments))
 }
 
 func (a *Advisor) nameSwitches(switches []grid.SwitchIndex) string {

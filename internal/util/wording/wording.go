@@ -28,12 +28,15 @@ func FormatQuantity(count int, noun string) string {
 }
 
 // JoinNames returns "a", "a and b" or "a, b and c". Past MaxListedNames, it counts the rest.
-func JoinNames(names []string) string {
-	switch last := len(names) - 1; {
+func JoinNames(names []string) string { return JoinFirstNames(names, len(names)) }
+
+// JoinFirstNames is JoinNames for totalCount names. names needs only the first MaxListedNames of them.
+func JoinFirstNames(names []string, totalCount int) string {
+	switch last := totalCount - 1; {
 	case last < 1:
 		return strings.Join(names, "")
 	case last < MaxListedNames:
 		return strings.Join(names[:last], ", ") + " and " + names[last]
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:MaxListedNames], ", "), len(names)-MaxListedNames)
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:MaxListedNames], ", "), totalCount-MaxListedNames)
 }
