@@ -27,20 +27,21 @@ The loop must give only its own condition, and the parts of a feeder that need t
 | Links are sampled, and the view is proved, [beside the loop](queries-beside-the-loop.md). | A survey waits for one turn, not seven. The loop loses the 2.9 s above. | The loop may wait about a millisecond for the lock. |
 | A view of a feeder holds its slot only for the visit to the loop. | Not timed apart from the row above. See the table below. | More views reach the loop, within its budget for reads. |
 | A source's load flow is reused for 4 s, unless a shown feeder changes. It was 2 s, and any feeder of the source. | Not timed apart. | A reserved load can be 4 s old. |
-| An open tie between dead segments no longer spreads a change. Each survey notes the feeders of its dead regions, and a change renews the earlier and the present region. | In a lost grid of 2,000 feeders, one change surveys at most 100, not all that ties join. | A reason that searched other feeders for a supply expires each second. That search ends at 512 segments. |
-| An allowance or a forecast renews no survey. | 0 feeders, not all. `grid-return` writes allowances throughout. | |
+| An open tie between dead segments no longer spreads a change. Each survey notes the feeders of its dead regions, and a change renews the earlier and the present region. | In a lost grid of 2,000 feeders, one change surveys 5, not 1,995. | A reason that searched other feeders for a supply expires each second. That search ends at 512 segments. |
+| An allowance or a forecast renews no survey. | 0 feeders, not all. | |
 | Surveys take 3 of 8 cores, not 6. | Not timed. Each of the leader's stages waits for its slowest worker. | The first overview takes 1.3 to 1.4 s, not 0.6 to 0.7 s. |
 | An overview is encoded and compressed once. | gzip took 7 s of a follower's CPU in 20 s, and now 0.2 s in 40 s. | |
 | A long overview is built only as often as it is sent. | Not timed: at most 2.5 surveys a second for 100 kB, not 5. | A feeder's alarms can be 0.8 s older than its segments. |
-| With over 500 faults, the ranking gives every outage its full cold load. Each step of a minute had outdated the plans around that outage. | 29 to 34 of 76 pages of repairs were provisional, not 73 to 75. The first ranking accounts for about 30. | It understates what an early repair restores where a limit binds. |
+| With over 500 faults, the ranking gives every outage its full cold load. Each step of a minute had outdated the plans around that outage. | 29 to 34 of 76 pages of repairs were provisional, not 73 to 75. The first ranking probably accounts for the rest. | It understates what an early repair restores where a limit binds. |
 | A list of outages describes and explains its feeders on workers. | All pages take 17 to 22 s, not 27 to 35 s. | A feeder that needs the planner is described twice. |
-| A list of plans describes the unfinished ones on workers, and the others beside the loop. | It was 6% of the loop in a blackout. Not timed again. | |
+| A returned source is examined only if one of its feeders has an open switch between live segments. | Not timed. It took 1 s in 40 s with a few returned sources, and grows to every switch. | |
+| A list of plans describes the unfinished ones and the pending returns on workers, and the others beside the loop. | It was 6% of the loop in a blackout. Not timed again. | |
 
 The rule for regions has two parts, and a test fails without either. The random comparison with a whole survey passed on 150 seeds, and on 90 from a lost grid.
 
 ## Together
 
-`readbench measure -duration 25s`, with faults only, alternately on an idle 32-core machine: `4f36ba30` against itself with this work and the queries' reverted. It lacks the rows on long overviews and on plans.
+`readbench measure -duration 25s`, with faults only, alternately on an idle 32-core machine: `4f36ba30` against itself with this work and the queries' reverted. It lacks the rows on long overviews, returned sources and plans.
 
 | | before | after |
 | --- | --- | --- |
@@ -60,5 +61,6 @@ The rule for regions has two parts, and a test fails without either. The random 
 ## What stands in the way
 
 - **A whole list of outages** still gets a fifth of a busy loop, so it takes four times the 5 s for which one answer is current. `fenmark outages` reads pages, and warns of that.
-- **The first ranking** takes about 10 s on one core, and the ranking remains the consoles' largest cost. `fenmark repairs` now prints the provisional list where it timed out.
+- **The first ranking** takes about 10 s on one core, and the ranking remains the consoles' largest cost. No controller runs in these measurements.
+  A plan reads every feeder of its backups' sources, so at a storm's peak most plans probably change between two rankings, which would then stay provisional. `fenmark repairs` now prints the provisional list where it timed out.
 - **A change of the mode, or a stop of closing,** still surveys every feeder: about 2 s on three cores in a lost grid.

@@ -82,6 +82,8 @@ Repeating that until nothing changes would never end in a blackout.
 
 ## What stands in the way
 
+[Queries beside the loop](queries-beside-the-loop.md) and [consoles in a storm](consoles-in-a-storm.md) have what became of these.
+
 - **The leader's turns.** With its controllers unheard, a leader of 1,000 such feeders uses 0.2 to 0.3 s of CPU a second with no input, half to judge segments again and half to decide areas.
   At full size its loop is 98% busy. A read needs two or three turns for its proof, on a follower too, so a query's median is 90 ms, and only 100 views of feeders pass each second. No run had a quiet leader at full size.
 - **A whole list of outages** needs 3.7 s of the loop at full size, and gets a fifth of a busy one. It then exceeds a request's 10 s, so a client that does not page gets a refusal.
