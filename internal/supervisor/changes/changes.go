@@ -118,8 +118,12 @@ func VisitFeeders(model *grid.Model, sw grid.SwitchIndex, visit func(grid.Feeder
 
 // noteSegments notes their switches, which include the breakers of a source's segment.
 func (t *Tracker) noteSegments(segments ...int32) {
+	model := t.current.Model
 	for _, segment := range segments {
-		for _, sw := range t.current.Model.Segments[segment].Switches {
+		if feeder := model.Segments[segment].Feeder; feeder != grid.None {
+			t.noteFeeder(feeder) // The switches of ordinary laterals touch no other.
+		}
+		for _, sw := range t.current.Laterals.ListOuterSwitches(model, grid.SegmentIndex(segment)) {
 			t.noteSwitch(int32(sw))
 		}
 	}

@@ -200,7 +200,7 @@ func (o *Observer) recordChangedSection(s *sectionSupply) {
 		o.awaitConfirmation(segment)
 	}
 	for _, segment := range s.changed {
-		if o.recordSupply(s.estimate, segment); slices.Contains(s.supplied, segment) && isHoldSuspended(o.Draft.Segment(segment)) {
+		if o.recordSupply(s, segment); slices.Contains(s.supplied, segment) && isHoldSuspended(o.Draft.Segment(segment)) {
 			o.endSuspendedHold(segment)
 		}
 	}
@@ -261,11 +261,12 @@ func hasMarkInZone(t *termView, segment grid.SegmentIndex) (hasMark bool) {
 	return hasMark
 }
 
-func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
+func (o *Observer) recordSupply(s *sectionSupply, segment grid.SegmentIndex) {
+	e := s.estimate
 	switch dead, wasDead := isDead(o.termView, e, segment), o.Draft.IsDead(segment); {
 	case dead:
 		if o.SetLossTime(segment, o.BoundLossTime(e, segment)); !wasDead {
-			o.markDead(e, segment)
+			o.markDead(s, segment)
 		}
 	case wasDead && o.Times[segment].AssignedAt == o.Now:
 		o.awaitConfirmation(segment)
@@ -276,8 +277,15 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 	}
 }
 
-func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
-	o.startOutage(segment, o.assignIncident(e, segment))
+// markDead starts the outage of segment, under the incident of its lost source if its origin has one.
+func (o *Observer) markDead(s *sectionSupply, segment grid.SegmentIndex) {
+	index := slices.IndexFunc(s.origins, func(change originChange) bool { return change.segment == segment })
+	if index < 0 || s.origins[index].incident == 0 {
+		o.startOutage(segment, o.assignIncident(s.estimate, segment))
+		return
+	}
+	o.Times[segment].AssignedAt = o.Now
+	o.startOutage(segment, s.origins[index].incident)
 }
 
 // startOutage logs segment as dead from now on.

@@ -21,6 +21,26 @@ func (t *Term) LogLossClocks(segment grid.SegmentIndex) {
 	if !t.NeedsLossClocks(segment, lostAfter) {
 		return
 	}
+	clocks := t.readLossClocks(segment, lostAfter)
+	if len(clocks) > 0 || t.getLoggedLossTime(segment) != state.Never {
+		t.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LossClocks = clocks })
+	}
+}
+
+// lossReadings is a result of readLossClocks.
+type lossReadings struct {
+	feeder            grid.FeederIndex
+	readAt, lostAfter time.Duration
+	clocks            []*statepb.ClockReading
+}
+
+// readLossClocks returns readings that precede the local time lostAfter by about lossClockMargin. The segments of a feeder
+// that lose supply together share them.
+func (t *Term) readLossClocks(segment grid.SegmentIndex, lostAfter time.Duration) []*statepb.ClockReading {
+	last, feeder := &t.lastLossReadings, t.Model.Segments[segment].Feeder
+	if last.clocks != nil && last.feeder == feeder && last.readAt == t.Now && (lostAfter-last.lostAfter).Abs() < lossClockMargin/8 {
+		return last.clocks
+	}
 	var clocks []*statepb.ClockReading
 	controllers, _ := t.Contacts.SampleControllers(int(segment))
 	for _, sw := range controllers {
@@ -32,9 +52,8 @@ func (t *Term) LogLossClocks(segment grid.SegmentIndex) {
 			clocks = append(clocks, &statepb.ClockReading{Address: uint32(t.Model.GetAddress(sw)), Cabinet: link.Status.Cabinet, TimeMs: uint64(reading.Milliseconds())})
 		}
 	}
-	if len(clocks) > 0 || t.getLoggedLossTime(segment) != state.Never {
-		t.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LossClocks = clocks })
-	}
+	*last = lossReadings{feeder, t.Now, lostAfter, clocks}
+	return clocks
 }
 
 // NeedsLossClocks reports that the logged readings of segment do not precede the local time lostAfter.

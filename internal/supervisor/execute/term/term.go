@@ -152,7 +152,9 @@ type Data struct {
 	configuredSettings Settings
 	// steadySince is the local time from which log time has run without a jump.
 	steadySince time.Duration
-	forecastLag forecastLag
+	// lastLossReadings is the last result of readLossClocks.
+	lastLossReadings lossReadings
+	forecastLag      forecastLag
 	// closeDelay is the result of GetCloseDelay.
 	closeDelay time.Duration
 }
