@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
 func TestRequestPastALimitIsRefusedAsInvalid(t *testing.T) {
@@ -79,4 +80,16 @@ func TestLongListIsWholeAndCanBeFiltered(t *testing.T) {
 	if err != nil || len(filtered.Tags) != 1 || filtered.Tags[0].Id != lastID {
 		t.Errorf("the filtered list has %d tags and the error %v, expected only tag %d", len(filtered.GetTags()), err, lastID)
 	}
+}
+
+func TestViewOfAFeederNeedsASlot(t *testing.T) {
+	const path, body = "/fenmark.v1.ConsoleService/GetFeeder", `{"feeder": "f1"}`
+	s, clients := startServerWithClients(t)
+	release := s.HoldFeederSlots(t.Context())
+	expectResponse(t, clients["viewer"], path, body, http.StatusServiceUnavailable, "too many large requests")
+	release()
+	clustertest.WaitUntil(t, "the feeder is served", func() bool {
+		status, _ := sendRequest(t, clients["viewer"], path, body)
+		return status == http.StatusOK
+	})
 }
