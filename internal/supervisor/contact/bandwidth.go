@@ -36,10 +36,14 @@ func (m *Manager) updateBandwidth(sw grid.SwitchIndex) {
 	}
 }
 
+// silenceMemory covers the pauses between the silences under a saturated collector.
+const silenceMemory = time.Minute
+
 // sendProbe follows the message that has just gone to sw with the second of a packet pair, if one is due.
 func (m *Manager) sendProbe(sw grid.SwitchIndex) {
 	collector := m.getCollector(sw)
-	if m.now-collector.probedAt >= m.Links.GetProbeInterval(sw, m.Settings.CollectorKbitS, collector.silentCount > 0) {
+	hasSilence := collector.silentCount > 0 || m.now-collector.silenceEndedAt < silenceMemory
+	if m.now-collector.probedAt >= m.Links.GetProbeInterval(sw, m.Settings.CollectorKbitS, hasSilence) {
 		collector.probedAt = m.now
 		collector.downlink.spendTokens(m.now, fieldlink.ProbeBytes*collector.byteTime)
 		m.Field.Send(sw, &fieldlink.Downlink{IsProbe: true})

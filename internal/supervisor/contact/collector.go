@@ -76,6 +76,8 @@ type collector struct {
 	// answeredAt is when one of its controllers last answered a poll or a command.
 	answeredAt                   time.Duration
 	controllerCount, silentCount int
+	// silenceEndedAt is when one of its controllers last stopped being silent, or state.Never.
+	silenceEndedAt time.Duration
 	// Until lossyUntil, its links are known to lose so much that silence rules out no working one.
 	lossyUntil time.Duration
 	queues     [priorityCount][]grid.SwitchIndex
@@ -86,6 +88,7 @@ func newCollectors(config Config, now time.Duration) []collector {
 	for i := range collectors {
 		collectors[i].controllerCount = config.Links.CountControllers(grid.SubstationIndex(i))
 		collectors[i].answeredAt, collectors[i].directStatusAt, collectors[i].probedAt = now, now, state.Never
+		collectors[i].silenceEndedAt = state.Never
 	}
 	return collectors
 }

@@ -103,6 +103,7 @@ func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
 		m.getCollector(sw).silentCount++
 	} else {
 		m.getCollector(sw).silentCount--
+		m.getCollector(sw).silenceEndedAt = m.now
 	}
 }
 

@@ -70,7 +70,7 @@ func (b *bandwidth) addSample(gap time.Duration) {
 }
 
 // GetProbeInterval returns how often the collector of sw should be probed. hasSilence means that one of its
-// controllers is silent.
+// controllers is silent, or lately was.
 func (t *Table) GetProbeInterval(sw grid.SwitchIndex, configuredKbitS float64, hasSilence bool) time.Duration {
 	switch b := &t.bandwidths[t.model.Switches[sw].Substation]; {
 	case b.isContradicted:
