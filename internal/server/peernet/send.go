@@ -26,6 +26,9 @@ const (
 	// maxQueuedBytes stops further messages. It admits one message of any size.
 	maxQueuedBytes = 64 << 20
 
+	// maxControlDelay is half of the election timeout.
+	maxControlDelay = 100 * time.Millisecond
+
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 100 * time.Millisecond
 	// connectTimeout is below the kernel's first SYN retransmission, at 1 s.
@@ -65,8 +68,9 @@ type sender struct {
 	queue       chan queuedMessage
 	queuedBytes atomic.Int64
 	// wakeup ends a redial delay, and makes a connected sender check the manifest.
-	wakeup     chan struct{}
-	congestion congestion
+	wakeup        chan struct{}
+	congestion    congestion
+	delayLoggedAt time.Time
 	// isOtherVersion means that the peer refused the protocol in the last attempt to connect.
 	isOtherVersion atomic.Bool
 }
@@ -215,6 +219,9 @@ func (s *sender) writeMessage(ctx context.Context, writer *bufio.Writer, pacer *
 		s.congestion.recordExpiry(time.Now())
 		return nil
 	}
+	if s.channel == replication.ChannelControl {
+		s.logControlDelay(time.Since(message.queuedAt))
+	}
 	if len(rest) < policy.minPacedBytes {
 		return writeFrame(writer, frameMessage, rest)
 	}
@@ -231,6 +238,14 @@ func (s *sender) writeMessage(ctx context.Context, writer *bufio.Writer, pacer *
 		rest = rest[byteCount:]
 	}
 	return nil
+}
+
+// logControlDelay tells a late heartbeat or busy notice that waited in this process from one that the network delayed.
+func (s *sender) logControlDelay(delay time.Duration) {
+	if delay > maxControlDelay && time.Since(s.delayLoggedAt) > time.Second {
+		s.delayLoggedAt = time.Now()
+		s.logger.Warn("a message to a peer waited in its queue", "peer", s.index, "delay_ms", delay.Milliseconds())
+	}
 }
 
 // writeHeader leaves any error to the next Write.
