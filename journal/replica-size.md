@@ -18,6 +18,7 @@ Sizes are from heap profiles of the leader in `readbench -profiles DIRECTORY mea
 | A grant's peers are found without the laterals, and cached until a manual switch or the mark of an indicator changes. | That search was 4 to 11% of the loop in five profiles at full size. Its gain was not timed apart. | 32 bytes for each controller. A test compares the cache with the search after random commits. |
 | A collector has masks of its queues, so a waiting queue's first contact is not read. | `drainCollector` had 1 to 6% of the loop in its own lines. Not timed apart. | |
 | A snapshot's parts are encoded on the workers, 16,384 indexes in a step. | It was 6% of the loop in one profile. Not timed apart. | A step is twice as long on one core. |
+| The snapshot's buffer is allocated beside the loop, and the parts are joined on the workers. | Not timed. At full size, five stacks of turns over 0.4 s ended in the function that allocated it. | The parts are a second copy until the snapshot ends. |
 
 Together, with the other changes of that hour, the leader's live heap fell from 5,058 to 3,829 MB, and its resident size from 7,328 to 5,402 MiB. Each is one run.
 

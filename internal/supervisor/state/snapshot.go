@@ -60,8 +60,10 @@ func (s *State) addIndexedRecords(entry *statepb.Entry, start, end int) {
 // partialSnapshot is a snapshot that is encoded in parts while the state changes. Concatenated entries
 // decode as one, in which a later record replaces an earlier one, so the last part repeats what has changed.
 type partialSnapshot struct {
-	data      []byte
+	parts     [][]byte
 	nextIndex int
+	// buffer delivers the memory in which the parts are joined.
+	buffer chan []byte
 	// switches, segments and feeders hold the indexes that have changed since the first part.
 	switches, segments, feeders []int32
 }
@@ -89,23 +91,33 @@ func (p *partialSnapshot) appendParts(
 	pool workers.Pool, count int, addRecords func(entry *statepb.Entry, start, end int),
 ) error {
 	partCount := (count + indexesPerPart - 1) / indexesPerPart
-	entries, offsets, errs := make([]statepb.Entry, partCount), make([]int, partCount+1), make([]error, partCount)
+	parts, errs := make([][]byte, partCount), make([]error, partCount)
 	pool.RunTasks(partCount, func(_, part int) {
-		addRecords(&entries[part], part*indexesPerPart, min((part+1)*indexesPerPart, count))
-		offsets[part+1] = entries[part].SizeVT()
+		var entry statepb.Entry
+		addRecords(&entry, part*indexesPerPart, min((part+1)*indexesPerPart, count))
+		parts[part], errs[part] = entry.MarshalVT()
 	})
-	offsets[0] = len(p.data)
-	for part := range partCount {
-		offsets[part+1] += offsets[part]
-	}
-	if offsets[partCount] > cap(p.data) {
-		p.data = slices.Grow(p.data, offsets[partCount]) // Doubling copies less than append's growth by a quarter.
-	}
-	p.data = p.data[:offsets[partCount]]
-	pool.RunTasks(partCount, func(_, part int) {
-		_, errs[part] = entries[part].MarshalToSizedBufferVT(p.data[offsets[part]:offsets[part+1]])
-	})
+	p.parts = append(p.parts, parts...)
 	return errors.Join(errs...)
+}
+
+// newPartialSnapshot allocates byteCount in the background. To clear 100 MB of new pages, and to do the collector's
+// work for them, can take half a second.
+func newPartialSnapshot(byteCount int) *partialSnapshot {
+	p := &partialSnapshot{buffer: make(chan []byte, 1)}
+	go func() { p.buffer <- make([]byte, 0, byteCount) }()
+	return p
+}
+
+func (p *partialSnapshot) joinParts(pool workers.Pool) []byte {
+	offsets := make([]int, len(p.parts)+1)
+	for index, part := range p.parts {
+		offsets[index+1] = offsets[index] + len(part)
+	}
+	byteCount := offsets[len(p.parts)]
+	data := slices.Grow(<-p.buffer, byteCount)[:byteCount]
+	pool.RunTasks(len(p.parts), func(_, index int) { copy(data[offsets[index]:], p.parts[index]) })
+	return data
 }
 
 // snapshotBytesPerSwitch is a little above the usual, so that the buffer of a snapshot is seldom copied.
@@ -116,7 +128,7 @@ const snapshotBytesPerSwitch = 112
 func (s *State) PrepareSnapshot(pool workers.Pool, indexCount int) (isReady bool, err error) {
 	if s.partial == nil {
 		usualBytes := max(snapshotBytesPerSwitch*len(s.Model.Switches), s.snapshotBytes+s.snapshotBytes/4)
-		s.partial = &partialSnapshot{data: make([]byte, 0, usualBytes)}
+		s.partial = newPartialSnapshot(usualBytes)
 	}
 	first := s.partial.nextIndex
 	s.partial.nextIndex = min(first+indexCount, s.getIndexCount())
@@ -143,8 +155,9 @@ func (s *State) EncodeSnapshot(pool workers.Pool) ([]byte, error) {
 		getPart := func(indexes []int32) []int32 { return indexes[min(start, len(indexes)):min(end, len(indexes))] }
 		s.addChangedRecords(entry, getPart(switches), getPart(segments), getPart(feeders))
 	})
-	s.snapshotBytes = len(partial.data)
-	return partial.data, err
+	data := partial.joinParts(pool)
+	s.snapshotBytes = len(data)
+	return data, err
 }
 
 // addChangedRecords adds the records with the given indexes, even if they equal those of a new State.
