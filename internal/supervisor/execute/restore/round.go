@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // round is a set of disjoint areas that are decided at the same time, from the same draft. No decision
@@ -77,6 +78,8 @@ type preparation struct {
 	isSearchDeferred bool
 	// isSearchPaused means that wakeAt is no later than the time from which that search may be made.
 	isSearchPaused bool
+	// loadedSources are those to which the decision may add load.
+	loadedSources []grid.SourceIndex
 	// mayRetest is the result of mayStartRetest.
 	mayRetest bool
 	// needsReview means that time alone may change the decision. The next timed review is then at reviewLevel.
@@ -100,6 +103,7 @@ func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 			d.proposals, d.wakeAt = d.listProposals(), d.choosePolls()
 			d.transfer = reader.chooseTransfer(d)
 			reader.prepareReview(d)
+			d.loadedSources = d.listLoadedSources()
 			d.mayRetest = reader.mayStartRetest(d)
 		}
 		decisions[task] = d
@@ -121,7 +125,30 @@ func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 // reserved capacity of a source on which d may reserve some. usedSources lists those sources.
 func (r *Restorer) isOutdated(d *decision, usedSources map[grid.SourceIndex]bool) bool {
 	return slices.ContainsFunc(d.area, func(segment grid.SegmentIndex) bool { return !r.Draft.IsDead(segment) || r.IsStale(segment) }) ||
-		d.reservesCapacity() && slices.ContainsFunc(d.backups, func(source grid.SourceIndex) bool { return usedSources[source] })
+		d.reservesCapacity() && slices.ContainsFunc(d.loadedSources, func(source grid.SourceIndex) bool { return usedSources[source] })
+}
+
+// listLoadedSources returns the sources from which the closes of d draw their supply. Load that another decision adds
+// to its other backups only makes the alternatives worse. Where that is not known, it returns all of the backups.
+func (d *decision) listLoadedSources() (sources []grid.SourceIndex) {
+	if d.transfer != nil && len(d.transfer.Steps) > 0 {
+		return d.backups
+	}
+	for _, step := range d.steps {
+		if !step.Close {
+			continue
+		}
+		supply := d.Walker.WalkRadial(topology.MaxMeshedCount, func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool {
+			return d.IsClosed(sw)
+		}, d.Model.Switches[step.Switch].Segments[:]...)
+		if len(supply.Breakers) != 1 {
+			return d.backups
+		}
+		if source := d.GetBreakerSource(supply.Breakers[0]); !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	return sources
 }
 
 // reservesCapacity reports that d has a close which no logged plan holds yet.
@@ -140,7 +167,7 @@ func (r *Restorer) applyDecisions(decisions []*decision) {
 			continue
 		}
 		if d.reservesCapacity() {
-			for _, source := range d.backups {
+			for _, source := range d.loadedSources {
 				usedSources[source] = true
 			}
 		}
