@@ -7,6 +7,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -36,6 +37,10 @@ type (
 
 // logTimeInterval bounds the log time that a restart of all replicas loses.
 const logTimeInterval = 5 * time.Second
+
+// From minSortedUpdateCount statuses on, a step takes them in the order of the model, in which those of a feeder are
+// adjacent and find its records in the cache. The order of their arrival proves nothing.
+const minSortedUpdateCount = 128
 
 // sharedTerm names the embedded field, since Leader.Term is the Raft term.
 type sharedTerm = term.Term
@@ -131,6 +136,9 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.recordConflict(conflict)
 	}
 	l.recordDiscardedEntries(&progress)
+	if len(updates) >= minSortedUpdateCount {
+		slices.Sort(updates)
+	}
 	for _, sw := range updates {
 		if !l.postponeStatus(sw) {
 			l.recordUpdate(sw)
