@@ -159,6 +159,14 @@ func (r *Replica) deferUnloggedStatuses() {
 	r.addCount("status_deferred_at_election", len(unlogged))
 }
 
+// isReportSelected also selects the reports of the switches that an unfinished step moves. A plan must show as applied
+// soon after its last move, however long the regions' turns take, and the leader's own pace bounds those reports.
+func (r *Replica) isReportSelected(report *queuedReport) bool {
+	d, leader := &r.intake.deferral, r.supervisor.Leader
+	return d.isSelected(report.region) || d.takesBreakers && d.isBreaker[report.sw] ||
+		leader != nil && leader.Draft().IsReserved(report.sw)
+}
+
 // splitReports leaves in shard.reports those of the selected regions, and moves the others to shard.deferred.
 func (r *Replica) splitReports(shard *intakeShard) {
 	if !r.intake.deferral.isPartial() && len(shard.deferred) == 0 {
@@ -168,7 +176,7 @@ func (r *Replica) splitReports(shard *intakeShard) {
 	shard.reports, shard.deferred = shard.spare[:0], earlier[:0]
 	for index, list := range [...][]queuedReport{earlier, arrived} {
 		for _, report := range list {
-			if d := &r.intake.deferral; d.isSelected(report.region) || d.takesBreakers && d.isBreaker[report.sw] {
+			if r.isReportSelected(&report) {
 				shard.reports = append(shard.reports, report)
 				continue
 			}
