@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// heapBytesPerNetworkByte bounds the heap's usual size by that of the network file.
-	heapBytesPerNetworkByte = 14
+	// heapBytesPerNetworkByte bounds the heap's size in a storm by that of the network file. A large network has mostly
+	// fuses, which take less, and its garbage is collected sooner.
+	heapBytesPerNetworkByte, heapBytesPerLargeNetworkByte = 48, 14
 	// From largeNetworkBytes on, about 500,000 switches, garbage is collected when the heap has grown by largeGCPercent.
 	largeNetworkBytes = 240 << 20
 	largeGCPercent    = 40
@@ -22,7 +23,9 @@ func prepareHeap(path string) {
 	if err != nil {
 		return
 	}
-	memory.ReserveHugePages(heapBytesPerNetworkByte * int(min(info.Size(), input.MaxFileBytes)))
+	networkBytes := int(min(info.Size(), input.MaxFileBytes))
+	memory.ReserveHugePages(max(heapBytesPerLargeNetworkByte*networkBytes,
+		min(heapBytesPerNetworkByte*networkBytes, heapBytesPerLargeNetworkByte*largeNetworkBytes)))
 	if info.Size() >= largeNetworkBytes && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(largeGCPercent)
 	}
