@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -110,6 +111,10 @@ func (d *deferral) isSelected(region int) bool {
 	return region == noRegion || (region-d.first+regionCount)%regionCount < d.selectedCount
 }
 
+func (r *Replica) getMaxUrgentCount() int {
+	return cmp.Or(r.config.Thresholds.MaxUrgentCount, maxUrgentCount)
+}
+
 // selectReports selects the reports that takeReports records. maxCount is the argument of selectRegions.
 func (r *Replica) selectReports(maxCount int) {
 	d, leader := &r.intake.deferral, r.supervisor.Leader
@@ -142,7 +147,7 @@ func (r *Replica) deferUnloggedStatuses() {
 		record, status := r.supervisor.Committed.Switch(sw), &links.Link(sw).Status
 		return status.Cabinet == record.Cabinet && status.Sequence > record.Sequence
 	})
-	if len(unlogged) <= maxUrgentCount {
+	if len(unlogged) <= r.getMaxUrgentCount() {
 		return
 	}
 	parts := slices.Collect(slices.Chunk(unlogged, maxUrgentCount))

@@ -157,7 +157,7 @@ func (r *Replica) getInputDelay() time.Duration { return r.inputDelay + r.intake
 // Flush makes the decisions that are due, starts any write, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
-	if err := r.flushInputs(now, wall, maxUrgentCount); err != nil {
+	if err := r.flushInputs(now, wall, r.getMaxUrgentCount()); err != nil {
 		return nil, err
 	}
 	return r.FlushStep(now, wall), nil
@@ -166,7 +166,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 // FlushInputs is the first half of Flush, for a runtime that sends its Output before it calls FlushStep.
 // The peers then do not wait for a long step to learn of a commit.
 func (r *Replica) FlushInputs(now time.Duration, wall time.Time) (*Output, error) {
-	if err := r.flushInputs(now, wall, maxUrgentCount); err != nil {
+	if err := r.flushInputs(now, wall, r.getMaxUrgentCount()); err != nil {
 		return nil, err
 	}
 	return r.releaseOutput(), nil

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -79,5 +80,6 @@ func (r *Restorer) isBacklogged() bool { return r.Now < r.backloggedUntil }
 
 // isOverloaded reports a lasting backlog, under which one decision should take several reports of its area.
 func (r *Restorer) isOverloaded() bool {
-	return r.isBacklogged() && r.backloggedUntil-backlogHold-r.backloggedSince >= overloadTime
+	return r.isBacklogged() &&
+		r.backloggedUntil-backlogHold-r.backloggedSince >= cmp.Or(r.Thresholds.OverloadTime, overloadTime)
 }

@@ -5,6 +5,7 @@
 package restore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -114,7 +115,8 @@ func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
 			seeds = append(seeds, laterals...) // It may have stood for one that is still dead.
 		}
 	})
-	if dueCount >= backlogSeedCount || r.Progress.InputDelay >= backlogInputDelay {
+	if dueCount >= cmp.Or(r.Thresholds.BacklogSeedCount, backlogSeedCount) ||
+		r.Progress.InputDelay >= backlogInputDelay {
 		if !r.isBacklogged() {
 			r.backloggedSince = r.Now
 		}

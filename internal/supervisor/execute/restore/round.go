@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,11 +16,11 @@ import (
 // round is a set of disjoint areas that are decided at the same time, from the same draft. No decision
 // sees what the others reserve, so one whose inputs an earlier one has changed is made again.
 type round struct {
-	areas        [][]grid.SegmentIndex
-	segmentCount int
+	areas                         [][]grid.SegmentIndex
+	segmentCount, maxSegmentCount int
 }
 
-func (r *round) isFull() bool { return r.segmentCount >= maxSegmentsPerRound }
+func (r *round) isFull() bool { return r.segmentCount >= r.maxSegmentCount }
 
 // listLargestFirst returns the indexes of the areas. A large one that started last would keep the round waiting.
 func (r *round) listLargestFirst() []int {
@@ -34,7 +35,7 @@ func (r *round) listLargestFirst() []int {
 // startRound ends the claims of the last round.
 func (r *Restorer) startRound() *round {
 	r.roundCount++
-	return &round{}
+	return &round{maxSegmentCount: cmp.Or(r.Thresholds.MaxSegmentsPerRound, maxSegmentsPerRound)}
 }
 
 func (r *Restorer) isClaimed(segment grid.SegmentIndex) bool {
