@@ -159,6 +159,9 @@ func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uin
 	if shrunk.Options.Perturb {
 		replay += " --perturb"
 	}
+	if shrunk.Options.BatchWindow != 0 { // simulate has no flags for the draws of small-thresholds.
+		replay = "only the fuzz command above"
+	}
 	message, _, _ := strings.Cut(outcome.Failure.Message, "\n")
 	fmt.Fprintf(console.Out, "  seed %d shrinks from %d events to %d: %s\n", seed, len(drawn.Scenario.Events), len(shrunk.Scenario.Events), message)
 	for _, event := range shrunk.Scenario.Events {

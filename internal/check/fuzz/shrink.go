@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
 // seedsPerCandidate is how many simulation seeds a candidate gets. Any change
@@ -108,6 +109,7 @@ func (s *shrinker) simplifySettings(ctx context.Context) (isSmaller bool) {
 	reference := scenario.Default()
 	for _, change := range []func(*Case){
 		func(c *Case) { c.Options.Perturb = false },
+		func(c *Case) { c.Options.Thresholds, c.Options.BatchWindow = term.Thresholds{}, 0 },
 		func(c *Case) { c.Scenario.Radio = reference.Radio },
 		func(c *Case) { c.Scenario.Switching = reference.Switching },
 		func(c *Case) { c.Scenario.Switching.TravelSpread = 0 },
