@@ -18,10 +18,18 @@ type auction struct {
 	source grid.SourceIndex
 	// firstRound is the round of its first bid.
 	firstRound uint64
-	bids       []*bid
+	// A rival that a limit has held since the round limitedSince can use none of the present headroom.
+	limitedSince uint64
+	bids         []*bid
 	// lowestPriority is that of all blocks so far. awaited holds the rivals of awaitedPriority that have yet to be planned.
 	lowestPriority, awaitedPriority float64
 	awaited                         []grid.SegmentIndex
+}
+
+// auctionResult is what the last auction of a source has left.
+type auctionResult struct {
+	limitedSince uint64
+	headroomKW   float64
 }
 
 // recordAwards keeps the awards of the segments that the steps of d pick up, and enters its bid.
@@ -40,7 +48,7 @@ func (r *Restorer) recordAwards(d *decision) {
 	}
 	d.bid.round = r.marks[d.area[0]].round
 	for _, block := range d.bid.blocks {
-		a := r.openAuction(block.source, d.bid.round)
+		a := r.openAuction(block.source, d.bid)
 		if len(a.bids) == 0 || a.bids[len(a.bids)-1] != d.bid {
 			a.bids = append(a.bids, d.bid)
 		}
@@ -48,14 +56,18 @@ func (r *Restorer) recordAwards(d *decision) {
 	}
 }
 
-// openAuction returns the auction for load on source, which begins in round unless it is open.
-func (r *Restorer) openAuction(source grid.SourceIndex, round uint64) *auction {
+// openAuction returns the auction for load on source, which begins with first unless it is open.
+func (r *Restorer) openAuction(source grid.SourceIndex, first *bid) *auction {
 	if r.Draft.HasUtilityAllowance() {
 		source = grid.None
 	}
 	if r.auctions[source] == nil {
-		r.auctions[source] = &auction{source: source, firstRound: round,
+		a := &auction{source: source, firstRound: first.round, limitedSince: first.round,
 			lowestPriority: math.Inf(1), awaitedPriority: math.Inf(1)}
+		if last, exists := r.auctionResults[source]; exists && first.headroomKW[source] <= last.headroomKW+minNominalKW {
+			a.limitedSince = last.limitedSince
+		}
+		r.auctions[source] = a
 	}
 	return r.auctions[source]
 }
@@ -75,7 +87,8 @@ func (r *Restorer) closeAuctions() {
 func (r *Restorer) awaitsRivals(a *auction) bool {
 	isSettled := func(segment grid.SegmentIndex) bool {
 		mark := &r.marks[segment]
-		return mark.appliedRound >= a.firstRound || !r.Draft.IsDead(segment) || !mark.isLimited && !r.IsStale(segment)
+		return mark.appliedRound >= a.firstRound || !r.Draft.IsDead(segment) ||
+			!r.IsStale(segment) && (!mark.isLimited || mark.appliedRound >= a.limitedSince)
 	}
 	for len(a.awaited) > 0 && isSettled(a.awaited[0]) {
 		a.awaited = a.awaited[1:]
@@ -117,6 +130,9 @@ func (r *Restorer) awardBlocks(a *auction) {
 		for _, segment := range block.segments {
 			r.marks[segment].isAwarded = true
 		}
+	}
+	if kw, exists := headroomKW[a.source]; exists && a.source != grid.None {
+		r.auctionResults[a.source] = auctionResult{a.limitedSince, kw}
 	}
 	view := r.NewLoadView(r.Now)
 	for _, block := range blocks {

@@ -55,13 +55,14 @@ type Restorer struct {
 	utilityWatchers []utilityWatcher
 	utilityCheckAt  time.Duration
 	// competitors lists, for each source, dead segments that have a use for its capacity.
-	competitors  map[grid.SourceIndex][]grid.SegmentIndex
-	explanations map[grid.SegmentIndex]explanation
-	faultRate    faultRate
-	recentFaults faultHistory
-	reservations utilityReservations
-	auctions     map[grid.SourceIndex]*auction
-	workInStep   int
+	competitors    map[grid.SourceIndex][]grid.SegmentIndex
+	explanations   map[grid.SegmentIndex]explanation
+	faultRate      faultRate
+	recentFaults   faultHistory
+	reservations   utilityReservations
+	auctions       map[grid.SourceIndex]*auction
+	auctionResults map[grid.SourceIndex]auctionResult
+	workInStep     int
 }
 
 type segmentMark struct {
@@ -84,12 +85,13 @@ type segmentMark struct {
 func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *Restorer {
 	return &Restorer{
 		termView: newTermView(t), observer: observer, surveyor: observe.NewSurveyor(t), releaser: releaser,
-		competitors:  map[grid.SourceIndex][]grid.SegmentIndex{},
-		backlog:      term.NewDenseTimers[grid.SegmentIndex](t.Tables, len(t.Model.Segments)),
-		marks:        memory.MakeSlice[segmentMark](t.Tables, len(t.Model.Segments)),
-		explanations: map[grid.SegmentIndex]explanation{},
-		auctions:     map[grid.SourceIndex]*auction{},
-		watchers:     make([][]review, len(t.Model.Sources)),
+		competitors:    map[grid.SourceIndex][]grid.SegmentIndex{},
+		backlog:        term.NewDenseTimers[grid.SegmentIndex](t.Tables, len(t.Model.Segments)),
+		marks:          memory.MakeSlice[segmentMark](t.Tables, len(t.Model.Segments)),
+		explanations:   map[grid.SegmentIndex]explanation{},
+		auctions:       map[grid.SourceIndex]*auction{},
+		auctionResults: map[grid.SourceIndex]auctionResult{},
+		watchers:       make([][]review, len(t.Model.Sources)),
 	}
 }
 
