@@ -7,7 +7,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
@@ -37,7 +36,7 @@ func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex
 			!isIsolatedFault(r.Data, far) && !isIsolatedFault(r.Data, device.Across(far)))
 	}
 	var joined topology.Component
-	isWhole := !r.isBacklogged() && !r.isStagedReturn(seeds[0])
+	isWhole := !r.isBacklogged()
 	if isWhole {
 		joined, isWhole = r.Walker.WalkAtMost(plan.MaxJoinedSegments, isJoined, seeds...)
 	}
@@ -46,12 +45,6 @@ func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex
 	}
 	slices.Sort(joined.Segments)
 	return joined.Segments
-}
-
-// isStagedReturn reports that segment lost its supply with a source, and that some allowance is set. Auctions then divide
-// the capacity, and a search across the ties to other sources would only use up its work limit.
-func (r *Restorer) isStagedReturn(segment grid.SegmentIndex) bool {
-	return len(r.Draft.Policy().Allowances) > 0 && r.Draft.Segment(segment).Origin == statepb.Origin_ORIGIN_SOURCE
 }
 
 // mayNeedRetest reports a dead segment that holds no known fault, and has an open switch with no line test.
