@@ -30,3 +30,15 @@ Two rules guarantee progress. The first block of an auction always wins, even if
 ## Limits
 
 The award is greedy, so a smaller block of a lower priority may use what a larger one cannot. Load that awaits evidence, an approval or its source's return reserves nothing, and a retest takes no part.
+
+## Cost
+
+`grid-return` on 200 feeders in the simulator, 200 s and a tail of 120 s, on a loaded machine. It has an allowance for each source. The figures are the restorer's CPU time, for seeds 1 and 2.
+
+| | s |
+| --- | --- |
+| Each auction wakes all limited rivals. | 40.9, 39.8 |
+| It wakes none that has been planned since the source's headroom last grew. **Kept.** | 31.0, 30.5 |
+| Also, no area of a staged return crosses a tie to another incident ("Plan each incident of a staged return by itself"). Removed. | 32.8, 36.5 |
+
+Before auctions, seed 1 took 29.6 s. Its median restoration went from 2.4 to 2.0 s, its p99 from 34 to 38 s, and its avoidable customer-minutes from 60,735 to 66,993. Other changes lie between those two runs.

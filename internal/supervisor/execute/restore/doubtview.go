@@ -15,7 +15,9 @@ type doubtView struct{ *planView }
 // the area. The planner would otherwise repeat that close, and never try a smaller pickup.
 func (v *planView) selectPlannerView() plan.View {
 	for _, segment := range v.area {
-		if slices.ContainsFunc(v.listOuterSwitches(segment), func(sw grid.SwitchIndex) bool { return v.releaser.GetRefusal(sw) != nil }) {
+		if slices.ContainsFunc(v.listOuterSwitches(segment), func(sw grid.SwitchIndex) bool {
+			return v.releaser.GetRefusal(sw) != nil
+		}) {
 			return v.reserveOrderedLoad(v.joinRefusingMarks(doubtView{v}))
 		}
 	}

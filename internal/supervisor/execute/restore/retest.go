@@ -65,7 +65,8 @@ func (r *Restorer) mayStartRetest(d *decision) bool {
 			return false
 		}
 	}
-	suspect, _ := r.chooseTransferToTester(d, suspects, func(_, _ grid.SwitchIndex, _ release.Authority) bool { return true })
+	acceptTransfer := func(_, _ grid.SwitchIndex, _ release.Authority) bool { return true }
+	suspect, _ := r.chooseTransferToTester(d, suspects, acceptTransfer)
 	return suspect != grid.None
 }
 
@@ -167,7 +168,9 @@ func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex) (is
 
 // iterateRetests yields each tester that can test some of suspects with its retest, or with nil if that must wait for
 // other steps. Joints that have failed to move come last.
-func (r *Restorer) iterateRetests(d *decision, suspects []grid.SegmentIndex) iter.Seq2[retestCandidate, *retestSelection] {
+func (r *Restorer) iterateRetests(
+	d *decision, suspects []grid.SegmentIndex,
+) iter.Seq2[retestCandidate, *retestSelection] {
 	return func(yield func(retestCandidate, *retestSelection) bool) {
 		d.allowsApproval, d.isAutomaticOnly = false, true
 		candidates := d.listRetestCandidates(suspects)
