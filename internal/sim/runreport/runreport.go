@@ -49,7 +49,7 @@ type traceReplay struct {
 	faultIncidents map[grid.SegmentIndex]uint64
 }
 
-// Build returns the report of a run. Each fault that trips protection, or that begins during a transfer, is one
+// Build returns the report of a run. Each fault that trips protection, or whose segment is out for a transfer, is one
 // incident. So is each lost source, and each open by hand that de-energizes segments. Records that name no element of
 // model are ignored.
 func Build(model *grid.Model, records []trace.Record) *report.Report {
@@ -69,6 +69,11 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 			r.updateSupply(record.T, sw)
 			if begun := r.Interruptions[firstIndex:]; len(begun) > 0 && record.Cause != trace.CauseCommand {
 				r.assignIncident(begun)
+			}
+			for index := firstIndex; index < len(r.Interruptions); index++ {
+				if begun := r.Interruptions[index : index+1]; begun[0].HeldFault && begun[0].Incident == 0 {
+					r.assignIncident(begun) // The open of a transfer has preceded its trip.
+				}
 			}
 		}
 		if source, ok := model.SourceByID[record.Source]; ok && record.Type == trace.TypeSource {

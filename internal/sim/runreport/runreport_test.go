@@ -42,3 +42,18 @@ func TestTransferIsAnIncidentOnlyIfAFaultBeginsInIt(t *testing.T) {
 		}
 	}
 }
+
+func TestFaultThatATransferCutsOffBeforeItsTripIsAnIncident(t *testing.T) {
+	model, _, err := demo.Build(time.Minute)
+	clustertest.Check(t, err)
+	feeder := &model.Feeders[0]
+	built := runreport.Build(model, []trace.Record{
+		{Type: trace.TypeFault, Bus: model.SegmentID(feeder.Segments[0])},
+		{T: 40 * time.Millisecond, Type: trace.TypeSwitch, Switch: model.Switches[feeder.Breaker].ID, Position: trace.Open,
+			Cause: trace.CauseCommand},
+		{T: time.Minute, Type: trace.TypeEnd},
+	})
+	if len(built.Incidents) != 1 {
+		t.Errorf("the report has %d incidents, expected 1", len(built.Incidents))
+	}
+}
