@@ -13,7 +13,7 @@ Found by `fuzz`, in the default seed 61172112, and in 42002834 and 90001105 of `
 
 The stricter proof then expired with age in 1 of 31 runs of `mark-during-unanswered-test`, and 4 of 31 of `closed-mark-locates-neighbours-fault`. So it is now logged as soon as it holds, also for the live side beyond such a close.
 
-**Open,** as `new-cabinet-widens-failed-test`: the tester's clock orders a close by hand against its test, and a new cabinet loses that order while the closed switch is silent. The wider set is no longer one zone.
+**Open,** as `new-tester-cabinet-unlocates-fault`: the tester's clock orders a close by hand against its test, and a new cabinet loses that order while the closed switch is silent. The wider set is no longer one zone.
 
 **Cost.** A segment beyond a late closed mark needs a line test even if a late report shows that it was cut off before the failed one.
 
