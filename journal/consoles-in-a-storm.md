@@ -29,6 +29,7 @@ The loop must give only its own condition, and the parts of a feeder that need t
 | A source's load flow is reused for 4 s, unless a shown feeder changes. It was 2 s, and any feeder of the source. | Not timed apart. | A reserved load can be 4 s old. |
 | An open tie between dead segments no longer spreads a change. Each survey notes the feeders of its dead regions, and a change renews the earlier and the present region. | In a lost grid of 2,000 feeders, one change surveys 5, not 1,995. | A reason that searched other feeders for a supply expires each second. That search ends at 512 segments. |
 | An allowance or a forecast renews no survey. | 0 feeders, not all. | |
+| A minute of a battery renews only its own feeder. While no feeder needs the leader, its answers start no refresh. | 1 feeder, without its neighbours and regions. Those refreshes were 6.3 of a follower's 15 s under the state's lock in a lost grid. Not timed again. | |
 | Surveys take 3 of 8 cores, not 6. | Not timed. Each of the leader's stages waits for its slowest worker. | The first overview takes 1.3 to 1.4 s, not 0.6 to 0.7 s. |
 | An overview is encoded and compressed once. | gzip took 7 s of a follower's CPU in 20 s, and now 0.2 s in 40 s. | |
 | A long overview is built only as often as it is sent. | Not timed: at most 2.5 surveys a second for 100 kB, not 5. | A feeder's alarms can be 0.8 s older than its segments. |
@@ -53,6 +54,17 @@ The rule for regions has two parts, and a test fails without either. The random 
 | the leader's cores | 4.2, 4.4, 4.3 | 3.5, 3.8, 3.6 |
 | the leader's loop, busy | 92% | 96% |
 
+## On separate machines
+
+Profiles of `dc681f36`, on machines that lost 10 to 60% of their CPU to other tenants. It lacks the rows on batteries, long overviews and returned sources.
+
+| | `8cbb2449` | `dc681f36` |
+| --- | --- | --- |
+| `grid-return`, a follower's cores for surveys: the first 85 s; later | 1.9; not read | 1.6 to 2.2; 0.8 to 1.1 |
+| `hurricane-full`, views of feeders as a share of the leader's loop | 16% | 17% |
+
+So a lost grid still costs each replica about two cores while every feeder changes, which is no gain in that minute, although the leader now logs far more in it. The views of feeders cost the loop as much as before. The number of views served in those profiles is unknown.
+
 ## What was not built
 
 - **Exact read sets for each survey.** The advisor's caches would have to end with each feeder, and each would then walk the 512 segments that prove its region large.
@@ -63,4 +75,5 @@ The rule for regions has two parts, and a test fails without either. The random 
 - **A whole list of outages** still gets a fifth of a busy loop, so it takes four times the 5 s for which one answer is current. `fenmark outages` reads pages, and warns of that.
 - **The first ranking** takes about 10 s on one core, and the ranking remains the consoles' largest cost. No controller runs in these measurements.
   A plan reads every feeder of its backups' sources, so at a storm's peak most plans probably change between two rankings, which would then stay provisional. `fenmark repairs` now prints the provisional list where it timed out.
+- **The views of feeders** take up to a fifth of the leader's loop, half of it in load flows of whole sources. They could run on workers, as a list of outages does.
 - **A change of the mode, or a stop of closing,** still surveys every feeder: about 2 s on three cores in a lost grid.

@@ -140,6 +140,11 @@ type dueQuery struct {
 
 // queryLeader returns the previous answers that still apply, with the most overdue ones renewed.
 func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (leaderAnswers, error) {
+	// While closing is stopped, a lost grid has no query, and another pass over its feeders would take seconds.
+	if last := s.lastSurvey.Load(); last != nil && len(last.answersDueAt)+len(previous) == 0 &&
+		time.Since(last.takenAt) < queryDelay {
+		return previous, nil
+	}
 	input, err := s.readSurveyInput(ctx)
 	if err != nil {
 		return previous, err

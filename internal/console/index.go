@@ -164,6 +164,11 @@ func (x *feederIndex) listOutdated(
 	parts []*feederSurvey, affected *feederSet, input surveyInput,
 ) (outdated []grid.FeederIndex) {
 	isOutdated := slices.Clone(affected.isMember)
+	if x.links != nil && x.links != input.links {
+		input.links.visitBatteryChanges(x.links, func(sw grid.SwitchIndex) {
+			isOutdated[x.model.Switches[sw].Feeder] = true
+		})
+	}
 	for range min(x.rollingCount, len(parts)) {
 		isOutdated[x.nextRolling], x.nextRolling = true, (x.nextRolling+1)%len(parts)
 	}

@@ -200,12 +200,19 @@ func (l *linkSurvey) hasEmptyBattery(sw grid.SwitchIndex) bool {
 	return isLow && low.remaining == 0
 }
 
-// visitChanges calls visit for each switch of which a feeder's survey reads something else in l than in previous.
+// visitChanges calls visit for each switch of which a neighbour's survey reads something else in l than in previous.
 func (l *linkSurvey) visitChanges(previous *linkSurvey, visit func(grid.SwitchIndex)) {
 	visitDifferences(l.silent, previous.silent, visit, func(c silentController) (grid.SwitchIndex, int) { return c.sw, 0 })
 	splitSwitch := func(sw grid.SwitchIndex) (grid.SwitchIndex, int) { return sw, 0 }
 	visitDifferences(l.blocked, previous.blocked, visit, splitSwitch)
 	visitDifferences(l.unowned, previous.unowned, visit, splitSwitch)
+	visitDifferences(l.lowBatteries, previous.lowBatteries, visit, func(b battery) (grid.SwitchIndex, int) {
+		return b.sw, min(b.countMinutes(), 1)
+	})
+}
+
+// visitBatteryChanges calls visit for each switch with other minutes of battery, which only its own feeder reads.
+func (l *linkSurvey) visitBatteryChanges(previous *linkSurvey, visit func(grid.SwitchIndex)) {
 	visitDifferences(l.lowBatteries, previous.lowBatteries, visit, func(b battery) (grid.SwitchIndex, int) {
 		return b.sw, b.countMinutes()
 	})

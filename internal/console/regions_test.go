@@ -2,6 +2,7 @@ package console
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,29 @@ func TestCostOfARefreshInALostGridDoesNotGrowWithTheGrid(t *testing.T) {
 	allowances := []*statepb.Allowance{{Source: model.Sources[0].ID, Kw: 1000}}
 	if count := countSurveys(&statepb.Entry{Policy: &statepb.Policy{Allowances: allowances}}); count != 0 {
 		t.Errorf("an allowance surveys %d feeders, expected 0", count)
+	}
+}
+
+func TestMinuteOfABatteryRenewsOnlyItsOwnFeeder(t *testing.T) {
+	model := generateModel(t, 40)
+	index := loseGrid(model, true)
+	index.rollingCount = 0
+	var parts []*feederSurvey
+	for _, remaining := range []time.Duration{20 * time.Minute, 19 * time.Minute} {
+		links := &linkSurvey{model: model, lowBatteries: []battery{{model.Feeders[7].Breaker, remaining}}}
+		index.surveyCount = 0
+		parts = index.refreshFeeders(surveyInput{links: links, wallTime: time.UnixMilli(1e6)})
+	}
+	if text := formatSurvey(parts[7]); index.surveyCount != 1 || !strings.Contains(text, "(19 min)") {
+		t.Errorf("%d feeders were surveyed, expected 1 with 19 min; it has\n%s", index.surveyCount, text)
+	}
+}
+
+func TestNoFeederIsSurveyedForTheLeaderWhileNoneNeedsIt(t *testing.T) {
+	var s Service // It has no host and no recorder, so a survey would panic.
+	s.lastSurvey.Store(&survey{takenAt: time.Now().Add(time.Hour)})
+	if answers, err := s.queryLeader(t.Context(), nil); len(answers) > 0 || err != nil {
+		t.Errorf("the answers are %v with the error %v, expected none", answers, err)
 	}
 }
 
