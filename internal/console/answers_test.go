@@ -1,6 +1,7 @@
 package console
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func TestAlarmOmitsAnOldAnswerOfTheLeader(t *testing.T) {
@@ -39,6 +41,23 @@ func TestAlarmOmitsAnOldAnswerOfTheLeader(t *testing.T) {
 			t.Errorf("with an answer of age %v and a limit of %v, the alarm says: %s", age, maxAnswerAge, alarm.Text)
 		}
 	}
+}
+
+func TestRankingOmitsAnOldAnswerOfTheLeader(t *testing.T) {
+	model, now, entry := generateModel(t, 8), time.UnixMilli(100_000_000), &statepb.Entry{}
+	addIncident(entry, model, 0, statepb.Segment{})
+	current, segment, links := state.Restore(model, 0, 1, entry), model.Feeders[0].Segments[0], newLinkSurvey(model)
+	logged := links.newAdvisor(current, topology.NewWalker(model)).ExplainSegment(segment)
+	answer := leaderAnswer{reason: plan.Reason{Cause: plan.CauseUntestable}, answeredAt: now.Add(-time.Hour)}
+	input := surveyInput{links: links, wallTime: now, provedAt: now, answers: leaderAnswers{
+		0: {map[leaderQuery]leaderAnswer{buildLeaderQuery(current, segment, logged): answer}},
+	}}
+	knownbug.ExpectFailure(t, "ranking-uses-old-causes", func() error {
+		if newFeederIndex(current, changes.NewTracker(current)).refreshFeeders(input)[0].repairs.dead[0].needsLineTest {
+			return errors.New("the ranking takes a segment to need a line test, by an answer that is an hour old")
+		}
+		return nil
+	})
 }
 
 func TestLeaderIsAskedAboutEveryFeederInDemandAndFewOthers(t *testing.T) {

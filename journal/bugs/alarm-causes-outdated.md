@@ -14,7 +14,7 @@ A first version waited 2 s, after which the Go client leaves a replica: with a s
 **Cost.** The leader explains up to 512 feeders a refresh for each replica with readers, within the fifth of a turn that lists may take. The rotation through the other feeders drops from 16 to as few as 4 a refresh.
 A whole list of thousands of alarms has the leader's cause for only some.
 
-**Still so.** The ranking of repairs uses the last answer at any age, to know which segments need a line test or wait for an order's reservation. Without it, the ranking would assume that none does.
+**Still open, as `ranking-uses-old-causes`.** The ranking of repairs uses the last answer at any age, to know which segments need a line test or wait for an order's reservation. Without it, the ranking would assume that none does.
 The leader itself reuses an explanation for 5 s, unless the area is planned again.
 
 **Tests.** `TestAlarmOmitsAnOldAnswerOfTheLeader` and `TestLeaderIsAskedAboutEveryFeederInDemandAndFewOthers`.
