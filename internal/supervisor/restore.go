@@ -39,7 +39,7 @@ func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([
 	} else {
 		policy.StopReason = restoreStopReason + earlierStopInfix + cmp.Or(earlier, "no reason was given")
 	}
-	policy.ClosingStopped, policy.EntriesLost, policy.Restored = true, true, true
+	policy.ClosingStopped, policy.EntriesLost, policy.Restored, policy.LossAccepted = true, true, true, true
 	policy.ManifestDigest, policy.ManifestIndex = "", 0 // The restore checks the backup's manifest itself, and may be told to do without it.
 	// An earlier restore of the same backup has given out fewer ids than milliseconds have passed since.
 	snapshot.LastId = max(snapshot.LastId+restoredIDGap, uint64(max(restoredAt.UnixMilli(), 0)))

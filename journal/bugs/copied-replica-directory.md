@@ -11,7 +11,7 @@ Listed among the [remaining losses](../remaining-losses.md), although it needs n
 **Fix.**
 
 1. A leader of another history must acknowledge a status from after the witness's last change. The acknowledgement was already in the message, so the protocol is unchanged.
-2. A member of the set that shows a lost entry keeps it until a write quorum has taken the leader's history, every replica matches, or closing is resumed.
+2. A member of the set that shows a lost entry keeps it until a write quorum has taken the leader's history, every replica matches, or [a restore or a takeover](restore-on-majority-never-serves.md) has accepted the loss.
    Two write quorums intersect, so a leader that lacks a secured entry never gets one.
 3. A diverged replica keeps a lost write that it knows as secured until the leader has secured an entry.
 

@@ -97,11 +97,11 @@ func (m *Manager) showsLostEntry(sw grid.SwitchIndex) bool {
 
 // isWitnessPreserved reports that sw is a member of the set of witnesses, and that its lost entry may be secured by
 // another majority, as one with a copy of a replica's directory. A write quorum that has taken this history rules that
-// out, and so does a log that every replica matches. Until then this leader secures nothing, unless a resume of closing
-// accepts the loss.
+// out, and so does a log that every replica matches. Until then this leader secures nothing, unless a restore or a
+// takeover has accepted the loss.
 func (m *Manager) isWitnessPreserved(sw grid.SwitchIndex) bool {
-	if policy := m.Committed.Policy(); !policy.EntriesLost || m.minMatch >= policy.ConflictVersion ||
-		!m.showsLostEntry(sw) {
+	if policy := m.Committed.Policy(); !policy.EntriesLost || policy.LossAccepted ||
+		m.minMatch >= policy.ConflictVersion || !m.showsLostEntry(sw) {
 		return false
 	}
 	members, renewedCount := m.Committed.ListWitnesses(m.InitialWitnesses), 0

@@ -343,7 +343,7 @@ func TestDifferencesNameFields(t *testing.T) {
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
 		&statepb.Entry{}: 25, &statepb.Switch{}: 40, &statepb.Command{}: 18, &statepb.Segment{}: 38, &statepb.Feeder{}: 11,
-		&statepb.Plan{}: 17, &statepb.Step{}: 11, &statepb.Tag{}: 11, &statepb.FailedTest{}: 12, &statepb.Policy{}: 34,
+		&statepb.Plan{}: 17, &statepb.Step{}: 11, &statepb.Tag{}: 11, &statepb.FailedTest{}: 12, &statepb.Policy{}: 35,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)

@@ -3521,6 +3521,8 @@ type Policy struct {
 	LostTestBeforeMs uint64 `protobuf:"varint,110,opt,name=lost_test_before_ms,json=lostTestBeforeMs,proto3" json:"lostTestBeforeMs,omitempty"`
 	// The state comes from a backup, and no leader has taken it over yet.
 	Restored bool `protobuf:"varint,45,opt,name=restored,proto3" json:"restored,omitempty"`
+	// With entries_lost: an administrator has accepted the loss, by a restore or a takeover.
+	LossAccepted bool `protobuf:"varint,48,opt,name=loss_accepted,json=lossAccepted,proto3" json:"lossAccepted,omitempty"`
 	// The salt that each restore gave to the controller addresses that were free in its backup, in ascending order.
 	// Only a restore reads it: the replicas use the manifest's copy.
 	AddressSalts []*AddressSalt `protobuf:"bytes,60,rep,name=address_salts,json=addressSalts,proto3" json:"addressSalts,omitempty"`
@@ -3713,6 +3715,13 @@ func (x *Policy) GetLostTestBeforeMs() uint64 {
 func (x *Policy) GetRestored() bool {
 	if x != nil {
 		return x.Restored
+	}
+	return false
+}
+
+func (x *Policy) GetLossAccepted() bool {
+	if x != nil {
+		return x.LossAccepted
 	}
 	return false
 }
@@ -5109,6 +5118,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.LastDiscardedIndex = m.LastDiscardedIndex
 	r.LostTestBeforeMs = m.LostTestBeforeMs
 	r.Restored = m.Restored
+	r.LossAccepted = m.LossAccepted
 	r.KeyringDigest = m.KeyringDigest
 	r.ManifestDigest = m.ManifestDigest
 	r.ManifestIndex = m.ManifestIndex
@@ -8668,6 +8678,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.LossAccepted {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.LossAccepted)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LastDiscardedIndex != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastDiscardedIndex))
 		i--
@@ -10105,6 +10122,7 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Restored)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MatchedUnprovedVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LastDiscardedIndex)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.LossAccepted)
 	for _, e := range m.AddressSalts {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -15653,6 +15671,16 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossAccepted", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LossAccepted = bool(v)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddressSalts", wireType)

@@ -1,0 +1,19 @@
+package deploy_test
+
+import "testing"
+
+// With a replica down, the second tag is acknowledged only once a write quorum of witnesses names its entry.
+func TestRestoredMajorityServesWhileAReplicaIsDown(t *testing.T) {
+	f := startField(t)
+	f.placeTag("before-backup")
+	f.runBlock(page, "Back up and restore", 0)
+	f.killReplicas(2)
+	f.placeTag("after-backup")
+	f.killReplicas(0, 1)
+
+	f.runBlock(page, "Back up and restore", 1, "LOST")
+	f.installReplicas(0, 1)
+	f.run("fenmark tags", "before-backup")
+	f.run("fenmark closing resume --reason checked")
+	f.placeTag("after-restore")
+}
