@@ -44,5 +44,15 @@ The first two rows also log a step of the wall clock, by a mistake of the harnes
 | A follower resends 512 unlogged statuses in 50 ms, not all at once. A new leader encodes its own on the workers. | Not timed. In a lost grid, both were in the stacks of turns over 0.4 s, and each follower sent every peer most of the fleet's statuses. |
 | The draft's indexes are copied, and the unfinished statuses selected, on the workers. | They took about 19 ms, and 20 to 40 ms. |
 
+`GOMAXPROCS=8 go test ./internal/supervisor -run NONE -bench FirstTurn -benchtime 5x` ran alternately on an idle 32-core machine. Its host was noisy: the last two runs of the result waited 18 and 12 s for CPUs, in a command that also ran another benchmark.
+The result includes the other changes of that day.
+
+| ms | `8cbb2449` | `dae89d56` |
+| --- | --- | --- |
+| no outage | 201, 220, 308 | 111, 178, 140 |
+| a lost grid | 890, 355, 603 | 232, 234, 353 |
+
+At full size, with a backlog of reports in a lost grid, one first turn still took 3.4 s at `dc681f36`, on machines that lost 10 to 60% of their CPU time.
+
 **What stands in the way.** The judge examines every restricted segment before the first event is logged, since only that finds the switches that each verdict rests on. That is over half of the CPU time of `Begin` here, and grows with the storm.
 To defer it needs either those inputs in the log, or a proof of which switches an examination can read. A missed input would leave a verdict that a late report should have raised, so I did not guess one.

@@ -7,7 +7,8 @@
 **Causes.** Both were found by reading, and the logs of those runs cannot tell them apart.
 
 1. The notices' goroutine waited on a timer of the Go runtime. A timer belongs to one processor, and another fires it only when it is idle. A dedicated worker of the garbage collector holds its processor for the whole mark phase, which took 0.5 to 0.9 s.
-   The planners and the consoles kept the others busy. `go test ./internal/util/posix -bench Sleep -cpu 8` shows it: in two runs on a loaded machine the longest sleep of 10 ms took 58 and 608 ms with a timer, and 59 and 60 ms in the kernel.
+   The planners and the consoles kept the others busy. `go test ./internal/util/posix -bench Sleep -cpu 8` showed it in one run of five: the longest sleep of 10 ms took 608 ms with a timer, and 60 ms in the kernel.
+   In the other four, three of them on an idle 32-core machine, it took 39 to 58 ms with a timer, and 59 to 67 ms in the kernel. So that is one observation, and the mechanism is inferred from how the runtime schedules.
 2. Notices began 80 to 120 ms into a turn, and each turn started that count again. Two shorter turns with no heartbeat in their output could add up to the election timeout. The wait for a commit, a fifth of the last turn, counted as no turn.
 
 **Fix.** The goroutine sleeps in a system call. A leader also sends notices from 70 ms after its last heartbeat on. The limits are unchanged, and count from that heartbeat.
