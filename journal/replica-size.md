@@ -21,6 +21,7 @@ Sizes are from heap profiles of the leader in `readbench -profiles DIRECTORY mea
 | The snapshot's buffer is allocated beside the loop, and the parts are joined on the workers. | Not timed. At full size, five stacks of turns over 0.4 s ended in the function that allocated it. | The parts are a second copy until the snapshot ends. |
 
 Together, with the other changes of that hour, the leader's live heap fell from 5,058 to 3,829 MB, and its resident size from 7,328 to 5,402 MiB. Each is one run.
+At full size at `dc681f36`, the leader's live heap early in `hurricane-full` was 3,456 MB, against about 4,950. In `grid-return` a follower's reached 5,175 MB, so that storm probably still exceeds 6 GiB.
 
 ## The collector's cost
 

@@ -24,7 +24,7 @@ A follower now logs the silence after which it campaigns, and each replica logs 
 
 ## At full size, and what is still open
 
-At `dc681f36`, on machines that lost 10 to 60% of their CPU time to other tenants, `grid-return` had one needless election in its first four minutes, against 9, and `hurricane-full` none in its first 370 s. Each is one run.
+At `dc681f36`, on machines that lost 10 to 60% of their CPU time to other tenants, `grid-return` had one needless election in 600 s, against 9 in the first four minutes before, and `hurricane-full` none in its first 370 s. Each is one run.
 
 **That one election is not explained.** It came 0.4 s into a turn of 0.86 s. Two followers had heard nothing for 240 ms, yet the leader logged no gap in the notices' goroutine, and had its budget.
 So the notices waited either in the goroutines that write to the peers, or in the network, where one retransmission takes 200 ms. A sender now logs a wait of over 100 ms, which tells those apart.
