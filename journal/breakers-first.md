@@ -44,15 +44,23 @@ A failed open, and a status whose feeder is already logged as dead, are logged a
 
 **A wrong guess.** I expected planning to keep up with the feeders that were logged within the delay. They are a third of all, and the planner takes one round in a turn, so they were the last to open.
 
-**Cost.** The result of an early open is logged with its region, so its plan can show as applied later than 5 s. The results waited for their regions before too.
+**Results.** At first the result of an early open was logged with its region. In a run at full size, 24,565 switches had moved 25 s after the loss, but only 2,371 plans showed as applied after 20 s, and 16,208 after 55 s.
+So a plan whose only step is that open is now applied from the breaker's status, 2,048 in a step. The switch's record stays closed, with its command, until its events are logged.
+In the model, with seed 5511 and the CPU time multiplied by 10, the audit had over 1,000 late plans before that change, and 47 after it. Main changed between the two. Those 47 were not traced.
+An audit of the first 200 s of the earlier run, which include the first returns, found no other violation.
+
+**Cost.** In that time, `last_known_position` of a breaker can be closed after a restart of every replica, although its plan is applied.
 
 ## Checks
 
 The fuzzer's networks have no backlog. So a patched build held every report for 8 s after each breaker's, with and without the early opens, for `fuzz --ordinary --practices --with source-losses`.
-Most such seeds miss a time limit either way. In 600 seeds from 770000 with the first version, and 400 from 771000 with the last, 299 breakers opened early, and two seeds were unsafe or wrong only with early opens:
+Most such seeds miss a time limit either way. In 600 seeds from 770000 with the first version, and 400 from 771000 with the second, 299 breakers opened early, and two seeds were unsafe or wrong only with early opens:
 
 - 770599 shrinks to the known limit of an unmarked backfeed, which the unpatched build breaks too.
 - 771185 shrinks to a case with no lost source, in which a repair report ends the hold of a lateral whose fuse is marked open. Its cause was not traced.
+
+With the early results, 300 seeds from 772000 had 150 early opens. Two seeds had a wrong estimate only with them, and two others only without them.
+Of the first two, 772251 has no early open, and 772295 shrinks to a case with no lost source. Their causes were not traced.
 
 ## Cheaper observing
 
@@ -73,5 +81,5 @@ Dividing the judge's tasks by feeder, in the same commit, gained 1 to 5% of its 
 
 ## What stands in the way
 
-- The model's backlog still lasts about 16 s, so results and the list of outages are that late. No stage of the loop is above a third.
+- The model's backlog still lasts about 16 s, so the list of outages is that late. No stage of the loop is above a third.
 - Judging costs 2 ms of CPU for each fault of a blackout. Only fewer examinations would lower that much, and none was removed.

@@ -6,6 +6,6 @@ Found by a developer (a model) in `bench grid-return` at 25,000 feeders. At most
 
 **Fix.** Under such a backlog it opens a breaker on that breaker's own status, before the feeder is logged or planned. [The design](../breakers-first.md) has the figures and the options that lost.
 
-**Cost.** The plan of an early open shows as applied only when the backlog reaches its feeder.
+**Cost.** A breaker can be open, and its plan applied, before its feeder is listed among the outages.
 
 **Test.** `TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged` counts the opens that precede the logging of their outage, and audits the run.

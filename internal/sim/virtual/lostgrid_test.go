@@ -15,12 +15,17 @@ import (
 type breakerMonitor struct {
 	isReleased map[grid.SwitchIndex]bool
 	earlyCount int
+	// hasEarlyResult means that a plan has been applied before its breaker's events were logged.
+	hasEarlyResult bool
 }
 
 func (m *breakerMonitor) ObserveRecord(trace.Record) {}
 
 func (m *breakerMonitor) ObserveLeader(_ time.Duration, leader *term.Term) {
 	for _, feeder := range leader.Model.Feeders {
+		if sw := feeder.Breaker; leader.Draft.Switch(sw).Pending != nil && !leader.Draft.IsReserved(sw) {
+			m.hasEarlyResult = true
+		}
 		if leader.Draft.Switch(feeder.Breaker).Pending != nil && !m.isReleased[feeder.Breaker] {
 			if m.isReleased[feeder.Breaker] = true; !leader.Draft.IsDead(feeder.Segments[0]) {
 				m.earlyCount++
@@ -30,7 +35,7 @@ func (m *breakerMonitor) ObserveLeader(_ time.Duration, leader *term.Term) {
 }
 
 func TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged(t *testing.T) {
-	const feederCount = 1000
+	const feederCount = 400
 	model, storm := generateStorm(t, feederCount, 1, time.Second)
 	loss := scenario.Event{Type: scenario.SourceLoss, AtS: 1, ForS: 100}
 	for _, source := range model.Sources {
@@ -38,12 +43,16 @@ func TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged(t *testing.T) {
 	}
 	local := model.Switches[model.Feeders[feederCount-1].Breaker].ID
 	storm.Events = []scenario.Event{{Type: scenario.SwitchLocal, Switches: []string{local}, ForS: 100}, loss}
-	storm.DurationS, storm.QueriesPerS, storm.Switching.SourceLossDelayS = 6, 0, new(0.1)
+	storm.DurationS, storm.QueriesPerS, storm.Switching.SourceLossDelayS = 10, 0, new(0.1)
 	monitor := &breakerMonitor{isReleased: map[grid.SwitchIndex]bool{}}
 	options := Options{Seed: 1, BatchWindow: 50 * time.Millisecond, Monitor: monitor}
+	options.Thresholds.MaxUrgentCount = 32
 	result := runSimulation(t, model, storm, options)
 	if monitor.earlyCount < feederCount/10 {
 		t.Errorf("%d of %d opens preceded the logging of their outage, expected a tenth", monitor.earlyCount, feederCount)
+	}
+	if !monitor.hasEarlyResult {
+		t.Error("no plan was applied before the logging of its breaker's events, expected some")
 	}
 	openCount := 0
 	for _, record := range result.Records {

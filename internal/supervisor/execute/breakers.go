@@ -16,6 +16,8 @@ import (
 const (
 	// maxEarlyOpensPerStep bounds the opens that one step releases without planning.
 	maxEarlyOpensPerStep = 1024
+	// maxEarlyResultsPerStep bounds the plans that it applies before their breakers' events are logged.
+	maxEarlyResultsPerStep = 2 * maxEarlyOpensPerStep
 	// maxEarlyRecordsPerStep bounds the statuses that one step logs before the turn of their region.
 	maxEarlyRecordsPerStep = 64
 )
@@ -102,6 +104,18 @@ func (l *Leader) openBreakersEarly() {
 			}
 			breaker.attemptedIncident, count = loss.Incident, count+1
 			l.releaser.OpenBreakerEarly(sw)
+		}
+	}
+}
+
+// finishOpensEarly applies the plans whose open the status of a postponed breaker shows.
+func (l *Leader) finishOpensEarly() {
+	count := 0
+	for _, sw := range l.breakers.switches {
+		if l.Draft().IsReserved(sw) && l.releaser.FinishOpenEarly(sw) {
+			if count++; count == maxEarlyResultsPerStep {
+				return
+			}
 		}
 	}
 }

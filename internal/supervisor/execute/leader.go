@@ -192,6 +192,7 @@ func (l *Leader) finishCommands() {
 // Step does the work that is due, and passes any resulting log entry to propose.
 // With force it proposes an entry even if nothing changed.
 func (l *Leader) Step(force bool, propose func(data []byte) error) error {
+	l.finishOpensEarly()
 	l.openBreakersEarly()
 	l.reviewer.MeasureBackups()
 	l.restorer.Step()

@@ -3,7 +3,9 @@ package release
 import (
 	"slices"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -11,7 +13,7 @@ import (
 
 // OpenBreakerEarly releases the open of sw, the breaker of a source that has outlasted its delay, before its feeder is
 // planned. It does nothing unless the breaker's own status shows it dead, any unlogged events show only that loss, and the
-// open needs no approval and no wait. Planning handles every other breaker, and every result.
+// open needs no approval and no wait. Planning handles every other breaker, and every failure.
 func (r *Releaser) OpenBreakerEarly(sw grid.SwitchIndex) {
 	device, record := &r.Model.Switches[sw], r.Draft.Switch(sw)
 	head := device.Segments[r.GetSourceSide(sw).Opposite()]
@@ -32,5 +34,24 @@ func (r *Releaser) OpenBreakerEarly(sw grid.SwitchIndex) {
 	r.putPlan(opening)
 	if r.releaseStep(opening, opening.Steps[0]) == nil { // Otherwise advanceRestoration withdraws the step.
 		r.Counters["breaker_opened_early"]++
+		r.DuePlans.Cancel(opening.Id) // Its result has it advanced.
 	}
+}
+
+// FinishOpenEarly logs the plan whose only step opens sw as applied, if the newest status of sw shows that its command
+// has done so, and reports whether it has. The record of sw stays closed, with that command, until its events are logged.
+func (r *Releaser) FinishOpenEarly(sw grid.SwitchIndex) bool {
+	active, step := r.Draft.FindStep(sw)
+	if step == nil || step.Close || step.State != statepb.StepState_STEP_STATE_RELEASED || len(active.Steps) > 1 ||
+		active.Purpose != statepb.Purpose_PURPOSE_RESTORATION {
+		return false
+	}
+	pending, status := r.Draft.Switch(sw).Pending, &r.Links.Link(sw).Status
+	if result, _ := observe.GetResult(pending, status); result != fieldlink.ResultDone || status.Closed || pending.Epoch != step.Epoch {
+		return false
+	}
+	done := active.CloneVT()
+	done.Steps[0].State = statepb.StepState_STEP_STATE_DONE
+	r.finishPlan(done)
+	return true
 }
