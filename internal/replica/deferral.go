@@ -29,7 +29,8 @@ const (
 	// noRegion marks a report that is never deferred: that of a witness. While a replica is down, every applied plan and
 	// every write waits for those, after the reports that it rests on have had their turn.
 	noRegion = -1
-	// With more than maxOrderedLossCount lost sources, a leader takes the breakers' reports before the turn of their region.
+	// With more than maxOrderedLossCount lost sources, a leader takes the breakers' reports before the turn of their
+	// region.
 	maxOrderedLossCount = 10
 	// noReceiver marks a report that is neither relayed nor taken for a reply.
 	noReceiver = -1

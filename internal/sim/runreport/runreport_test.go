@@ -49,8 +49,9 @@ func TestFaultThatATransferCutsOffBeforeItsTripIsAnIncident(t *testing.T) {
 	feeder := &model.Feeders[0]
 	built := runreport.Build(model, []trace.Record{
 		{Type: trace.TypeFault, Bus: model.SegmentID(feeder.Segments[0])},
-		{T: 40 * time.Millisecond, Type: trace.TypeSwitch, Switch: model.Switches[feeder.Breaker].ID, Position: trace.Open,
-			Cause: trace.CauseCommand},
+		{T: 40 * time.Millisecond, Type: trace.TypeSwitch, Switch: model.Switches[feeder.Breaker].ID,
+			Position: trace.Open,
+			Cause:    trace.CauseCommand},
 		{T: time.Minute, Type: trace.TypeEnd},
 	})
 	if len(built.Incidents) != 1 {

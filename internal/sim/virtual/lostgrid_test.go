@@ -49,7 +49,8 @@ func TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged(t *testing.T) {
 	options.Thresholds.MaxUrgentCount = 32
 	result := runSimulation(t, model, storm, options)
 	if monitor.earlyCount < feederCount/10 {
-		t.Errorf("%d of %d opens preceded the logging of their outage, expected a tenth", monitor.earlyCount, feederCount)
+		t.Errorf("%d of %d opens preceded the logging of their outage, expected a tenth", monitor.earlyCount,
+			feederCount)
 	}
 	if !monitor.hasEarlyResult {
 		t.Error("no plan was applied before the logging of its breaker's events, expected some")

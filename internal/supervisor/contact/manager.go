@@ -226,7 +226,8 @@ func (m *Manager) SetDelays(commitLatency, inputDelay time.Duration) {
 	m.commitLatency, m.inputDelay = commitLatency, inputDelay
 }
 
-// SetBreakersPrompt tells whether the breakers' statuses bypass the input delay. Their commands are then repeated without it.
+// SetBreakersPrompt tells whether the breakers' statuses bypass the input delay. Their commands are then repeated
+// without it.
 func (m *Manager) SetBreakersPrompt(arePrompt bool) { m.areBreakersPrompt = arePrompt }
 
 // HandleStatus notes that the telemetry table has a newer status for sw, or needs a full one.

@@ -11,7 +11,8 @@ import (
 // Logging the loss of a whole grid takes far longer than the source loss delay, and a breaker that is still closed when
 // its battery ends energizes its feeder at the return. So under such a backlog the replica passes on the breakers'
 // statuses at once, and the leader postpones only their logging, until the turn of their region. Meanwhile it logs each
-// lost source and opens its breakers. No event is logged without its outage, so every other decision sees a late report.
+// lost source and opens its breakers. No event is logged without its outage, so every other decision sees a late
+// report.
 
 const (
 	// maxEarlyOpensPerStep bounds the opens that one step releases without planning.
@@ -69,8 +70,8 @@ func (l *Leader) takePostponedStatuses() (taken []grid.SwitchIndex) {
 	return taken
 }
 
-// needsEarlyRecord reports that planning awaits the status of the postponed breaker sw: its feeder is logged as dead, or
-// its early open has failed.
+// needsEarlyRecord reports that planning awaits the status of the postponed breaker sw: its feeder is logged as dead,
+// or its early open has failed.
 func (l *Leader) needsEarlyRecord(sw grid.SwitchIndex) bool {
 	device, draft := &l.Model.Switches[sw], l.Draft()
 	if draft.IsDead(device.Segments[l.GetSourceSide(sw).Opposite()]) {
@@ -85,8 +86,8 @@ func (l *Leader) needsEarlyRecord(sw grid.SwitchIndex) bool {
 	return status.Closed && (pending == nil || isResolved && result != fieldlink.ResultDone)
 }
 
-// openBreakersEarly releases the opens of the breakers whose source has outlasted its delay, while reports are deferred.
-// Planning then waits behind the logging too, so this includes the breakers whose loss is logged.
+// openBreakersEarly releases the opens of the breakers whose source has outlasted its delay, while reports are
+// deferred. Planning then waits behind the logging too, so this includes the breakers whose loss is logged.
 func (l *Leader) openBreakersEarly() {
 	if l.breakers.hasDueOpens = false; l.Progress.IsDeferred == nil {
 		return
@@ -96,7 +97,8 @@ func (l *Leader) openBreakersEarly() {
 		loss := draft.GetSourceLoss(source)
 		for _, feeder := range l.Model.Sources[source].Feeders {
 			breaker, sw := &l.breakers.feeders[feeder], l.Model.Feeders[feeder].Breaker
-			if !loss.Lasting || breaker.attemptedIncident == loss.Incident || !breaker.isPostponed && !l.IsDeadSwitch(sw) {
+			if !loss.Lasting || breaker.attemptedIncident == loss.Incident ||
+				!breaker.isPostponed && !l.IsDeadSwitch(sw) {
 				continue
 			}
 			if l.breakers.hasDueOpens = count == maxEarlyOpensPerStep; l.breakers.hasDueOpens {

@@ -44,5 +44,6 @@ func (l *segmentLog) addRecord(entry *statepb.Entry, record *statepb.Segment) {
 func canReplaceRecord(earlier, later *statepb.Segment) bool {
 	return earlier.Index == later.Index && earlier.Dead == later.Dead && earlier.Condition == later.Condition &&
 		earlier.Held == later.Held && earlier.SourceLoss == later.SourceLoss &&
-		(GetIncident(earlier) == GetIncident(later) || later.Condition == statepb.Condition_CONDITION_NONE && !later.Held)
+		(GetIncident(earlier) == GetIncident(later) || later.Condition == statepb.Condition_CONDITION_NONE &&
+			!later.Held)
 }

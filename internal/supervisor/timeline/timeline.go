@@ -187,7 +187,8 @@ func (l *Timeline) HasSwitchAbove(lateral grid.SegmentIndex, isMatch func(*Switc
 	})
 }
 
-// HasDisturbedSwitchAbove is HasSwitchAbove for an isMatch that is false for an undisturbed switch. It reads only the others.
+// HasDisturbedSwitchAbove is HasSwitchAbove for an isMatch that is false for an undisturbed switch. It reads only the
+// others.
 func (l *Timeline) HasDisturbedSwitchAbove(lateral grid.SegmentIndex, isMatch func(*Switch) bool) bool {
 	return l.Settings.Laterals.HasSwitchAbove(l.Model, lateral, func(sw grid.SwitchIndex) bool {
 		return !l.records.IsUndisturbed(sw) && isMatch(l.GetSwitch(sw))

@@ -9,7 +9,8 @@ import (
 const pageLength = 32
 
 // Table is an array that allocates a page when one of its elements is first changed. It suits values that neighbouring
-// indexes gain together, and that last: a lookup needs no hash, and neighbours share a cache line. The zero value is empty.
+// indexes gain together, and that last: a lookup needs no hash, and neighbours share a cache line. The zero value is
+// empty.
 type Table[K ~int32, V any] struct {
 	pages []*[pageLength]V
 }
@@ -22,7 +23,8 @@ func (t *Table[K, V]) Get(key K) (value V) {
 	return value
 }
 
-// GetPointer returns the element of key, which must not be negative, so that it can be changed. The pointer stays valid.
+// GetPointer returns the element of key, which must not be negative, so that it can be changed. The pointer stays
+// valid.
 func (t *Table[K, V]) GetPointer(key K) *V {
 	index := int(key) / pageLength
 	if index >= len(t.pages) {

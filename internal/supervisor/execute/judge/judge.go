@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// minSegmentsPerTask is how many segments repay the waking of a worker. A larger feeder than maxSegmentsPerTask is divided.
+	// minSegmentsPerTask is how many segments repay the waking of a worker. A larger feeder than maxSegmentsPerTask is
+	// divided.
 	minSegmentsPerTask, maxSegmentsPerTask = 3, 12
 	// maxTimersPerStep bounds the examinations that no report has caused. Each decision of a turn may make a Step, so
 	// maxTimersPerRefill bounds them between two calls of RefillTimers.
@@ -69,8 +70,8 @@ type watch struct {
 	doubt  doubt
 	// awaitsStatus means that a status with no event can change its verdict.
 	awaitsStatus bool
-	// hasNewEvents means that an input has gained an event since that examination. hasNewMarks is the same for the marks
-	// of indicators, and hasEmptyRecords for new cabinets with no event.
+	// hasNewEvents means that an input has gained an event since that examination. hasNewMarks is the same for the
+	// marks of indicators, and hasEmptyRecords for new cabinets with no event.
 	hasNewEvents, hasNewMarks, hasEmptyRecords bool
 }
 
@@ -199,7 +200,8 @@ func (j *Judge) NoteHeartbeat(sw grid.SwitchIndex) {
 // noteReader has segment examined after a change of one of its inputs. While its reports are awaited, a segment deep in
 // a large feeder reads every switch up to the breaker. No close can reach it then, so it takes their changes together.
 func (j *Judge) noteReader(segment grid.SegmentIndex) {
-	if j.Draft.Segment(segment).Restriction.GetCounted() != pending || len(j.watches.Get(segment).inputs) <= maxPromptInputCount {
+	if j.Draft.Segment(segment).Restriction.GetCounted() != pending ||
+		len(j.watches.Get(segment).inputs) <= maxPromptInputCount {
 		j.due = append(j.due, segment)
 	} else {
 		j.timers.Schedule(segment, j.Now+time.Duration(len(j.watches.Get(segment).inputs))*delayPerInput)
@@ -276,7 +278,8 @@ func (j *Judge) divideByFeeder(segments []grid.SegmentIndex) []int {
 	starts := []int{0}
 	for index := 1; index < len(segments); index++ {
 		isNewFeeder := j.Model.Segments[segments[index]].Feeder != j.Model.Segments[segments[index-1]].Feeder
-		if length := index - starts[len(starts)-1]; length == maxSegmentsPerTask || isNewFeeder && length >= minSegmentsPerTask {
+		if length := index - starts[len(starts)-1]; length == maxSegmentsPerTask ||
+			isNewFeeder && length >= minSegmentsPerTask {
 			starts = append(starts, index)
 		}
 	}

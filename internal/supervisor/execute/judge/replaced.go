@@ -21,7 +21,8 @@ func (j *Judge) RecordReplacement(sw grid.SwitchIndex) {
 	j.RecordUnseenClose(sw)
 	j.NoteChange(sw)
 	for _, segment := range j.readers.Get(sw) {
-		j.watches.GetPointer(segment).hasEmptyRecords = j.watches.Get(segment).hasEmptyRecords || j.Links.Link(sw).Status.Sequence == 0
+		j.watches.GetPointer(segment).hasEmptyRecords = j.watches.Get(segment).hasEmptyRecords ||
+			j.Links.Link(sw).Status.Sequence == 0
 	}
 	if logged := j.Draft.Observation(sw); j.IsInput(sw) && len(logged.Events) > 1 {
 		kept := timeline.Observation{Events: logged.Events, CompleteUntil: getCompleteUntil(j.termView, sw)}

@@ -258,8 +258,8 @@ func (o *Observer) shareOutageStart(e *estimate.Estimate, segment grid.SegmentIn
 	}
 }
 
-// iterateRepresented yields segment, and the members of its manual zone that have no sensor and share its outage. A lateral
-// follows its anchor if that has a sensor. Any other member follows the zone's first segment with one.
+// iterateRepresented yields segment, and the members of its manual zone that have no sensor and share its outage. A
+// lateral follows its anchor if that has a sensor. Any other member follows the zone's first segment with one.
 func (t *termView) iterateRepresented(e *estimate.Estimate, segment grid.SegmentIndex) iter.Seq[grid.SegmentIndex] {
 	return func(yield func(grid.SegmentIndex) bool) {
 		isJoint := func(sw grid.SwitchIndex) bool { return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) }
@@ -269,7 +269,10 @@ func (t *termView) iterateRepresented(e *estimate.Estimate, segment grid.Segment
 				return !t.Draft.Laterals.Contains(far) && isJoint(sw)
 			}, segment).Segments
 		}
-		if slices.ContainsFunc(trunk, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) }) {
+		if slices.ContainsFunc(trunk, func(member grid.SegmentIndex) bool {
+			return member < segment &&
+				e.IsMeasured(member)
+		}) {
 			trunk = trunk[:1]
 		}
 		sharesOutage := func(member grid.SegmentIndex) bool {

@@ -68,7 +68,8 @@ func (o *Observer) findDeadReading(source grid.SourceIndex) (breaker grid.Switch
 	breaker, receivedAt = grid.None, state.Never
 	for _, sw := range o.Model.Segments[o.Model.Sources[source].Segment].Switches {
 		switch link := o.Links.Link(sw); {
-		case !o.IsLogged(sw) && o.FindUnloggedLoss(sw) == nil || link.Status.Live[o.GetSourceSide(sw)] || o.precedesReturn(sw):
+		case !o.IsLogged(sw) && o.FindUnloggedLoss(sw) == nil || link.Status.Live[o.GetSourceSide(sw)] ||
+			o.precedesReturn(sw):
 		case !o.Contacts.IsSilent(sw):
 			return sw, link.ReceivedAt
 		case link.ReceivedAt > receivedAt:

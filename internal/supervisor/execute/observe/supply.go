@@ -200,7 +200,8 @@ func (o *Observer) recordChangedSection(s *sectionSupply) {
 		o.awaitConfirmation(segment)
 	}
 	for _, segment := range s.changed {
-		if o.recordSupply(s, segment); slices.Contains(s.supplied, segment) && isHoldSuspended(o.Draft.Segment(segment)) {
+		if o.recordSupply(s, segment); slices.Contains(s.supplied, segment) &&
+			isHoldSuspended(o.Draft.Segment(segment)) {
 			o.endSuspendedHold(segment)
 		}
 	}

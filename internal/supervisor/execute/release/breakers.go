@@ -12,8 +12,8 @@ import (
 )
 
 // OpenBreakerEarly releases the open of sw, the breaker of a source that has outlasted its delay, before its feeder is
-// planned. It does nothing unless the breaker's own status shows it dead, any unlogged events show only that loss, and the
-// open needs no approval and no wait. Planning handles every other breaker, and every failure.
+// planned. It does nothing unless the breaker's own status shows it dead, any unlogged events show only that loss, and
+// the open needs no approval and no wait. Planning handles every other breaker, and every failure.
 func (r *Releaser) OpenBreakerEarly(sw grid.SwitchIndex) {
 	device, record := &r.Model.Switches[sw], r.Draft.Switch(sw)
 	head := device.Segments[r.GetSourceSide(sw).Opposite()]
@@ -29,8 +29,10 @@ func (r *Releaser) OpenBreakerEarly(sw grid.SwitchIndex) {
 	}, head).Segments
 	slices.Sort(served)
 	opening := r.newPlan(statepb.Purpose_PURPOSE_RESTORATION)
-	opening.Steps, opening.Segments = []*statepb.Step{r.newStep(plan.Step{Switch: sw})}, state.ConvertIndexes[int32](served)
-	opening.Incident, opening.FeederId = r.Draft.GetSourceLoss(r.GetBreakerSource(sw)).Incident, r.Model.Feeders[device.Heads].ID
+	opening.Steps, opening.Segments = []*statepb.Step{r.newStep(plan.Step{Switch: sw})},
+		state.ConvertIndexes[int32](served)
+	opening.Incident, opening.FeederId = r.Draft.GetSourceLoss(r.GetBreakerSource(sw)).Incident,
+		r.Model.Feeders[device.Heads].ID
 	r.putPlan(opening)
 	if r.releaseStep(opening, opening.Steps[0]) == nil { // Otherwise advanceRestoration withdraws the step.
 		r.Counters["breaker_opened_early"]++
@@ -39,7 +41,8 @@ func (r *Releaser) OpenBreakerEarly(sw grid.SwitchIndex) {
 }
 
 // FinishOpenEarly logs the plan whose only step opens sw as applied, if the newest status of sw shows that its command
-// has done so, and reports whether it has. The record of sw stays closed, with that command, until its events are logged.
+// has done so, and reports whether it has. The record of sw stays closed, with that command, until its events are
+// logged.
 func (r *Releaser) FinishOpenEarly(sw grid.SwitchIndex) bool {
 	active, step := r.Draft.FindStep(sw)
 	if step == nil || step.Close || step.State != statepb.StepState_STEP_STATE_RELEASED || len(active.Steps) > 1 ||
@@ -47,7 +50,8 @@ func (r *Releaser) FinishOpenEarly(sw grid.SwitchIndex) bool {
 		return false
 	}
 	pending, status := r.Draft.Switch(sw).Pending, &r.Links.Link(sw).Status
-	if result, _ := observe.GetResult(pending, status); result != fieldlink.ResultDone || status.Closed || pending.Epoch != step.Epoch {
+	if result, _ := observe.GetResult(pending, status); result != fieldlink.ResultDone || status.Closed ||
+		pending.Epoch != step.Epoch {
 		return false
 	}
 	done := active.CloneVT()

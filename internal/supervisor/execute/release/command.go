@@ -37,7 +37,8 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	if err := r.CheckOperable(sw, step.Close, getAuthority(active, step)); err != nil {
 		return err
 	}
-	if !r.IsLogged(sw) && (step.Close || step.UnderLoad || r.FindUnloggedLoss(sw) == nil) || r.Draft.Switch(sw).Inferred != nil {
+	if !r.IsLogged(sw) && (step.Close || step.UnderLoad || r.FindUnloggedLoss(sw) == nil) ||
+		r.Draft.Switch(sw).Inferred != nil {
 		r.Contacts.RequestStatus(sw, 0, true)
 		return errAwaitingStatus
 	}

@@ -35,8 +35,8 @@ func (v *planView) isolateLostSources() {
 	v.retryStuckOpens(zone)
 }
 
-// awaitsBreakerOpen reports that segment heads a feeder whose breaker is closed, and has no command, although its source
-// has outlasted its delay.
+// awaitsBreakerOpen reports that segment heads a feeder whose breaker is closed, and has no command, although its
+// source has outlasted its delay.
 func (r *Restorer) awaitsBreakerOpen(segment grid.SegmentIndex) bool {
 	if !r.Draft.HasLostSource() {
 		return false

@@ -34,11 +34,12 @@ type lossReadings struct {
 	clocks            []*statepb.ClockReading
 }
 
-// readLossClocks returns readings that precede the local time lostAfter by about lossClockMargin. The segments of a feeder
-// that lose supply together share them.
+// readLossClocks returns readings that precede the local time lostAfter by about lossClockMargin. The segments of a
+// feeder that lose supply together share them.
 func (t *Term) readLossClocks(segment grid.SegmentIndex, lostAfter time.Duration) []*statepb.ClockReading {
 	last, feeder := &t.lastLossReadings, t.Model.Segments[segment].Feeder
-	if last.clocks != nil && last.feeder == feeder && last.readAt == t.Now && (lostAfter-last.lostAfter).Abs() < lossClockMargin/8 {
+	if last.clocks != nil && last.feeder == feeder && last.readAt == t.Now &&
+		(lostAfter-last.lostAfter).Abs() < lossClockMargin/8 {
 		return last.clocks
 	}
 	var clocks []*statepb.ClockReading

@@ -43,7 +43,8 @@ func (t *Term) FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex {
 	if !t.HasReclosing() || !t.Draft.IsDead(segment) {
 		return grid.None
 	}
-	return t.findLockout(segment, t.ListPossibleSupplySwitches(segment), t.listReclosingSwitches(t.findDeadTrunk(segment)))
+	return t.findLockout(segment, t.ListPossibleSupplySwitches(segment),
+		t.listReclosingSwitches(t.findDeadTrunk(segment)))
 }
 
 // ListAwaitingLockout returns those of segments for which FindAwaitedLockout finds a switch. It walks each dead trunk
@@ -61,7 +62,8 @@ func (t *Term) ListAwaitingLockout(segments []grid.SegmentIndex) (awaiting []gri
 	laterals := t.Draft.Laterals
 	for _, segment := range segments {
 		anchor := segment
-		for path = path[:0]; laterals.Contains(anchor) && t.Draft.IsDead(anchor) && t.Draft.IsClosed(laterals.GetSupplySwitch(anchor)); {
+		for path = path[:0]; laterals.Contains(anchor) && t.Draft.IsDead(anchor) &&
+			t.Draft.IsClosed(laterals.GetSupplySwitch(anchor)); {
 			path = append(path, laterals.GetSupplySwitch(anchor))
 			anchor = t.Model.Switches[path[len(path)-1]].Across(anchor)
 		}

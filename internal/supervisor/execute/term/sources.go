@@ -22,8 +22,8 @@ func (t *Term) GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex {
 	return grid.None
 }
 
-// FindUnloggedLoss returns the event in which the source of the closed breaker sw lost voltage, if the draft lacks it, and
-// if the newest status adds nothing to the draft but that loss on both sides. Otherwise it returns nil.
+// FindUnloggedLoss returns the event in which the source of the closed breaker sw lost voltage, if the draft lacks it,
+// and if the newest status adds nothing to the draft but that loss on both sides. Otherwise it returns nil.
 func (t *Term) FindUnloggedLoss(sw grid.SwitchIndex) (loss *switchio.Event) {
 	record, link := t.Draft.Switch(sw), t.Links.Link(sw)
 	status, logged := &link.Status, t.Draft.Observation(sw).Events

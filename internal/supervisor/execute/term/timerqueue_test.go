@@ -14,7 +14,8 @@ func TestTimerQueuePopsByDueTimeAndSequence(t *testing.T) {
 	for sequence := range uint64(20_000) {
 		// Phases of growth and of shrinking alternate, and most due times ascend.
 		if pushCount := 7 - 4*int(sequence/2000%2); len(expected) == 0 || random.IntN(10) < pushCount {
-			added := timer[int32]{due: time.Duration(sequence/50) + time.Duration(random.IntN(2)*random.IntN(40)), sequence: sequence}
+			added := timer[int32]{due: time.Duration(sequence/50) + time.Duration(random.IntN(2)*random.IntN(40)),
+				sequence: sequence}
 			index := slices.IndexFunc(expected, func(other timer[int32]) bool { return other.due > added.due })
 			if index < 0 {
 				index = len(expected)
