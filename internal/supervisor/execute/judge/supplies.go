@@ -163,10 +163,11 @@ func (j *Judge) RecordOrderedMove(sw grid.SwitchIndex) {
 
 // NoteUnseenTrip precedes the logging of an open that the record of sw lacks, and that may be a trip. A side that was
 // dead already may have had the supply that ended in it, as when a source returns while batteries are empty.
+// That holds for a restricted side too, since the segments beyond it may have been cleared.
 func (j *Judge) NoteUnseenTrip(sw grid.SwitchIndex) {
 	for _, side := range j.Model.Switches[sw].Segments {
 		if record := j.Draft.Segment(side); record.Dead && j.Model.Segments[side].Source == grid.None &&
-			!j.Draft.Laterals.Contains(side) && record.Restriction.GetOpenedMs() == 0 {
+			!j.Draft.Laterals.Contains(side) {
 			j.spreadSupply(sw, []grid.SegmentIndex{side}, j.ToLocalTime(record.ProvedMs), j.Now, false)
 		}
 	}
