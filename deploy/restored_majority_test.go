@@ -17,3 +17,21 @@ func TestRestoredMajorityServesWhileAReplicaIsDown(t *testing.T) {
 	f.run("fenmark closing resume --reason checked")
 	f.placeTag("after-restore")
 }
+
+func TestWitnessesThatReportAfterTheResumeSecureAWrite(t *testing.T) {
+	f := startField(t)
+	f.runBlock(page, "Back up and restore", 0)
+	f.killReplicas(2)
+	f.placeTag("after-backup")
+	f.killReplicas(0, 1)
+	f.stopGateways()
+
+	f.runBlock(page, "Back up and restore", 1, "LOST")
+	f.installReplicas(0, 1, 2)
+	f.runBlock(page, "Back up and restore", 2)
+	f.run("sleep 11") // A resume covers the reports of the first 10 s.
+	f.killReplicas(2)
+	f.startGateways()
+	f.waitForOutput("fenmark status", "STOPPED")
+	f.placeTag("after-restore")
+}

@@ -6,7 +6,8 @@
 The intended way out was a resume of closing, but a leader that does not serve accepts no token.
 
 **Fix.** A restore or a takeover logs `loss_accepted`, which lasts until the resume. Its leader then replaces the witnesses, as the release does.
+The tester then showed the same with witnesses that first report after the resume. So a loss that follows the backup counts as accepted whenever it shows.
 
 **Cost.** Between a restore and its resume, a running copy of a directory has only the release's protection.
 
-**Test.** `TestRestoredMajorityServesWhileAReplicaIsDown`.
+**Tests.** `TestRestoredMajorityServesWhileAReplicaIsDown` and `TestWitnessesThatReportAfterTheResumeSecureAWrite`.

@@ -40,6 +40,9 @@ func (l *Leader) recordConflict(conflict replication.Conflict) {
 		if !policy.EntriesLost || conflict.FirstIndex < policy.LostFrom {
 			policy.LostFrom = conflict.FirstIndex
 		}
+		if !policy.EntriesLost {
+			policy.LossAccepted = conflict.FollowsBackup
+		}
 		policy.EntriesLost, policy.ConflictVersion = policy.EntriesLost || !isAnnounced, l.Draft().Version
 		policy.LostPositions = append(slices.DeleteFunc(policy.LostPositions, func(lost *statepb.LogPosition) bool { return lost.Term == conflict.Term }),
 			&statepb.LogPosition{Term: conflict.Term, Index: conflict.Index})

@@ -59,7 +59,6 @@ func (h *Handler) SetClosingStopped(stopped bool, reason string) {
 	}
 	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.ClosingStopped, policy.StopReason, policy.EntriesLost = stopped, reason, policy.EntriesLost && stopped
-		policy.LossAccepted = policy.LossAccepted && stopped
 	})
 	h.WakeAllAreas()
 }
