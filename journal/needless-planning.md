@@ -31,7 +31,7 @@ Each row compares a commit with its parent, or with the row above.
 | Bound the walks through ties in doubt | A check beside 500 meshed feeders visits at most 50 buses, not all. Not timed at full size. | A tree that reaches over 16 other sources counts as a loop. |
 | Take work out of the serial part of a decision | Applying decisions: H 5.5 to 2.8 s, G 2.7 to 1.2 s, B 1.2 to 0.65 s | The watchers' walk moved to the workers. |
 | Review a settled area at doubling intervals from the start | Decisions: H 28,813 to 20,825, G 20,580 to 15,391, B 25,681 to 21,622 | See below. |
-| Back off the searches for a transfer that find none | Those searches: H 17.1 to 7.4 s, G 4.6 to 3.5 s | Beside continual changes, a transfer can start up to 80 s later. |
+| Back off the searches for a transfer that find none | Those searches: H 17.1 to 7.4 s, G 4.6 to 3.5 s | Beside continual changes, a transfer could start up to 80 s later. [That broke a time limit](bugs/transfer-waits-for-search-pause.md), so the pause is now shorter, and this gain smaller by an unmeasured amount. |
 | Search for retests on the area's worker | Applying decisions: H 2.0 to 0.49 s, G 1.3 to 0.58 s, B 0.82 to 0.55 s. The traces are identical. | A search that finds a retest is made twice. Under the utility's allowance it stays serial. |
 | Admit an interruption only once its controllers and blocks are ready | Not measured apart. Those checks were 6% of the loop at full size. | An inadmissible transfer polls its controllers before it is cancelled. |
 | Rank a dead lateral by its anchor, and sum the utility's load on workers | Not measured apart. The backlog's heap was 16% of the loop in a lost grid at full size. | |

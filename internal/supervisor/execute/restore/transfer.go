@@ -27,11 +27,14 @@ const (
 	maxTransferPauseDoublings = 6
 )
 
-// A search that finds no transfer uses its whole work limit, and each change near the area asks for another. So the
-// pause after it doubles from term.TransferInterval, up to maxSearchPauseDoublings times. The series ends if none is
-// needed for searchSeriesTimeout after a pause, and when the area gets a new step or lacks no capacity.
+// A search that finds no transfer uses its whole work limit, and each change near the area asks for another. So with
+// more than maxUnpausedSegmentCount dead segments, the pause after it doubles from term.TransferInterval, up to
+// maxSearchPauseDoublings times. That leaves two thirds of a storm's time limit for a transfer that becomes possible.
+// The series ends if none is needed for searchSeriesTimeout after a pause, and when the area gets a new step or lacks
+// no capacity.
 const (
-	maxSearchPauseDoublings = 4
+	maxUnpausedSegmentCount = 8192
+	maxSearchPauseDoublings = 2
 	searchSeriesTimeout     = 30 * time.Second
 )
 
@@ -142,7 +145,10 @@ func (r *Restorer) startTransfer(d *decision) {
 
 // pauseSearches follows a search that has started no transfer for area.
 func (r *Restorer) pauseSearches(area []grid.SegmentIndex) {
-	count := uint8(maxSearchPauseDoublings)
+	var count uint8
+	if r.Draft.CountDeadSegments() > maxUnpausedSegmentCount {
+		count = maxSearchPauseDoublings
+	}
 	for _, segment := range area {
 		if mark := &r.marks[segment]; r.Now > mark.transferSearchAt+searchSeriesTimeout {
 			count = 0
