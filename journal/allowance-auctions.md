@@ -25,7 +25,8 @@ Only the last was built. The others were rejected by reasoning.
   A rival is a dead segment whose priority exceeds the lowest bid. With equal priorities there is none, and no wait.
 - Only load that a plan could restore bids, so nothing is reserved in vain. An award is a permission, and no safety check reads it. It is not logged: a new leader's areas bid again.
 
-Two rules guarantee progress. The first block of an auction always wins, even if the recorded headroom has fallen. An area that cannot use its award by itself gets its whole plan.
+Three rules guarantee progress. The first block of an auction always wins, even if the recorded headroom has fallen. An area that cannot use its award by itself gets its whole plan.
+An area that has bid is planned again within 16 s, since [a winner may leave its award unused](bugs/failed-auction-winner-strands-loser.md).
 
 ## Limits
 

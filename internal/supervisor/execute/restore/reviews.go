@@ -118,7 +118,8 @@ func (r *Restorer) prepareReview(d *decision) {
 	}
 	level := d.getReviewLevel()
 	if level > maxSuppliedReviewLevel && slices.ContainsFunc(d.area, d.bordersSupply) {
-		if d.approvalFrom > 0 || d.transfer != nil && len(d.transfer.Steps) > 0 { // A step may stall.
+		// A step may stall. A bid fits the load that d has read, so no fall of that load follows an unused award.
+		if d.approvalFrom > 0 || d.bid != nil || d.transfer != nil && len(d.transfer.Steps) > 0 {
 			level = maxSuppliedReviewLevel
 		} else {
 			r.chooseWatchedSources(d)
