@@ -234,6 +234,22 @@ func TestChangeDuringThePauseOfASearchPermitsATransfer(t *testing.T) {
 	f.ExpectDead("a3")
 }
 
+func TestTransferStartsSoonAfterManyFailedSearches(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{45 * time.Second, 85 * time.Second, 165 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := leadertest.StartFixture(t, addTransferChain, leadertest.RemoveController("bc"))
+			f.SetFeederMode("m", fenmarkv1.Mode_MODE_DISABLED)
+			f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+			f.AdvanceTime(delay)
+			f.ExpectDead("a3 a4")
+			f.SetFeederMode("m", fenmarkv1.Mode_MODE_AUTOMATIC)
+			f.AdvanceTime(15 * time.Second)
+			f.ExpectDead("a3")
+		})
+	}
+}
+
 func TestOrderPlansNoOutageElsewhere(t *testing.T) {
 	t.Parallel()
 	f := leadertest.StartFixture(t, removeTies)
