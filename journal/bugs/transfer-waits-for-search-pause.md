@@ -8,4 +8,5 @@
 
 **Cost.** More searches than with the long pause, which was not measured apart.
 
-**Test.** The case `transfer-waits-for-search-pause`. No test reaches the longer pause.
+**Test.** `TestTransferStartsSoonAfterManyFailedSearches` changes the mode 45, 85 and 165 s after the fault, and each fails without the fix. A first test, a scenario for the simulator, passed without the fix and was removed.
+No test reaches the longer pause of a large storm.
