@@ -66,7 +66,10 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 	if !blocking.IsStartSectionalizer(device) {
 		return nil
 	}
-	sides := append(r.listSegmentsBeyondManualSwitches(sw), device.Segments[:]...)
+	sides := slices.Clone(device.Segments[:])
+	for _, tie := range r.listUncertainTies(sw) {
+		sides = append(sides, tie.far)
+	}
 	if slices.ContainsFunc(sides, func(side grid.SegmentIndex) bool { return r.FindAwaitedLockout(side) != grid.None }) {
 		return errAwaitingLockout
 	}

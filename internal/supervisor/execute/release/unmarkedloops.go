@@ -14,9 +14,14 @@ import (
 // its shots could drive fault current through a sectionalizer with a start interlock. The same holds for a switch
 // with a controller, until it reports that close: an adapter reports no position while a crew moves the contacts.
 
-// listSegmentsBeyondManualSwitches returns the far side of each open switch around the dead section of sw that a crew
-// may have closed unreported.
-func (r *Releaser) listSegmentsBeyondManualSwitches(sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
+// uncertainTie is an open switch around a dead section that a crew may have closed unreported.
+type uncertainTie struct {
+	sw  grid.SwitchIndex
+	far grid.SegmentIndex
+}
+
+// listUncertainTies returns those of the dead section of sw.
+func (r *Releaser) listUncertainTies(sw grid.SwitchIndex) (ties []uncertainTie) {
 	if !r.HasReclosing() || !r.IsDeadSwitch(sw) {
 		return nil
 	}
@@ -24,11 +29,11 @@ func (r *Releaser) listSegmentsBeyondManualSwitches(sw grid.SwitchIndex) (segmen
 		device, isClosed := &r.Model.Switches[other], r.Draft.IsClosed(other)
 		if !isClosed && !r.Draft.Laterals.ContainsSwitch(device) &&
 			(!device.Remote || r.mayHaveUnreportedClose(other, far)) {
-			segments = append(segments, far)
+			ties = append(ties, uncertainTie{other, far})
 		}
 		return isClosed && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
 	}, r.Model.Switches[sw].Segments[grid.From])
-	return segments
+	return ties
 }
 
 // mayHaveUnreportedClose reports that the record of sw, which is open between a dead segment and far, lacks the last
@@ -47,7 +52,7 @@ func (r *Releaser) mayHaveUnreportedClose(sw grid.SwitchIndex, far grid.SegmentI
 }
 
 // mayLoopHideSequence reports that sw, a dead start sectionalizer, may share an unreported sequence with a segment
-// beyond a manual switch that is recorded as live. It polls the controllers that can exclude that.
+// beyond an uncertain tie that is recorded as live. It polls the controllers that can exclude that.
 func (r *Releaser) mayLoopHideSequence(sw grid.SwitchIndex) (mayHide bool) {
 	device := &r.Model.Switches[sw]
 	if !blocking.IsStartSectionalizer(device) {
@@ -55,12 +60,12 @@ func (r *Releaser) mayLoopHideSequence(sw grid.SwitchIndex) (mayHide bool) {
 	}
 	near := device.Segments[grid.From]
 	hasReclosing := func(other grid.SwitchIndex) bool { return r.Model.Switches[other].HasReclosing() }
-	for _, far := range r.listSegmentsBeyondManualSwitches(sw) {
-		if r.Draft.IsDead(far) || !slices.ContainsFunc(r.ListPossibleSupplySwitches(far), hasReclosing) ||
-			r.GetTimeSinceSupply(near) >= r.Contacts.Settings.MaxSequenceTime {
+	for _, tie := range r.listUncertainTies(sw) {
+		if r.Draft.IsDead(tie.far) || !slices.ContainsFunc(r.ListPossibleSupplySwitches(tie.far), hasReclosing) ||
+			r.GetTimeSinceSupply(near) >= r.boundHiddenSequence(tie, near) {
 			continue
 		}
-		sensors := zone.Find(r.Model, r.Draft.IsClosed, far).Boundary
+		sensors := zone.Find(r.Model, r.Draft.IsClosed, tie.far).Boundary
 		if !slices.ContainsFunc(sensors, func(sensor zone.Terminal) bool { return r.showsLastingSupply(sensor, near) }) {
 			mayHide = true
 			for _, sensor := range sensors {
@@ -69,6 +74,26 @@ func (r *Releaser) mayLoopHideSequence(sw grid.SwitchIndex) (mayHide bool) {
 		}
 	}
 	return mayHide
+}
+
+// boundHiddenSequence returns for how long after the last supply of the segment dead a shot can arrive through tie.
+// An indicator can miss, so a record with no fault current does not shorten that time.
+func (r *Releaser) boundHiddenSequence(tie uncertainTie, dead grid.SegmentIndex) (longest time.Duration) {
+	if !r.Model.Switches[tie.sw].Remote {
+		return r.Contacts.Settings.MaxSequenceTime
+	}
+	inSeries := append([]grid.SwitchIndex{tie.sw}, r.ListPossibleSupplySwitches(tie.far)...)
+	for _, member := range r.FindDeadComponent(dead) {
+		for _, sw := range r.Draft.Laterals.ListOuterSwitches(r.Model, member) {
+			if r.Draft.IsClosed(sw) {
+				inSeries = append(inSeries, sw)
+			}
+		}
+	}
+	for _, sw := range inSeries {
+		longest = max(longest, r.Settings.GetSequenceTime(&r.Model.Switches[sw]))
+	}
+	return longest
 }
 
 // showsLastingSupply reports that sensor has sensed voltage since the last change of dead, and for longer than a shot
