@@ -1,0 +1,16 @@
+# The audit takes an operator's probe for an automatic move
+
+Open, and an error of the audit. A reviewer (a model) found it with `fuzz --seed 77100214 --seeds 1 --ordinary --practices`, which reports `forbidden_move`.
+
+1. A switching order covers the zone of `f2-cb`. That zone holds `f2-s2`, a recloser with no controller.
+2. Two faults trip `f2-s2` and `f2-cb`. Nothing reports the first trip.
+3. An operator requests a probe of `f2-b7`, beyond `f2-s2`. The leader tests the zone from `f2-cb`, and the test fails.
+
+The move is allowed: the plan has the purpose `probe`, automatic probes are off, and an [order](../../docs/orders.md) stops no operator's command.
+
+**Cause.** `isRequestedProbe` in `internal/check/audit/probe.go` joins the requested segment to the testing switch by the true positions. The leader uses the recorded ones.
+With `f2-s2` open, the request matches nothing, so the line test is checked as an automatic move.
+
+**Not fixed.** The match must cross a switch whose trip no report shows. That relaxes a safety check, so it needs an independent review.
+
+**Test.** The case `probe-beyond-tripped-manual-recloser`, which is expected to fail.
