@@ -29,6 +29,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - Near `4c912f05`, 9 of the 8,000 default seeds from 750000001 strand load or restore it late. Two do so in 2 of 10 runs each, against none before the validated verdicts, and are not traced:
   750002783 has a new cabinet after two repairs, and 750002888 has an indicator that is marked bad between three faults.
 - At `2a1dcad7`, with `--ordinary --practices --with crews,undeclared-work,orders`, the seeds 880000056 and 880000162 strand load, and pass at `ec8eac45`. Neither is traced.
+- At `389e8d54`, `closed-mark-locates-neighbours-fault` passes 200 seeds under both conditions. No fix is known for the [widening of a failed test](needless-planning.md) that its seed 7 showed.
 - At `389e8d54`, in seed 79000027 of `--devices dnp3`, the estimate excludes a trip of `f2-s2`. It is not traced.
 - After a crew's lockout in a dead time, a tie still closed in 2 of 4 real runs of 12 feeders. The one traced close came 1.6 s after the lockout, which is within the command lifetime.
 - In `blackout`, 334 to 712 plans show as applied late, against at most 92 at `bf84d1c9`. The cause is not traced.

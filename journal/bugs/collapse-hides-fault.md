@@ -17,7 +17,7 @@ At first nothing polled that switch again, so an early answer left the zone `unp
 **Cost.** A zone below the tripped switch is cleared about one trip allowance later, 0.5 s by default, and needs one more poll.
 
 With these and the fixes of the same sweep, 85 of the first 480 seeds from 54000001 failed, against 84 of the first 482 before. That run preceded the poll above, and most of its failures strand load or restore it late.
-Of 150 default DNP3 seeds from 79000001, 19 failed against 20 before, and the one close onto a fault (79000104) is now a wrong estimate, which is not traced.
+Of 150 default DNP3 seeds from 79000001, 19 failed against 20 before, and the one close onto a fault (79000104) became a wrong estimate, with [another cause](latched-entry-with-missed-exit.md).
 
 **Tests.** The cases `fault-during-collapse-is-cleared` and `collapse-behind-silent-switch`. The first was expected to fail.
 

@@ -45,7 +45,7 @@ func (v latchView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) boo
 	if own := v.listRecentLosses(sw, near); len(own) > 0 && !v.mayHaveFed(sw, near, own) {
 		return false
 	}
-	if v.countPossibleTrips(sw, near, false) > 0 {
+	if v.countPossibleTrips(sw, near, false) > 0 || v.hasReportedTripBeyond(sw, near) {
 		return true
 	}
 	far := v.Model.Switches[sw].Across(near)
@@ -75,13 +75,35 @@ func (v latchView) countPossibleTrips(sw grid.SwitchIndex, start grid.SegmentInd
 		}
 		losses := v.listRecentLosses(other, near)
 		isUnknown := v.mayLackLoss(other, near, losses)
-		hasTripped := slices.ContainsFunc(losses, func(loss evidence.Loss) bool { return loss.HasTripped })
-		if (hasTripped || device.IsProtective() && isUnknown) && !slices.Contains(trippers, other) {
+		if (containsTrip(losses) || device.IsProtective() && isUnknown) && !slices.Contains(trippers, other) {
 			trippers = append(trippers, other)
 		}
 		return !v.isSource(far) && (isUnknown || v.mayHaveFed(other, fed, losses))
 	}, start)
 	return len(trippers)
+}
+
+// hasReportedTripBeyond reports a trip in the outage that extends from start, away from sw. It reads no flag, since the
+// evidence counts such a trip as an exit even if an indicator between them has missed the current.
+func (v latchView) hasReportedTripBeyond(sw grid.SwitchIndex, start grid.SegmentIndex) (isFound bool) {
+	v.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		device := &v.Model.Switches[other]
+		if isFound || other == sw || v.isSource(far) || v.Draft.Laterals.Contains(far) || !v.wasClosed(other) {
+			return false
+		}
+		if !device.Remote {
+			return true
+		}
+		v.addInput(other)
+		losses := v.listRecentLosses(other, device.Across(far))
+		isFound = containsTrip(losses)
+		return len(losses) > 0
+	}, start)
+	return isFound
+}
+
+func containsTrip(losses []evidence.Loss) bool {
+	return slices.ContainsFunc(losses, func(loss evidence.Loss) bool { return loss.HasTripped })
 }
 
 // mayHaveFed reports that one of losses, which sw has reported, may have come with fault current into segment.
