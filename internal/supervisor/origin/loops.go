@@ -47,7 +47,9 @@ func (f *Finder) findCutSections(p *part) map[*member]Origin {
 // no sag. Otherwise it returns NoLoss.
 func (f *Finder) judgeZone(zone []*member) Origin {
 	o := zone[0].outage
-	isCut := containsBorder(zone, func(b *border) bool { return isUnmarkedJoint(b) && b.far == nil })
+	isCut := containsBorder(zone, func(b *border) bool {
+		return isUnmarkedJoint(b) && b.far == nil && !f.mayExtendBeyond(o, b)
+	})
 	isAwaited := func(b *border) bool {
 		return b.Device.Remote && !b.IsSilent && !b.IsFinal && (b.isReported || !f.IsCompleteBeyond(b.Switch, o.moment))
 	}
