@@ -12,7 +12,7 @@ import (
 // its battery ends energizes its feeder at the return. So under such a backlog the replica passes on the breakers'
 // statuses at once, and the leader postpones only their logging, until the turn of their region. Meanwhile it logs each
 // lost source and opens its breakers. No event is logged without its outage, so every other decision sees a late
-// report.
+// report, provided that it checks Term.IsLogged before it dates the draft by the status.
 
 const (
 	// maxEarlyOpensPerStep bounds the opens that one step releases without planning.

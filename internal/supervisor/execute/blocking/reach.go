@@ -92,12 +92,12 @@ func (b *Blocker) listNeedlessBlocks(tag *statepb.Tag, reach tagReach) []grid.Sw
 	return slices.DeleteFunc(needless, func(sw grid.SwitchIndex) bool { return slices.Contains(former, sw) })
 }
 
-// mayBorderUnreportedSequence reports a recloser of segment whose newest status precedes the last change of segment,
+// mayBorderUnreportedSequence reports a recloser of segment whose record may end before the last change of segment,
 // and whose sequence time has not elapsed since the last supply.
 func (b *Blocker) mayBorderUnreportedSequence(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(b.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		device := &b.Model.Switches[sw]
-		return device.HasReclosing() && b.Links.Link(sw).SampledAfter < b.Times[segment].ChangedBefore &&
+		return device.HasReclosing() && !b.IsLoggedUntil(sw, b.Times[segment].ChangedBefore) &&
 			b.GetTimeSinceSupply(segment) < b.Settings.GetSequenceTime(device)
 	})
 }

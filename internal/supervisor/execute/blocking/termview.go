@@ -18,6 +18,7 @@ type termServices interface {
 	HasReclosing() bool
 	IsDeadSwitch(sw grid.SwitchIndex) bool
 	IsLogged(sw grid.SwitchIndex) bool
+	IsLoggedUntil(sw grid.SwitchIndex, until time.Duration) bool
 	ListPossibleSupplySwitches(segment grid.SegmentIndex) []grid.SwitchIndex
 	NewCommand(sw grid.SwitchIndex) *statepb.Command
 	StampLogTime() time.Duration

@@ -154,6 +154,12 @@ func (t *Term) IsLogged(sw grid.SwitchIndex) bool {
 		link.Status.Time >= t.Draft.Observation(sw).CompleteUntil
 }
 
+// IsLoggedUntil reports that the draft holds every event that sw has sensed by the local time until.
+// Link.SampledAfter alone does not prove that, since the leader may postpone the logging of a breaker's status.
+func (t *Term) IsLoggedUntil(sw grid.SwitchIndex, until time.Duration) bool {
+	return t.Links.Link(sw).SampledAfter >= until && t.IsLogged(sw)
+}
+
 // AppendStatusAnchors appends what the newest status of sw proves about its cabinet clock: that it followed
 // a stamp of this term, and that it had reached some time by the local time arrivedBy.
 func (t *Term) AppendStatusAnchors(anchors []estimate.Anchor, sw grid.SwitchIndex, arrivedBy time.Duration) []estimate.Anchor {

@@ -123,12 +123,13 @@ func (t *Term) findLockout(segment grid.SegmentIndex, path, reclosing []grid.Swi
 		return path[nearest]
 	}
 	for _, sw := range path {
-		record := t.Draft.Switch(sw)
+		record, status := t.Draft.Switch(sw), &t.Links.Link(sw).Status
+		hasUnloggedSequence := status.Equipment.Reclose == switchio.RecloseInSequence && !t.IsLogged(sw)
 		// Only a breaker's own report tells that its lost source has returned, or that it had not tripped by then.
 		mayHaveSupply := !t.IsDeadSwitch(sw) || t.Model.Switches[sw].Heads != grid.None &&
-			(t.Contacts.IsSilent(sw) || t.Links.Link(sw).Status.Live != [2]bool{})
+			(t.Contacts.IsSilent(sw) || status.Live != [2]bool{} || hasUnloggedSequence)
 		hasUnreportedTrip := record.Closed && mayHaveSupply && !record.RecloseBlock.GetConfirmed() &&
-			(record.InSequence || t.Links.Link(sw).SampledAfter < changedBefore+t.Settings.SenseTime)
+			(record.InSequence || !t.IsLoggedUntil(sw, changedBefore+t.Settings.SenseTime))
 		if isInDeadTime(sw) || hasUnreportedTrip && t.Model.Switches[sw].HasReclosing() && isRecent(sw) {
 			return sw
 		}
