@@ -8,9 +8,9 @@ Each must be a commit of its own, be as strict as before, and add no exemption t
 
 | commit | finding | outcome |
 | --- | --- | --- |
-| `02f1c861` | Undeclared, and part of a fix. A new case took the name `new-cabinet-widens-failed-test`. It overwrote the passing case of a fixed bug, and marked that name as expected to fail. The old case still passes, with 6 seeds. | Reported to its author |
-| `4c3a3e61` | Part of a speed change. The stub handler of `TestFewFeedersAndEventPagesAreBuiltAtATime` now takes the slot itself, so no test shows that `GetFeeder` takes it. The real handler does. | Reported to its author |
-| `15f4d65c` | The comment on `Thresholds` says that the fuzzer lowers them. Only one test did, so fuzzing hardly reached admission on workers. | Reported to its author |
+| `02f1c861` | Undeclared, and part of a fix. A new case took the name `new-cabinet-widens-failed-test`. It overwrote the passing case of a fixed bug, and marked that name as expected to fail. The old case still passes, with 6 seeds. | `0b1fa360` restores it. Every earlier case is again as at `8cbb2449`. |
+| `4c3a3e61` | Part of a speed change. The stub handler of `TestFewFeedersAndEventPagesAreBuiltAtATime` now takes the slot itself, so no test shows that `GetFeeder` takes it. The real handler does. | `8c48bac4` adds that test. |
+| `15f4d65c` | The comment on `Thresholds` says that the fuzzer lowers them. Only one test did, so fuzzing hardly reached admission on workers. | `58ab3754` adds the feature `small-thresholds`. Only `--with` draws it. |
 | `198f9ee0` | The test of the auditor's bounded evaluations compares only the number of violations, on a trace with no tag, fault or loop. It still passed with the checks of closes disabled after 500 s. | `15a411c3` adds a test that fails then |
 
 ## The auditor
@@ -61,5 +61,12 @@ These were only read, unless a run is named.
 | `6748e16e`, `2b53b763` | no; yes | New cases with markers. The marker `K22` covers no safety failure, so that case still tests its fix. |
 | `e6b57e5b`, `1e7a0eb0`, `e272e45b`, `c04b4cf8`, `8392a184`, `dc681f36`, `ce8b9dce` | with their changes | Tests follow a changed signature or count of fields. |
 | `40e7ddbc`, `4f36ba30`, `0823995c`, `ab5cfbe2` | mostly with their changes | `readbench` gains measurements. |
+| `c402f930` | yes | It changes the reference of the history's tests, after seed 19 of one failed. The reference was wrong: it counted a fault that begins just after a transfer's open, and none that begins just before. The comparison is still exact. |
+| `58ab3754` | yes | Each feature has its own random stream, so the other draws are unchanged. |
+| `6929d15a`, `dc46717a` | yes; no | Stricter: each adds an assertion. |
 
-One of those five seeds is unsafe, and is not traced. In seed 77100214 of `--ordinary --practices`, a plan operates a breaker whose segment a switching order covers.
+## A false alarm of the auditor
+
+One of those five seeds, 77100214 of `--ordinary --practices`, reports a `forbidden_move`: a plan operates a breaker whose segment a switching order covers. It shrinks to an order, two faults and an operator's `probe_segment`.
+The plan is that probe, and an order stops no operator's command. A recloser with no controller has tripped unseen between the breaker and the probed bus.
+`isRequestedProbe` follows the true positions, so it does not match the request, and takes the test for an automatic one. The rule is unchanged: it errs on the strict side.
