@@ -2,7 +2,7 @@
 
 A faster system can pass its checks because a check became weaker. So a model that wrote none of the code reviewed each commit after `8cbb2449` that changes a checker,
 the simulator, a metric, a regression case or an existing test, and the earlier `cac093b7` and `ddf41c38`. It found the undeclared ones from the commits' file lists.
-Each must be a commit of its own, be as strict as before, and add no exemption to a safety check. The last commit covered is `00471268`.
+Each must be a commit of its own, be as strict as before, and add no exemption to a safety check. The last commit covered is `152ad33a`.
 
 ## Rejected
 
@@ -11,6 +11,7 @@ Each must be a commit of its own, be as strict as before, and add no exemption t
 | `02f1c861` | Undeclared, and part of a fix. A new case took the name `new-cabinet-widens-failed-test`. It overwrote the passing case of a fixed bug, and marked that name as expected to fail. The old case still passes, with 6 seeds. | `0b1fa360` restores it. Every earlier case is again as at `8cbb2449`. |
 | `4c3a3e61` | Part of a speed change. The stub handler of `TestFewFeedersAndEventPagesAreBuiltAtATime` now takes the slot itself, so no test shows that `GetFeeder` takes it. The real handler does. | `8c48bac4` adds that test. |
 | `15f4d65c` | The comment on `Thresholds` says that the fuzzer lowers them. Only one test did, so fuzzing hardly reached admission on workers. | `58ab3754` adds the feature `small-thresholds`. Only `--with` draws it. |
+| `d5a1f31b` | Undeclared, and part of a speed change. `TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged` went from 1,000 feeders to 400, from 6 s to 10 s, and from the default threshold of deferral to a lowered one. It also gained an assertion. | Not corrected. Its earlier form still passes at `9178d380`, so the change hid no failure. |
 | `198f9ee0` | The test of the auditor's bounded evaluations compares only the number of violations, on a trace with no tag, fault or loop. It still passed with the checks of closes disabled after 500 s. | `15a411c3` adds a test that fails then |
 
 ## The auditor
@@ -64,9 +65,13 @@ These were only read, unless a run is named.
 | `c402f930` | yes | It changes the reference of the history's tests, after seed 19 of one failed. The reference was wrong: it counted a fault that begins just after a transfer's open, and none that begins just before. The comparison is still exact. |
 | `58ab3754` | yes | Each feature has its own random stream, so the other draws are unchanged. |
 | `6929d15a`, `dc46717a` | yes; no | Stricter: each adds an assertion. |
+| `b01843c0` | yes | It removes a case that was added after `8cbb2449`, and that its author found to pass without its fix. `6b67a6b8` adds a test in its place. |
+| `7518f87f`, `d9b15685`, `152ad33a` | yes | New cases that are expected to fail, with their known issues. They exempt no existing case. |
+| `389e8d54`, `5767193e`, `77eeb103`, `9178d380` | with their changes | A count of fields, wrapped lines, a new story and a new fixture. No assertion is weaker. |
 
 ## A false alarm of the auditor
 
 One of those five seeds, 77100214 of `--ordinary --practices`, reports a `forbidden_move`: a plan operates a breaker whose segment a switching order covers. It shrinks to an order, two faults and an operator's `probe_segment`.
 The plan is that probe, and an order stops no operator's command. A recloser with no controller has tripped unseen between the breaker and the probed bus.
 `isRequestedProbe` follows the true positions, so it does not match the request, and takes the test for an automatic one. The rule is unchanged: it errs on the strict side.
+The case is `probe-beyond-tripped-manual-recloser`.
