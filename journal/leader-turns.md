@@ -93,7 +93,7 @@ The target needs six times that rate, so no one of them is enough.
 
 ## Against the last release
 
-`bf84d1c9` and `7ca8cf7f` ran alternately on an idle machine, three times each, with the commands of [the manual](../docs/performance.md#the-leader) and each commit's own auditor.
+`bf84d1c9` and `7ca8cf7f` ran alternately on an idle machine, three times each, with `fenmark bench blackout --runs 1 --seed 1 --tail 15s`, the large feeders of [the manual](../docs/performance.md#the-leader) and each commit's own auditor.
 The second lacks the last two changes of [lost-grid](lost-grid.md#what-changed).
 
 | | `bf84d1c9` | `7ca8cf7f` |
