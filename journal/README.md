@@ -59,6 +59,12 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [lost-grid](lost-grid.md) | What bounds the leader when every source is lost, when a long turn deposes it, and what still fails at full size. |
 | [idle-outages](idle-outages.md) | Why an unchanged outage is not planned again, and what wakes it. |
 | [where-the-time-goes](where-the-time-goes.md) | The hurricane at 200,000 controllers, by phase and beside its limit. |
+| [full-size-runs](full-size-runs.md) | The hurricane and the lost grid at 200,000 controllers, before and after the work on the leader. |
+| [dividing-the-leader](dividing-the-leader.md) | Admission on workers with read sets, each change's gain, and why a blackout's target is missed. |
+| [needless-planning](needless-planning.md) | Reviews, searches and admissions that found nothing. |
+| [breakers-first](breakers-first.md) | Opening the breakers of a lost grid before its outages are logged. |
+| [replica-size](replica-size.md) | What a replica's memory holds, and what was removed. |
+| [queries-beside-the-loop](queries-beside-the-loop.md) | Proving and answering a query with no turn of the leader. |
 | [first-turn](first-turn.md) | What a new leader of a large utility does before its first close. |
 | [million-controllers](million-controllers.md) | Sharded intake against gathering at a gateway, the cost by size, and a storm at a million controllers. |
 | [gateway](gateway.md) | Two gateways for a substation with no probes, and what bundling datagrams saves. |
@@ -90,6 +96,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | entry | decision |
 | --- | --- |
 | [console-read-models](console-read-models.md) | What the console reads, and how it stays off the event loop. |
+| [consoles-in-a-storm](consoles-in-a-storm.md) | What the consoles' surveys cost, and what bounds them. |
+| [allowance-auctions](allowance-auctions.md) | Priority under an allowance, across all areas. |
 | [reads-at-scale](reads-at-scale.md) | Surveys, rankings, lists and a replica's start with 25,000 open outages. |
 | [history-store](history-store.md) | Keeping timelines and the audit log beyond log compaction. |
 | [input-decoding](input-decoding.md) | A JSON decoder that reports all of a file's problems in one pass. |
@@ -136,6 +144,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [unproved-positions-in-the-audit](unproved-positions-in-the-audit.md) | When a wait beside an open mark or an order is undecidable. |
 | [conflicts-in-the-fault-test](conflicts-in-the-fault-test.md) | Further demands that no supervisor can meet together. |
 | [release-under-the-corrected-checks](release-under-the-corrected-checks.md) | What the corrected checks gained, and what the product did. |
+| [review-of-the-speed-work](review-of-the-speed-work.md) | An independent review of the faster auditor, and of the tests that changed with the leader. |
 | [review-of-corrected-checks](review-of-corrected-checks.md) | An independent review of each change to a checker. |
 
 ## Bugs

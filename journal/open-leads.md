@@ -32,7 +32,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `389e8d54`, `closed-mark-locates-neighbours-fault` passes 200 seeds under both conditions. No fix is known for the [widening of a failed test](needless-planning.md) that its seed 7 showed.
 - At `389e8d54`, in seed 79000027 of `--devices dnp3`, the estimate excludes a trip of `f2-s2`. It is not traced.
 - After a crew's lockout in a dead time, a tie still closed in 2 of 4 real runs of 12 feeders. The one traced close came 1.6 s after the lockout, which is within the command lifetime.
-- In `blackout`, 334 to 712 plans show as applied late, against at most 92 at `bf84d1c9`. The cause is not traced.
 - At `7d5d3ccf`, in seed 41400472 of `--ordinary --practices`, a crew closes a switch while the dead close of a retest travels, and that close completes onto the fault.
 - At `7d5d3ccf`, the [DNP3 storm](dnp3-adapter.md#storms) of seed 13 never plans a clear segment that has a supply at two switches.
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
@@ -45,7 +44,14 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - A failover in a reclosing sequence can strand load.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
-- `grid-return` at 25,000 feeders has 19 elections, opens only 15,700 breakers before the controllers stop, and cannot be audited. A first leader of that fleet can stall for 20 s ([measurements](lost-grid.md#what-stands-in-the-way)).
+- At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
+- At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. None is traced.
+- Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
+- `source-lost-after-new-cabinets` and `close-unanswered-at-cabinet-replacement` each fail within 25 seeds, also at `8cbb2449`.
+- On real processes, a restart of the replicas after a restore's resume keeps late witnesses from stopping closing again. Any unproved election seems to reopen the 10 s in which a resume covers them.
+- Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders, mostly as `unproved`.
+- One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
+- When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
 
 ## From reading the code
 
@@ -54,6 +60,8 @@ None of these was reproduced, and none has a test.
 - Fault location judges a late report by the indicator mark and the equipment of its time. A late false flag can still open a lateral incident, imply a silent switch's trip or explain an outage's origin.
   Those also take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
+- In a group of five, a follower that reaches only the leader refuses short queries, since its check of the view needs a majority directly.
+- An old leader's delayed messages, just after an election by a bare majority, could leave that majority with witnesses that it may not replace, so that it serves nothing.
 - An old disk of an adapter that is restored within one boot can continue an outdated event history.
 - A segment with no path from its own source names a neighbour's allowance, and that neighbour's own load may take the raised room first.
 

@@ -26,9 +26,11 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
 | [aged-closed-mark-proves-open-mark](aged-closed-mark-proves-open-mark.md) | A reading through an aged closed mark proved an open mark |
 | [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
+| [alarm-causes-outdated](alarm-causes-outdated.md) | Alarms gave outdated causes, or none |
 | [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |
 | [aliased-load-flow-confirms-forecast](aliased-load-flow-confirms-forecast.md) | A lightly loaded feeder confirmed the forecast |
 | [allowance-ignores-order](allowance-ignores-order.md) | A close exceeded a load allowance through the switch of an order |
+| [allowance-serves-low-priority-first](allowance-serves-low-priority-first.md) | An allowance serves a low priority first |
 | [applied-late-after-old-disks](applied-late-after-old-disks.md) | A plan shows as applied late after a recovery with old disks |
 | [applied-late-during-breaker-cycles](applied-late-during-breaker-cycles.md) | A plan shows as applied late behind one slow datagram (open) |
 | [attach-ignores-group](attach-ignores-group.md) | `attach` panicked once an added replica led, and joined a live cluster through its voter |
@@ -49,6 +51,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [bad-indicator-clears-fault](bad-indicator-clears-fault.md) | The flag of an indicator that was marked bad cleared a fault |
 | [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | An indicator that was marked bad stranded healthy load |
 | [bad-indicator-on-side-branch](bad-indicator-on-side-branch.md) | A bad indicator made its branch a suspect of every trip on the feeder |
+| [blackout-applied-late](blackout-applied-late.md) | Plans showed as applied late in a blackout |
 | [blocks-outlast-their-close](blocks-outlast-their-close.md) | Automation kept the reclosing of a healthy feeder blocked |
 | [blown-fuse-raises-no-alarm](blown-fuse-raises-no-alarm.md) | A blown fuse raised no alarm if another lay further down the feeder |
 | [blown-fuses-not-listed](blown-fuses-not-listed.md) | Blown fuses were missing from the outages |
@@ -57,6 +60,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
 | [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
+| [busy-leader-sends-no-notice](busy-leader-sends-no-notice.md) | A busy leader sent no notice |
 | [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | A bypass took the record of a removed controller |
 | [cabinet-flags-read-octal](cabinet-flags-read-octal.md) | Two flags of the cabinet programs read a leading zero as octal |
 | [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
@@ -79,13 +83,16 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erased a failed line test |
 | [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
 | [closed-switch-counts-open-after-marked-tie](closed-switch-counts-open-after-marked-tie.md) | A closed switch counts as open after a fault behind a marked tie |
+| [collapse-hides-fault](collapse-hides-fault.md) | A voltage collapse hid a second fault |
 | [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that had compacted lost automatic entries did not rejoin |
 | [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | Compaction of an early closed mark erased a located fault |
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
 | [compaction-revives-void-test](compaction-revives-void-test.md) | Compaction revives an unanswered test that had no supply |
+| [completed-order-leaves-silent-switch-open](completed-order-leaves-silent-switch-open.md) | A silent switch counted as open after an order had closed it |
 | [compressed-write-loses-its-reserve](compressed-write-loses-its-reserve.md) | Viewers' uploads blocked an operator's compressed write |
 | [confirmed-trip-drops-suspect-behind-tie-mark](confirmed-trip-drops-suspect-behind-tie-mark.md) | A confirmed trip drops a suspect behind an early tie mark |
+| [confirming-tie-mark-strands-pickup](confirming-tie-mark-strands-pickup.md) | An open mark of an open tie stranded a pickup |
 | [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
 | [conservative-forecast-strands-last-segment](conservative-forecast-strands-last-segment.md) | A slightly high forecast keeps a repaired feeder's last segment dead at 37% loading |
 | [console-blames-radio-for-missing-line-test](console-blames-radio-for-missing-line-test.md) | A missing line test was blamed on the radio |
@@ -102,6 +109,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [controller-ignores-new-address](controller-ignores-new-address.md) | A controller fell silent when its own IP address changed |
 | [controller-needs-both-gateways-at-boot](controller-needs-both-gateways-at-boot.md) | A controller exited if one of its two gateways had no route at boot |
 | [copied-manifest-locks-out-admin](copied-manifest-locks-out-admin.md) | A restore with a replica's manifest locked the administrator out |
+| [copied-replica-directory](copied-replica-directory.md) | A running copy of a replica's directory lost acknowledged writes |
 | [corrected-forecast-blocks-restoration](corrected-forecast-blocks-restoration.md) | One mistyped forecast disabled restoration, even after its correction |
 | [corrected-mark-settles-order-step](corrected-mark-settles-order-step.md) | A corrected mark left an order's step settled |
 | [correction-invents-incident](correction-invents-incident.md) | A corrected outage got a new incident |
@@ -118,6 +126,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [delayed-reports-shift-outage](delayed-reports-shift-outage.md) | Delayed reports shifted an outage in the report |
 | [delayed-substation-link-never-rerouted](delayed-substation-link-never-rerouted.md) | A leader whose link to one substation was delayed let every command expire |
 | [delayed-write-commits-after-refusal](delayed-write-commits-after-refusal.md) | A refused close ran later |
+| [device-settings-unchecked](device-settings-unchecked.md) | The adapter trusts four settings that it cannot read |
 | [diagram-overprints-and-omits-orders](diagram-overprints-and-omits-orders.md) | The diagram overprinted tags, and showed no order |
 | [dialog-keeps-old-effect](dialog-keeps-old-effect.md) | A dialog confirmed an effect that no longer held |
 | [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
@@ -141,6 +150,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [early-mark-erases-unproved-verdict](early-mark-erases-unproved-verdict.md) | An early closed mark erases an unproved verdict |
 | [early-open-mark-exposes-next-zone-tag](early-open-mark-exposes-next-zone-tag.md) | After an early open mark, automation energized a tag behind the next controller |
 | [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) | Two marks of a fuse left its fault unlisted |
+| [early-open-mark-of-fuse-clears-fault](early-open-mark-of-fuse-clears-fault.md) | A fault behind an early open mark counted as clear |
 | [early-open-mark-overloads-backup](early-open-mark-overloads-backup.md) | A close after an early open mark overloaded a feeder, or could energize a fault |
 | [early-open-mark-shows-live-lateral-dead](early-open-mark-shows-live-lateral-dead.md) | A live lateral was called dead after an early open mark |
 | [early-tie-mark-hides-later-fault](early-tie-mark-hides-later-fault.md) | An early closed mark of a tie hides a later fault |
@@ -148,6 +158,8 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [election-raises-carried-verdict](election-raises-carried-verdict.md) | An election briefly made a segment behind a silent recloser need a line test |
 | [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
 | [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
+| [empty-batteries-hide-cold-load](empty-batteries-hide-cold-load.md) | A feeder has no cold load after a lost source emptied its batteries |
+| [empty-battery-hides-second-outage](empty-battery-hides-second-outage.md) | An empty battery hid an outage's cold load |
 | [empty-disk-never-recovers-on-slow-link](empty-disk-never-recovers-on-slow-link.md) | A replica with an empty disk never recovered over a slow link |
 | [empty-recloser-battery-keeps-feeder-dead](empty-recloser-battery-keeps-feeder-dead.md) | An empty recloser battery kept a feeder dead after its source returned |
 | [empty-witnesses-block-recovery](empty-witnesses-block-recovery.md) | A restarted bare majority waits if five witnesses have lost their disks |
@@ -157,6 +169,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [equipment-change-clears-fault](equipment-change-clears-fault.md) | A change of a switch's equipment cleared a fault |
 | [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
 | [exit-into-lateral-clears-trunk](exit-into-lateral-clears-trunk.md) | Current that ended at a lateral's fuse cleared a faulted trunk |
+| [failed-auction-winner-strands-loser](failed-auction-winner-strands-loser.md) | The loser of an auction stays dead although it fits |
 | [failed-close-keeps-return](failed-close-keeps-return.md) | A transfer whose close failed did not withdraw the return to normal |
 | [failed-controller-disk-is-not-named](failed-controller-disk-is-not-named.md) | A controller's failed disk kept customers out, and nothing named it |
 | [failed-disk-retry-delays-relief](failed-disk-retry-delays-relief.md) | The retries of a tie with a failed disk delay the relief of an overload |
@@ -178,6 +191,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [false-fuse-alarms](false-fuse-alarms.md) | Intact fuses counted as blown |
 | [false-mark-of-candidate-exposes-tag](false-mark-of-candidate-exposes-tag.md) | A false open mark of a candidate recloser let automation energize a tag |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
+| [fault-before-transfer-is-no-incident](fault-before-transfer-is-no-incident.md) | A fault just before a transfer was no incident in a run's report |
 | [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
 | [fault-current-counts-as-load](fault-current-counts-as-load.md) | Fault current was logged as load |
 | [faults-behind-fuses](faults-behind-fuses.md) | Faults behind fuses |
@@ -187,6 +201,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [first-forecast-arrives-late](first-forecast-arrives-late.md) | A run blamed the supervisor for a forecast that it had not received |
 | [first-format-copy-syncs-to-one-replica](first-format-copy-syncs-to-one-replica.md) | After an upgrade, an older copy revived a token through a single replica |
 | [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
+| [first-release-upgrade-forgets-zone-fault](first-release-upgrade-forgets-zone-fault.md) | An upgrade from format 1 forgot a fault in a zone |
 | [first-start-ignores-witnesses](first-start-ignores-witnesses.md) | Two initial disks started a second history |
 | [first-trip-opens-switches-before-reclose](first-trip-opens-switches-before-reclose.md) | A first trip started the isolation |
 | [flag-reset-holds-tripped-feeder](flag-reset-holds-tripped-feeder.md) | The later trips of a sequence counted as opens by hand |
@@ -228,6 +243,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [hand-close-onto-located-fault-during-test](hand-close-onto-located-fault-during-test.md) | A close by hand just before a failed line test stranded a healthy segment |
 | [hand-close-passes-for-pickup](hand-close-passes-for-pickup.md) | A close by hand passed for a pickup, and its loop hid a fault |
 | [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
+| [hand-open-widens-failed-test](hand-open-widens-failed-test.md) | A failed test counted as reaching segments behind an unmarked open |
 | [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
 | [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
 | [heartbeat-removes-supply-path](heartbeat-removes-supply-path.md) | A heartbeat made a clear segment unproved while reports were on their way |
@@ -243,6 +259,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [history-pages-sleep-in-their-slots](history-pages-sleep-in-their-slots.md) | Pages of the history waited for it in their slots |
 | [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) | A partial resupply ended the rest of a hold |
 | [hold-ends-behind-possible-trip](hold-ends-behind-possible-trip.md) | A supply on one side of a blown fuse ended the hold on the other |
+| [hold-ends-without-release](hold-ends-without-release.md) | A report of no fault ended the hold of a pulled fuse |
 | [holds](holds.md) | Which segments a person's open holds when it races a trip or a close, and how the auditor checks that |
 | [http2-buffers-exhaust-memory](http2-buffers-exhaust-memory.md) | HTTP/2 buffers exhausted a replica's memory |
 | [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) | A hung disk stopped a controller altogether |
@@ -308,7 +325,9 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
 | [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
 | [large-sense-time-accepted](large-sense-time-accepted.md) | Settings that cannot work were accepted |
+| [latched-entry-with-missed-exit](latched-entry-with-missed-exit.md) | One latched flag and a missed exit cleared a fault |
 | [late-answers](late-answers.md) | Plans that were shown late or as failed, and versions that fell |
+| [late-exits-unlist-blown-fuse](late-exits-unlist-blown-fuse.md) | A late report of another fault takes a blown fuse off the outages |
 | [late-fuse-report-voids-repair](late-fuse-report-voids-repair.md) | A fuse that was replaced during a radio outage stranded its zone |
 | [late-heartbeat-completes-move](late-heartbeat-completes-move.md) | The heartbeat that completed a move lowered a verdict, and was not logged |
 | [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
@@ -360,8 +379,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a possible loss of entries, healthy segments with no line test stayed dead |
 | [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
 | [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
+| [lost-grid-breakers-stay-closed](lost-grid-breakers-stay-closed.md) | The breakers of a lost grid stayed closed |
 | [lost-next-authority-blocks-rotation](lost-next-authority-blocks-rotation.md) | A safe copy could not finish a rotation of the authority |
 | [lost-open-awaits-events](lost-open-awaits-events.md) | After lost entries, an open switch counted as closed until its events arrived |
+| [lost-open-holds-nothing](lost-open-holds-nothing.md) | An operator's lost open of a dead switch held nothing |
 | [lost-open-reclosed](lost-open-reclosed.md) | After a takeover, automation closed a switch that a lost operator's command had opened |
 | [lost-open-widens-hold](lost-open-widens-hold.md) | A hold crossed a tie that was only in doubt |
 | [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault was isolated late when its only report was lost and repeated to a dead replica |
@@ -369,6 +390,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [lower-nominal-load-lowers-measurement](lower-nominal-load-lowers-measurement.md) | Lowering a dead segment's `kw` lowered its measured load |
 | [manual-open-blocks-upstream-restoration](manual-open-blocks-upstream-restoration.md) | An open manual switch blocked the restoration of the segments upstream of it |
 | [manual-open-strands-fused-lateral](manual-open-strands-fused-lateral.md) | An open by hand left a healthy fused lateral unproved |
+| [manual-switch-above-fault-invents-hold](manual-switch-above-fault-invents-hold.md) | A fault below an untouched manual switch became a hold |
 | [manual-switch-open-not-held](manual-switch-open-not-held.md) | An open of a switch with no controller was backfed |
 | [many-tags-depose-leader](many-tags-depose-leader.md) | With many tags, `fenmark tags place` deposed each leader in turn |
 | [mark-closed-effects-are-false](mark-closed-effects-are-false.md) | A mark that followed its move printed false effects |
@@ -402,6 +424,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [model-diff-crashes-replicas](model-diff-crashes-replicas.md) | `admin model diff` crashed a majority of the replicas |
 | [monitored-recloser-energizes-confirmed-tag](monitored-recloser-energizes-confirmed-tag.md) | A recloser that was monitored only energized a confirmed tag |
 | [moved-controller-loses-local-isolation](moved-controller-loses-local-isolation.md) | A controller that moved to another gateway lost its local isolation |
+| [narrow-collector-unmeasured](narrow-collector-unmeasured.md) | A narrow collector stayed unmeasured |
 | [narrowband-delay-fails-applied-limit](narrowband-delay-fails-applied-limit.md) | The audit applied promise 4's 5 s to a report that the radio still held |
 | [near-step-excuses-measured-load](near-step-excuses-measured-load.md) | A near forecast step excuses cold load on measured load |
 | [neighbouring-gateways-forward-in-loop](neighbouring-gateways-forward-in-loop.md) | Neighbouring gateways forwarded peer datagrams to each other for ever |
@@ -439,10 +462,12 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [only-field-link-returns-on-slow-radio](only-field-link-returns-on-slow-radio.md) | A leader kept polling through its dead link after a working one had returned |
 | [open-before-trip-proves-fuse-open](open-before-trip-proves-fuse-open.md) | An unmarked open just before a trip made an intact fuse count as open |
 | [open-by-hand-counts-as-trip](open-by-hand-counts-as-trip.md) | A person's outage counted as a trip or a lost source, and was backfed |
+| [open-by-hand-just-after-loop-trips](open-by-hand-just-after-loop-trips.md) | The trips of a loop explained an unmarked open |
 | [open-by-hand-with-trips-in-loop](open-by-hand-with-trips-in-loop.md) | The auditor expected held load of a loop to be restored |
 | [open-cuts-fault-before-trip](open-cuts-fault-before-trip.md) | The auditor demanded the isolation of a fault that nothing had sensed |
 | [open-in-brief-outage-is-backfed](open-in-brief-outage-is-backfed.md) | Automation backfed what a person had cut off in a dead time or a loss of the source |
 | [open-in-dead-time-clears-fault](open-in-dead-time-clears-fault.md) | An open by hand in a dead time cleared the fault behind it |
+| [open-in-first-dead-time-under-overload](open-in-first-dead-time-under-overload.md) | An overloaded leader opened a `start` switch in its breaker's first dead time |
 | [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
@@ -460,6 +485,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [order-exposes-live-line-tag](order-exposes-live-line-tag.md) | A reclose energized a live-line tag on a section that an order had moved |
 | [order-hides-blown-fuse](order-hides-blown-fuse.md) | A blown fuse on a section that an order had moved was never listed |
 | [order-hides-fault-behind-its-tie](order-hides-fault-behind-its-tie.md) | After an order, automation closed onto a fault behind that order's tie |
+| [order-list-blocks-event-loop](order-list-blocks-event-loop.md) | A list of orders blocked the event loop, and timed out |
 | [order-misdirects-blocks-of-untested-close](order-misdirects-blocks-of-untested-close.md) | Under an order, a close with no line test blocked only the former supply |
 | [orders-share-a-switch](orders-share-a-switch.md) | Simultaneous orders lost or shared a switch |
 | [original-disk-beside-diverged-replica](original-disk-beside-diverged-replica.md) | Two diverged replicas blocked the election, and the status advised a harmful restore |
@@ -492,6 +518,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [positions-excluded-across-manual-switches](positions-excluded-across-manual-switches.md) | The estimate excluded an open beyond a manual switch |
 | [pre-votes-of-replica-that-receives-nothing](pre-votes-of-replica-that-receives-nothing.md) | A replica that received nothing kept the other two from electing a leader |
 | [printed-command-takes-id-for-flag](printed-command-takes-id-for-flag.md) | A printed command failed for an id that starts with "-" |
+| [probe-beyond-tripped-manual-recloser](probe-beyond-tripped-manual-recloser.md) | The audit takes an operator's probe for an automatic move |
 | [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
 | [probe-energizes-held-segment](probe-energizes-held-segment.md) | A probe energized a held segment |
 | [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
@@ -568,6 +595,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [restore-hides-unheard-controller](restore-hides-unheard-controller.md) | After a restore, a tag was confirmed while an unheard controller held a grant |
 | [restore-invents-tag-placements](restore-invents-tag-placements.md) | After a restore, every tag was listed as placed again |
 | [restore-lowers-epochs](restore-lowers-epochs.md) | A third restore lowered the epochs |
+| [restore-on-majority-never-serves](restore-on-majority-never-serves.md) | A restored majority served nothing while a replica was down |
 | [restore-orphans-controller-grant](restore-orphans-controller-grant.md) | A controller that a restore had forgotten kept its grant |
 | [restore-reuses-controller-address](restore-reuses-controller-address.md) | After a restore, a new switch got another controller's address and key |
 | [restore-revives-revoked-token](restore-revives-revoked-token.md) | A restore from the safe copy revived a token that was revoked before the backup |
@@ -580,6 +608,8 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
+| [restriction-falls-without-observation](restriction-falls-without-observation.md) | A restriction changed with no observation |
+| [resume-without-log-identity-skips-events](resume-without-log-identity-skips-events.md) | A stream that resumed by version alone skipped events |
 | [resupplied-possible-trip-stays-held](resupplied-possible-trip-stays-held.md) | A resupplied possible trip stayed held |
 | [retests](retests.md) | Suspects that no line test could reach, a voltage bound that was too wide, and needless cuts |
 | [retests-cycle-one-switch](retests-cycle-one-switch.md) | Retests close one switch four times |
@@ -631,6 +661,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [silent-name-server](silent-name-server.md) | One silent name server kept healthy replicas from electing a leader |
 | [silent-recloser-after-restart](silent-recloser-after-restart.md) | A later outage voided the proof of a silent recloser's trip |
 | [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
+| [silent-tie-delays-isolation](silent-tie-delays-isolation.md) | A silent tie delayed isolation by the longest sequence in the network |
 | [slow-disk-schedule-delays-result](slow-disk-schedule-delays-result.md) | A command's result came 5 s late after the disks had recovered |
 | [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
 | [slow-open-by-hand-is-not-held](slow-open-by-hand-is-not-held.md) | Automation closed a switch that a crew had cranked open |
@@ -646,6 +677,8 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
+| [start-open-behind-unsupplied-recloser](start-open-behind-unsupplied-recloser.md) | A `start` switch opens in the first dead time of a recloser that has lost its supply |
+| [start-switch-opens-in-unreported-sequence](start-switch-opens-in-unreported-sequence.md) | A `start` switch opened in a first dead time that the leader had not seen |
 | [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended |
 | [storm-outages-held-as-a-persons](storm-outages-held-as-a-persons.md) | A storm's outages were held as a person's |
 | [stream-skips-events-after-old-disk](stream-skips-events-after-old-disk.md) | A resumed stream skipped an acknowledged write |
@@ -700,6 +733,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [transfer-search-never-repeated](transfer-search-never-repeated.md) | A search for a transfer was never made |
 | [transfer-strands-load-behind-fuse](transfer-strands-load-behind-fuse.md) | A transfer dropped the load behind a replaced fuse, and did not restore it |
 | [transfer-strands-load-behind-silent-sectionalizer](transfer-strands-load-behind-silent-sectionalizer.md) | A transfer interrupted load that it could not supply again |
+| [transfer-waits-for-search-pause](transfer-waits-for-search-pause.md) | A transfer that had become possible waited for up to 80 s |
 | [travelling-switch-keeps-stale-position](travelling-switch-keeps-stale-position.md) | A travelling switch was answered as closed |
 | [trip-before-failure-is-seen](trip-before-failure-is-seen.md) | An operator's open stayed `failed`, although its switch had opened before anyone saw that |
 | [trip-beyond-open-tie-hides-blown-fuse](trip-beyond-open-tie-hides-blown-fuse.md) | A trip on another feeder explained a blown fuse's current |
@@ -708,6 +742,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [trip-filed-under-earlier-incident](trip-filed-under-earlier-incident.md) | A trip was filed under an earlier incident |
 | [trip-just-after-new-cabinets-beside-hold](trip-just-after-new-cabinets-beside-hold.md) | Clock drift raises a verdict 32 s after new cabinets |
 | [trip-raises-capacitor-current](trip-raises-capacitor-current.md) | A trip and a falling forecast overload a capacitor's line |
+| [trip-with-no-flag-shows-on-one-side](trip-with-no-flag-shows-on-one-side.md) | A recloser's trip onto a bolted fault left its load side clear |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
 | [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
 | [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop left a healthy segment unproved |
@@ -732,12 +767,14 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
 | [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |
 | [unrelated-radio-return-clears-unproved-fault](unrelated-radio-return-clears-unproved-fault.md) | A tie mark erased a pending verdict behind a silent breaker |
+| [unrelated-trip-explains-open-by-hand](unrelated-trip-explains-open-by-hand.md) | An unrelated trip explained an outage that a person had begun |
 | [unreported-source-loss-adds-cold-load](unreported-source-loss-adds-cold-load.md) | An unrecorded outage added cold load that no close had reserved |
 | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
 | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
 | [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stayed off |
 | [unsecured-plan-shown-applied](unsecured-plan-shown-applied.md) | The console and the history showed a plan as applied, and it was then lost |
 | [unseen-rollback-sweep](unseen-rollback-sweep.md) | What the fuzzer found once it drew unseen rollbacks |
+| [unseen-trip-beside-restricted-segment](unseen-trip-beside-restricted-segment.md) | An unseen trip left a faulted segment clear, beyond a restricted one |
 | [unsensed-pickup-frees-capacity](unsensed-pickup-frees-capacity.md) | The planner offered a backup's capacity twice, for a moment |
 | [untested-close-behind-open-during-test](untested-close-behind-open-during-test.md) | A close with no line test energized a fault that a test had just met |
 | [untraced-seeds](untraced-seeds.md) | Eight wrong estimates that the fuzzer found |
@@ -757,6 +794,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [void-test-removes-another](void-test-removes-another.md) | The removal of a void test removed another |
 | [voltage-collapse-clears-shown-fault](voltage-collapse-clears-shown-fault.md) | A voltage collapse before the trip cleared the faulted zone |
 | [voltage-dip-misaligns-outage-counts](voltage-dip-misaligns-outage-counts.md) | After a dip at some switches, a breaker closed onto a shown fault |
+| [voltage-returns-during-grant-open](voltage-returns-during-grant-open.md) | A false flag at a brief loss of the source opened an adapted switch live |
 | [voter-blocks-key-retire](voter-blocks-key-retire.md) | The voter kept `key retire` refused |
 | [waiting-tags-stall-leader](waiting-tags-stall-leader.md) | Tags on silent feeders stalled every leader after a restart |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
