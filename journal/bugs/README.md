@@ -243,6 +243,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [hand-close-onto-located-fault-during-test](hand-close-onto-located-fault-during-test.md) | A close by hand just before a failed line test stranded a healthy segment |
 | [hand-close-passes-for-pickup](hand-close-passes-for-pickup.md) | A close by hand passed for a pickup, and its loop hid a fault |
 | [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
+| [hand-open-racing-command-is-not-held](hand-open-racing-command-is-not-held.md) | Over DNP3, an open by hand that races an automatic open is not held |
 | [hand-open-widens-failed-test](hand-open-widens-failed-test.md) | A failed test counted as reaching segments behind an unmarked open |
 | [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
 | [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
@@ -367,6 +368,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [live-part-replaces-feeder-measurement](live-part-replaces-feeder-measurement.md) | After a trip, the live part replaces the measurement of the whole feeder |
 | [load-draws](load-draws.md) | What the fuzzer's new load draws found |
 | [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment |
+| [local-breaker-strands-load-after-source-return](local-breaker-strands-load-after-source-return.md) | A breaker in local mode leaves load dead after its source returns |
 | [lockout-by-hand-is-not-held](lockout-by-hand-is-not-held.md) | Automation closed a recloser that a crew had locked out by hand |
 | [logged-anchor-weaker-than-status](logged-anchor-weaker-than-status.md) | A verdict alternates although its anchors are logged |
 | [logged-minority-change-undoes-revocation](logged-minority-change-undoes-revocation.md) | A change that had reached one replica outranked a majority's revocation |
