@@ -11,7 +11,7 @@ Each must be a commit of its own, be as strict as before, and add no exemption t
 | `02f1c861` | Undeclared, and part of a fix. A new case took the name `new-cabinet-widens-failed-test`. It overwrote the passing case of a fixed bug, and marked that name as expected to fail. The old case still passes, with 6 seeds. | `0b1fa360` restores it. Every earlier case is again as at `8cbb2449`. |
 | `4c3a3e61` | Part of a speed change. The stub handler of `TestFewFeedersAndEventPagesAreBuiltAtATime` now takes the slot itself, so no test shows that `GetFeeder` takes it. The real handler does. | `8c48bac4` adds that test. |
 | `15f4d65c` | The comment on `Thresholds` says that the fuzzer lowers them. Only one test did, so fuzzing hardly reached admission on workers. | `58ab3754` adds the feature `small-thresholds`. Only `--with` draws it. |
-| `d5a1f31b` | Undeclared, and part of a speed change. `TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged` went from 1,000 feeders to 400, from 6 s to 10 s, and from the default threshold of deferral to a lowered one. It also gained an assertion. | Not corrected. Its earlier form still passes at `9178d380`, so the change hid no failure. |
+| `d5a1f31b` | Undeclared, and part of a speed change. `TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged` went from 1,000 feeders to 400, from 6 s to 10 s, and from the default threshold of deferral to a lowered one. It also gained an assertion. | Its earlier form still passes at `9178d380`, so the change hid no failure. That workload has since been restored, beside the new one, with no further review. |
 | `198f9ee0` | The test of the auditor's bounded evaluations compares only the number of violations, on a trace with no tag, fault or loop. It still passed with the checks of closes disabled after 500 s. | `15a411c3` adds a test that fails then |
 
 ## The auditor

@@ -35,7 +35,17 @@ func (m *breakerMonitor) ObserveLeader(_ time.Duration, leader *term.Term) {
 }
 
 func TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged(t *testing.T) {
-	const feederCount = 400
+	simulateLostGrid(t, 1000, 6, 0)
+}
+
+func TestPlanOfAnEarlyOpenIsAppliedBeforeTheBacklogIsLogged(t *testing.T) {
+	if monitor := simulateLostGrid(t, 400, 10, 32); !monitor.hasEarlyResult {
+		t.Error("no plan was applied before the logging of its breaker's events, expected some")
+	}
+}
+
+// simulateLostGrid checks the opens that follow the loss of every source. A maxUrgentCount of 0 is the default.
+func simulateLostGrid(t *testing.T, feederCount int, durationS float64, maxUrgentCount int) *breakerMonitor {
 	model, storm := generateStorm(t, feederCount, 1, time.Second)
 	loss := scenario.Event{Type: scenario.SourceLoss, AtS: 1, ForS: 100}
 	for _, source := range model.Sources {
@@ -43,17 +53,14 @@ func TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged(t *testing.T) {
 	}
 	local := model.Switches[model.Feeders[feederCount-1].Breaker].ID
 	storm.Events = []scenario.Event{{Type: scenario.SwitchLocal, Switches: []string{local}, ForS: 100}, loss}
-	storm.DurationS, storm.QueriesPerS, storm.Switching.SourceLossDelayS = 10, 0, new(0.1)
+	storm.DurationS, storm.QueriesPerS, storm.Switching.SourceLossDelayS = durationS, 0, new(0.1)
 	monitor := &breakerMonitor{isReleased: map[grid.SwitchIndex]bool{}}
 	options := Options{Seed: 1, BatchWindow: 50 * time.Millisecond, Monitor: monitor}
-	options.Thresholds.MaxUrgentCount = 32
+	options.Thresholds.MaxUrgentCount = maxUrgentCount
 	result := runSimulation(t, model, storm, options)
 	if monitor.earlyCount < feederCount/10 {
 		t.Errorf("%d of %d opens preceded the logging of their outage, expected a tenth", monitor.earlyCount,
 			feederCount)
-	}
-	if !monitor.hasEarlyResult {
-		t.Error("no plan was applied before the logging of its breaker's events, expected some")
 	}
 	openCount := 0
 	for _, record := range result.Records {
@@ -68,4 +75,5 @@ func TestBreakersOfALostGridOpenBeforeTheBacklogIsLogged(t *testing.T) {
 	if violations := audit.Check(model, storm, result.Records).Violations; len(violations) > 0 {
 		t.Errorf("violations: %v", violations[:min(len(violations), 3)])
 	}
+	return monitor
 }
