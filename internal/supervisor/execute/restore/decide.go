@@ -17,9 +17,11 @@ type decision struct {
 	*planView
 	preparation
 	survey observe.Survey
-	// isLimited means that a rating or the voltage limit leaves a segment dead, and backups are the sources around the area.
-	isLimited bool
-	backups   []grid.SourceIndex
+	// lacksCapacity means that a rating or the voltage limit leaves a segment dead, and isLimited that it does so in
+	// the plan that needs no approval.
+	lacksCapacity, isLimited bool
+	// backups are the sources around the area.
+	backups []grid.SourceIndex
 	// approvalFrom is the index of the first step that was planned with an approval in mind.
 	approvalFrom int
 	// bid holds the pickups that await an auction, or is nil.
@@ -52,10 +54,13 @@ func (r *Restorer) chooseSteps(d *decision) {
 	d.addSteps(result.Steps...)
 	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
+	d.isLimited, d.lacksCapacity = result.Limited, result.Limited
 	if mayNeedApproval {
-		d.addSteps(d.choosePickups(d.planForApproval).Steps...)
+		proposal := d.choosePickups(d.planForApproval)
+		d.addSteps(proposal.Steps...)
+		d.lacksCapacity = d.lacksCapacity || proposal.Limited
 	}
-	if d.isLimited = result.Limited; d.isLimited || len(d.steps) > 0 {
+	if d.lacksCapacity || len(d.steps) > 0 {
 		d.backups = d.findBackupSources()
 	}
 }
@@ -150,6 +155,7 @@ func (v *planView) planForApproval() plan.Result {
 		keptCounts.tieCount > bestCounts.tieCount || keptCounts.untestedCount > bestCounts.untestedCount {
 		return result
 	}
+	kept.Limited = result.Limited
 	return kept
 }
 

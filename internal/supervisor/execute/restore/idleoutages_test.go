@@ -312,3 +312,18 @@ func TestDeferredSearchesDoNotSustainAnOverload(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "whether a4 is dead", f.GetSegment("a4").Dead, false)
 }
+
+func TestFreedCapacityOfAnAdvisoryBackupIsProposedAtOnce(t *testing.T) {
+	t.Parallel()
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.RateBackup(2700),
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }))
+	f.SetFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
+	f.PlayFault("a3")
+	f.AdvanceTime(5 * time.Minute)
+	f.ExpectDead("a3 a4")
+	a4 := f.Model.GetSegmentOfBus("a4")
+	leadertest.ExpectEqual(t, "the plans for a4", len(f.GetTerm().Draft.PlansServing(a4)), 0)
+	f.SendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "b12", Position: fenmarkv1.Position_POSITION_OPEN}, "")
+	f.AdvanceTime(2 * time.Second)
+	leadertest.ExpectEqual(t, "the plans for a4", len(f.GetTerm().Draft.PlansServing(a4)), 1)
+}

@@ -208,7 +208,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.MarkPlanned(segment, notBefore)
 		r.SetLossTime(segment, d.segments[index].lostAfter)
 		delete(r.explanations, segment)
-		r.marks[segment].isLimited = d.isLimited
+		r.marks[segment].isLimited = d.lacksCapacity
 		if d.isSearchDeferred {
 			r.deferredSearches.Schedule(segment, r.Now)
 		} else {
@@ -244,7 +244,7 @@ func (r *Restorer) applyDecision(d *decision) {
 	} else if !d.isLimited || slices.ContainsFunc(d.steps, d.isFirstAttempt) {
 		r.endSearchSeries(d.area)
 	}
-	if d.isLimited || len(d.steps) > 0 {
+	if d.lacksCapacity || len(d.steps) > 0 {
 		r.addCompetitors(d.backups, d.area)
 	}
 	if !d.needsReview {

@@ -125,7 +125,7 @@ func (r *Restorer) prepareReview(d *decision) {
 			r.chooseWatchedSources(d)
 		}
 	}
-	if d.isLimited && d.watchedSources == nil && level > 0 {
+	if d.lacksCapacity && d.watchedSources == nil && level > 0 {
 		for _, source := range d.backups {
 			d.awaitColdLoadEnd(r.Walker.ListSuppliedSegments(r.Draft.IsClosed, r.Model.Sources[source].Segment))
 		}
