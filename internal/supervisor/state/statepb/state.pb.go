@@ -2514,6 +2514,9 @@ type RetestInterruptions struct {
 	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	// The log time at which the open of the latest one was released.
 	ReleasedMs uint64 `protobuf:"varint,3,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
+	// The dead segments of the incident that had no known fault then, on the feeder of its first suspect. Absent in
+	// older data, which then shows no progress of the search.
+	SuspectCount uint32 `protobuf:"varint,4,opt,name=suspect_count,json=suspectCount,proto3" json:"suspectCount,omitempty"`
 }
 
 func (x *RetestInterruptions) Reset() {
@@ -2539,6 +2542,13 @@ func (x *RetestInterruptions) GetCount() uint32 {
 func (x *RetestInterruptions) GetReleasedMs() uint64 {
 	if x != nil {
 		return x.ReleasedMs
+	}
+	return 0
+}
+
+func (x *RetestInterruptions) GetSuspectCount() uint32 {
+	if x != nil {
+		return x.SuspectCount
 	}
 	return 0
 }
@@ -4790,6 +4800,7 @@ func (m *RetestInterruptions) CloneVT() *RetestInterruptions {
 	r.Incident = m.Incident
 	r.Count = m.Count
 	r.ReleasedMs = m.ReleasedMs
+	r.SuspectCount = m.SuspectCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -7489,6 +7500,11 @@ func (m *RetestInterruptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SuspectCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SuspectCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReleasedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReleasedMs))
 		i--
@@ -9826,6 +9842,7 @@ func (m *RetestInterruptions) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SuspectCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -13644,6 +13661,15 @@ func (m *RetestInterruptions) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReleasedMs = 0
 			m.ReleasedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectCount", wireType)
+			}
+			m.SuspectCount = 0
+			m.SuspectCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
