@@ -20,6 +20,10 @@ func (s *State) GetPositions(sw grid.SwitchIndex) position.Set {
 // MayConduct reports that GetPositions includes the closed position.
 func (s *State) MayConduct(sw grid.SwitchIndex) bool { return s.GetPositions(sw)&position.Closed != 0 }
 
+// MayAddLoad reports that the load behind sw counts toward an allowance: sw may conduct, or a crew may close it under
+// an order before any report of its controller.
+func (s *State) MayAddLoad(sw grid.SwitchIndex) bool { return s.MayConduct(sw) || s.IsOrdered(sw) }
+
 // MustConduct reports that GetPositions excludes the open position.
 func (s *State) MustConduct(sw grid.SwitchIndex) bool { return s.GetPositions(sw) == position.Closed }
 

@@ -1,6 +1,10 @@
 package release
 
-import "fenmark.example/fenmark/internal/grid"
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
 
 // GetAllowanceKW implements admit.Allowances.
 func (v admissionView) GetAllowanceKW(source grid.SourceIndex) float64 {
@@ -10,11 +14,11 @@ func (v admissionView) GetAllowanceKW(source grid.SourceIndex) float64 {
 // GetUtilityKW implements admit.Allowances. A segment that is about to be interrupted adds only its cold load.
 func (v admissionView) GetUtilityKW(energized []grid.SegmentIndex) float64 {
 	v.term.RefreshUtilityLoad(0)
-	kw := v.UtilityLoad.KW
+	kw := v.UtilityLoad.KW + v.SumKW(v.term.ListUnreserved(func(sw grid.SwitchIndex) bool {
+		return v.Draft.MayAddLoad(sw) && !slices.Contains(v.assumedOpen, sw)
+	}, energized))
 	for _, segment := range energized {
-		if kw += max(0, v.Model.Segments[segment].KW) * v.LoadScale(segment); !v.Draft.IsDead(segment) {
-			kw -= v.GetKW(segment)
-		}
+		kw += max(0, v.Model.Segments[segment].KW)*v.LoadScale(segment) - v.GetKW(segment)
 	}
 	return kw
 }

@@ -182,7 +182,10 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if !r.Blocker.RequireBlocksForClose(sw, energized) || !areBlocked {
 		return errAwaitingStatus
 	}
-	r.UtilityLoad.KW += r.NewLoadView(r.Now).SumKW(energized)
+	if r.Draft.HasUtilityAllowance() {
+		r.RefreshUtilityLoad(0)
+		r.ReserveUtilityLoad(energized)
+	}
 	command.Energizes, command.SupplySide = state.ConvertIndexes[int32](energized), int32(device.SideOf(energized[0]).Opposite())
 	for _, segment := range energized {
 		if command.Probe {

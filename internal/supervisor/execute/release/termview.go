@@ -40,10 +40,12 @@ type termServices interface {
 	MayLackLineTest(sw grid.SwitchIndex) bool
 	MayTestLine(sw grid.SwitchIndex) bool
 	ListPossibleSupplySwitches(segment grid.SegmentIndex) []grid.SwitchIndex
+	ListUnreserved(isClosed func(grid.SwitchIndex) bool, energized []grid.SegmentIndex) []grid.SegmentIndex
 	NewCommand(sw grid.SwitchIndex) *statepb.Command
 	NewEstimate() *estimate.Estimate
 	NewLoadView(since time.Duration) term.LoadView
 	RefreshUtilityLoad(maxAge time.Duration)
+	ReserveUtilityLoad(energized []grid.SegmentIndex)
 	ResolveLossTime(segment grid.SegmentIndex, lostAfter time.Duration) time.Duration
 	RunTracked(taskCount int, run func(own *term.Term, task int)) []state.ReadSet
 	SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration)

@@ -110,14 +110,28 @@ func TestUntestedCloseBlocksEachSupplyThatAnOrderAllows(t *testing.T) {
 
 func TestAllowanceCountsTheLoadBehindTheSwitchOfAnOrder(t *testing.T) {
 	for source, allowedKW := range map[string]float64{"a": 3500, "": 5500} {
-		f := leadertest.StartFixture(t, leadertest.RemoveController("a34"))
-		f.MoveByHand("a34", scenario.PositionOpen)
-		markOpen(f, "a34")
-		f.OpenSwitch("a23")
-		f.SendWrite(&fenmarkv1.SetAllowanceRequest{Source: source, Kw: &allowedKW}, "")
-		f.OpenOrder("close a34")
-		f.CloseSwitch("a23", "above its allowance")
+		manual := leadertest.StartFixture(t, leadertest.RemoveController("a34"))
+		manual.MoveByHand("a34", scenario.PositionOpen)
+		markOpen(manual, "a34")
+		remote := leadertest.StartFixture(t)
+		remote.OpenSwitch("a34")
+		for _, f := range []*leadertest.Fixture{manual, remote} {
+			f.OpenSwitch("a23")
+			f.SendWrite(&fenmarkv1.SetAllowanceRequest{Source: source, Kw: &allowedKW}, "")
+			f.OpenOrder("close a34")
+			f.CloseSwitch("a23", "above its allowance")
+		}
 	}
+}
+
+func TestOrderOfATieWithAControllerReservesItsLoadOnceInTheUtility(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.OpenSwitch("a34")
+	f.OpenSwitch("a23")
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(5500.0)}, "")
+	f.OpenOrder("close ab")
+	f.CloseSwitch("a23", "above its allowance")
+	f.CloseSwitch("ab", "")
 }
 
 func TestFaultBehindAnEarlyOpenMarkIsASuspect(t *testing.T) {

@@ -12,6 +12,8 @@ type UtilityLoad struct {
 	KW float64
 	// DeadNominalKW is the load of the dead segments at a scale of 1.
 	DeadNominalKW float64
+	// isReserved holds the dead segments that KW counts.
+	isReserved map[grid.SegmentIndex]bool
 	// summedAt and version identify the step that computed KW. Each close that is released since has added to it.
 	summedAt time.Duration
 	version  uint64
@@ -34,8 +36,25 @@ func (t *Term) RefreshUtilityLoad(maxAge time.Duration) {
 		load.KW, load.DeadNominalKW = load.KW+part.liveKW, load.DeadNominalKW+part.deadNominalKW
 		joined = append(joined, part.joined...)
 	}
-	load.KW += view.SumKW(t.ListJoinedDead(t.Draft.MayConduct, joined))
+	load.isReserved = map[grid.SegmentIndex]bool{}
 	t.UtilityLoad = load
+	t.ReserveUtilityLoad(joined)
+}
+
+// ReserveUtilityLoad adds the segments of ListUnreserved to UtilityLoad, which must have been refreshed.
+func (t *Term) ReserveUtilityLoad(energized []grid.SegmentIndex) {
+	view := t.NewLoadView(t.Now)
+	for _, segment := range t.ListUnreserved(t.Draft.MayAddLoad, energized) {
+		t.UtilityLoad.KW += view.GetKW(segment)
+		t.UtilityLoad.isReserved[segment] = true
+	}
+}
+
+// ListUnreserved returns the dead segments of ListJoinedDead that UtilityLoad lacks.
+func (t *Term) ListUnreserved(isClosed func(grid.SwitchIndex) bool, energized []grid.SegmentIndex) []grid.SegmentIndex {
+	return slices.DeleteFunc(t.ListJoinedDead(isClosed, energized), func(segment grid.SegmentIndex) bool {
+		return !t.Draft.IsDead(segment) || t.UtilityLoad.isReserved[segment]
+	})
 }
 
 // loadPartLength is the number of segments that one task sums. It is fixed, so that no sum depends on the workers.
@@ -57,7 +76,7 @@ func (v LoadView) sumPart(start, end int) (part loadPart) {
 		}
 		part.deadNominalKW += max(0, v.Model.Segments[segment].KW)
 		if slices.ContainsFunc(v.Model.GetAdjacency().ListEdges(segment), func(edge grid.Edge) bool {
-			return !v.Draft.IsDead(edge.Far) && v.Draft.MayConduct(edge.Switch)
+			return !v.Draft.IsDead(edge.Far) && v.Draft.MayAddLoad(edge.Switch)
 		}) {
 			part.joined = append(part.joined, segment)
 		}
