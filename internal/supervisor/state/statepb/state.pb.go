@@ -1983,6 +1983,8 @@ type Segment struct {
 	FaultFound bool `protobuf:"varint,180,opt,name=fault_found,json=faultFound,proto3" json:"faultFound,omitempty"`
 	// It lies behind a fuse in a zone whose trunk was reported with no fault found, so it may hold that zone's fault.
 	Unpatrolled bool `protobuf:"varint,181,opt,name=unpatrolled,proto3" json:"unpatrolled,omitempty"`
+	// With CONDITION_REPAIRED: neither the indications nor a crew have placed a fault here. Only the history uses it.
+	RepairedWithoutFault bool `protobuf:"varint,182,opt,name=repaired_without_fault,json=repairedWithoutFault,proto3" json:"repairedWithoutFault,omitempty"`
 	// The latest searches whose retests have interrupted this segment, oldest first.
 	RetestInterruptions []*RetestInterruptions `protobuf:"bytes,380,rep,name=retest_interruptions,json=retestInterruptions,proto3" json:"retestInterruptions,omitempty"`
 	// Only on a source's own segment, whose `dead` is never set: the present or the latest loss of that source.
@@ -2222,6 +2224,13 @@ func (x *Segment) GetUnpatrolled() bool {
 	return false
 }
 
+func (x *Segment) GetRepairedWithoutFault() bool {
+	if x != nil {
+		return x.RepairedWithoutFault
+	}
+	return false
+}
+
 func (x *Segment) GetRetestInterruptions() []*RetestInterruptions {
 	if x != nil {
 		return x.RetestInterruptions
@@ -2277,6 +2286,8 @@ type Interruption struct {
 	Incident      uint64 `protobuf:"varint,1,opt,name=incident,proto3" json:"incident,omitempty"`
 	StartWallMs   int64  `protobuf:"varint,2,opt,name=start_wall_ms,json=startWallMs,proto3" json:"startWallMs,omitempty"`
 	EndWallMs     int64  `protobuf:"varint,3,opt,name=end_wall_ms,json=endWallMs,proto3" json:"endWallMs,omitempty"`
+	// A person has stated end_wall_ms, which precedes the entry that logged the supply.
+	HasStatedEnd bool `protobuf:"varint,4,opt,name=has_stated_end,json=hasStatedEnd,proto3" json:"hasStatedEnd,omitempty"`
 }
 
 func (x *Interruption) Reset() {
@@ -2304,6 +2315,13 @@ func (x *Interruption) GetEndWallMs() int64 {
 		return x.EndWallMs
 	}
 	return 0
+}
+
+func (x *Interruption) GetHasStatedEnd() bool {
+	if x != nil {
+		return x.HasStatedEnd
+	}
+	return false
 }
 
 // Restriction states that a segment may hold a fault. Only a proof ends it: balanced counts, a lasting supply,
@@ -4686,6 +4704,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Probed = m.Probed
 	r.FaultFound = m.FaultFound
 	r.Unpatrolled = m.Unpatrolled
+	r.RepairedWithoutFault = m.RepairedWithoutFault
 	r.SourceLostMs = m.SourceLostMs
 	r.SettledOutage = m.SettledOutage
 	r.ProvedMs = m.ProvedMs
@@ -4718,6 +4737,7 @@ func (m *Interruption) CloneVT() *Interruption {
 	r.Incident = m.Incident
 	r.StartWallMs = m.StartWallMs
 	r.EndWallMs = m.EndWallMs
+	r.HasStatedEnd = m.HasStatedEnd
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -6961,6 +6981,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.RepairedWithoutFault {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RepairedWithoutFault)
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Unpatrolled {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Unpatrolled)
 		i--
@@ -7254,6 +7281,11 @@ func (m *Interruption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasStatedEnd {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasStatedEnd)
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.EndWallMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndWallMs))
@@ -9754,6 +9786,7 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.FaultFound)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Unpatrolled)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.RepairedWithoutFault)
 	for _, e := range m.RetestInterruptions {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -9777,6 +9810,7 @@ func (m *Interruption) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartWallMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndWallMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasStatedEnd)
 	n += len(m.unknownFields)
 	return n
 }
@@ -13148,6 +13182,16 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Unpatrolled = bool(v)
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedWithoutFault", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RepairedWithoutFault = bool(v)
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetestInterruptions", wireType)
@@ -13263,6 +13307,16 @@ func (m *Interruption) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStatedEnd", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasStatedEnd = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
