@@ -88,7 +88,8 @@ var features = []feature{
 	{name: "unseen-rollback", probability: 0.08, changeScenario: (*drawer).drawUnseenRollback},
 	{name: "clocks", probability: 0.25, changeScenario: (*drawer).drawClockSkew},
 	{name: "perturb", probability: 0.6, singleFaultProbability: 0.3, changeScenario: func(d *drawer) { d.options.Perturb = true }},
-	{name: "small-thresholds", changeScenario: (*drawer).drawThresholds}, // Only Search.Required draws it.
+	{name: "manual-breakers", changeNetwork: (*drawer).removeBreakerControllers}, // Only Search.Required draws it.
+	{name: "small-thresholds", changeScenario: (*drawer).drawThresholds},         // Only Search.Required draws it.
 }
 
 // ListFeatures returns the names that Draw can exclude.

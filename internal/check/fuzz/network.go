@@ -59,6 +59,16 @@ func (d *drawer) removeControllers(network *grid.Network) {
 	}
 }
 
+// removeBreakerControllers leaves about half of the breakers that do not reclose with no controller.
+func (d *drawer) removeBreakerControllers(network *grid.Network) {
+	for index := range network.Switches {
+		record := &network.Switches[index]
+		if record.Kind == grid.Breaker.String() && len(record.RecloseS) == 0 && d.DrawBool(0.5) {
+			record.Remote = new(false)
+		}
+	}
+}
+
 // drawSegment returns a segment that a feeder supplies.
 func (d *drawer) drawSegment() grid.SegmentIndex {
 	return seeded.DrawElement(d, seeded.DrawElement(d, d.model.Feeders...).Segments...)
