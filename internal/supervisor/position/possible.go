@@ -109,6 +109,8 @@ func mayHaveOpenedAlone(l *timeline.Timeline, s *timeline.Switch) bool {
 		return true // Nothing senses it.
 	case !s.Device.Remote && isBypassed(l, s):
 		return true // No supply shows that it has not blown.
+	case !s.Device.Remote && s.Device.Heads != grid.None:
+		return mayBreakerHaveTripped(l, s)
 	}
 	return slices.ContainsFunc([]timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}},
 		func(t timeline.Terminal) bool {
@@ -116,6 +118,21 @@ func mayHaveOpenedAlone(l *timeline.Timeline, s *timeline.Switch) bool {
 				return mayHaveBlown(l, t.GetNearSegment())
 			}
 			return !l.IsSource(t.GetNearSegment()) && (lacksOutage(l, t) || lacksZoneOutage(l, t) || mayIsolate(l, t))
+		})
+}
+
+// mayBreakerHaveTripped reports that no lasting supply of its zone shows the breaker s, which has no controller, to be
+// closed. No indicator precedes it, so the absence of flags excludes no trip.
+func mayBreakerHaveTripped(l *timeline.Timeline, s *timeline.Switch) bool {
+	var controllers []timeline.Terminal
+	for _, side := range s.Device.Segments {
+		if !l.IsSource(side) {
+			controllers = listControllers(l, side, isManualJoint)
+		}
+	}
+	return !slices.ContainsFunc(controllers, func(c timeline.Terminal) bool { return !c.IsSilent }) ||
+		slices.ContainsFunc(controllers, func(c timeline.Terminal) bool {
+			return !l.IsSettled(l.GetSegment(c.GetNearSegment()))
 		})
 }
 

@@ -57,10 +57,11 @@ func (v zoneView) wasClosed(sw grid.SwitchIndex) bool {
 	return closedUntil != evidence.Never && closedUntil >= v.since
 }
 
-// isBoundary reports a switch at which a zone ends.
+// isBoundary reports a switch at which a zone ends. A breaker with no controller counts as one whose controller is
+// silent, since its zone would otherwise have no supplier.
 func (v zoneView) isBoundary(sw grid.SwitchIndex) bool {
 	device := &v.Model.Switches[sw]
-	return device.Remote && (!v.joinsSilent || !v.Contacts.IsSilent(sw) || device.Heads != grid.None)
+	return device.Heads != grid.None || device.Remote && (!v.joinsSilent || !v.Contacts.IsSilent(sw))
 }
 
 // isEnclosed reports that no open switch with no controller borders members.
