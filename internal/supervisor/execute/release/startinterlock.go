@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/origin"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
@@ -76,6 +77,49 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 	return r.Blocker.CheckExposure(r.Blocker.FindOpenExposure(sw))
 }
 
+// mayDeadRecloserHideTrip reports that sw, a dead start sectionalizer, is joined to a recloser whose record ends before
+// it could have sensed a trip. That recloser may be in a dead time, with a supply that the log lacks or that returns
+// before the shot. It polls each such recloser. A silent one counts only while no reported trip explains the loss.
+func (r *Releaser) mayDeadRecloserHideTrip(sw grid.SwitchIndex) (mayHide bool) {
+	if !r.HasReclosing() || !blocking.IsStartSectionalizer(&r.Model.Switches[sw]) || !r.IsDeadSwitch(sw) {
+		return false
+	}
+	near := r.Model.Switches[sw].Segments[grid.From]
+	var silentSequenceTime time.Duration
+	r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !r.Draft.IsClosed(other) || !r.Draft.IsDead(far) || r.Draft.Laterals.Contains(far) {
+			return false
+		}
+		switch device := &r.Model.Switches[other]; {
+		case !device.HasReclosing() || r.Draft.Switch(other).RecloseBlock.GetConfirmed() || r.hasReportedLossInFull(other):
+		case r.Contacts.IsSilent(other):
+			silentSequenceTime = max(silentSequenceTime, r.Settings.GetSequenceTime(device))
+		default:
+			mayHide = true
+			r.Contacts.RequestStatus(other, 0, true)
+		}
+		return true
+	}, near)
+	if mayHide || silentSequenceTime == 0 || r.GetTimeSinceSupply(near) >= silentSequenceTime {
+		return mayHide
+	}
+	finder := origin.NewFinder(r.NewEstimate().Timeline, func(grid.SegmentIndex) time.Duration { return 0 })
+	return finder.GetOrigin(near) == origin.Trip && !finder.HasReportedTrip(near)
+}
+
+// hasReportedLossInFull reports that the log holds all that sw, between two dead segments, has sensed with their loss.
+// A status that is sampled after the last change of both serves too, since a segment can be dead only in the log.
+func (r *Releaser) hasReportedLossInFull(sw grid.SwitchIndex) bool {
+	link, events, sides := r.Links.Link(sw), r.Draft.Observation(sw).Events, r.Model.Switches[sw].Segments
+	if !r.IsLogged(sw) || len(events) == 0 {
+		return false
+	}
+	changedBefore := max(r.Times[sides[grid.From]].ChangedBefore, r.Times[sides[grid.To]].ChangedBefore)
+	return link.SampledAfter >= changedBefore+r.Settings.SenseTime ||
+		link.Status.Live == [2]bool{} && link.Status.Time-events[len(events)-1].Time >= r.Settings.SenseTime &&
+			!r.LacksLaterSupply(sw, sides[grid.From]) && !r.LacksLaterSupply(sw, sides[grid.To])
+}
+
 // boundOpenTime returns the open_ms of sw or, if it has none, its closing time.
 func (r *Releaser) boundOpenTime(sw grid.SwitchIndex) time.Duration {
 	device := &r.Model.Switches[sw]
@@ -106,7 +150,7 @@ func (r *Releaser) admitOpen(active *statepb.Plan, sw grid.SwitchIndex, command 
 	if r.isUnderTest(sw) {
 		return errAwaitingClose
 	}
-	if r.mayLoopHideSequence(sw) {
+	if r.mayLoopHideSequence(sw) || r.mayDeadRecloserHideTrip(sw) {
 		return errAwaitingStatus
 	}
 	err := r.CheckOpen(sw)
