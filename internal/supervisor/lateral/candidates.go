@@ -122,7 +122,7 @@ func (x Examiner) isLoopContradicted(t timeline.Terminal, c current) bool {
 		return other.Switch != t.Switch && position.MayBeClosedAt(x.timeline, other.Switch, c.moment)
 	})
 	return hasOtherSupply &&
-		x.hasSensedLoss(Candidate{Switch: t.Index, Segments: []grid.SegmentIndex{t.GetFarSegment()}}, c)
+		x.countSensedLosses(Candidate{Switch: t.Index, Segments: []grid.SegmentIndex{t.GetFarSegment()}}, c) > 0
 }
 
 // listCandidates returns the switches in the zone that conducts bounds which may have cleared c.
@@ -174,11 +174,12 @@ func (x Examiner) mayHaveCleared(t timeline.Terminal, c current) bool {
 }
 
 // markBlownCandidate sets HasBlown for a fuse that is the only candidate, or the only one behind which a controller
-// lost voltage at c.
+// lost voltage at c more often than the entry of c did. A trip above the entry causes a loss behind every candidate.
 func (x Examiner) markBlownCandidate(candidates []Candidate, c current) {
 	var only *Candidate
+	sharedCount := x.countLosses(x.timeline.GetSegment(c.entry.GetNearSegment()), c)
 	for index := range candidates {
-		if len(candidates) == 1 || x.hasSensedLoss(candidates[index], c) {
+		if len(candidates) == 1 || x.countSensedLosses(candidates[index], c) > sharedCount {
 			if only != nil {
 				return
 			}
@@ -190,19 +191,26 @@ func (x Examiner) markBlownCandidate(candidates []Candidate, c current) {
 	}
 }
 
-func (x Examiner) hasSensedLoss(candidate Candidate, c current) bool {
+// countSensedLosses returns the highest result of countLosses among the nearest measured segments behind candidate.
+func (x Examiner) countSensedLosses(candidate Candidate, c current) (lossCount int) {
 	l := x.timeline
 	cutOff, _ := l.Walk(candidate.Segments[0], func(t timeline.Terminal) bool {
 		return t.Index != candidate.Switch && t.IsSilent && l.MayHaveJoined(t.Switch)
 	})
-	return slices.ContainsFunc(cutOff, func(s *timeline.Segment) bool {
-		for phase := range s.IterateOutages {
-			if !l.AreApart(l.DatePhase(s, phase), c.moment, 0) {
-				return true
-			}
+	for _, s := range cutOff {
+		lossCount = max(lossCount, x.countLosses(s, c))
+	}
+	return lossCount
+}
+
+// countLosses returns the number of outages of s that may have begun at c.
+func (x Examiner) countLosses(s *timeline.Segment, c current) (lossCount int) {
+	for phase := range s.IterateOutages {
+		if !x.timeline.AreApart(x.timeline.DatePhase(s, phase), c.moment, 0) {
+			lossCount++
 		}
-		return false
-	})
+	}
+	return lossCount
 }
 
 // hasStayedLiveThrough reports that the records of segment end in a supply that began before c, and outlasted it.
