@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/zone"
 )
 
 // A trip or a lost source may explain an outage that only a person's open prolongs. These holds cover that.
@@ -20,13 +21,44 @@ func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex) {
 	mayBeTrip := !device.Remote && device.IsProtective() // The supply side of a blown fuse is live too.
 	for _, side := range device.Segments {
 		path := o.Walker.FindSupplyPath(conducts, side)
-		if (path != nil || o.Model.Segments[side].Source != grid.None) && (o.MayRegainSupply(side) ||
-			!mayBeTrip && o.hasReportedSupply(side, path) && !o.hasCommandedClose(path, device.Across(side))) {
-			behind := o.FindInterruptedWith(sw, conducts)
-			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](behind)...)
+		hasPath := path != nil || o.Model.Segments[side].Source != grid.None
+		// A close with no mark may supply a side that has no recorded path.
+		hasSupply := hasPath && o.hasReportedSupply(side, path) ||
+			!hasPath && o.IsLogged(sw) && o.Links.Link(sw).Status.Live[device.SideOf(side)]
+		if (!hasPath || !o.MayRegainSupply(side)) &&
+			(mayBeTrip || !hasSupply || o.hasCommandedClose(path, device.Across(side))) {
+			continue
+		}
+		behind := o.Walker.WalkToSource(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool { return conducts(other) },
+			device.Across(side))
+		if !behind.IsSupplied() {
+			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](behind.Segments)...)
 			return
 		}
 	}
+}
+
+// listCutOffByUnmarkedTie precedes an open mark of sw, which is recorded as open with no mark. A crew may have closed
+// it unmarked, and opened it while both sides were dead. It returns each side that may be dead, with the segments that
+// closed switches join to it, if the other side may regain its supply or may have regained it in that outage.
+func (o *Observer) listCutOffByUnmarkedTie(sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
+	isUnreported := func(segment grid.SegmentIndex) bool {
+		return !slices.ContainsFunc(zone.Find(o.Model, o.Draft.IsClosed, segment).Boundary, func(t zone.Terminal) bool {
+			return !o.Contacts.MayBeSilent(t.Switch) && o.IsLogged(t.Switch)
+		})
+	}
+	device := &o.Model.Switches[sw]
+	for _, side := range device.Segments {
+		record, far := o.Draft.Segment(side), device.Across(side)
+		hasSharedOutage := record.Dead && (o.MayRegainSupply(far) || isUnreported(far) ||
+			!o.Draft.IsDead(far) && o.Draft.Segment(far).LastInterruption.GetEndWallMs() >= state.GetOutageStartMS(record))
+		if hasSharedOutage && !o.MayRegainSupply(side) || !record.Dead && isUnreported(side) {
+			segments = append(segments, o.Walker.Walk(func(other grid.SwitchIndex, next grid.SegmentIndex) bool {
+				return o.Draft.IsClosed(other) && (o.Draft.IsDead(next) || isUnreported(next))
+			}, side).Segments...)
+		}
+	}
+	return segments
 }
 
 // hasCommandedClose reports that a command has closed a switch of path in the present outage of segment. A lockout

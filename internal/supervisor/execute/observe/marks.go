@@ -27,6 +27,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.withdrawSensedOpens(sw)
 		o.dateContradictedOutage(sw)
 		o.suspectFusedSegments(sw)
+	} else if !isClosed && !isLateral && !isCandidate && previous.OpenMark == statepb.Switch_OPEN_MARK_UNSPECIFIED &&
+		o.Draft.FindSwitchOrder(sw) == nil {
+		dropped = o.listCutOffByUnmarkedTie(sw)
 	}
 	o.recordCandidateMark(sw, isClosed)
 	sighting := &statepb.Sighting{ByPerson: true, Unexamined: isLateral}
