@@ -1,11 +1,11 @@
-# A feeder has no cold load after a lost source emptied its batteries
+# A feeder had no cold load after a lost source emptied its batteries
 
-Open. Found by `fuzz --seed 66100175 --seeds 1 --ordinary --with batteries`. The shrinker removes none of its nine events.
+Found by `fuzz --seed 66100175 --seeds 1 --ordinary --with batteries`. The three controllers around `f2-b1` stopped before any majority had logged its outage, and started together as new cabinets. Admission then allowed for a cold load of 1.000, against 1.013.
 
-1. The source `t2` is lost from 5.1 to 37.1 s, while replicas are paused, killed or have full disks.
-2. The batteries of the breaker `f2-cb` and of `f2-s1` are empty within 0.5 s. Their controllers start again at 47.1 s.
-3. At 62.8 s, `f2-b1` has a cold load of 1.013, which is that of the whole outage. Admission allows for 1.000.
+**Cause.** A new cabinet with a battery adds the cold load of an unseen outage unless another sensor of its segment is in contact. The first answer through a collector ends the silence of all its controllers, so the two others counted as in contact, with their statuses from before the outage. The later two then counted the first.
 
-**Cause.** Not traced. Probably no majority logged the outage before those controllers stopped, and their new records start after it. No close overloads an element in this case.
+**Fix.** The other sensor must have sent a status since its silence ended (`MayBeSilent`).
 
-**Test.** The case `empty-batteries-hide-cold-load`, which is expected to fail.
+**Cost.** A new cabinet just after an election can add an estimated cold load that no outage caused.
+
+**Test.** The case `empty-batteries-hide-cold-load`. It failed in 1 of 11 runs, and now in none.

@@ -13,7 +13,8 @@ Found by `fuzz`, in the default seed 61172112, and in 42002834 and 90001105 of `
 
 The stricter proof then expired with age in 1 of 31 runs of `mark-during-unanswered-test`, and 4 of 31 of `closed-mark-locates-neighbours-fault`. So it is now logged as soon as it holds, also for the live side beyond such a close.
 
-**Open,** as `new-tester-cabinet-unlocates-fault`: the tester's clock orders a close by hand against its test, and a new cabinet loses that order while the closed switch is silent. The wider set is no longer one zone.
+A fifth cause is the case `new-tester-cabinet-unlocates-fault`: the tester's clock orders a close by hand against its test, and a new cabinet loses that order while the closed switch is silent. The wider set is no longer one zone.
+`keepLocatedFaults` now imposes the verdict that the test had given. The case failed in 8 of 11 runs, and now in none.
 
 **Cost.** A segment beyond a late closed mark needs a line test even if a late report shows that it was cut off before the failed one.
 

@@ -101,8 +101,9 @@ func (o *Observer) recordBatteryOutage(sw grid.SwitchIndex) {
 	if device.BatteryS == 0 || o.Draft.Switch(sw).Cabinet == o.Links.Link(sw).Status.Cabinet {
 		return
 	}
+	// The return of a collector ends the silence of controllers whose last status precedes the outage.
 	isOtherSensor := func(other grid.SwitchIndex) bool {
-		return other != sw && !o.Contacts.IsSilent(other) && o.IsLogged(other)
+		return other != sw && !o.Contacts.MayBeSilent(other) && o.IsLogged(other)
 	}
 	for _, side := range device.Segments {
 		if o.Draft.IsDead(side) || o.Model.Segments[side].Source != grid.None ||

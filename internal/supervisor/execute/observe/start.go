@@ -52,9 +52,10 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	delete(o.eventsRequestedAt, sw)
 	delete(o.seenDeadTimes, sw)
 	var finalSets []*estimate.FailedSet
+	var located []grid.SegmentIndex
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++
-		finalSets = o.listFinalFailedSets(sw)
+		finalSets, located = o.listFinalFailedSets(sw), o.listLocatedByTests(sw)
 		o.recordExtentsBeforeRestart(sw)
 	}
 	start, observation := events[0], estimate.Observation{CompleteUntil: status.Time}
@@ -81,6 +82,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	})
 	o.recordDroppedColdLoads(sw, &start)
 	o.exonerateUnreachedSegments(finalSets)
+	o.keepLocatedFaults(located)
 	hasMoved := start.Closed != o.Draft.IsClosed(sw)
 	if hasMoved {
 		o.recordMove(sw, &start)

@@ -125,3 +125,28 @@ func (o *Observer) exonerateUnreachedSegments(finalSets []*estimate.FailedSet) {
 		}
 	}
 }
+
+// listLocatedByTests returns the segments in which a failed test beside sw has located a fault. It changes nothing.
+func (o *Observer) listLocatedByTests(sw grid.SwitchIndex) (located []grid.SegmentIndex) {
+	e := o.NewEstimate()
+	for _, side := range o.Model.Switches[sw].Segments {
+		for _, set := range e.ListFailedSets(side) {
+			for _, suspect := range set.Suspects {
+				if !o.Draft.Laterals.Contains(suspect) && e.HasFailedAlone(suspect) {
+					located = append(located, suspect)
+				}
+			}
+		}
+	}
+	return located
+}
+
+// keepLocatedFaults follows the replacement of a record, whose loss may widen a failed test beyond one zone. Missing
+// evidence lowers no located fault, so it imposes that verdict on each of located that has lost it.
+func (o *Observer) keepLocatedFaults(located []grid.SegmentIndex) {
+	for _, segment := range located {
+		if e := o.NewEstimate(); e.IsSuspect(segment) && !e.HasFailedAlone(segment) {
+			o.markInZone(segment)
+		}
+	}
+}
