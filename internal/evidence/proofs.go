@@ -18,6 +18,9 @@ import (
 // judgeLoss judges the reference, whose zone has those terminals.
 func (r *reference) judgeLoss(z *Zone) Judgement {
 	reason, trippers := r.findReason(z.Terminals, z.IsEnclosed)
+	if reason == NoReason && r.index > 0 {
+		reason = r.traceExitsToSource(z.Terminals, true)
+	}
 	return Judgement{Reason: reason, Trippers: trippers, AwaitsReport: reason != NoReason && r.awaitsReport}
 }
 
@@ -77,6 +80,35 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 		return Contradiction, nil
 	}
 	return EntryLeftOver, nil
+}
+
+// traceExitsToSource follows the current that left through terminals toward another source. A breaker never fails, so
+// current that passed one into the bus of a lost source, and did not trip it, belongs to a second fault. The fault of
+// the loss's own trip then lies on the way, where that current masks it. isBoundary means that terminals bound the
+// judged zone.
+func (r *reference) traceExitsToSource(terminals []Terminal, isBoundary bool) (reason Reason) {
+	for index := range terminals {
+		t := &terminals[index]
+		if t.SupplyUntil < r.since {
+			continue
+		}
+		awaitsReport := r.awaitsReport
+		own := r.readTerminal(t, wholeZone)
+		r.awaitsReport = awaitsReport
+		mayHaveLeft := own.hasExit || !isBoundary && (own.isUndirected || own.gap == IndicatorMissing)
+		switch {
+		case own.hasTripped:
+		case !isBoundary && own.gap == ReportMissing, mayHaveLeft && t.IsProtective && !own.isFinal && !t.IsSilent:
+			reason, r.awaitsReport = ReportMissing, true
+		case own.hasExit && t.IsAtSource:
+			reason = max(reason, EntriesUncounted)
+		case mayHaveLeft:
+			if far := r.crossSwitch(t, &own); far != nil {
+				reason = max(reason, far.traceExitsToSource(t.ListBeyond(), false))
+			}
+		}
+	}
+	return reason
 }
 
 // isBalancedForAnySupply is for a loss that the positions do not explain: a person has closed some switch.
