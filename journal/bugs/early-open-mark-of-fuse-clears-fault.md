@@ -11,5 +11,5 @@ That seed fails only until the trip's first report. 64 variants of it, written b
 
 **Test.** `TestOutageOfTheTrunkRestrictsWhatLiesBehindAnEarlyOpenMark`. `TestUnmarkedCloseBesideAnUnmarkedOpenHidesNoFault` was an expected failure, and passes.
 
-**Open.** The case `early-open-mark-of-fuse-clears-fault` still fails between the trip and its first report, for about 0.1 s. The lateral is then logged as dead and clear, and its trunk as live. No controller borders the lateral, so no command can reach it meanwhile.
+**Limit.** The case `early-open-mark-of-fuse-clears-fault` still fails between the trip and its first report, for about 0.1 s. The lateral is then logged as dead and clear, and its trunk as live. No controller borders the lateral, so no command can reach it meanwhile.
 The log is the same as with a true mark and no fault. To pass, a lateral would have to be restricted from its mark on, so that every pulled fuse needs a repair report. That was rejected by reading, and not built.
