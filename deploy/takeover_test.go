@@ -108,3 +108,14 @@ func TestTakeoverLogsTheLastWritesThatItKeeps(t *testing.T) {
 	f.run("fenmark admin takeover; fenmark status", "advisory")
 	f.run("fenmark history", "unsecured")
 }
+
+func TestTakeoverFromACopyWithAReplacedManifestAsksEverySurvivor(t *testing.T) {
+	f := startField(t)
+	f.run("cp -r cluster old-cluster")
+	f.addLearners(3, 4)
+	f.run("fenmark admin set-group 0 1 2 3 4")
+	f.waitForOutput("cmp cluster/manifest.json machine-2/manifest.json && echo equal", "equal")
+	f.killReplicas(0, 1, 4)
+	f.run("cp machine-2/manifest.json old-cluster/")
+	f.waitForOutput("fenmark admin takeover --dir old-cluster --dry-run", "would keep replicas [2 3]")
+}

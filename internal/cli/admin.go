@@ -78,6 +78,7 @@ func (s *adminSession) connect(token string) error {
 		return usageError("%w", err)
 	}
 	profile.Token, profile.CheckCertificate, profile.AcceptsExpired = cmp.Or(token, profile.Token), s.CheckCertificate, true
+	profile.Replicas = s.Manifest.ListAPIAddresses() // The profile predates a manifest that was copied into place.
 	api, err := client.New(profile)
 	if err != nil {
 		return usageError("%s: %w", s.ProfilePath(cluster.AdminName), err)

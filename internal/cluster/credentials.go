@@ -137,14 +137,21 @@ func (d *Directory) CheckCertificate(certificate *x509.Certificate) error {
 
 // buildProfile returns a profile with the manifest's addresses and token.
 func (d *Directory) buildProfile(token string) *client.Profile {
-	profile := &client.Profile{Format: client.ProfileFormat, CACertificate: string(d.encodeAuthorities()), Token: token}
-	for _, member := range d.Manifest.Replicas {
+	return &client.Profile{
+		Format: client.ProfileFormat, Replicas: d.Manifest.ListAPIAddresses(),
+		CACertificate: string(d.encodeAuthorities()), Token: token,
+	}
+}
+
+// ListAPIAddresses returns the address of each replica by index, and "" for a removed one.
+func (m *Manifest) ListAPIAddresses() (addresses []string) {
+	for _, member := range m.Replicas {
 		if member.Removed {
 			member.Endpoints.API = ""
 		}
-		profile.Replicas = append(profile.Replicas, member.Endpoints.API)
+		addresses = append(addresses, member.Endpoints.API)
 	}
-	return profile
+	return addresses
 }
 
 // updateProfiles writes the manifest's addresses to the profiles that are still
