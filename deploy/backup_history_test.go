@@ -1,6 +1,9 @@
 package deploy_test
 
-import "testing"
+import (
+	"syscall"
+	"testing"
+)
 
 func TestBackupTakesTheHistoryFromAFollower(t *testing.T) {
 	f := startField(t)
@@ -43,4 +46,29 @@ func TestBackupReplacesNoMoreCompleteOne(t *testing.T) {
 	f.run("fenmark admin restore nightly")
 	f.installReplicas(0, 1, 2)
 	f.waitForOutput("fenmark history --audit", "earlier")
+}
+
+func TestOldDiskAfterARestoreNeitherAddsLostEventsNorLosesKeptOnes(t *testing.T) {
+	f := startField(t)
+	f.killReplicas(0, 1, 2) // The log then skips terms before the restore does.
+	f.startReplica(0)
+	f.startReplica(1)
+	f.run("fenmark status --wait leader --timeout 60s; fenmark mode automatic --reason in-backup")
+	f.startReplica(2)
+	f.run("fenmark status --wait replicas --timeout 60s; fenmark admin backup -o backup")
+	f.run("fenmark mode advisory --reason lost-write; jq '.replicas[:2] = [\"\", \"\"]' $FENMARK_PROFILE >third.json")
+	f.waitForOutput("fenmark history --audit --profile third.json", "lost-write")
+	check(t, f.replicas[2].Process.Signal(syscall.SIGTERM)) // A kill could lose the unsynced event.
+	_ = f.replicas[2].Wait()
+	f.killReplicas(0, 1)
+	f.run("cp -r machine-2 old-disk; fenmark admin restore backup")
+	f.installReplicas(0, 1, 2)
+	f.run("fenmark status --wait replicas --timeout 60s; fenmark closing resume --reason after-restore")
+	f.killReplicas(2)
+	f.run("rm -r machine-2/{data,history}; cp -r old-disk/{data,history} machine-2/")
+	f.startReplica(2)
+	f.waitForOutput("fenmark history --audit --profile third.json", "after-restore")
+	f.killReplicas(0, 1)
+	f.run("fenmark admin takeover; fenmark status --wait leader --timeout 60s")
+	f.run("fenmark history --audit | tee events; ! grep lost-write events", "in-backup", "after-restore")
 }

@@ -26,7 +26,7 @@ type Backup struct {
 	Committed bool `json:"committed,omitempty"`
 	// Manifest identifies the replica's manifest. Earlier releases omit it.
 	Manifest *Lineage `json:"manifest,omitempty"`
-	// Skips are those of the log, in a backup for a takeover.
+	// Skips are those of the log. Earlier releases have them only in a backup for a takeover.
 	Skips []replication.Skip `json:"skips,omitempty"`
 	Data  []byte             `json:"-"`
 }
@@ -52,6 +52,9 @@ func hashNetwork(model *grid.Model) string {
 func EncodeBackup(
 	snapshot replication.Snapshot, replica *Replica, created time.Time, isCommitted bool, skips ...replication.Skip,
 ) []byte {
+	takeover := replica.Manifest().Takeover
+	skips = replication.Resumption{Index: takeover.GetIndex(), Skips: takeover.GetSkips()}.
+		CompleteSkips(skips, snapshot.Index)
 	header, _ := json.Marshal(Backup{ // every field is encodable
 		Format: backupFormat, Created: created.UTC(), Index: snapshot.Index, Term: snapshot.Term, NetworkSHA256: hashNetwork(replica.Model),
 		Manifest: replica.Manifest().getLineage(), Committed: isCommitted, Skips: skips,

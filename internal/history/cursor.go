@@ -70,9 +70,9 @@ func (r *Recorder) listStoredSkips() []replication.Skip {
 	d, _ := r.Store.getDatabase()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if d != nil && d.skips.Load() != nil {
-		stored := *d.skips.Load()
-		if _, isCut := findLastKept(stored, r.progress.Skips); !isCut {
+	if d != nil {
+		stored, isStored := d.listSkips(r.progress.Resumption)
+		if _, isCut := findLastKept(stored, r.progress.Skips); isStored && !isCut {
 			return stored // The applied entries lag the database after a restart.
 		}
 	}
@@ -83,6 +83,9 @@ func (r *Recorder) listStoredSkips() []replication.Skip {
 func (r *Recorder) RewindCursor(cursor *Cursor) error {
 	_, appliedTerm := r.getTerms()
 	skips := r.listStoredSkips()
+	r.mutex.Lock()
+	cursor.skips = r.progress.Resumption.CompleteSkips(cursor.skips, cursor.Version)
+	r.mutex.Unlock()
 	if len(cursor.skips) > 0 {
 		if last := cursor.skips[len(cursor.skips)-1]; appliedTerm < last.NextTerm &&
 			!slices.ContainsFunc(skips, last.IsSameAs) {

@@ -66,9 +66,19 @@ func findLastKept(earlier, current []replication.Skip) (lastKept uint64, isCut b
 	return min(earlier[0].LastIndex, current[0].LastIndex), true
 }
 
-func (d *database) findLastKept(skips []replication.Skip) (lastKept uint64, isCut bool) {
+// listSkips returns the skips of the log from which the events of d come, or false if it has stored none.
+func (d *database) listSkips(resumption replication.Resumption) (skips []replication.Skip, isStored bool) {
+	// The coverage is read first: one that has passed the resumption then goes with skips that followSkips has checked.
+	lastVersion := d.coverage.Load().getLastVersion()
 	if stored := d.skips.Load(); stored != nil {
-		return findLastKept(*stored, skips)
+		return resumption.CompleteSkips(*stored, lastVersion), true
+	}
+	return nil, false
+}
+
+func (d *database) findLastKept(progress replica.Progress) (lastKept uint64, isCut bool) {
+	if stored, isStored := d.listSkips(progress.Resumption); isStored {
+		return findLastKept(stored, progress.Skips)
 	}
 	return 0, false
 }
@@ -77,17 +87,21 @@ func (d *database) findLastKept(skips []replication.Skip) (lastKept uint64, isCu
 func (r *Recorder) getLastTrusted(d *database) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if lastKept, isCut := d.findLastKept(r.progress.Skips); isCut {
+	if lastKept, isCut := d.findLastKept(r.progress); isCut {
 		return lastKept
 	}
 	return math.MaxUint64
 }
 
-// followSkips deletes the events of the entries that a log with skips has lost. A database that has stored no skips adopts them.
-func (d *database) followSkips(skips []replication.Skip) error {
-	lastKept, isCut := d.findLastKept(skips)
-	if d.skips.Load() != nil && !isCut {
-		return nil
+// followSkips deletes the events of the entries that the log of progress has lost. A database that has stored no skips
+// adopts those of progress, and one that lacks those of a restore gains them.
+func (d *database) followSkips(progress replica.Progress) error {
+	skips := progress.Skips
+	lastKept, isCut := d.findLastKept(progress)
+	if complete, isStored := d.listSkips(progress.Resumption); isStored && !isCut {
+		if skips = complete; slices.Equal(complete, *d.skips.Load()) {
+			return nil
+		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

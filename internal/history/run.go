@@ -120,5 +120,5 @@ func (r *Recorder) followSkips(progress replica.Progress) error {
 	if err != nil || progress.AppliedTerm == 0 { // The skips are not known yet.
 		return err
 	}
-	return d.followSkips(progress.Skips)
+	return d.followSkips(progress)
 }

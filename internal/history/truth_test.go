@@ -214,3 +214,28 @@ func TestInterruptionLoggedAfterAModelChangeStaysWhole(t *testing.T) {
 		}
 	}
 }
+
+// An earlier release stored none of the skips of a restore, in the database or in the identity of a stream.
+func TestRestoredHistoryWithoutItsSkipsKeepsEveryEvent(t *testing.T) {
+	const resumedIndex, resumedTerm = 1000, 1 << 40
+	f := createRecorder(t, 0)
+	f.applyEntries(buildStories(1), 0)
+	restore := replication.Skip{LastTerm: 1, LastIndex: f.Store.GetLastVersion(), NextTerm: resumedTerm}
+	f.ObserveSnapshot(f.Model, resumedIndex, f.encodeEntry(&statepb.Entry{WallMs: originMS + 600_000}))
+	f.publishEntry(resumedIndex+1, newWriteEntry("bob", originMS+900_000))
+	check(t, f.saveEvents())
+	cursor, expected := f.OpenOwnCursor(resumedIndex+1), f.listTexts("")
+
+	resumption := replication.Resumption{Index: resumedIndex, Skips: []replication.Skip{restore}}
+	takeover := replication.Skip{LastTerm: resumedTerm, LastIndex: resumedIndex + 1, NextTerm: 2 * resumedTerm}
+	for _, progress := range []replica.Progress{
+		{AppliedTerm: resumedTerm, Skips: resumption.Skips, Resumption: resumption},
+		{AppliedTerm: takeover.NextTerm, Skips: []replication.Skip{restore, takeover}},
+	} {
+		progress.PublishableIndex = resumedIndex + 1
+		f.ObserveProgress(progress)
+		check(t, f.saveEvents())
+		expectTexts(t, f.listTexts(""), expected)
+		expectTexts(t, f.readToEnd(cursor), nil)
+	}
+}

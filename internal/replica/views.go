@@ -32,6 +32,7 @@ type Progress struct {
 	AppliedTerm uint64
 	Skips       []replication.Skip
 	Reuse       state.VersionReuse
+	Resumption  replication.Resumption
 }
 
 // reportProgress runs after each flush of the node.
@@ -42,11 +43,16 @@ func (r *Replica) reportProgress() {
 	}
 	if indexes := [2]uint64{r.status.Applied, publishable}; r.config.Observer != nil && indexes != r.reportedIndexes {
 		r.reportedIndexes = indexes
+		resumption := replication.Resumption{Index: r.config.ResumedIndex, Skips: r.config.ResumedSkips}
 		r.config.Observer.ObserveProgress(Progress{
-			publishable, r.status.AppliedTerm, r.node.ListAppliedSkips(), r.supervisor.Committed.GetVersionReuse(),
+			publishable, r.status.AppliedTerm, resumption.CompleteSkips(r.ListAppliedSkips(), r.status.Applied),
+			r.supervisor.Committed.GetVersionReuse(), resumption,
 		})
 	}
 }
+
+// ListAppliedSkips is replication.Node.ListAppliedSkips.
+func (r *Replica) ListAppliedSkips() []replication.Skip { return r.node.ListAppliedSkips() }
 
 // DescribeCluster returns this replica's view of the group, in constant time.
 func (r *Replica) DescribeCluster(now time.Duration) *fenmarkv1.ClusterView {

@@ -108,6 +108,7 @@ func (s adminService) InstallCertificate(ctx context.Context, request *fenmarkv1
 
 func (s adminService) Backup(ctx context.Context, _ *fenmarkv1.BackupRequest, stream *connect.ServerStream[fenmarkv1.BackupResponse]) error {
 	var snapshot replication.Snapshot
+	var skips []replication.Skip
 	var isFresh bool
 	for isPrepared := false; !isPrepared; {
 		prepareBackup := func(_ time.Duration, core *replica.Replica) { isPrepared = core.PrepareBackup() }
@@ -115,13 +116,17 @@ func (s adminService) Backup(ctx context.Context, _ *fenmarkv1.BackupRequest, st
 			return err
 		}
 	}
-	if err := s.Inspect(ctx, func(now time.Duration, core *replica.Replica) { snapshot, isFresh = core.Backup(now) }); err != nil {
+	if err := s.Inspect(ctx, func(now time.Duration, core *replica.Replica) {
+		snapshot, isFresh = core.Backup(now)
+		skips = core.ListAppliedSkips()
+	}); err != nil {
 		return err
 	}
 	if !isFresh {
 		return convertRefusal(&fenmarkv1.Refusal{Code: fenmarkv1.Refusal_CODE_STALE, Leader: -1, Reason: "the replica cannot prove that its state is current"})
 	}
-	for chunk := range slices.Chunk(cluster.EncodeBackup(snapshot, s.directory, time.Now(), true), backupChunkBytes) {
+	backup := cluster.EncodeBackup(snapshot, s.directory, time.Now(), true, skips...)
+	for chunk := range slices.Chunk(backup, backupChunkBytes) {
 		if err := stream.Send(&fenmarkv1.BackupResponse{Chunk: chunk}); err != nil {
 			return err
 		}
