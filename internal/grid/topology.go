@@ -91,6 +91,18 @@ func (m *Model) findAdjacentSource(s *Switch) SourceIndex {
 	return None
 }
 
+// ListSwitchFeeders returns the feeder of each side of sw. On the side of a source, that is the feeder which sw heads.
+// A feeder whose breaker is normally open has no segment, so only that side shows it.
+func (m *Model) ListSwitchFeeders(sw SwitchIndex) (feeders [2]FeederIndex) {
+	device := &m.Switches[sw]
+	for side, segment := range device.Segments {
+		if feeders[side] = m.Segments[segment].Feeder; feeders[side] == None {
+			feeders[side] = device.Heads
+		}
+	}
+	return feeders
+}
+
 func (b *builder) attachFeeders() {
 	m := b.model
 	for index := range m.Feeders {

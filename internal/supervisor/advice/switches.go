@@ -66,10 +66,13 @@ func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
 		}
 		return &Reason{Cause: CauseHeld, Detail: detail, NextAction: a.AdviseOnHeldSwitch(sw)}
 	}
-	for _, side := range a.model.Switches[sw].Segments {
-		if a.current.FeederMode(a.model.Segments[side].Feeder) == state.Disabled {
-			return a.explainMode(side)
+	for side, feeder := range a.model.ListSwitchFeeders(sw) {
+		if a.current.FeederMode(feeder) != state.Disabled {
+			continue
+		} else if order := a.current.FindSegmentOrder(a.model.Switches[sw].Segments[side]); order != nil {
+			return explainOrder(order)
 		}
+		return a.explainFeederMode(feeder)
 	}
 	return nil
 }
@@ -127,7 +130,11 @@ func (a *Advisor) explainMode(segment grid.SegmentIndex) *Reason {
 	if order := a.current.FindSegmentOrder(segment); order != nil {
 		return explainOrder(order)
 	}
-	mode, feeder := a.current.SegmentMode(segment), a.model.Segments[segment].Feeder
+	return a.explainFeederMode(a.model.Segments[segment].Feeder)
+}
+
+func (a *Advisor) explainFeederMode(feeder grid.FeederIndex) *Reason {
+	mode := a.current.FeederMode(feeder)
 	action, area := &fenmarkv1.NextAction{Kind: fenmarkv1.NextAction_KIND_SET_AUTOMATIC}, "the system"
 	switch {
 	case a.current.SystemMode() == mode:

@@ -22,8 +22,8 @@ func GetGrantVersion(s *state.State, sw grid.SwitchIndex) uint64 {
 	if version == s.GetMaxGrantVersion() {
 		return version
 	}
-	for _, segment := range s.Model.Switches[sw].Segments {
-		if feeder := s.Model.Segments[segment].Feeder; feeder != grid.None {
+	for _, feeder := range s.Model.ListSwitchFeeders(sw) {
+		if feeder != grid.None {
 			version = max(version, s.Feeder(feeder).GrantVersion)
 		}
 	}

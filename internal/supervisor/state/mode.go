@@ -44,8 +44,8 @@ func (s *State) ListFeederModes(feeder grid.FeederIndex) [3]Mode {
 
 // AppendSwitchModes appends each mode other than Automatic that applies to a side of sw, unless modes holds it.
 func (s *State) AppendSwitchModes(modes []Mode, sw grid.SwitchIndex) []Mode {
-	for _, side := range s.Model.Switches[sw].Segments {
-		for _, mode := range s.ListFeederModes(s.Model.Segments[side].Feeder) {
+	for _, feeder := range s.Model.ListSwitchFeeders(sw) {
+		for _, mode := range s.ListFeederModes(feeder) {
 			if mode != Automatic && !slices.Contains(modes, mode) {
 				modes = append(modes, mode)
 			}
@@ -70,7 +70,6 @@ func (s *State) SegmentMode(segment grid.SegmentIndex) Mode {
 
 // SwitchMode returns the more restrictive mode of the feeders at sw.
 func (s *State) SwitchMode(sw grid.SwitchIndex) Mode {
-	sides := s.Model.Switches[sw].Segments
-	from, to := s.Model.Segments[sides[grid.From]].Feeder, s.Model.Segments[sides[grid.To]].Feeder
-	return max(s.FeederMode(from), s.FeederMode(to))
+	feeders := s.Model.ListSwitchFeeders(sw)
+	return max(s.FeederMode(feeders[grid.From]), s.FeederMode(feeders[grid.To]))
 }

@@ -130,6 +130,9 @@ func (r *Reviewer) walkFeeder(feeder grid.FeederIndex, conducts func(grid.Switch
 	}
 	live.Component = r.Walker.WalkRadial(topology.MaxMeshedCount,
 		func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return conducts(sw) }, r.Model.Switches[breaker].Segments[:]...)
+	if len(live.Segments) == 0 { // It joins the buses of two sources.
+		return liveFeeder{feeder: feeder, settledAt: r.Since}
+	}
 	live.Parents[0] = breaker
 	for _, segment := range live.Segments {
 		live.settledAt = max(live.settledAt, r.getChangeTime(segment)+meterSettleTime)

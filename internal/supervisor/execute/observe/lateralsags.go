@@ -48,7 +48,7 @@ const (
 // examineSag opens an incident if the current of breaker has dropped with its sag, or need not have, and no event
 // explains that sag.
 func (o *Observer) examineSag(breaker grid.SwitchIndex) {
-	last, entry := o.lastSags[breaker], o.Model.Feeders[o.Model.Switches[breaker].Heads].Segments[0]
+	last, entry := o.lastSags[breaker], o.Model.Switches[breaker].Segments[o.GetSourceSide(breaker).Opposite()]
 	drop := telemetry.CurrentDrop{
 		Sequence: math.MaxUint64, BeforeA: last.before.CurrentA, AfterA: o.Links.Link(breaker).Status.CurrentA,
 	}

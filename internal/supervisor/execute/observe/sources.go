@@ -104,6 +104,9 @@ func (o *Observer) listOutdatedClocks(source grid.SourceIndex) (clocks []*statep
 func (o *Observer) isBackfed(source grid.SourceIndex) bool {
 	bus := o.Model.Sources[source].Segment
 	return slices.ContainsFunc(o.Model.Segments[bus].Switches, func(breaker grid.SwitchIndex) bool {
+		if other := o.Model.Segments[o.Model.Switches[breaker].Across(bus)].Source; other != grid.None {
+			return o.Draft.IsClosed(breaker) && !o.Draft.IsSourceLost(other)
+		}
 		return o.Draft.IsClosed(breaker) && slices.ContainsFunc(
 			o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[breaker].Across(bus)).Breakers,
 			func(other grid.SwitchIndex) bool { return !o.Draft.IsSourceLost(o.GetBreakerSource(other)) })
