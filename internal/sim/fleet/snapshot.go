@@ -88,10 +88,14 @@ func (s *snapshot) listFaults(model *grid.Model, translator *plant.Translator) m
 }
 
 // restoreSwitch completes a setup whose position and voltages are already set. The switch
-// resumes as a new cabinet if its events were not saved, or it had yet to sense a change.
+// resumes as a new cabinet if its events were not saved, it had yet to sense a change, or it was in a dead time.
+// With its events, a lockout that leaves a shot unused would read as one by hand.
 func (s *snapshot) restoreSwitch(id string, setup *plant.SwitchSetup) {
 	reading := &setup.Reading
-	if saved, ok := s.Cabinets[id]; ok && saved.Reading.Event.Closed == reading.Event.Closed && saved.Reading.Event.Live == reading.Event.Live {
+	saved, isSaved := s.Cabinets[id]
+	wasInDeadTime := saved.Reading.Reclose == switchio.RecloseInSequence && !saved.Reading.Event.Closed
+	if isSaved && !wasInDeadTime && saved.Reading.Event.Closed == reading.Event.Closed &&
+		saved.Reading.Event.Live == reading.Event.Live {
 		saved.Reading.Reclose = reading.Reclose // A sequence does not outlive the fleet.
 		setup.Reading, setup.Events, setup.IsResumed = saved.Reading, saved.Events, true
 		return

@@ -1,13 +1,11 @@
 package launch_test
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
-
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 const longDeadTimeNetwork = `{"format": "fenmark-network/1",
@@ -33,10 +31,15 @@ func TestUpResumesADeadTimeWithNoHold(t *testing.T) {
 	_ = first.Process.Signal(os.Interrupt)
 	first.waitForExit(t, 0)
 	console = connectConsole(t, startProgram(t, arguments...))
-	knownbug.ExpectFailure(t, "up-resume-holds-reclosing-feeder", func() error {
-		if waitForState(`"held": *true`) {
-			return errors.New("cb1 is held, although no person has opened it")
-		}
-		return nil
-	})
+	// The leader names the fault only once it has judged the end of the sequence.
+	if !waitUntil(func() bool {
+		_, answer := console.postJSON(t, "/fenmark.v1.SupervisorService/ListOutages", `{}`)
+		return strings.Contains(answer, `"faulted"`)
+	}) || !waitForState("RECLOSING_LOCKED_OUT") {
+		t.Fatal("a1 is not listed as faulted behind a lockout of cb1")
+	}
+	_, answer := console.postJSON(t, "/fenmark.v1.SupervisorService/GetSwitchStates", `{"switches": ["cb1"]}`)
+	if regexp.MustCompile(`"held": *true`).MatchString(answer) {
+		t.Errorf("cb1 is held, although no person has opened it: %s", answer)
+	}
 }
