@@ -1267,6 +1267,8 @@ type Sighting struct {
 	LastOpenMs uint64 `protobuf:"varint,71,opt,name=last_open_ms,json=lastOpenMs,proto3" json:"lastOpenMs,omitempty"`
 	// For a mark on an ordinary lateral: the controllers of its zone have yet to show whether fault current preceded it.
 	Unexamined bool `protobuf:"varint,72,opt,name=unexamined,proto3" json:"unexamined,omitempty"`
+	// For a closed mark: the log time at which the completion of a switching order attested it, or 0.
+	AttestedMs uint64 `protobuf:"varint,73,opt,name=attested_ms,json=attestedMs,proto3" json:"attestedMs,omitempty"`
 }
 
 func (x *Sighting) Reset() {
@@ -1315,6 +1317,13 @@ func (x *Sighting) GetUnexamined() bool {
 		return x.Unexamined
 	}
 	return false
+}
+
+func (x *Sighting) GetAttestedMs() uint64 {
+	if x != nil {
+		return x.AttestedMs
+	}
+	return 0
 }
 
 // Observation extends, or replaces, the record of one switch's events.
@@ -4469,6 +4478,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.ByCommand = m.ByCommand
 	r.LastOpenMs = m.LastOpenMs
 	r.Unexamined = m.Unexamined
+	r.AttestedMs = m.AttestedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -6236,6 +6246,13 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.AttestedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AttestedMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Unexamined {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Unexamined)
@@ -9558,6 +9575,7 @@ func (m *Sighting) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ByCommand)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LastOpenMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Unexamined)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.AttestedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -11735,6 +11753,15 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Unexamined = bool(v)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestedMs", wireType)
+			}
+			m.AttestedMs = 0
+			m.AttestedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
