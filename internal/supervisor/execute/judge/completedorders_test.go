@@ -7,7 +7,6 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/runfile/scenario"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // checkPickupAfterOrders transfers a3, which has no sensor, to feeder b and back under two switching orders.
@@ -39,7 +38,7 @@ func TestZoneIsRestoredAfterOrdersWhoseMovesWereMarked(t *testing.T) {
 }
 
 func TestZoneIsRestoredAfterOrdersThatWereOnlyCompleted(t *testing.T) {
-	knownbug.ExpectFailure(t, "completed-order-leaves-section-unproved", func() error {
-		return checkPickupAfterOrders(t, false)
-	})
+	if err := checkPickupAfterOrders(t, false); err != nil {
+		t.Error(err)
+	}
 }

@@ -239,7 +239,8 @@ func (x *examination) applySupplies() {
 		x.next.UntestedSupplyCount = 0
 	}
 	// A supply of every sensor that unmoved joints connect to the segment is its own, unless an open awaits its mark.
-	provedAt, sensors := x.Now, x.listJoinedSensors()
+	provedAt := x.Now
+	sensors, attestedMS := x.listJoinedSensors()
 	for _, sensor := range sensors {
 		latest := state.Never
 		for _, s := range x.listSides(sensor) {
@@ -251,9 +252,10 @@ func (x *examination) applySupplies() {
 		}
 		provedAt = min(provedAt, latest)
 	}
-	if len(sensors) > 0 && provedAt != state.Never {
+	provedMS := x.convertProofTime(provedAt - x.Settings.GetMaxTripTime())
+	if len(sensors) > 0 && provedAt != state.Never && provedMS >= attestedMS {
 		isLocated := x.next.Restriction.Counted >= inZone
-		x.applyProof(state.LastingSupply, sensors[0], x.convertProofTime(provedAt-x.Settings.GetMaxTripTime()))
+		x.applyProof(state.LastingSupply, sensors[0], provedMS)
 		if isLocated && !x.isOpen() && len(x.sides) > 0 {
 			x.next.AssumedSupplyMs = x.nowMS
 		}
@@ -323,16 +325,25 @@ func (x *examination) isUnsensed() bool {
 	return !slices.ContainsFunc(x.sides, func(s side) bool { return !x.Contacts.IsSilent(s.sw) })
 }
 
-// listJoinedSensors returns the nearest other segments with a record that unmoved joints connect to the segment.
-func (x *examination) listJoinedSensors() (sensors []grid.SegmentIndex) {
+// listJoinedSensors returns the nearest other segments with a record that unmoved joints connect to the segment. Unless
+// a fault is located there, so does a close that an order has attested, from the log time attestedMS on.
+func (x *examination) listJoinedSensors() (sensors []grid.SegmentIndex, attestedMS uint64) {
+	isLocated := max(x.next.Restriction.Counted, x.next.Restriction.Imposed) >= inZone
 	x.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		if !x.Draft.IsUnmovedJoint(sw) || x.isSource(far) || len(x.listSides(far)) == 0 {
-			return x.Draft.IsUnmovedJoint(sw)
+		if !x.Draft.IsUnmovedJoint(sw) {
+			ownMS := x.Draft.Switch(sw).Inferred.GetAttestedMs()
+			if ownMS == 0 || isLocated || x.Model.Switches[sw].IsProtective() || !x.Draft.MustConduct(sw) {
+				return false
+			}
+			attestedMS = max(attestedMS, ownMS)
+		}
+		if x.isSource(far) || len(x.listSides(far)) == 0 {
+			return true
 		}
 		sensors = append(sensors, far)
 		return false
 	}, x.segment)
-	return sensors
+	return sensors, attestedMS
 }
 
 // applyRepair applies the last repair report. A fault begins at least the shortest trip time before its loss.
@@ -367,7 +378,8 @@ const supplyCheckInterval = 500 * time.Millisecond
 func (x *examination) watchSupply() {
 	sensors := []grid.SegmentIndex{x.segment}
 	if x.isUnsensed() {
-		sensors = append(sensors, x.listJoinedSensors()...)
+		joined, _ := x.listJoinedSensors()
+		sensors = append(sensors, joined...)
 	}
 	isLive := true
 	for _, sensor := range sensors {

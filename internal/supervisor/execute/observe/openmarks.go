@@ -16,6 +16,21 @@ func (o *Observer) ProveOpen(sw grid.SwitchIndex) {
 	}
 }
 
+// AttestClose logs that a person has attested the closed mark of sw, if it has one.
+func (o *Observer) AttestClose(sw grid.SwitchIndex) {
+	if record := o.Draft.Switch(sw); !record.Closed || !record.Inferred.GetByPerson() || o.Model.Switches[sw].Remote {
+		return
+	}
+	sighting := o.Draft.Switch(sw).Inferred.CloneVT()
+	sighting.AttestedMs = term.RoundUpMS(o.StampLogTime())
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = sighting })
+	for _, segment := range o.Walker.WalkClosed(o.Draft.MayBeClosedByHand, o.Model.Switches[sw].Segments[:]...).Segments {
+		if o.Draft.Segment(segment).Restriction != nil {
+			o.Judge.NoteSegment(segment)
+		}
+	}
+}
+
 func (o *Observer) settleOpenMark(sw grid.SwitchIndex, mark statepb.Switch_OpenMark) {
 	o.setOpenMark(sw, mark)
 	o.noteFreedCapacity(sw)

@@ -83,12 +83,13 @@ func (h *Handler) EndOrder(order *statepb.Order, moves []*statepb.OrderStep) {
 	h.noteOrderChange(order)
 }
 
-// CompleteOrder is EndOrder, and attests the open marks of the switches of order. A switch with a controller whose last
+// CompleteOrder is EndOrder, and attests the marks of the switches of order. A switch with a controller whose last
 // step is a close counts as in either position until it reports.
 func (h *Handler) CompleteOrder(order *statepb.Order, moves []*statepb.OrderStep) {
 	h.EndOrder(order, moves)
 	for index, step := range order.Steps {
 		h.observer.ProveOpen(grid.SwitchIndex(step.Switch))
+		h.observer.AttestClose(grid.SwitchIndex(step.Switch))
 		isSameSwitch := func(later *statepb.OrderStep) bool { return later.Switch == step.Switch }
 		if step.Close && !slices.ContainsFunc(order.Steps[index+1:], isSameSwitch) {
 			h.observer.AwaitOrderedClose(grid.SwitchIndex(step.Switch))
