@@ -59,10 +59,6 @@ change of the same day, so it does not isolate this one.
 
 ## Open
 
-- **`order-tie-leaves-zone-unproved`.** An order's tie is a second possible supply, so an undirected indicator gets no
-  direction, and a healthy zone needs a line test or a repair report. The other feeder's unbroken supply proves that the
-  tie was open. To use that, the count must await that feeder's reports, or the late report of a loop's second trip would
-  clear a fault. That was not built.
 - **`late-open-mark-needs-needless-attestation`.** Only readings after a mark prove it. If an outage precedes a late mark,
   the earlier difference of the voltages is not used.
 - The count rule and lateral incidents read an order's positions, but still take an open mark as open. A sensor behind an

@@ -32,7 +32,7 @@ func (c count) lacksEvidence() bool { return c.reason >= evidence.LossesDiffer }
 
 // applyCounts judges the outages of the restriction, and ends them if their counts balance.
 func (x *examination) applyCounts() {
-	result := x.countPassages(zoneView{})
+	result := x.recountWithSensedOpens(x.countPassages(zoneView{}))
 	// The time bounds widen with age, so only an observation changes a verdict that awaits none.
 	logged := x.next.Restriction.Counted
 	isFinal := !x.isRaised && !x.hasNewEvents && !x.awaitsStatus && isFinalVerdict(logged)
@@ -170,6 +170,9 @@ func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 	view.reader, view.since, view.until, view.inputs = x.reader, min(openedAt, x.sharedAfter), x.Now, &x.inputs
 	view.raisedMS, view.hasBadIndicator = x.next.Restriction.RaisedMs, &x.hasBadIndicator
 	view.lostBefore = max(z.EnergizedBy, x.ToLocalTime(x.next.Restriction.RaisedMs))
+	// Only the second round knows the period of the losses.
+	awaitedSensors := view.awaitedSensors
+	view.firstLostBefore, view.awaitedSensors = x.ToLocalTime(x.next.Restriction.OpenedMs), nil
 	for range 2 {
 		members := view.listMembers(member{segment: x.segment, fuse: grid.None})
 		z.Terminals, z.IsEnclosed = view.listTerminals(members, nil), view.isEnclosed(members)
@@ -178,7 +181,7 @@ func (x *examination) buildZone(view zoneView) (z evidence.Zone) {
 		}
 		since, until := boundLosses(&z)
 		view.since, view.until = min(since, view.since), max(until, x.ToLocalTime(x.next.Restriction.RaisedMs))
-		view.untilMS = view.boundLoggedLosses(&z)
+		view.untilMS, view.awaitedSensors = view.boundLoggedLosses(&z), awaitedSensors
 	}
 	return z
 }

@@ -90,11 +90,12 @@ func (v zoneView) getClosedTree(segment grid.SegmentIndex) *closedTree {
 	tree, widest, narrowest := &closedTree{}, v, v
 	widest.since, widest.until, widest.untilMS = evidence.Never, time.Duration(math.MaxInt64), 0
 	narrowest.since, narrowest.until, narrowest.untilMS = max(v.since, v.Now), min(v.until, state.Never), 1
+	widest.awaitedSensors, narrowest.awaitedSensors = nil, nil
 	conducts := func(sw grid.SwitchIndex, next grid.SegmentIndex) bool {
 		switch {
 		case v.Draft.Laterals.Contains(next):
 			return false
-		case narrowest.wasClosed(sw):
+		case narrowest.wasClosed(sw) && !v.isOpenJoint(sw):
 			return true
 		case !widest.wasClosed(sw):
 			return false

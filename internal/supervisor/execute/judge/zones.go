@@ -20,6 +20,10 @@ type zoneView struct {
 	// lostBefore, a local time, and the log time raisedMS follow the start of the latest outage.
 	lostBefore time.Duration
 	raisedMS   uint64
+	// firstLostBefore, a local time, follows the start of the earliest unsettled outage.
+	firstLostBefore time.Duration
+	// awaitedSensors collects the switches whose next status may let isSensedOpen hold. If it is nil, that never holds.
+	awaitedSensors *[]grid.SwitchIndex
 	// usesMarks makes an indicator that is marked bad count as absent.
 	usesMarks bool
 	// joinsSilent makes a switch whose controller is silent count as one with none.
@@ -34,6 +38,15 @@ type zoneView struct {
 
 // getClosedUntil returns the latest local time at which sw may have been closed, or evidence.Never.
 func (v zoneView) getClosedUntil(sw grid.SwitchIndex) time.Duration {
+	closedUntil := v.getLoggedClosedUntil(sw)
+	if closedUntil != evidence.Never && closedUntil >= v.since && v.isSensedOpen(sw) {
+		return evidence.Never
+	}
+	return closedUntil
+}
+
+// getLoggedClosedUntil is getClosedUntil by the logged positions alone.
+func (v zoneView) getLoggedClosedUntil(sw grid.SwitchIndex) time.Duration {
 	record := v.Draft.Switch(sw)
 	fromMS := record.ClosedFromMs
 	if !record.Closed {
