@@ -58,7 +58,7 @@ func (a *Advisor) findInterruptedOrder(sw grid.SwitchIndex) *statepb.Order {
 // PredictOrder returns the effects of opening order. refusals has, for each step, why it would be unsafe, or nil.
 func (a *Advisor) PredictOrder(order *statepb.Order, refusals []error) Effects {
 	effects := buildWarning("Until the order ends, automation neither interrupts nor restores %s. It supplies "+
-		"no further load through the switch of a step.",
+		"no further load through the switch of a step, unless its controller reports it closed and no step opens it.",
 		a.nameLoad(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))
 	for index, refusal := range refusals {
 		if refusal != nil {

@@ -99,8 +99,8 @@ func (r *Releaser) ListSupplyModes(sw grid.SwitchIndex) (modes []state.Mode) {
 		// A dead side gets its supply from closes that are under way.
 		conducts := func(other grid.SwitchIndex) bool { return other != sw && r.isClosedOrClosing(other) }
 		for _, passed := range r.Walker.FindSupplyPath(conducts, side) {
-			if modes = r.Draft.AppendSwitchModes(modes, passed); r.Draft.FindSwitchOrder(passed) != nil {
-				modes = append(modes, state.Disabled) // A crew may be operating it.
+			if modes = r.Draft.AppendSwitchModes(modes, passed); r.mayBeOperatedUnderOrder(passed) {
+				modes = append(modes, state.Disabled)
 			}
 		}
 	}

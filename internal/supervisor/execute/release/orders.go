@@ -20,6 +20,16 @@ func (v manualView) IsOrdered(sw grid.SwitchIndex) bool {
 	return v.admissionView.IsOrdered(sw) && !slices.Contains(v.assumedClosed, sw) && !slices.Contains(v.assumedOpen, sw)
 }
 
+// mayBeOperatedUnderOrder reports a switch with a step in an open order, unless its own controller has reported it
+// closed and no step opens it.
+func (r *Releaser) mayBeOperatedUnderOrder(sw grid.SwitchIndex) bool {
+	order, record := r.Draft.FindSwitchOrder(sw), r.Draft.Switch(sw)
+	return order != nil && (!r.Model.Switches[sw].Remote || !record.Closed || record.Inferred != nil ||
+		slices.ContainsFunc(order.Steps, func(step *statepb.OrderStep) bool {
+			return step.Switch == int32(sw) && !step.Close
+		}))
+}
+
 // CheckOrderSteps returns, for each of steps, why it would not be admitted after the earlier ones, or nil.
 func (r *Releaser) CheckOrderSteps(steps []*statepb.OrderStep) []error {
 	refusals := make([]error, len(steps))

@@ -2,6 +2,7 @@ package request_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,6 +125,15 @@ func TestMarkedStepCarriesNoPickupUntilItsOrderEnds(t *testing.T) {
 	f.CompleteOrder(id)
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("a3")
+}
+
+func TestReportedCloseOfAnOrderCarriesAPickupUnlessAStepOpensIt(t *testing.T) {
+	for steps, expectedDead := range map[string]string{"close b0-b1": "a1", "open b0-b1,close b0-b1": "a1 a2"} {
+		p := leadertest.StartAfterCrewSteps(t, "a1-a2:remote b1-b2:remote a2-b2:tie | true | wait - 1s")
+		p.OpenOrder(strings.Split(steps, ",")...)
+		p.PlayFault("a1")
+		p.ExpectDead(expectedDead)
+	}
 }
 
 func TestOrderWarnsOfEveryKindOfTag(t *testing.T) {
