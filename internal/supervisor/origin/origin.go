@@ -273,8 +273,12 @@ func (f *Finder) mayExtendBeyond(o *outage, last *border) bool {
 		return false
 	}
 	far := f.GetSegment(last.GetFarSegment())
-	return !f.MayHaveJoined(last.Switch) || far.Phase == timeline.Unmeasured ||
-		!f.IsBefore(f.DatePhase(far, far.FirstPhase), o.moment)
+	return !f.MayHaveJoined(last.Switch) || far.Phase == timeline.Unmeasured || f.mayStartAfterLoss(o, far)
+}
+
+// mayStartAfterLoss reports that s is measured, and that its records may not reach back to the start of o.
+func (f *Finder) mayStartAfterLoss(o *outage, s *timeline.Segment) bool {
+	return s.Phase != timeline.Unmeasured && !f.IsBefore(f.DatePhase(s, s.FirstPhase), o.moment)
 }
 
 // listSupplyingTerminals returns the terminals beyond the boundary of p, up to the nearest switches in contact.
@@ -315,7 +319,10 @@ func (f *Finder) isManualOpenProved(o *outage, p *part) bool {
 // isCutByManualSwitch reports that every controller on both sides has reported past the start of o, so that only a
 // switch with no controller can have cut the supply.
 func (f *Finder) isCutByManualSwitch(o *outage, p *part) bool {
-	return len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary, func(b *border) bool { return b.Device.Remote }) &&
+	mayBeUncut := func(b *border) bool {
+		return b.Device.Remote || isUnmarkedJoint(b) && f.mayStartAfterLoss(o, f.GetSegment(b.GetFarSegment()))
+	}
+	return len(p.boundary) > 0 && !slices.ContainsFunc(p.boundary, mayBeUncut) &&
 		!containsBorder(p.members, func(b *border) bool { return b.Device.Remote && b.mayHaveOpenedUnreported() }) &&
 		!slices.ContainsFunc(f.listSupplyingTerminals(p), func(t timeline.Terminal) bool {
 			wasClosed := t.WasEverClosed() && position.MayBeClosedAt(f.Timeline, t.Switch, o.moment)
