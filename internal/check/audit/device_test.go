@@ -38,6 +38,22 @@ func TestUndirectedIndicatorIsCorrectUnlessTwoDevicesTripped(t *testing.T) {
 	})
 }
 
+func TestUndirectedIndicatorJoinsZonesOnlyInALoopThatTripsAtBothEnds(t *testing.T) {
+	run := func(indicator, trips string) *Summary {
+		return story{
+			network: equip("sA1", `"indicator": "`+indicator+`"`),
+			script:  "2 manual tieB closed\n10 fault a2\n" + trips + "\n14 grant sA1\n14 grant sA2\n",
+		}.audit(t)
+	}
+	for _, trips := range []string{"10.1 trip cbA\n10.1 trip cbB", "10.1 trip cbB\n10.1 trip cbA"} {
+		s := run("undirected", trips)
+		expectBlocked(t, s, "a1", "zone of a fault")
+		expectBlocked(t, s, "a3", "")
+		expectBlocked(t, run("directional", trips), "a1", "")
+	}
+	expectBlocked(t, run("undirected", "10.1 trip cbA\n12 trip cbB"), "a1", "")
+}
+
 func TestSwitchWithEmptyBatteryIsNotOperable(t *testing.T) {
 	script := "1 battery_empty tieB\n" + isolation + "10.9 close cbA\n"
 	expectBlocked(t, story{script: script}.audit(t), "a4", "no path")

@@ -77,11 +77,35 @@ func (r *replay) listAmbiguousIndicators(t *trip) (ambiguous []grid.SwitchIndex)
 	return ambiguous
 }
 
+// listUndirectedInLoop returns trip.undirectedInLoop for t.
+func (r *replay) listUndirectedInLoop(t *trip) (switches []grid.SwitchIndex) {
+	first := r.findSimultaneousLoopTrip(t)
+	if first == nil || !slices.ContainsFunc(first.causes, func(f *fault) bool { return slices.Contains(t.causes, f) }) {
+		return nil
+	}
+	for _, segment := range t.segments[1:] {
+		entry := t.entries[segment]
+		if r.model.Switches[entry].Indicator == grid.IndicatorUndirected && t.isFlagged(entry) != first.isFlagged(entry) {
+			switches = append(switches, entry)
+		}
+	}
+	return switches
+}
+
+// findSimultaneousLoopTrip returns the trip that opened the loop of t, if no sensor orders the two, or nil.
+func (r *replay) findSimultaneousLoopTrip(t *trip) *trip {
+	first := r.segments[t.segments[0]].loopTrip
+	if first == nil || t.t-first.t > GetOrderingWindow(r.scenario)+maxTripLateness {
+		return nil
+	}
+	return first
+}
+
 // hasSecondTrip reports that another device, in series with that of t or on the other side of a loop,
 // tripped so near to t that no sensor orders the two.
 func (r *replay) hasSecondTrip(t *trip) bool {
 	window := GetOrderingWindow(r.scenario)
-	if first := r.segments[t.segments[0]].loopTrip; first != nil && t.t-first.t <= window+maxTripLateness {
+	if r.findSimultaneousLoopTrip(t) != nil {
 		return true
 	}
 	isInner := func(other *trip) bool { return slices.Contains(other.upstream, t.root) }

@@ -31,6 +31,9 @@ type trip struct {
 	bypassed []grid.SwitchIndex
 	// ambiguous lists the undirected indicators that do not count as correct.
 	ambiguous []grid.SwitchIndex
+	// undirectedInLoop lists the undirected indicators that flagged passage in this trip, or in a simultaneous one that
+	// cut the other supply of the same fault. Their flags are the same for a fault on either side.
+	undirectedInLoop []grid.SwitchIndex
 	// loopSwitches lists the closed switches between two segments of the tree that it does not cross.
 	loopSwitches []grid.SwitchIndex
 	// causes holds the faults whose nearest protection tripped. cause is the earliest, or nil.
@@ -85,6 +88,7 @@ func (r *replay) recordTrip(loss *episode, sequence *sequenceState) *trip {
 	if sequence != nil {
 		sequence.addCauses(t.causes)
 	}
+	t.undirectedInLoop = r.listUndirectedInLoop(t)
 	return t
 }
 
@@ -245,9 +249,10 @@ func (r *replay) wasInFaultZone(segment grid.SegmentIndex) bool {
 
 // isIndicatedZone is isInFaultZone for the indications of the trip flagging. A zone is a part of the outage of t that no operable switch subdivides.
 // The repair of another member does not take a segment out of it.
-// An indicator that has been marked as bad adds the zones that arise without it.
+// An indicator that has been marked as bad adds the zones that arise without it, and so does one with no direction in
+// a loop that tripped at both ends.
 func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) bool {
-	ignored := r.listBadIndicators(min(t.t, flagging.t))
+	ignored := append(r.listBadIndicators(min(t.t, flagging.t)), t.undirectedInLoop...)
 	return r.isZoneWithout(nil, segment, t, flagging) || len(ignored) > 0 && r.isZoneWithout(ignored, segment, t, flagging)
 }
 
