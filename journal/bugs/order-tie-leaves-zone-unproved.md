@@ -12,7 +12,7 @@ and the other side dead in such a status. So the late report of a loop's second 
 A crew that had closed the tie and opened it again would leave a supply that outlasted the first loss, or a loss with no sag. Either refuses the proof.
 What remains is an unmarked open between the start of a fault and its trip, which an unannounced tie has always had. The count then ends the restriction as balanced counts, through `LowerVerdict`.
 
-**Cost.** A faulted zone beside such an order is located one poll later: 6.94 s against 7.06 s before in the case, where the old count polled too.
+**Cost.** A faulted zone beside such an order can be located one poll later. Grants isolate it meanwhile.
 
 **Failed attempt.** Using the narrowed zone for every verdict let a segment go from unproved to faulted when the order ended, with no new observation.
 
