@@ -43,6 +43,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.Unpatrolled = merged.Unpatrolled || other.Unpatrolled
 		merged.DeadBeforeMs = max(merged.DeadBeforeMs, other.DeadBeforeMs)
 		merged.FaultFound = merged.FaultFound && other.FaultFound
+		merged.RepairedWithoutFault = merged.RepairedWithoutFault && other.RepairedWithoutFault
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
 		merged.AssumedSupplyMs = max(merged.AssumedSupplyMs, other.AssumedSupplyMs)
