@@ -186,3 +186,21 @@ func TestSwitchMovesWhileItsStateCannotBeSaved(t *testing.T) {
 		t.Fatalf("the outdated %s gives %v, expected no such file", statePath, err)
 	}
 }
+
+func TestOldCopyOfTheStateBeginsANewHistory(t *testing.T) {
+	t.Parallel()
+	c := startCabinet(t, serveTCP(t, startDevice(t))...)
+	statePath := filepath.Join(c.directory, "adapter.state")
+	oldState, err := os.ReadFile(statePath)
+	checkError(t, err)
+	c.moveSwitch(switchio.Request{Close: true})
+	before := c.moveSwitch(switchio.Request{}) // The device now agrees with oldState again.
+	checkError(t, c.process.Process.Kill())
+	_ = c.process.Wait()
+	checkError(t, os.WriteFile(statePath, oldState, 0o600))
+	c.startAdapter()
+	after := c.waitForReading("another event", func(r switchio.Reading) bool { return r.Event != before.Event })
+	if after.Cabinet == before.Cabinet {
+		t.Fatalf("the reading %+v has become %+v, expected a new cabinet", before, after)
+	}
+}

@@ -15,7 +15,10 @@ import (
 // stateVersion is the first byte of a saved state. A gob of durableState follows, and then a CRC-32 of both.
 const stateVersion = 1
 
-var errDamagedState = errors.New("the saved state has a wrong checksum")
+var (
+	errDamagedState  = errors.New("the saved state has a wrong checksum")
+	errOutdatedState = errors.New("the saved state may not be the latest one")
+)
 
 // durableState outlives the process.
 type durableState struct {
@@ -61,7 +64,11 @@ func (a *Adapter) restoreState(now time.Duration) error {
 			return err
 		}
 	}
-	if a.durable.ClockID != a.config.ClockID {
+	isSameBoot := a.durable.ClockID == a.config.ClockID
+	if isSameBoot && a.config.MayBeOutdated {
+		a.output.Warning = fmt.Errorf("starting with no state: %w", errOutdatedState)
+	}
+	if !isSameBoot || a.config.MayBeOutdated {
 		a.durable = durableState{ClockID: a.config.ClockID}
 		if a.canControl {
 			a.durable.BusyUntil = now + GetSelectBound(a.points) + a.points.TravelTime

@@ -2,6 +2,8 @@
 package host
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -22,11 +24,14 @@ import (
 const (
 	redialDelay   = 250 * time.Millisecond
 	stateFileName = "adapter.state"
+	// digestSuffix follows the socket's path in that of the file with the digest of the latest state. A socket lies in
+	// volatile storage, which an old copy of the disk does not replace.
+	digestSuffix = ".state-digest"
 	// bootIDPath changes its content whenever CLOCK_MONOTONIC restarts.
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 )
 
-// Config describes an adapter process. Run sets the ClockID, Seed and SavedState of its adapter.Config.
+// Config describes an adapter process. Run sets the ClockID, the Seed and the saved state of its adapter.Config.
 type Config struct {
 	adapter.Config
 	Dial                         Dialer
@@ -105,10 +110,20 @@ func (h *host) startMachine() (err error) {
 	if h.SavedState, err = os.ReadFile(h.getStatePath()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	h.MayBeOutdated = h.SavedState != nil && !h.isLatestState(h.SavedState)
 	if h.machine, err = adapter.New(h.Config.Config, posix.ReadClock()); err != nil {
 		return fmt.Errorf("%s: %w", h.getStatePath(), err)
 	}
 	return nil
+}
+
+func (h *host) getDigestPath() string { return h.SwitchSocket + digestSuffix }
+
+// isLatestState reports that state is the last one that an adapter has saved since the boot.
+func (h *host) isLatestState(state []byte) bool {
+	latest, err := os.ReadFile(h.getDigestPath())
+	digest := sha256.Sum256(state)
+	return err == nil && bytes.Equal(latest, digest[:])
 }
 
 func (h *host) flushMachine() error {
@@ -143,7 +158,9 @@ func (h *host) flushMachine() error {
 // saveState replaces the state file. If that fails, as on a full disk, it removes the file instead: a later process is
 // safe with no state, but not with an outdated one.
 func (h *host) saveState(state []byte) error {
-	saveErr := renameio.WriteFile(h.getStatePath(), state, 0o600, renameio.WithTempDir(h.StateDirectory))
+	digest := sha256.Sum256(state)
+	saveErr := errors.Join(os.WriteFile(h.getDigestPath(), digest[:], 0o600),
+		renameio.WriteFile(h.getStatePath(), state, 0o600, renameio.WithTempDir(h.StateDirectory)))
 	if saveErr != nil {
 		if err := os.Remove(h.getStatePath()); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return errors.Join(saveErr, err)
