@@ -43,6 +43,8 @@ type Config struct {
 	Seed uint64
 	// SavedState is the last Output.State, or nil.
 	SavedState []byte
+	// MayBeOutdated means that nothing shows SavedState to be the last one, as after an old copy of the disk.
+	MayBeOutdated bool
 }
 
 // Output is the work that a Flush releases. The runtime makes State durable before it does any of the rest.
@@ -80,6 +82,7 @@ type Adapter struct {
 	image       image
 	evidence    evidence
 	loadMeter   loadMeter
+	faultMeter  faultMeter
 	// reset clears the fault flags, and selected is the operation that has the stream.
 	reset, selected *operation
 	nextResetAt     time.Duration
@@ -100,7 +103,7 @@ func New(config Config, now time.Duration) (*Adapter, error) {
 			MasterAddress: points.MasterAddress, OutstationAddress: points.OutstationAddress,
 			ResponseTimeout: ResponseTimeout, StaleReadCount: maxStaleSequenceCount,
 		}),
-		image: newImage(points), evidence: newEvidence(),
+		image: newImage(points), evidence: newEvidence(), faultMeter: faultMeter{faultCurrentAt: never},
 	}
 	return a, a.restoreState(now)
 }

@@ -3,6 +3,8 @@ package adapter
 import (
 	"slices"
 	"time"
+
+	"fenmark.example/fenmark/internal/adapter/pointmap"
 )
 
 // maxDeadCurrentA allows for the offset of a meter. With more, a switch is not dead, whatever its voltages are: a
@@ -28,7 +30,7 @@ func (m *loadMeter) addSample(sample currentSample, oldest time.Duration) (lowes
 // clearing time.
 func (a *Adapter) sampleLoad(now time.Duration) float32 {
 	e, amps := &a.evidence, a.points.GetCurrentA(a.image.values)
-	faultTime := a.points.ClearingTime + 2*a.config.SenseTime
+	faultTime := a.getFaultTime()
 	lowestAmps := a.loadMeter.addSample(currentSample{now, amps}, now-faultTime)
 	if flaggedUntil := e.getFlaggedUntil(); e.isFlagged() || now-flaggedUntil <= faultTime && e.isPassageOpen {
 		return float32(lowestAmps)
@@ -38,4 +40,48 @@ func (a *Adapter) sampleLoad(now time.Duration) float32 {
 
 func (a *Adapter) carriesCurrent() bool {
 	return a.points.GetCurrentA(a.image.values) > maxDeadCurrentA
+}
+
+// getFaultTime returns for how long the samples of one fault current can arrive.
+func (a *Adapter) getFaultTime() time.Duration { return a.points.ClearingTime + 2*a.config.SenseTime }
+
+// faultMeter tells by the current whether a flagged fault has ended or lasted. A flag that does not rise again after its
+// reset shows neither.
+type faultMeter struct {
+	// unflagged holds the samples of a live switch that a later proof has shown to raise no flag, and unconfirmed the
+	// one that awaits that proof.
+	unflagged   loadMeter
+	unconfirmed *currentSample
+	// loadA is the lowest recent current of unflagged, or 0.
+	loadA float64
+	// hasFaultEnded means that no fault current flowed at some time after the latest flag was reset, so that any later
+	// one raises a flag of its own.
+	hasFaultEnded bool
+	// faultCurrentAt precedes the latest sample that reached the map's on_above.
+	faultCurrentAt time.Duration
+}
+
+func (m *faultMeter) noteFlag() { m.hasFaultEnded, m.unconfirmed = false, nil }
+
+// sampleFaultCurrent follows each proof that leaves no change pending.
+func (a *Adapter) sampleFaultCurrent(now time.Duration) {
+	e, m, amps := &a.evidence, &a.faultMeter, a.points.GetCurrentA(a.image.values)
+	if threshold := a.points.Signals[pointmap.Current].OnAbove; threshold > 0 && amps >= threshold {
+		m.faultCurrentAt, m.hasFaultEnded = e.provedAt, false
+	}
+	if e.isFlagged() || e.isDeadOnASide() || e.provedAt < e.flaggedAt {
+		m.unconfirmed = nil
+		return
+	}
+	// The protection that has cleared the fault has dropped some load. A meter that sticks shows no drop.
+	m.hasFaultEnded = m.hasFaultEnded || amps < m.loadA
+	if !m.hasFaultEnded && now-e.getFlaggedUntil() <= a.getFaultTime() {
+		return
+	}
+	if m.unconfirmed != nil && m.unconfirmed.at <= e.provedAt {
+		m.loadA, m.unconfirmed = m.unflagged.addSample(*m.unconfirmed, now-a.getFaultTime()), nil
+	}
+	if m.unconfirmed == nil {
+		m.unconfirmed = &currentSample{now, amps}
+	}
 }

@@ -25,6 +25,8 @@ type change struct {
 	isOn   bool
 	// isTrip marks an open with which `tripped` rose.
 	isTrip bool
+	// precedesOperate marks an open that the device reported before its answer to an operate.
+	precedesOperate bool
 	// timeMS is the device's time of the change.
 	timeMS uint64
 	// heldSince is when a change was seen whose meaning depends on what the device may yet report, or never.
@@ -53,6 +55,8 @@ type evidence struct {
 	provedAt, polledAt time.Duration
 	// The latest times of a passage, of a change of a fault flag, and of a loss and a return of voltage.
 	passedAt, flaggedAt, lostAt, returnedAt time.Duration
+	// passedAtMS is the device's time of the latest passage.
+	passedAtMS uint64
 	// isPassageOpen means that the latest passage belongs to the latest supply.
 	isPassageOpen bool
 	// lostAtMS is the device's time of the latest recorded loss of each side.
@@ -93,6 +97,7 @@ func (e *evidence) collectTrip(now time.Duration) {
 
 func (a *Adapter) loseEvidence(reason string) {
 	a.evidence.isLost, a.evidence.lossReason, a.problem = true, reason, reason
+	a.faultMeter.noteFlag() // The gap may hide one.
 }
 
 func (a *Adapter) getLevel(name pointmap.SignalName) pointmap.State {
@@ -142,9 +147,10 @@ func (a *Adapter) collectChanges(now time.Duration) {
 		case name == pointmap.Closed && now-e.trippedAt <= a.config.SenseTime:
 			c.isTrip, e.trippedAt = true, never
 		}
+		c.precedesOperate = name == pointmap.Closed && !c.isOn && a.selected != nil && a.selected.IsOperated
 		// A loss of voltage and an open mean something else with a flag, which the device may report after them.
 		// So does a close with no return of voltage.
-		if !c.isOn && (name != pointmap.Closed || !a.isMovingTo(false)) ||
+		if !c.isOn && (name != pointmap.Closed || !a.isCommanded(c)) ||
 			c.isClose() && e.isOn[pointmap.FromVoltage] != e.isOn[pointmap.ToVoltage] {
 			c.heldSince = now
 		}
@@ -235,6 +241,7 @@ func (a *Adapter) publishChanges(now, provedAt time.Duration) {
 	if isProof {
 		if e.provedAt, r.ValidUntil = provedAt, provedAt+a.config.SenseTime; len(e.pending) == 0 {
 			r.CurrentA = a.sampleLoad(now)
+			a.sampleFaultCurrent(now)
 		}
 		before.ValidUntil, before.CurrentA = r.ValidUntil, r.CurrentA
 	}
@@ -289,6 +296,7 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 		if c.isPassage() {
 			event := a.beginEvent(now)
 			e.passedAt, e.isPassageOpen, event.Passage, event.HasSag = now, true, passagesBySignal[c.signal], true
+			e.passedAtMS = c.timeMS
 			a.recordEvent(event)
 		}
 	}
@@ -297,7 +305,7 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 		switch side := slices.Index(voltageSignals, c.signal); {
 		case c.signal == pointmap.Closed:
 			event.Closed = c.isOn
-			a.attributeMove(&event, c.isTrip)
+			a.attributeMove(&event, c)
 		case side < 0:
 			continue
 		case c.isOn:
@@ -313,11 +321,11 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 }
 
 // attributeMove sets the cause of a move. What nothing else explains is a person's.
-func (a *Adapter) attributeMove(event *switchio.Event, isTrip bool) {
+func (a *Adapter) attributeMove(event *switchio.Event, c change) {
 	switch move := a.durable.Move; {
-	case isTrip:
+	case c.isTrip:
 		event.Cause = switchio.CauseProtection
-	case a.isMovingTo(event.Closed):
+	case a.isCommanded(c):
 		event.Cause, move.HasMoved = move.Request.Cause, true
 		if event.Cause == switchio.CauseCommand {
 			event.Epoch = move.Request.Epoch
@@ -378,7 +386,7 @@ func (a *Adapter) findOpenCause() switchio.Cause {
 		}
 	case open.isTrip:
 		return switchio.CauseProtection
-	case !a.isMovingTo(false) && (!e.mayLackTrip || !a.points.HasSignal(pointmap.Tripped)):
+	case !a.isCommanded(*open) && (!e.mayLackTrip || !a.points.HasSignal(pointmap.Tripped)):
 		return switchio.CauseManual
 	}
 	return switchio.CauseNone

@@ -307,3 +307,67 @@ func TestShotThatShowsOnOneSideKeepsTheHistory(t *testing.T) {
 		t.Fatalf("got %+v, expected a passage with the last loss", f.events)
 	}
 }
+
+func TestMeterShowsWhetherAFlaggedFaultHasEnded(t *testing.T) {
+	for name, c := range map[string]struct {
+		laterA, onAboveA           float64
+		delay                      time.Duration
+		cabinetCount, passageCount int
+	}{
+		"a fuse drops load":                {80, 0, time.Second, 1, 1},
+		"the loss may be of the same trip": {80, 0, testSenseTime, 2, 0},
+		"the meter shows no drop":          {100, 0, time.Second, 2, 0},
+		"a high current with no on_above":  {faultCurrentA, 0, time.Second, 2, 0},
+		"the fault lasts":                  {faultCurrentA, 1000, time.Second, 1, 2},
+		"a rise stays under on_above":      {900, 1000, time.Second, 2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := createFixture(t, "motor-switch", false)
+			current := f.points.Signals[pointmap.Current]
+			current.OnAbove = c.onAboveA
+			f.points.Signals[pointmap.Current] = current
+			f.closeAndSupply()
+			f.beginFault(pointmap.Fault)
+			f.device.FaultFlag = ""
+			f.advanceTime(40 * ms)
+			f.device.SetCurrent(f.now, c.laterA)
+			f.advanceTime(c.delay)
+			f.endFault()
+			loseBothSides(f)
+			f.advanceTime(time.Second)
+			if f.expectCabinetCount(c.cabinetCount); f.countPassages() != c.passageCount {
+				t.Fatalf("got %+v, expected %d passages", f.events, c.passageCount)
+			}
+		})
+	}
+}
+
+func TestSecondFaultAfterAnEndedOneIsNotTakenForEnded(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.closeAndSupply()
+	for _, laterA := range []float64{80, faultCurrentA} {
+		f.beginFault(pointmap.Fault)
+		f.device.FaultFlag = ""
+		f.device.SetCurrent(f.now, laterA)
+		f.advanceTime(time.Second)
+	}
+	loseBothSides(f)
+	f.advanceTime(time.Second)
+	f.expectCabinetCount(2)
+}
+
+func TestOpenThatPrecedesTheAnswerToItsOperateIsAPersons(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.device.Restart()
+	f.replaceMap(func(m *pointmap.Map) { m.IsUnsolicited = true })
+	f.closeAndSupply()
+	f.onDeviceBytes = func() {
+		if move := f.durable.Move; move != nil && move.IsOperated {
+			f.device.SetPosition(f.now, pointmap.Off)
+		}
+	}
+	f.sendRequest(switchio.Request{})
+	if f.advanceTime(time.Second); f.reading.Event.Closed || f.reading.Event.Cause != switchio.CauseManual {
+		t.Fatalf("got %+v, expected an open by hand", f.reading.Event)
+	}
+}

@@ -48,6 +48,7 @@ func (a *Adapter) collectFlagChange(now time.Duration, name pointmap.SignalName,
 		e.collectTrip(now)
 	case name == pointmap.Tripped:
 	case isOn:
+		a.faultMeter.noteFlag()
 		if flag.hasRelatched = name == flag.signal && a.mayBeRelatching(now, a.image.eventTimeMS); !flag.hasRelatched {
 			c := a.createChange(name, true)
 			if *flag = (latestFlag{signal: name, firstRoseAtMS: c.timeMS}); e.isDeadOnASide() {
@@ -80,11 +81,28 @@ func (a *Adapter) mayBeRelatching(now time.Duration, timeMS uint64) bool {
 func (a *Adapter) findLastingPassage(now time.Duration, changes []change) pointmap.SignalName {
 	e := &a.evidence
 	index := slices.IndexFunc(changes, change.isLoss)
-	if index < 0 || !e.latestFlag.hasRelatched || now-e.passedAt <= a.config.SenseTime ||
-		slices.ContainsFunc(changes, change.isPassage) || !a.mayBeRelatching(now, changes[index].timeMS) {
+	if index < 0 || a.isWithLatestPassage(now, changes[index]) || slices.ContainsFunc(changes, change.isPassage) {
+		return ""
+	}
+	isRelatching := e.latestFlag.hasRelatched && a.mayBeRelatching(now, changes[index].timeMS)
+	isMetered := e.lostAt < e.passedAt && changes[index].heldSince-a.faultMeter.faultCurrentAt <= a.config.SenseTime
+	if !isRelatching && !isMetered {
 		return ""
 	}
 	return e.latestFlag.signal
+}
+
+// isWithLatestPassage reports that loss follows the latest passage within the sense time, by both clocks.
+func (a *Adapter) isWithLatestPassage(now time.Duration, loss change) bool {
+	e, window := &a.evidence, a.config.SenseTime
+	return now-e.passedAt <= window && (e.lostAt >= e.passedAt || loss.timeMS <= e.passedAtMS+uint64(window.Milliseconds()))
+}
+
+// followsEndedFault reports that the meter has shown the end of every flagged current before loss, and that no other
+// device can take that current and loss for one trip. Such a device may have merged a second fault into its flag.
+func (a *Adapter) followsEndedFault(loss change) bool {
+	e, minAge := &a.evidence, a.config.SenseTime+2*a.points.ReportTime
+	return a.faultMeter.hasFaultEnded && loss.timeMS > e.passedAtMS+uint64(minAge.Milliseconds())
 }
 
 func (e *evidence) isFlagged() bool {
@@ -120,13 +138,15 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	e, window, last := &a.evidence, a.config.SenseTime, &a.durable.Reading.Event
 	overlapTime := a.getOverlapTime()
 	hasPassage, hasReturn := slices.ContainsFunc(changes, change.isPassage), slices.ContainsFunc(changes, change.isReturn)
+	lossIndex := slices.IndexFunc(changes, change.isLoss)
 	switch {
 	case hasPassage && !hasReturn && last.Live == [2]bool{}:
 		return "a fault flag rose more than report_ms after the loss of voltage"
 	case hasPassage && hasRepeatedLoss(changes):
 		return "voltage was lost twice with one rise of a fault flag"
-	case hasPassage || !slices.ContainsFunc(changes, change.isLoss):
-	case now-e.passedAt <= window && e.isPassageOpen && !hasReturn: // The same trip.
+	case hasPassage || lossIndex < 0:
+	case a.isWithLatestPassage(now, changes[lossIndex]) && e.isPassageOpen && !hasReturn: // The same trip.
+	case a.followsEndedFault(changes[lossIndex]):
 	case e.isFlagged() || now-e.flaggedAt <= window:
 		return "voltage was lost while a fault flag was still set"
 	case now-e.passedAt <= overlapTime && e.lostAt < e.passedAt:

@@ -39,9 +39,10 @@ func (a *Adapter) getExpiry(o *operation) time.Duration {
 	return o.Request.Deadline - GetSelectBound(a.points)
 }
 
-func (a *Adapter) isMovingTo(isClosed bool) bool {
+// isCommanded reports that the move under way can explain c, a change of the position.
+func (a *Adapter) isCommanded(c change) bool {
 	move := a.durable.Move
-	return move != nil && move.IsOperated && !move.HasMoved && move.Request.Close == isClosed
+	return move != nil && move.IsOperated && !move.HasMoved && move.Request.Close == c.isOn && !c.precedesOperate
 }
 
 // HandleRequest takes a request of the attached controller.

@@ -4,6 +4,10 @@
 
 **Cause,** by reading. The device reports no cause of a move, so the adapter's `attributeMove` gives any open to the command that is under way.
 
-**Open.** No fix was tried. After the operate, the two histories probably give the same readings. An open between the select and the operate could be told apart.
+**Fixed in part.** An open that the device reports before its answer to the operate is now a person's (`TestOpenThatPrecedesTheAnswerToItsOperateIsAPersons`). That needs unsolicited responses, and covers about one round trip.
+
+**Open, and no rule can end it.** Let the operate be accepted at time 0. In history A the mechanism opens the contacts at t, within `travel_ms`. In B a person opens them at t, before the mechanism would have.
+Every mapped point changes at the same times in both. A hold in B is therefore a hold after every commanded open, and nothing would be restored.
+A least travel time would only narrow the window, since travel varies. Only a device point for the source of a move could tell them apart, and the maps have none. A crew that selects local mode first is safe.
 
 **Test.** The case `hand-open-racing-command-is-not-held`, which is expected to fail.

@@ -209,8 +209,8 @@ func convertSignal(name SignalName, record signalRecord) (Signal, error) {
 	case err != nil:
 	case len(record.Indexes) == 0:
 		err = fmt.Errorf("indexes is empty, expected the index of each %v point", kind)
-	case name == Current && (!isAnalog || hasThreshold || record.Inverted):
-		err = fmt.Errorf("type is %q, expected \"analog\" with no on_above, off_below or inverted", record.Type)
+	case name == Current && (!isAnalog || record.OffBelow != 0 || record.Inverted):
+		err = fmt.Errorf("type is %q, expected \"analog\" with no off_below or inverted", record.Type)
 	case name != Current && isAnalog && (record.OffBelow == 0 || record.OffBelow > record.OnAbove):
 		err = fmt.Errorf("off_below is %g and on_above is %g, expected 0 < off_below <= on_above",
 			record.OffBelow, record.OnAbove)
