@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/sim/plant"
 )
 
 // clearingMarginMS allows for a trip that a busy host delays.
@@ -38,7 +39,9 @@ func FormatPointMap(device *grid.Switch, switching *scenario.Switching) []byte {
 		controls[pointmap.BlockReclosing] = record{"index": 2, "code": "latch_on"}
 		controls[pointmap.UnblockReclosing] = record{"index": 2, "code": "latch_off"}
 	}
-	inputs := map[pointmap.SignalName]record{pointmap.Current: {"type": "analog", "indexes": []int{0}, "scale": 0.1}}
+	inputs := map[pointmap.SignalName]record{
+		pointmap.Current: {"type": "analog", "indexes": []int{0}, "scale": 0.1, "on_above": plant.FaultCurrentA},
+	}
 	for index, name := range signals {
 		inputs[name] = record{"type": "binary", "indexes": []int{index}}
 	}
