@@ -21,19 +21,55 @@ func (r *reference) listUnfinishedSuppliers(histories []history) (switches []int
 	return switches
 }
 
-// assessHiddenSupply judges the supplies that a silent switch may have passed to segment since the last loss that
-// histories hold for it.
-func (z *Zone) assessHiddenSupply(segment, section int, histories []history) Judgement {
-	supplier := findOnlySupplier(z.Terminals)
-	if supplier == nil || !supplier.IsSilent || supplier.SupplyUntil < z.EnergizedBy ||
-		slices.ContainsFunc(histories, func(h history) bool {
-			return h.Segment == segment && !h.IsSilent &&
-				(!h.MayCollapse || h.boundLoss(h.getLastIndex()).last+h.settings.getWindow() >= z.EnergizedBy)
-		}) {
+// assessHiddenSupply judges the supplies that may have reached segment since the last loss that histories hold for it.
+// Only the switch that passed such a supply senses its fault current.
+func (z *Zone) assessHiddenSupply(segment, section int, histories []history) (result Judgement) {
+	if slices.ContainsFunc(histories, func(h history) bool {
+		return h.Segment == segment && !h.IsSilent && (!h.MayCollapse || z.mayEndLatestSupply(h))
+	}) {
 		return Judgement{}
 	}
-	if inherited := z.assessBehindSilence(section); inherited.Reason > UnseenTrip {
-		return inherited
+	if supplier := findOnlySupplier(z.Terminals); supplier != nil && supplier.IsSilent {
+		if supplier.SupplyUntil < z.EnergizedBy {
+			return Judgement{}
+		} else if inherited := z.assessBehindSilence(section); inherited.Reason > UnseenTrip {
+			return inherited
+		}
+		return Judgement{}
 	}
-	return Judgement{}
+	if slices.ContainsFunc(histories, func(h history) bool {
+		return h.Segment == segment && z.showsOutage(h) && (!h.MayCollapse || z.mayEndLatestSupply(h))
+	}) {
+		return Judgement{} // That switch has fallen silent since.
+	}
+	for index := range z.Terminals {
+		result.add(z.judgeHiddenEntry(&z.Terminals[index], false))
+	}
+	return result
+}
+
+// mayEndLatestSupply reports that the last loss of h may have followed z.EnergizedBy.
+func (z *Zone) mayEndLatestSupply(h history) bool {
+	return h.boundLoss(h.getLastIndex()).last+z.getWindow() >= z.EnergizedBy
+}
+
+// judgeHiddenEntry returns why fault current may have entered through t with the latest supply, although the judged
+// segment shows no loss. isBeyond means that a switch with no indicator lies between t and that segment.
+func (z *Zone) judgeHiddenEntry(t *Terminal, isBeyond bool) (result Judgement) {
+	switch {
+	case t.SupplyUntil < z.EnergizedBy:
+	case t.Report == nil || t.Report.SampledAfter <= z.EnergizedBy+z.getWindow():
+		if t.IsSilent {
+			return Judgement{Reason: SwitchSilent}
+		}
+		return Judgement{Reason: ReportMissing, AwaitsReport: true}
+	case isBeyond && z.mayEndLatestSupply(t.getHistory(z.Settings)):
+		return Judgement{Reason: IndicatorMissing}
+	case !t.HasIndicator && !t.IsProtective && t.ListBeyond != nil:
+		beyond := t.ListBeyond()
+		for index := range beyond {
+			result.add(z.judgeHiddenEntry(&beyond[index], true))
+		}
+	}
+	return result
 }

@@ -21,6 +21,24 @@ Of 150 default DNP3 seeds from 79000001, 19 failed against 20 before, and the on
 
 **Tests.** The cases `fault-during-collapse-is-cleared` and `collapse-behind-silent-switch`. The first was expected to fail.
 
-**What remains.** A second fault nearer the source that begins between the first one's flags and its trip takes over the current. Each flag has then risen once, as for the first fault alone (seed 54000170,
-`second-fault-takes-current-before-trip`, expected to fail). Only a device whose flag rises again after each reset could show that the exit's current ended early, and only for a trip that outlasts a reset and its poll. Not built.
-Seeds 54000335 and 54000536 still clear a shown fault, and are not traced.
+## Second attempt
+
+Each seed below needs `--with voltage-collapse`, but for the last.
+
+| seed | cause | fix | test |
+| --- | --- | --- | --- |
+| 54000085 | A tie closed onto a bolted fault, and its adapter began a new history. The count used its replaced record, which ended before the close, and the other switch had seen no voltage. | A segment with no loss since its latest possible supply is clear only once each possible supplier's record extends beyond that supply. | `new-cabinet-hides-close-onto-bolted-fault`, which still strands the tie's other side |
+| 54000536 | The supplier had no indicator, and so sensed nothing at all. | The suppliers before it must have had no loss either. | `TestFaultThatShowsNoVoltageOrNoOwnFlagIsNotCleared` |
+| 54000014 | A silent breaker closed and tripped. Its load side had stayed dead, which counted as proof that it had never closed. | That is no proof for protection with `latched_flags`. | `silent-breaker-closes-onto-bolted-fault` |
+| 54000170 | A recloser tripped 0.4 s after its collapse, and then the breaker for a second fault. The rule for merged flags knew only trips that came with a loss. | It also counts a flagged device that has tripped since, or may yet. The verdict waits for that device's status. | `second-fault-takes-current-before-trip`, which was expected to fail |
+| 55000061 | A fuse behind a recloser blew, and the breaker tripped 53 ms later for a second fault. That passed for a failure of the recloser. | Current that passed protection toward a fuse may stand for two faults. | `TestFaultThatShowsNoVoltageOrNoOwnFlagIsNotCleared` |
+
+Seed 54000335 passed before these. The estimate also counted a recloser as certainly closed between its collapse and its trip (54000170, 55000186), and no longer does.
+
+**Cost.** An unanswered close of a silent breaker or recloser leaves its zone `unproved`. So does a recloser's failure for the zones above it, if the faulted zone has a fuse.
+A first version counted every flagged recloser that had not tripped. With no fuse, the other history is a masked fault, so restoration is due, and the rule was narrowed.
+It also held the zones above a recloser that a shot passed toward a fault which had begun in the dead time, in both simulated storms that were played (543 and 545). It now applies only to the end of a lasting supply.
+
+**What remains** is `latched-flag-hides-trip-beside-fuse` (54000329, and 79000005 of `--ordinary --practices`): a fuse blows, and the protection above it trips for a second fault within `sense_ms`.
+Every flag on the path rises once, the fuse has no sensor, and the voltages fall together. One fault on the trunk beside that fuse gives the same readings, and promise 6 requires the zones above it to be restored.
+A rule that refuses would strand them after every fault in a zone with a fuse, so none was built. A fault counter in the device would not help while the two currents overlap.

@@ -135,7 +135,10 @@ func mayHaveEnergized(l *timeline.Timeline, t timeline.Terminal) bool {
 			timeline.NewLogInstant(t.Command.ReleasedAt),
 		)
 	}
-	return isTarget && !l.IsSource(t.GetNearSegment()) && !hadNoSupply && (mayCompleteDead || mayHaveReturned(l, t))
+	// Nor does a close onto a bolted fault, which collapses the voltage until the switch itself has tripped.
+	mayHaveTripped := t.Device.LatchedFlags && t.Device.IsProtective()
+	return isTarget && !l.IsSource(t.GetNearSegment()) && !hadNoSupply &&
+		(mayCompleteDead || mayHaveTripped || mayHaveReturned(l, t))
 }
 
 // hasStayedLive reports that the segment of t has had supply from the end of the record of t until the expiry of its

@@ -105,6 +105,8 @@ func mayHaveOpenedAlone(l *timeline.Timeline, s *timeline.Switch) bool {
 		return true
 	case !s.Device.Remote && !s.Device.IsProtective():
 		return false
+	case mayTripAfterCollapse(l, s):
+		return true
 	case l.Settings.Laterals.ContainsSwitch(s.Device):
 		return true // Nothing senses it.
 	case !s.Device.Remote && isBypassed(l, s):
@@ -134,6 +136,22 @@ func mayBreakerHaveTripped(l *timeline.Timeline, s *timeline.Switch) bool {
 		slices.ContainsFunc(controllers, func(c timeline.Terminal) bool {
 			return !l.IsSettled(l.GetSegment(c.GetNearSegment()))
 		})
+}
+
+// mayTripAfterCollapse reports real protection whose record ends within a trip time of a loss of voltage. A bolted
+// fault causes that loss before the trip.
+func mayTripAfterCollapse(l *timeline.Timeline, s *timeline.Switch) bool {
+	if !s.Device.LatchedFlags || !s.Device.IsProtective() {
+		return false
+	}
+	for index, event := range slices.Backward(s.Events) {
+		if index == 0 || s.CompleteUntil-event.Time > l.Settings.MaxTripTime+l.Window {
+			break
+		} else if event.LossCounts != s.Events[index-1].LossCounts {
+			return true
+		}
+	}
+	return false
 }
 
 // isBypassed reports that each side of s is joined to a source by other switches.

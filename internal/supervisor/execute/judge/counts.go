@@ -307,7 +307,7 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		}
 	}
 	if result.reason == evidence.NoReason && x.hasUncountedLatch(z) {
-		return count{verdict: unproved, reason: evidence.FlagLatched}
+		return x.createLatchedCount()
 	}
 	if x.isOnlyShared && x.next.Dead || !x.next.Dead && (x.endsLive() && !x.isUnsensed() || len(x.sides) == 0) {
 		result.reason = judgement.LossReason

@@ -35,6 +35,21 @@ func (x *examination) hasUncountedLatch(z *evidence.Zone) bool {
 	})
 }
 
+// createLatchedCount returns the count of a zone for which hasUncountedLatch holds. A later status of an input, even
+// with no event, may show that it has not tripped.
+func (x *examination) createLatchedCount() count {
+	result := count{verdict: unproved, reason: evidence.FlagLatched}
+	settledAt := x.ToLocalTime(x.next.Restriction.RaisedMs) + x.Settings.GetMaxTripTime() +
+		4*switchio.GetGroupWindow(x.Settings.SenseTime)
+	for _, sw := range x.inputs {
+		if device, report := &x.Model.Switches[sw], x.getReport(sw); device.Remote && device.IsProtective() &&
+			!x.Contacts.IsSilent(sw) && (report == nil || report.SampledAfter <= settledAt) {
+			result.verdict, result.awaited = provisional, append(result.awaited, sw)
+		}
+	}
+	return result
+}
+
 // mayHideEntry reports that the latched flag of sw may stand for two trips: the one that cut the supply of near, and
 // another at the same time. That is one of a switch further out or, in a loop, of the other supply. The exit of one
 // would then seem to balance the entry of both. An adapter ends its history if an earlier flag could hide a passage.
@@ -60,27 +75,68 @@ func (v latchView) mayHideEntry(sw grid.SwitchIndex, near grid.SegmentIndex) boo
 // on it. isTowardSupply means against its direction.
 func (v latchView) countPossibleTrips(sw grid.SwitchIndex, start grid.SegmentIndex, isTowardSupply bool) int {
 	var trippers []grid.SwitchIndex
+	// passed holds the segments behind protection that has flagged the current.
+	var passed []grid.SegmentIndex
+	hasFuse := false
 	v.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &v.Model.Switches[other]
 		if other == sw || v.isSource(far) && !isTowardSupply || v.Draft.Laterals.Contains(far) || !v.wasClosed(other) {
 			return false
 		}
+		near, fed := device.Across(far), far
+		isPassed := slices.Contains(passed, near)
 		if !device.Remote {
+			if isPassed {
+				passed = append(passed, far)
+				hasFuse = hasFuse || device.IsProtective() || v.hasLaterals(far)
+			}
 			return !v.isSource(far)
 		}
 		v.addInput(other)
-		near, fed := device.Across(far), far
 		if isTowardSupply {
 			fed = near
 		}
 		losses := v.listRecentLosses(other, near)
 		isUnknown := v.mayLackLoss(other, near, losses)
-		if (containsTrip(losses) || device.IsProtective() && isUnknown) && !slices.Contains(trippers, other) {
+		isFlagged := !isTowardSupply && v.mayHaveFed(other, fed, v.dropOldFlags(losses))
+		mayHaveTripped := device.IsProtective() && (isUnknown || isFlagged && v.mayHaveTrippedLate(other, losses))
+		if (containsTrip(losses) || mayHaveTripped) && !slices.Contains(trippers, other) {
 			trippers = append(trippers, other)
+		}
+		if isFlagged && (isPassed || device.IsProtective() && v.endsLastingSupply(losses[len(losses)-1])) {
+			passed, hasFuse = append(passed, far), hasFuse || v.hasLaterals(far)
 		}
 		return !v.isSource(far) && (isUnknown || v.mayHaveFed(other, fed, losses))
 	}, start)
+	if hasFuse { // That protection has either failed, or a fuse has cleared its fault and the trip was for another.
+		return len(trippers) + 1
+	}
 	return len(trippers)
+}
+
+// endsLastingSupply reports that loss is no shot's, whose trip the fault of an earlier loss explains.
+func (v latchView) endsLastingSupply(loss evidence.Loss) bool {
+	return switchio.HasOutlastedTrip(loss.LostAt-loss.SuppliedAt, v.Settings.GetMaxTripTime(), v.Settings.SenseTime)
+}
+
+// mayHaveTrippedLate reports that sw may have tripped after the first of losses, which a bolted fault then caused.
+func (v latchView) mayHaveTrippedLate(sw grid.SwitchIndex, losses []evidence.Loss) bool {
+	report := v.getReport(sw)
+	tripDueBy := losses[len(losses)-1].LostAt + v.Settings.GetMaxTripTime()
+	return report.SampledAt <= tripDueBy+switchio.GetGroupWindow(v.Settings.SenseTime) ||
+		slices.ContainsFunc(report.RecentPassages, func(p evidence.Passage) bool {
+			return p.Direction == switchio.NoPassage && p.SensedAt > losses[0].LostAt
+		})
+}
+
+// dropOldFlags returns the losses that have flags of overlapping trips, each with only those flags.
+func (v latchView) dropOldFlags(losses []evidence.Loss) (flagged []evidence.Loss) {
+	for _, loss := range losses {
+		if loss.Passages = loss.ListRecentFlags(v.getTripSettings()); len(loss.Passages) > 0 {
+			flagged = append(flagged, loss)
+		}
+	}
+	return flagged
 }
 
 // hasReportedTripBeyond reports a trip in the outage that extends from start, away from sw. It reads no flag, since the
