@@ -159,9 +159,17 @@ func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
 	index, actualCount := c.convertSegment(segment), c.segments[segment].outageCount
 	return actualCount > 0 && !slices.ContainsFunc(c.leader.Model.Segments[index].Switches,
 		func(sw grid.SwitchIndex) bool {
-			count, isKnown := c.getLoggedOutageCount(sw, c.leader.Model.Switches[sw].SideOf(index))
-			return isKnown && count == actualCount
+			side := c.leader.Model.Switches[sw].SideOf(index)
+			count, isKnown := c.getLoggedOutageCount(sw, side)
+			return isKnown && count == actualCount && (!c.segments[segment].isDead || !c.endsAfterCollapse(sw, side))
 		})
+}
+
+// endsAfterCollapse reports a device with latched flags whose record ends in a supply of side. Its count of outages
+// includes each collapse of the voltage, so it can equal that of the plant before the present outage is logged.
+func (c comparison) endsAfterCollapse(sw grid.SwitchIndex, side grid.Side) bool {
+	events := c.leader.Draft.Observation(sw).Events
+	return c.leader.Model.Switches[sw].LatchedFlags && events[len(events)-1].Live[side]
 }
 
 // exemptReplacedFuses returns an exemption for each fuse above an ordinary lateral that f has blown, and that a person
