@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
@@ -172,7 +173,8 @@ func (r *replay) deriveIndications(a *alternative, t *trip, faults []*fault) ind
 			continue
 		}
 		fact := FactIndicatorCorrect
-		if r.isWitness(index, t.t) && t.isFlagged(index) != n.passed[index] && (!n.passed[index] || !r.isFlaggedNear(index, t.t)) {
+		if r.isWitness(index, t.t) && t.isFlagged(index) != n.passed[index] && !r.isFlagMerged(index, t) &&
+			(!n.passed[index] || !r.isFlaggedNear(index, t.t)) {
 			if n.incorrect[index], fact = true, FactIndicatorFalse; n.passed[index] {
 				fact = FactIndicatorMiss
 			}
@@ -187,4 +189,19 @@ func (r *replay) deriveIndications(a *alternative, t *trip, faults []*fault) ind
 // isFlaggedNear reports whether the switch flagged passage in any trip within TripWindow of time t, which it senses as one.
 func (r *replay) isFlaggedNear(index grid.SwitchIndex, t time.Duration) bool {
 	return slices.ContainsFunc(r.listTrips(t-TripWindow, t+TripWindow), func(other *trip) bool { return other.isFlagged(index) })
+}
+
+// GetMergeWindow returns for how long after one trip the latched flag that it has set also stands for another.
+func GetMergeWindow(s *scenario.Scenario) time.Duration {
+	return max(scenario.Milliseconds(s.Switching.SenseMS), TripWindow)
+}
+
+// isFlagMerged reports that the switch has flagged an earlier trip further out, so shortly before t that its flag shows
+// nothing of t.
+func (r *replay) isFlagMerged(index grid.SwitchIndex, t *trip) bool {
+	since := t.t - GetMergeWindow(r.scenario)
+	return r.model.Switches[index].LatchedFlags && slices.ContainsFunc(r.listTrips(since, t.t), func(other *trip) bool {
+		return other != t && other.isFlagged(index) && slices.Contains(other.upstream, index) &&
+			slices.Contains(other.upstream, t.root)
+	})
 }

@@ -106,7 +106,7 @@ func (r *replay) listRecentEpisodes(segment grid.SegmentIndex) (episodes []*epis
 func (r *replay) isContradicted(segment grid.SegmentIndex, t *trip) bool {
 	path := t.listPath(segment)
 	return slices.ContainsFunc(r.listZoneBoundary(t, segment), func(index grid.SwitchIndex) bool {
-		return t.isFlagged(index) != slices.Contains(path, index) && r.isWitness(index, t.t)
+		return t.isFlagged(index) != slices.Contains(path, index) && r.isWitness(index, t.t) && !r.isFlagMerged(index, t)
 	})
 }
 
@@ -121,6 +121,8 @@ func (r *replay) proposeShownFault(segment grid.SegmentIndex, t *trip, energized
 	a.shownBy = t
 	if slices.ContainsFunc(r.listZoneBoundary(t, segment), func(index grid.SwitchIndex) bool { return t.incorrect[index] && !r.isSilentSince(index, t.t) }) {
 		a.kind = WrongIndicator
+	} else if slices.ContainsFunc(r.listZoneBoundary(t, segment), func(index grid.SwitchIndex) bool { return r.isFlagMerged(index, t) }) {
+		a.kind = MergedFlag
 	} else if slices.ContainsFunc(t.causes, (*fault).isGone) {
 		a.kind = PartlyRepairedZone
 	}

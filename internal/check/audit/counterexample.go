@@ -6,7 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// The values of Counterexample.Kind. In the first four, a trip has shown the added fault.
+// The values of Counterexample.Kind. In the first five, a trip has shown the added fault.
 const (
 	// SilentBoundary: a switch that cannot report would tell whether the segment holds a fault.
 	SilentBoundary = "silent_boundary"
@@ -16,6 +16,8 @@ const (
 	PartlyRepairedZone = "partly_repaired_zone"
 	// WrongIndicator: the indicators that point at the segment are right.
 	WrongIndicator = "wrong_indicator"
+	// MergedFlag: a latched flag beside the segment was still set from a trip further out.
+	MergedFlag = "merged_flag"
 	// UnreportedLineTest: a switch that cannot report has failed a line test of the segment.
 	UnreportedLineTest = "unreported_line_test"
 	// ReplacedCabinet: a switch has failed a line test of the segment, and its cabinet was replaced before it reported that.

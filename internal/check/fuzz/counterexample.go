@@ -205,6 +205,11 @@ func (c *Case) compareSensing(actual, other *plantReplay, records []trace.Record
 		isSimultaneous := func(a, b time.Duration) bool { return (a - b).Abs() <= tolerance }
 		actualTimes := slices.CompactFunc(slices.Clone(actual.sensed[change]), isSimultaneous)
 		otherTimes := slices.CompactFunc(slices.Clone(other.sensed[change]), isSimultaneous)
+		if strings.HasPrefix(change.description, "passage") && example.Kind == audit.MergedFlag &&
+			c.Model.Switches[change.index].LatchedFlags {
+			isMerged := func(a, b time.Duration) bool { return (a - b).Abs() <= audit.GetMergeWindow(c.Scenario) }
+			actualTimes, otherTimes = slices.CompactFunc(actualTimes, isMerged), slices.CompactFunc(otherTimes, isMerged)
+		}
 		if change.description == failedTestDescription {
 			otherTimes = slices.DeleteFunc(otherTimes, func(t time.Duration) bool { return c.isErased(example, records, change.index, t) })
 		}
