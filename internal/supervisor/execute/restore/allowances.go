@@ -25,7 +25,11 @@ func (r *Restorer) refreshReservations() {
 	if r.reservations = (utilityReservations{}); !r.Draft.HasUtilityAllowance() {
 		return
 	}
-	r.RefreshUtilityLoad(reviewInterval)
+	maxAge := reviewInterval
+	if r.isUtilityLoadOutdated {
+		maxAge, r.isUtilityLoadOutdated = 0, false
+	}
+	r.RefreshUtilityLoad(maxAge)
 	r.reservations.kwByPlan = map[uint64]float64{}
 	view := r.NewLoadView(r.Now)
 	for _, active := range r.Draft.ActivePlans() {

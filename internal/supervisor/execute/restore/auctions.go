@@ -43,6 +43,7 @@ func (r *Restorer) recordAwards(d *decision) {
 	for _, segment := range listPickups(d.termServices, d.LoadView, d.steps[:d.approvalFrom]) {
 		r.marks[segment].isAwarded = d.contains(segment)
 	}
+	r.wakeLosers(d)
 	if d.bid == nil {
 		return
 	}
@@ -53,6 +54,20 @@ func (r *Restorer) recordAwards(d *decision) {
 			a.bids = append(a.bids, d.bid)
 		}
 		a.lowestPriority = min(a.lowestPriority, block.getPriority())
+	}
+}
+
+// wakeLosers has the losers of an auction planned again if one of its winners is dead, and neither a step of d nor a
+// released close picks it up.
+func (r *Restorer) wakeLosers(d *decision) {
+	for _, segment := range d.area {
+		losers := r.losersByWinner[segment]
+		if losers == nil || r.marks[segment].isAwarded || r.Walker.FindSupplyPath(r.Draft.MayBeClosed, segment) != nil {
+			continue
+		}
+		r.recheckArea(*losers)
+		r.isUtilityLoadOutdated, *losers = r.isUtilityLoadOutdated || len(*losers) > 0, nil
+		delete(r.losersByWinner, segment)
 	}
 }
 
@@ -134,8 +149,13 @@ func (r *Restorer) awardBlocks(a *auction) {
 	if kw, exists := headroomKW[a.source]; exists && a.source != grid.None {
 		r.auctionResults[a.source] = auctionResult{a.limitedSince, kw}
 	}
-	view := r.NewLoadView(r.Now)
+	view, losers := r.NewLoadView(r.Now), new([]grid.SegmentIndex)
 	for _, block := range blocks {
+		if block.isAwarded {
+			r.losersByWinner[block.segments[0]] = losers
+		} else if block.parent == nil || block.parent.isAwarded {
+			*losers = append(*losers, block.segments[0])
+		}
 		// A part of a block may still fit, or all of it on another source.
 		if first := block.segments[0]; block.isAwarded || block.parent == nil && view.GetKW(first) <= utilityKW {
 			r.RecheckSegment(first)

@@ -60,6 +60,8 @@ func TestLoserOfAnAuctionGetsTheHeadroomThatTheWinnerDoesNotUse(t *testing.T) {
 				f.OpenSwitch("a34") // This leaves headroom for one of x2 and y2.
 				f.AdvanceTime(25 * time.Second)
 				switch failure {
+				case "stuck tie", "failed test":
+					f.ExpectDead("a4 x1 x2 y1")
 				case "later fault":
 					f.ExpectDead("a4 x1 y1 y2")
 					f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "x2"})
@@ -67,7 +69,7 @@ func TestLoserOfAnAuctionGetsTheHeadroomThatTheWinnerDoesNotUse(t *testing.T) {
 					f.ExpectDead("a4 x1 y1 y2")
 					f.OpenSwitch("x-tie")
 				}
-				f.AdvanceTime(30 * time.Second)
+				f.AdvanceTime(5 * time.Second)
 				f.ExpectDead("a4 x1 x2 y1")
 			})
 		}

@@ -62,7 +62,12 @@ type Restorer struct {
 	reservations   utilityReservations
 	auctions       map[grid.SourceIndex]*auction
 	auctionResults map[grid.SourceIndex]auctionResult
-	workInStep     int
+	// losersByWinner maps the first segment of each awarded block to those of the blocks that lost its auction. The
+	// winners of one auction share that list.
+	losersByWinner map[grid.SegmentIndex]*[]grid.SegmentIndex
+	// isUtilityLoadOutdated means that term.UtilityLoad may still count the load of a winner.
+	isUtilityLoadOutdated bool
+	workInStep            int
 }
 
 type segmentMark struct {
@@ -91,6 +96,7 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 		explanations:   map[grid.SegmentIndex]explanation{},
 		auctions:       map[grid.SourceIndex]*auction{},
 		auctionResults: map[grid.SourceIndex]auctionResult{},
+		losersByWinner: map[grid.SegmentIndex]*[]grid.SegmentIndex{},
 		watchers:       make([][]review, len(t.Model.Sources)),
 	}
 }
