@@ -9,6 +9,5 @@
 - **Cost.** The moved customers lose supply twice: for the transfer, and for the retest. With 5 s motor switches each
   took about 6 s, and the suspect had supply 23 s after the lockout.
 - **Not covered.** A tester that only two or more transfers provide.
-  A transfer that is cancelled is repeated only after 60 s, which misses the time limit. That happened in 1 of 206
-  simulations of the tester's scenario, in which a controller counted as silent. One of 8 real runs missed it too, and was not traced.
+  One of 8 real runs missed the time limit, and was not traced. [A cancelled transfer](cancelled-transfer-waits-a-minute.md) may explain it.
 - **Tests.** `TestSuspectIsDecidableIfATransferProvidesATester`, and the case `tester-on-third-feeder`.

@@ -25,3 +25,40 @@ func TestTransferThroughAStuckTieGivesWayToAnother(t *testing.T) {
 		f.ExpectDead("a3")
 	}
 }
+
+// startTransferToTester hides a fault on a2 from the test through ab. Only the tie ac can then supply the suspects, and
+// only the transfer of c2 through the tie bc gives it a tester.
+func startTransferToTester(t *testing.T) *leadertest.Fixture {
+	f := leadertest.StartFixture(t, leadertest.AddLateral("c1", "c2"), func(network *grid.Network) {
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "bc", From: "c2", To: "b1", NormallyOpen: true})
+	}, leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.To = "c2" }),
+		leadertest.KeepLineTests("ab", "bc"))
+	failTestThroughTie(f, "a2", "ac")
+	return f
+}
+
+// cancelNextTransfer silences the tie bc from the open of the next transfer until its load has supply again.
+func cancelNextTransfer(f *leadertest.Fixture) {
+	f.WaitUntil(func() bool { return f.GetSwitch("s-c2").Pending != nil && !f.GetSegment("c2").Dead })
+	restoreRadio := f.CutRadio("bc")
+	f.WaitUntil(func() bool { return f.GetSegment("c2").Dead })
+	f.WaitUntil(func() bool { return !f.GetSegment("c2").Dead && f.GetSwitch("s-c2").Pending == nil })
+	restoreRadio()
+}
+
+func TestCancelledTransferToATesterIsRepeatedPromptly(t *testing.T) {
+	f := startTransferToTester(t)
+	cancelNextTransfer(f)
+	f.AdvanceTime(20 * time.Second)
+	f.ExpectDead("a1 a2")
+}
+
+func TestSecondCancelledTransferToATesterIsPaced(t *testing.T) {
+	f := startTransferToTester(t)
+	cancelNextTransfer(f)
+	cancelNextTransfer(f)
+	f.AdvanceTime(40 * time.Second)
+	leadertest.ExpectEqual(t, "the number of opens of s-c2", countInterruptions(f, "s-c2"), 2)
+	f.AdvanceTime(40 * time.Second)
+	f.ExpectDead("a1 a2")
+}

@@ -20,9 +20,12 @@ type transferPace struct {
 }
 
 // After maxTransfersPerOutage transfers, or one that interrupted customers in vain, the next waits for
-// transferPause. Each further one waits twice as long, up to maxTransferPauseDoublings times.
+// transferPause. Each further one waits twice as long, up to maxTransferPauseDoublings times. The time limit covers a
+// transfer to a tester. So a failure among the first maxCountForPromptRetry only raises the count of a suspect
+// to that number.
 const (
 	maxTransfersPerOutage     = 4
+	maxCountForPromptRetry    = 2
 	transferPause             = time.Minute
 	maxTransferPauseDoublings = 6
 )
@@ -48,10 +51,17 @@ func (r *Restorer) getPace(count, freeCount int) transferPace {
 
 // pauseFailedTransfers follows the transfers that interrupted customers and did not move them.
 func (r *Restorer) pauseFailedTransfers() {
+	if len(r.FailedTransfers) == 0 {
+		return
+	}
+	e := r.NewEstimate()
 	for _, segment := range r.FailedTransfers {
-		if r.Draft.IsDead(segment) {
-			r.putPace(selectTransfers, segment, r.getPace(max(findPace(r.termView, selectTransfers, segment).count,
-				maxTransfersPerOutage), maxTransfersPerOutage))
+		switch count := findPace(r.termView, selectTransfers, segment).count; {
+		case !r.Draft.IsDead(segment):
+		case count <= maxCountForPromptRetry && e.NeedsLineTest(segment) && e.GetVerdict(segment).AllowsLineTest():
+			r.putPace(selectTransfers, segment, transferPace{maxCountForPromptRetry, r.Now + term.TransferInterval})
+		default:
+			r.putPace(selectTransfers, segment, r.getPace(max(count, maxTransfersPerOutage), maxTransfersPerOutage))
 		}
 	}
 	r.FailedTransfers = nil
