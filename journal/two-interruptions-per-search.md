@@ -1,5 +1,7 @@
 # A search interrupts the same customers at most twice
 
+The limit now binds only a search that [makes no progress](bugs/third-interruption-refused.md).
+
 ## Problem
 
 A [retest](bugs/retests.md) closed one switch dead, tested half of the suspects, and gave its customers their supply back after each test. A search that had cut a row of suspects apart needed a retest for each, and one switch opened up to 11 times.
@@ -77,4 +79,4 @@ The first 1,020 fuzz seeds from 626400001 pass with and without this order.
 - If a silent controller leaves the extent of a failed retest unknown, the division can cut off customers that the retest itself interrupted. They have their own incident, so they may be restored by a third interruption.
 
 **Tests.** `TestSearchInterruptsTheSameCustomersAtMostTwice`, `TestLastInterruptionUsesTheUpstreamTester`,
-and the regression cases `retests-for-a-row-of-suspects`, `seed-320018814`, `seed-400055203`, `seed-400170841` and `seed-770007967`. `third-interruption-refused` is expected to fail.
+and the regression cases `retests-for-a-row-of-suspects`, `seed-320018814`, `seed-400055203`, `seed-400170841` and `seed-770007967`.

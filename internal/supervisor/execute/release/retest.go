@@ -94,16 +94,17 @@ const maxRecordedSearches = 4
 func (r *Releaser) recordInterruptions(active *statepb.Plan) {
 	tester := grid.SwitchIndex(active.Steps[0].Switch)
 	var incidents []uint64
-	for _, segment := range active.Segments {
-		if incident := r.Draft.Segment(grid.SegmentIndex(segment)).Incident; !slices.Contains(incidents, incident) {
-			incidents = append(incidents, incident)
+	suspectCounts := map[uint64]uint32{}
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](active.Segments) {
+		if incident := r.Draft.Segment(segment).Incident; !slices.Contains(incidents, incident) {
+			incidents, suspectCounts[incident] = append(incidents, incident), r.CountSuspects(segment)
 		}
 	}
 	for _, segment := range r.FindInterrupted(tester) {
 		searches := slices.Clone(r.Draft.Segment(segment).RetestInterruptions)
 		for _, incident := range incidents {
 			counted := &statepb.RetestInterruptions{Incident: incident, Count: 1,
-				ReleasedMs: r.Draft.Switch(tester).Pending.ReleasedMs}
+				ReleasedMs: r.Draft.Switch(tester).Pending.ReleasedMs, SuspectCount: suspectCounts[incident]}
 			if index := slices.IndexFunc(searches, func(search *statepb.RetestInterruptions) bool {
 				return search.Incident == incident
 			}); index >= 0 {
@@ -115,6 +116,22 @@ func (r *Releaser) recordInterruptions(active *statepb.Plan) {
 		searches = searches[max(0, len(searches)-max(maxRecordedSearches, len(incidents))):]
 		r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RetestInterruptions = searches })
 	}
+}
+
+// CountSuspects returns the number of dead segments with no known fault that share the incident and the normal feeder
+// of target.
+func (r *Releaser) CountSuspects(target grid.SegmentIndex) (count uint32) {
+	feeder, incident := r.Model.Segments[target].Feeder, r.Draft.Segment(target).Incident
+	if feeder == grid.None {
+		return 0
+	}
+	for _, segment := range r.Model.Feeders[feeder].Segments {
+		if record := r.Draft.Segment(segment); record.Dead && record.Incident == incident &&
+			!r.Draft.HoldsKnownFault(segment) {
+			count++
+		}
+	}
+	return count
 }
 
 // admitDeadClose admits a dead close, and completes its command.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -16,10 +17,10 @@ import (
 // reaches the suspects, a retest divides them from further upstream. journal/bugs/retests.md has the measurements.
 
 const (
-	// maxInterruptionsPerSearch is how often retests may interrupt one segment for the suspects of one incident. A
-	// repair report starts a new search. One interruption finds a fault, and the next restores the suspects that it has
-	// cut off.
-	maxInterruptionsPerSearch = 2
+	// usualInterruptionCount is how often retests may interrupt one segment for the suspects of one incident, whatever
+	// they achieve. One interruption finds a fault, and the next restores the suspects that it has cut off. Each
+	// further one requires that the last has left fewer suspects. A repair report starts a new search.
+	usualInterruptionCount = 2
 	// After maxRetestsPerOutage retests have started for one segment, whatever they interrupted, the next ones are
 	// paced.
 	maxRetestsPerOutage = 8
@@ -32,7 +33,8 @@ type retestCandidate struct {
 	customerCount int
 	// repairedMS is the log time of the latest repair report in the area or among interrupted.
 	repairedMS uint64
-	// isLastInterruption reports that a segment of interrupted may be interrupted at most once more for the suspects.
+	// isLastInterruption reports that retests have already interrupted a segment of interrupted for the suspects, so
+	// that the next should be the last.
 	isLastInterruption bool
 }
 
@@ -124,19 +126,36 @@ func (c retestCandidate) precedesRepair(search *statepb.RetestInterruptions) boo
 
 // isSearchExhausted reports that candidate may not interrupt its customers again for the incident of target.
 func (v *planView) isSearchExhausted(candidate retestCandidate, target grid.SegmentIndex) bool {
-	return v.countInterruptions(candidate, target) >= maxInterruptionsPerSearch
+	count, latest := v.countInterruptions(candidate, target)
+	return count >= usualInterruptionCount && !v.hasSearchProgressed(latest, target)
 }
 
-// countInterruptions returns the highest interruption count among candidate.interrupted for the incident of target.
-func (v *planView) countInterruptions(candidate retestCandidate, target grid.SegmentIndex) (count uint32) {
+// hasSearchProgressed reports that the search for target has fewer suspects than at the interruption latest, or that a
+// line test of target has failed since. No later test may reach all the segments of that one.
+func (v *planView) hasSearchProgressed(latest *statepb.RetestInterruptions, target grid.SegmentIndex) bool {
+	return v.releaser.CountSuspects(target) < latest.SuspectCount ||
+		slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
+			return !set.IsUnanswered && set.IsRepeatable() && set.Restricts(target) &&
+				set.ReleasedAt > time.Duration(latest.ReleasedMs)*time.Millisecond
+		})
+}
+
+// countInterruptions returns the highest interruption count among candidate.interrupted for the incident of target,
+// and the record of the latest interruption, which is nil if count is 0.
+func (v *planView) countInterruptions(
+	candidate retestCandidate, target grid.SegmentIndex,
+) (count uint32, latest *statepb.RetestInterruptions) {
 	for _, segment := range candidate.interrupted {
 		for _, search := range v.Draft.Segment(segment).RetestInterruptions {
-			if search.Incident == v.Draft.Segment(target).Incident && !candidate.precedesRepair(search) {
-				count = max(count, search.Count)
+			if search.Incident != v.Draft.Segment(target).Incident || candidate.precedesRepair(search) {
+				continue
+			}
+			if count = max(count, search.Count); search.ReleasedMs >= latest.GetReleasedMs() {
+				latest = search
 			}
 		}
 	}
-	return count
+	return count, latest
 }
 
 // bordersStep reports that a step has been decided or logged for a switch of segment whose controller answers.
@@ -251,7 +270,7 @@ func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidate
 }
 
 // compareRetestCandidates orders by ascending customerCount. Candidates with isLastInterruption follow, upstream
-// testers first: those reach the joints of the downstream ones too, and would be refused after them.
+// testers first: those reach the joints of the downstream ones too, which saves an interruption.
 func compareRetestCandidates(a, b retestCandidate) int {
 	switch {
 	case a.isLastInterruption && b.isLastInterruption:
@@ -273,7 +292,8 @@ func (v *planView) newRetestCandidate(tester grid.SwitchIndex, suspects []grid.S
 		candidate.repairedMS = max(candidate.repairedMS, v.Draft.Segment(segment).RepairedMs)
 	}
 	candidate.isLastInterruption = slices.ContainsFunc(suspects, func(target grid.SegmentIndex) bool {
-		return v.countInterruptions(candidate, target) >= maxInterruptionsPerSearch-1
+		count, _ := v.countInterruptions(candidate, target)
+		return count >= usualInterruptionCount-1
 	})
 	return candidate
 }

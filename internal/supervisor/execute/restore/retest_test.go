@@ -104,8 +104,8 @@ func TestSearchInterruptsTheSameCustomersAtMostTwice(t *testing.T) {
 	}
 }
 
-// The tester c12 reaches only the tie ac. Its retest would exhaust the limit of c2, which c-cb must interrupt to reach
-// a2 through the tie a2c.
+// The tester c12 reaches only the tie ac. Its retest would be one more interruption of c2, which c-cb must interrupt to
+// reach a2 through the tie a2c.
 func TestLastInterruptionUsesTheUpstreamTester(t *testing.T) {
 	addLineTest := func(record *grid.SwitchRecord) { record.LineTest = nil }
 	f := leadertest.StartFixture(t, func(network *grid.Network) {
@@ -125,10 +125,11 @@ func TestLastInterruptionUsesTheUpstreamTester(t *testing.T) {
 		record.RetestInterruptions = []*statepb.RetestInterruptions{{Incident: f.GetSegment("a4").Incident, Count: 1,
 			ReleasedMs: 1}}
 	})
-	f.AdvanceTime(time.Minute)
-	f.ExpectDead("a1 a3")
+	f.WaitUntil(func() bool { return !f.GetSegment("a2").Dead && !f.GetSegment("a4").Dead })
 	leadertest.ExpectEqual(t, "the number of interruptions of c2",
 		countInterruptions(f, "c-cb")+countInterruptions(f, "c12"), 1)
+	f.AdvanceTime(time.Minute)
+	f.ExpectDead("a1 a3")
 }
 
 func countInterruptions(f *leadertest.Fixture, id string) int {
@@ -137,17 +138,32 @@ func countInterruptions(f *leadertest.Fixture, id string) int {
 	})
 }
 
-func TestExhaustedSearchResumesAfterARepairReport(t *testing.T) {
-	f := startWithUntestableSuspects(t, "a2")
+// recordTwoInterruptions logs that retests have just interrupted c1 for the second time, with suspectCount suspects.
+func recordTwoInterruptions(f *leadertest.Fixture, suspectCount uint32) {
 	f.GetTerm().Draft.UpdateSegment(f.Model.GetSegmentOfBus("c1"), func(record *statepb.Segment) {
 		record.RetestInterruptions = []*statepb.RetestInterruptions{{Incident: f.GetSegment("a4").Incident, Count: 2,
-			ReleasedMs: 1}}
+			ReleasedMs: uint64(f.GetTerm().StampLogTime().Milliseconds()), SuspectCount: suspectCount}}
 	})
+}
+
+func TestExhaustedSearchResumesAfterARepairReport(t *testing.T) {
+	f := startWithUntestableSuspects(t, "a2")
+	recordTwoInterruptions(f, 0)
 	f.AdvanceTime(3 * leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "the number of opens of c-cb", countInterruptions(f, "c-cb"), 0)
 	f.ReportRepair("a3")
 	f.AdvanceTime(3 * leadertest.SettleTime)
 	f.ExpectDead("a1 a2")
+}
+
+func TestSearchContinuesWhileEachRetestLeavesFewerSuspects(t *testing.T) {
+	// The suspects are a2, a3 and a4.
+	for earlierSuspectCount, expectedDead := range map[uint32]string{4: "a1 a2", 3: "a1 a2 a3 a4"} {
+		f := startWithUntestableSuspects(t, "a2")
+		recordTwoInterruptions(f, earlierSuspectCount)
+		f.AdvanceTime(3 * leadertest.SettleTime)
+		f.ExpectDead(expectedDead)
+	}
 }
 
 func TestRetestOutlastsABriefSilenceOfItsJoint(t *testing.T) {
