@@ -1549,6 +1549,8 @@ type Command struct {
 	// The command sets the block of reclosing to `blocks`, and moves nothing.
 	WritesBlock bool `protobuf:"varint,201,opt,name=writes_block,json=writesBlock,proto3" json:"writesBlock,omitempty"`
 	Blocks      bool `protobuf:"varint,202,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// For a close with no line test: the recloses that may follow it, of a switch that could not be blocked.
+	UnblockedShotCount uint32 `protobuf:"varint,203,opt,name=unblocked_shot_count,json=unblockedShotCount,proto3" json:"unblockedShotCount,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -1681,6 +1683,13 @@ func (x *Command) GetBlocks() bool {
 		return x.Blocks
 	}
 	return false
+}
+
+func (x *Command) GetUnblockedShotCount() uint32 {
+	if x != nil {
+		return x.UnblockedShotCount
+	}
+	return 0
 }
 
 // Finding is the verdict on a segment's outages at the time when some of their events were dropped.
@@ -4576,6 +4585,7 @@ func (m *Command) CloneVT() *Command {
 	r.LifetimeExtensionMs = m.LifetimeExtensionMs
 	r.WritesBlock = m.WritesBlock
 	r.Blocks = m.Blocks
+	r.UnblockedShotCount = m.UnblockedShotCount
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -6531,6 +6541,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.UnblockedShotCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnblockedShotCount))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Blocks {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Blocks)
@@ -9660,6 +9677,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LifetimeExtensionMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WritesBlock)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Blocks)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnblockedShotCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -12320,6 +12338,15 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Blocks = bool(v)
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedShotCount", wireType)
+			}
+			m.UnblockedShotCount = 0
+			m.UnblockedShotCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
