@@ -63,3 +63,15 @@ case `silent-backup-recloser-strands-load` is still expected to fail.
 | The tie's controller counts the shots, and opens in the last dead time. | It needs a new grant and a new command. A restart of that controller, or a mechanism that sticks after its close, leaves the fourth energization. The fuzzer draws both, and promise 1 has no excuse for either. |
 
 Both options together still fail under two failures, where today's refusal never does. Safety wins that conflict.
+
+In a storm the usual cause is a lost mast, which silences the backup's breaker too. The tie is then the only switch that any sequence can open, and one failure suffices:
+
+| | history A | history B |
+| --- | --- | --- |
+| both | The whole backup is silent, its nearest recloser has three untested shots, and the tie is the only supply. | |
+| before the close | The segment is healthy. | A fault begins on the dead segment. No switch senses it. |
+| after the close | Nothing happens. | The tie's mechanism sticks. The recloser trips, and its third shot is the fourth energization. |
+| demand | Promise 6: close the tie. | Promise 1: never close it. |
+
+`TestCloseBesideASilentRecloserIsUnsafeInAHistoryWithTheSameReadings` plays both on the plant, and shows that an open in the last dead time suffices while the tie can move.
+The auditor's other history may add only the fault and a lost majority, so it still reports the wait as a violation. A recloser with one or two shots is [no conflict](bugs/short-sequence-strands-load.md).
