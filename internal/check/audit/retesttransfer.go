@@ -25,7 +25,7 @@ func (s *safeSearch) findTesterAfterTransfer(closer int) (retest, bool) {
 		}
 		for _, segment := range moved.segments {
 			for _, tie := range s.model.Segments[segment].Switches {
-				if found, isFound := s.findTesterThrough(moved, tie, segment, closer); isFound {
+				if found, isFound := s.findTesterThrough(moved, tie, segment, start, closer); isFound {
 					return found, true
 				}
 			}
@@ -43,27 +43,29 @@ func (s *safeSearch) mayInterrupt(segments []grid.SegmentIndex) bool {
 	})
 }
 
-// findTesterThrough returns the nearest tester once tie, at the member side, supplies moved.
+// findTesterThrough returns the nearest tester of start once tie, at the member side, supplies moved.
 // It returns false if there is none, or if the present path would then break a limit.
 func (s *safeSearch) findTesterThrough(
-	moved *tree, tie grid.SwitchIndex, side grid.SegmentIndex, closer int,
+	moved *tree, tie grid.SwitchIndex, side, start grid.SegmentIndex, closer int,
 ) (retest, bool) {
 	far := s.model.Switches[tie].Across(side)
 	if s.switches[tie].closed || !s.isOperable(tie) || s.isHeld(s.switches[tie].hold) || !s.segments[far].live ||
 		moved.contains(far) || s.isSuppliedThroughTag(far) {
 		return retest{}, false
 	}
-	path := append([]grid.SwitchIndex{tie}, s.listSupplyPath(far)...)
+	reversed := s.buildTree(tie, side, moved.crosses)
+	path := append(reversed.listPath(start), s.listSupplyPath(far)...)
 	feeder := s.model.Switches[path[len(path)-1]].Heads
 	if s.timeline.operations.notSupplying[feeder].contains(s.now) {
 		return retest{}, false
 	}
+	target := start
 	for _, tester := range path {
 		if !s.hasLineTest[tester] || !s.isOperable(tester) {
-			side = s.model.Switches[tester].Across(side)
+			target = s.model.Switches[tester].Across(target)
 			continue
 		}
-		found := retest{attempt{index: tester, target: side, isTest: true},
+		found := retest{attempt{index: tester, target: target, isTest: true},
 			map[grid.SwitchIndex]bool{moved.root: false, tie: true}}
 		transferred := *s.pathSearch
 		transferred.feeder, transferred.transfer = feeder, found.transfer

@@ -144,3 +144,21 @@ func TestSuspectIsDecidableIfATransferProvidesATester(t *testing.T) {
 		}
 	}
 }
+
+// The tester sB lies beyond b1, until the transfer through tieBC reverses its supply.
+func TestSuspectIsDecidableIfATransferReversesATester(t *testing.T) {
+	const script = "10 fault a3\n10.1 trip cbA\n10.3 grant sA2\n10.9 close cbA\n11 line_test_failed sA2\n12 open sA3\n"
+	untested := func(id string) []string { return equip(id, `"line_test": false`) }
+	for lineTest, isUndecidable := range map[string]bool{"true": false, "false": true} {
+		s := story{script: script, network: slices.Concat(equip("tieC", `"remote": false`),
+			untested("cbB"), untested("tieB"), []string{`"rating_kva": 1500`, `"rating_kva": 9000`,
+				`{"id": "b0"},`, `{"id": "b0"}, {"id": "b2"},`, `{"id": "cbC",`,
+				`{"id": "sB", "from": "b1", "to": "b2", "line_test": ` + lineTest + `},
+				{"id": "tieBC", "from": "b2", "to": "c1", "normally_open": true, "line_test": false},
+				{"id": "cbC", "line_test": false,`})}.audit(t)
+		if len(s.Stranded) != 1 || (s.Stranded[0].Undecidable != "") != isUndecidable {
+			t.Errorf("with line_test %s at sB, stranded = %+v, expected a4 to be undecidable: %t",
+				lineTest, s.Stranded, isUndecidable)
+		}
+	}
+}
