@@ -11,7 +11,7 @@ import (
 )
 
 // A suspect whose live neighbours have no tester on their supply paths can still be retested, once a transfer has
-// moved one of them to a feeder that has one.
+// moved one of them to a feeder that has one, or has reversed the supply of a tester in the moved load.
 
 // transferToTester starts such a transfer for one of suspects.
 func (r *Restorer) transferToTester(d *decision, suspects []grid.SegmentIndex) {
@@ -68,7 +68,7 @@ func (v *planView) findTransferToTester(
 			continue
 		}
 		for _, opened := range slices.Clone(v.Walker.FindSupplyPath(v.Draft.IsClosed, supply)) {
-			if tie := v.findTieToTester(opened, joint, canTransfer); tie != grid.None {
+			if tie := v.findTieToTester(opened, joint, supply, canTransfer); tie != grid.None {
 				return opened, tie
 			}
 		}
@@ -77,7 +77,10 @@ func (v *planView) findTransferToTester(
 }
 
 // findTieToTester returns a tie that can take the load behind opened, and then the dead side of joint in a retest.
-func (v *planView) findTieToTester(opened, joint grid.SwitchIndex, canTransfer transferCheck) grid.SwitchIndex {
+// supply is the live side of joint.
+func (v *planView) findTieToTester(
+	opened, joint grid.SwitchIndex, supply grid.SegmentIndex, canTransfer transferCheck,
+) grid.SwitchIndex {
 	if !v.CanOpenUnderLoad(opened) {
 		return grid.None
 	}
@@ -89,16 +92,19 @@ func (v *planView) findTieToTester(opened, joint grid.SwitchIndex, canTransfer t
 	for _, segment := range moved {
 		for _, tie := range v.Model.Segments[segment].Switches {
 			far := v.Model.Switches[tie].Across(segment)
-			if v.Draft.MayBeClosed(tie) || v.Draft.IsDead(far) || slices.Contains(moved, far) || !v.CanClose(tie) ||
-				!v.Links.HasLineTest(tie) && !slices.ContainsFunc(v.listTesters(far), v.Links.HasLineTest) {
+			if v.Draft.MayBeClosed(tie) || v.Draft.IsDead(far) || slices.Contains(moved, far) || !v.CanClose(tie) {
 				continue
 			}
 			after := movedView{v, map[grid.SwitchIndex]bool{opened: false, tie: true, joint: true}}
 			for _, sw := range retest.opens {
 				after.moves[sw] = false
 			}
-			path := v.Walker.FindSupplyPath(after.IsClosed, segment)
-			if len(path) > 0 && v.Limits.Check(after, v.Model.Switches[path[len(path)-1]].Heads, v.PeakScale) == nil &&
+			isTester := func(sw grid.SwitchIndex) bool {
+				return v.Links.HasLineTest(sw) && (sw == tie || v.CanOpenUnderLoad(sw))
+			}
+			path := slices.Clone(v.Walker.FindSupplyPath(after.IsClosed, supply))
+			if slices.ContainsFunc(path, isTester) &&
+				v.Limits.Check(after, v.Model.Switches[path[len(path)-1]].Heads, v.PeakScale) == nil &&
 				canTransfer(opened, tie, release.Automatic) {
 				return tie
 			}

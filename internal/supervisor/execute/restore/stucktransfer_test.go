@@ -62,3 +62,17 @@ func TestSecondCancelledTransferToATesterIsPaced(t *testing.T) {
 	f.AdvanceTime(40 * time.Second)
 	f.ExpectDead("a1 a2")
 }
+
+// The tester s-c3 lies beyond c2, until the transfer through the tie bc reverses its supply.
+func TestTransferReversesTheSupplyOfATester(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddLateral("c1", "c2"), leadertest.AddLateral("c2", "c3"),
+		func(network *grid.Network) {
+			network.Switches = append(network.Switches,
+				grid.SwitchRecord{ID: "bc", From: "c3", To: "b1", NormallyOpen: true})
+		}, leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.To = "c2" }),
+		leadertest.KeepLineTests("ab", "s-c3"))
+	failTestThroughTie(f, "a2", "ac")
+	f.AdvanceTime(30 * time.Second)
+	f.ExpectDead("a1 a2")
+	f.ExpectTripsAndFailedTests(1, 1)
+}
