@@ -36,8 +36,8 @@ func (v Verdict) String() string { return verdictNames[v] }
 // AllowsLineTest reports whether a close with a line test may reach the segment.
 func (v Verdict) AllowsLineTest() bool { return v < Pending }
 
-// maxBriefSupplies is how often a segment may be energized into a trip before it needs a line test.
-const maxBriefSupplies = 3
+// MaxBriefSupplies is how often a segment may be energized into a trip before it needs a line test.
+const MaxBriefSupplies = 3
 
 // pathFilter reports that a supply reaches a segment only through the switch.
 type pathFilter func(*timeline.Switch) bool
@@ -62,7 +62,7 @@ func (e *Estimate) GetLoggedVerdict(segment grid.SegmentIndex) Verdict {
 
 // HasOneSupplyLeft reports that segment will need a line test if its next supply ends in a trip too.
 func (e *Estimate) HasOneSupplyLeft(segment grid.SegmentIndex) bool {
-	return e.records.GetSegmentRecord(segment).Restriction.SupplyCount == maxBriefSupplies-1
+	return e.records.GetSegmentRecord(segment).Restriction.SupplyCount == MaxBriefSupplies-1
 }
 
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.
@@ -89,7 +89,7 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath pathFil
 	}) {
 		r.Counted = Clear
 	}
-	if r.SupplyCount >= maxBriefSupplies || record.hasLostTest() || e.mayHoldLateralFault(segment, isOnPath) {
+	if r.SupplyCount >= MaxBriefSupplies || record.hasLostTest() || e.mayHoldLateralFault(segment, isOnPath) {
 		return max(r.Counted, r.Imposed, Unproved)
 	}
 	return max(r.Counted, r.Imposed)

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
@@ -20,6 +22,8 @@ type Exposure struct {
 	Required []grid.SwitchIndex
 	// Backups trip only if nearer protection fails. One that cannot be blocked does not prevent the move.
 	Backups []grid.SwitchIndex
+	// UnblockedShotCount is the number of recloses of a switch that would be required, and is left unblocked.
+	UnblockedShotCount int
 }
 
 // FindCloseExposure returns the Exposure of a close of sw that energizes target, with the positions of isClosed.
@@ -59,7 +63,9 @@ func (b *Blocker) findMarkedExposure(
 	beyond := b.listSwitchesBeyond(isClosed, mayBeClosedByHand, sw, target)
 	exposure.Required = append(exposure.Required, b.selectUntested(beyond)...)
 	others := b.FindOtherSupplyExposure(b.Walker, mayBeClosedByHand, sw, supply)
-	return Exposure{append(exposure.Required, others.Required...), append(exposure.Backups, others.Backups...)}
+	exposure.Required = append(exposure.Required, others.Required...)
+	exposure.Backups = append(exposure.Backups, others.Backups...)
+	return exposure
 }
 
 // FindOtherSupplyExposure is FindSupplyExposure for the paths that only the switches of mayBeClosedByHand add.
@@ -124,7 +130,30 @@ func (b *Blocker) FindSupplyExposure(
 	if !b.Model.Switches[sw].IsProtective() { // Otherwise it trips itself, and locks out.
 		requiredCount = 1 + slices.IndexFunc(path, b.hasRemoteProtection)
 	}
-	return Exposure{b.selectUntested(slices.Clone(path[:requiredCount])), b.selectUntested(path[requiredCount:])}
+	exposure := Exposure{
+		Required: b.selectUntested(slices.Clone(path[:requiredCount])), Backups: b.selectUntested(path[requiredCount:]),
+	}
+	if len(exposure.Required) == 1 && b.staysUnblockable(exposure.Required[0]) {
+		if shotCount := len(b.Model.Switches[exposure.Required[0]].RecloseS); b.mayEnergizeRepeatedly(
+			walker, isClosed, sw, supply, 1+shotCount) {
+			exposure.Required, exposure.UnblockedShotCount = nil, shotCount
+		}
+	}
+	return exposure
+}
+
+// mayEnergizeRepeatedly reports that a fault beyond sw, seen from supply, may still be energized count times.
+func (b *Blocker) mayEnergizeRepeatedly(
+	walker *topology.Walker, isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex, supply grid.SegmentIndex,
+	count int,
+) bool {
+	isExhausted := func(segment grid.SegmentIndex) bool {
+		return int(b.Draft.Segment(segment).UntestedSupplyCount)+count > estimate.MaxBriefSupplies
+	}
+	return count <= estimate.MaxBriefSupplies &&
+		!slices.ContainsFunc(walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return other != sw && (isClosed(other) || b.Draft.MayBeClosedByHand(other) && b.Draft.IsDead(far))
+		}, b.Model.Switches[sw].Across(supply)).Segments, isExhausted)
 }
 
 // IsStartSectionalizer reports a switch that can neither interrupt fault current nor abort an open.
@@ -171,6 +200,15 @@ func (b *Blocker) reclosesUntested(sw grid.SwitchIndex) bool {
 // IsUnblockable reports that sw recloses with no line test, and that no command can be expected to block that now.
 func (b *Blocker) IsUnblockable(sw grid.SwitchIndex) bool {
 	return b.reclosesUntested(sw) && !b.Draft.Switch(sw).RecloseBlock.GetConfirmed() && b.refusesBlock(sw)
+}
+
+// minLastingSilence is the silence after which a block is no longer worth waiting for.
+const minLastingSilence = 5 * time.Second
+
+// staysUnblockable is IsUnblockable for a cause that is unlikely to end within seconds.
+func (b *Blocker) staysUnblockable(sw grid.SwitchIndex) bool {
+	return b.IsUnblockable(sw) && (b.Draft.Switch(sw).Local ||
+		b.Contacts.IsSilent(sw) && b.Now-b.Contacts.GetSilentSince(sw) >= minLastingSilence)
 }
 
 // refusesBlock reports that no command can be expected to block sw now.

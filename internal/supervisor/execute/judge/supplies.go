@@ -279,7 +279,9 @@ func (j *Judge) recordCommandedSupply(sw grid.SwitchIndex, command *statepb.Comm
 		switch {
 		case j.Draft.Laterals.Contains(segment):
 		case !j.Links.HasLineTest(sw):
-			j.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.UntestedSupplyCount++ })
+			j.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+				record.UntestedSupplyCount += 1 + command.UnblockedShotCount
+			})
 		case logged.Restriction != nil:
 			tested := logged.Restriction.CloneVT()
 			tested.TestedMs = command.ReleasedMs
@@ -288,6 +290,18 @@ func (j *Judge) recordCommandedSupply(sw grid.SwitchIndex, command *statepb.Comm
 			})
 			j.NoteSegment(segment)
 		}
+	}
+}
+
+// RecordUnknownResult precedes the end of command, which may be nil, with no result from sw. A close that has left a
+// recloser unblocked may have used all of its shots, and a later report of it would no longer be counted.
+func (j *Judge) RecordUnknownResult(sw grid.SwitchIndex, command *statepb.Command) {
+	if command.GetUnblockedShotCount() == 0 {
+		return
+	}
+	j.recordCommandedSupply(sw, command)
+	for _, segment := range command.Energizes {
+		j.NoteSegment(grid.SegmentIndex(segment))
 	}
 }
 

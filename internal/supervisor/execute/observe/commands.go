@@ -121,6 +121,9 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 	if outcome.Result == fieldlink.ResultUnknown && !outcome.IsReached && o.mayLackTestEvent(sw, command) {
 		o.assumeFailedTest(sw)
 	}
+	if outcome.Result == fieldlink.ResultUnknown {
+		o.Judge.RecordUnknownResult(sw, command)
+	}
 	o.Counters["command_"+result.String()]++
 	if command.Close && (result == fieldlink.ResultUnknown || command.Epoch <= o.inheritedVersion || o.Now > o.GetSettledTime(sw)) {
 		o.Counters["in_doubt_close_resolved"]++

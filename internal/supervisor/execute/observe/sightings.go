@@ -172,6 +172,7 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference position.Infere
 
 func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) {
 	sighting.LogTimeMs = term.RoundUpMS(o.StampLogTime())
+	o.Judge.RecordUnknownResult(sw, o.Draft.Switch(sw).Pending)
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Inferred, record.Pending, record.Unverified, record.UnverifiedUntilMs = sighting, nil, false, 0
 		record.InSequence, record.ClosedByOrder = record.InSequence && record.Closed, false

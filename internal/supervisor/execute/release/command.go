@@ -186,6 +186,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 		r.RefreshUtilityLoad(0)
 		r.ReserveUtilityLoad(energized)
 	}
+	command.UnblockedShotCount = uint32(exposure.UnblockedShotCount)
 	command.Energizes, command.SupplySide = state.ConvertIndexes[int32](energized), int32(device.SideOf(energized[0]).Opposite())
 	for _, segment := range energized {
 		if command.Probe {

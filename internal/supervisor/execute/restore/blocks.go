@@ -1,9 +1,11 @@
 package restore
 
 import (
+	"errors"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
 // A close with no line test is admitted only with reclosing blocked, so plans avoid the switches that cannot be.
@@ -23,13 +25,31 @@ func (v *planView) findUnblockable(segment grid.SegmentIndex) grid.SwitchIndex {
 	return switches[index]
 }
 
+var errUnblockedShots = errors.New("a recloser on the supply path would stay unblocked")
+
+// planWithFewShots is planAdmittedPickups that leaves a recloser unblocked only if no other step remains. A trip after
+// such a close can use up all the supplies that its segments may have with no line test.
+func (v *planView) planWithFewShots(options plan.Options) plan.Result {
+	v.avoidsShots, v.hasAvoidedShots = true, false
+	result := v.planAdmittedPickups(options)
+	if v.avoidsShots = false; len(result.Steps) == 0 && v.hasAvoidedShots {
+		return v.planAdmittedPickups(options)
+	}
+	return result
+}
+
 // checkBlocks returns an error if a close of sw needs a block on the supply path of its live side that it cannot get.
 func (v *planView) checkBlocks(sw grid.SwitchIndex) error {
 	blocker := v.releaser.Blocker
 	sides := v.Model.Switches[sw].Segments
 	for index, side := range sides {
 		if !v.Draft.IsDead(side) && v.Draft.IsDead(sides[1-index]) {
-			err := blocker.CheckExposure(blocker.FindSupplyExposure(v.Walker, v.Draft.MayBeClosed, sw, side))
+			exposure := blocker.FindSupplyExposure(v.Walker, v.Draft.MayBeClosed, sw, side)
+			if v.avoidsShots && exposure.UnblockedShotCount > 0 {
+				v.hasAvoidedShots = true
+				return errUnblockedShots
+			}
+			err := blocker.CheckExposure(exposure)
 			if err == nil && !v.ignoresMarks && v.Draft.HasUnprovedOpens() && !v.Links.HasLineTest(sw) &&
 				v.releaser.FindRefusingMark(sw) != grid.None {
 				return blocker.CheckExposure(

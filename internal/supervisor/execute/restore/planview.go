@@ -55,6 +55,8 @@ type planView struct {
 	ignoresMarks bool
 	// avoidsTies permits only closes that restore the normal supply.
 	avoidsTies bool
+	// avoidsShots permits no close that leaves a recloser unblocked, and hasAvoidedShots means that it has refused one.
+	avoidsShots, hasAvoidedShots bool
 	// keepsCuts permits no open that is not logged already.
 	keepsCuts bool
 	// keepsCloses permits no close of a switch that has no logged step.

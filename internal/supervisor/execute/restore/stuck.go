@@ -16,13 +16,13 @@ import (
 // planPickups returns the best plan that needs no stuck switch or, if that restores nothing, one that retries those which have waited longest.
 func (v *planView) planPickups(options plan.Options) plan.Result {
 	v.postponed = v.listStuckSwitches()
-	result := v.planAdmittedPickups(options)
+	result := v.planWithFewShots(options)
 	isPausing := slices.ContainsFunc(v.postponed, func(sw grid.SwitchIndex) bool {
 		return !v.Draft.IsClosed(sw) && v.Now < v.releaser.GetRetryPauseEnd(sw)
 	})
 	for !isPausing && !v.avoidsTies && len(result.Steps) == 0 && len(v.postponed) > 0 {
 		v.postponed = v.postponed[1:]
-		if retry := v.planAdmittedPickups(options); !v.isAutomaticOnly || !v.displacesProposal(retry.Steps) {
+		if retry := v.planWithFewShots(options); !v.isAutomaticOnly || !v.displacesProposal(retry.Steps) {
 			result = retry
 		}
 	}
