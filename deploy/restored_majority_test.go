@@ -35,3 +35,22 @@ func TestWitnessesThatReportAfterTheResumeSecureAWrite(t *testing.T) {
 	f.waitForOutput("fenmark status", "STOPPED")
 	f.placeTag("after-restore")
 }
+
+func TestWitnessesThatReportAfterATakeoversResumeSecureAWrite(t *testing.T) {
+	f := startField(t)
+	f.addLearners(3, 4, 5, 6)
+	f.run("fenmark admin set-group 0 1 2 3 4 5 6; fenmark status --wait replicas")
+	f.killReplicas(4, 5, 6)
+	f.placeTag("lost")
+	f.killReplicas(0, 1, 2, 3)
+	f.stopGateways()
+	for _, index := range []int{4, 5, 6} {
+		f.startReplica(index)
+	}
+	f.waitForOutput("fenmark admin takeover --dry-run", "would keep replicas [4 5 6]")
+	f.run("fenmark admin takeover; fenmark status --wait replicas --timeout 60s; fenmark closing resume")
+	f.killReplicas(6)
+	f.startGateways()
+	f.waitForOutput("fenmark status", "STOPPED")
+	f.placeTag("after-takeover")
+}

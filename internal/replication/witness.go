@@ -165,8 +165,8 @@ type Conflict struct {
 	Term, Index uint64
 	// FirstIndex is a lower bound on the index of every entry that was lost with it.
 	FirstIndex uint64
-	// FollowsBackup means that the entry was lost in a restore.
-	FollowsBackup bool
+	// IsAccepted means that the entry was lost in a restore or a takeover, and FollowsBackup that it was a restore.
+	IsAccepted, FollowsBackup bool
 }
 
 // ListConflicts returns the positions, shown by witnesses or other replicas since this boot, that contradict the present log.
@@ -174,9 +174,10 @@ func (n *Node) ListConflicts() (conflicts []Conflict) {
 	for _, lost := range n.conflicts {
 		if n.contradictsLog(lost) {
 			skip, _ := slices.Concat(skipList(n.config.ResumedSkips), n.log.skips).findExcluding(lost.position)
+			isAccepted := skipList(n.config.ResumedSkips).excludesEntry(lost)
 			conflicts = append(conflicts, Conflict{
 				Term: lost.term, Index: lost.index, FirstIndex: skip.LastIndex + 1,
-				FollowsBackup: skipList(n.config.ResumedSkips).excludesEntry(lost) && !n.log.skips.excludesEntry(lost),
+				IsAccepted: isAccepted, FollowsBackup: isAccepted && !n.log.skips.excludesEntry(lost),
 			})
 		}
 	}

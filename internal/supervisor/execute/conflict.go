@@ -41,7 +41,7 @@ func (l *Leader) recordConflict(conflict replication.Conflict) {
 			policy.LostFrom = conflict.FirstIndex
 		}
 		if !policy.EntriesLost {
-			policy.LossAccepted = conflict.FollowsBackup
+			policy.LossAccepted = conflict.IsAccepted
 		}
 		policy.EntriesLost, policy.ConflictVersion = policy.EntriesLost || !isAnnounced, l.Draft().Version
 		policy.LostPositions = append(slices.DeleteFunc(policy.LostPositions, func(lost *statepb.LogPosition) bool { return lost.Term == conflict.Term }),
