@@ -25,8 +25,10 @@ import (
 
 const (
 	writeInterval = 200 * time.Millisecond
-	// maxUnsavedEvents bounds the memory used while writes fail or hang. Dropped events become a gap.
-	maxUnsavedEvents = 500_000
+	// These bound the events in memory while writes fail or hang. Dropped events become a gap. One entry, such as a change
+	// of the model in a lost grid, can have events for every segment, and every replica would drop the same ones.
+	minUnsavedLimit         = 500_000
+	unsavedEventsPerSegment = 4
 )
 
 // Config configures a Recorder.

@@ -32,7 +32,7 @@ func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
 		r.runWriter(ctx, &filler{Recorder: r, send: send})
 		r.Store.close()
 	}()
-	for ticks := time.Tick(writeInterval); ctx.Err() == nil; r.ReadState(func(*state.State) { r.limitUnsaved() }) {
+	for ticks := time.Tick(writeInterval); ctx.Err() == nil; r.ReadState(r.limitUnsaved) {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -46,13 +46,13 @@ func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
 	}
 }
 
-// limitUnsaved drops the unsaved batches if they hold more than maxUnsavedEvents.
-func (r *Recorder) limitUnsaved() {
+// limitUnsaved drops the unsaved batches if they hold more events than the model of current allows.
+func (r *Recorder) limitUnsaved(current *state.State) {
 	eventCount := len(r.unpublished)
 	for _, batch := range slices.Concat(r.unsaved, r.unpublished) {
 		eventCount += len(batch.Events)
 	}
-	if eventCount > maxUnsavedEvents {
+	if eventCount > minUnsavedLimit+unsavedEventsPerSegment*len(current.Model.Segments) {
 		r.unsaved, r.unpublished = nil, nil
 		r.Counters.Add("history_events_dropped_queue_full", int64(eventCount))
 	}

@@ -239,3 +239,11 @@ func TestRestoredHistoryWithoutItsSkipsKeepsEveryEvent(t *testing.T) {
 		expectTexts(t, f.readToEnd(cursor), nil)
 	}
 }
+
+func TestUnsavedEventsOfEverySegmentAreKept(t *testing.T) {
+	f := createRecorder(t, 0)
+	f.unsaved = []Batch{{Events: make([]*fenmarkv1.Event, minUnsavedLimit+len(f.Model.Segments))}}
+	if f.ReadState(f.limitUnsaved); len(f.unsaved) == 0 {
+		t.Error("the batch is dropped, expected a limit above one event for each segment")
+	}
+}
