@@ -51,6 +51,7 @@ type Advisor struct {
 	faults            map[grid.SegmentIndex][]grid.SegmentIndex
 	joinReasons       map[grid.SegmentIndex]*Reason
 	regions           map[grid.SegmentIndex]*region
+	blockedReasons    map[string]*Reason
 	lostSourceReasons map[grid.SwitchIndex]*Reason
 	closeConflicts    map[grid.SourceIndex]map[grid.SwitchIndex]error
 	// utilityPickups, unless it is nil, caches listUtilityPickups.
@@ -70,7 +71,7 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{},
 		regions: map[grid.SegmentIndex]*region{}, lostSourceReasons: map[grid.SwitchIndex]*Reason{},
 		closeConflicts: map[grid.SourceIndex]map[grid.SwitchIndex]error{}, sourceDigests: map[grid.SourceIndex]uint64{},
-		isInLargeRegion: map[grid.SegmentIndex]bool{},
+		isInLargeRegion: map[grid.SegmentIndex]bool{}, blockedReasons: map[string]*Reason{},
 	}
 }
 

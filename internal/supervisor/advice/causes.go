@@ -120,7 +120,7 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 		reason.NextAction.Kind, reason.NextAction.Bus = fenmarkv1.NextAction_KIND_REPORT_REPAIR, a.model.SegmentID(segment)
 		reason.NextAction.Id = a.current.Segment(segment).Incident
 	} else if logged.Cause == "" && len(logged.blockedSupplies) > 0 && slices.Contains(supplyCauses, answer.Cause) {
-		other := a.explainBoundary(regionBoundary{blockedSupplies: logged.blockedSupplies})
+		other := a.explainBlockedSupplies(logged.blockedSupplies)
 		if other.NeedsAdmission || other.NextAction.Kind != fenmarkv1.NextAction_KIND_UNSPECIFIED || leaderAdvice[answer.Cause] == "" {
 			reason.NextAction, reason.NeedsAdmission = other.NextAction, other.NeedsAdmission
 		}
@@ -133,6 +133,15 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 		}
 	}
 	return reason
+}
+
+// explainBlockedSupplies returns the Reason of a region that has only these supplies. The result is shared.
+func (a *Advisor) explainBlockedSupplies(supplies []grid.SwitchIndex) *Reason {
+	key := fmt.Sprint(supplies, a.Admission != nil)
+	if a.blockedReasons[key] == nil {
+		a.blockedReasons[key] = a.explainBoundary(regionBoundary{blockedSupplies: supplies})
+	}
+	return a.blockedReasons[key]
 }
 
 // AdviseApproval returns the next action for a proposed plan.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"sort"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -48,20 +49,43 @@ func (a *Advisor) isManualPickup(sw grid.SwitchIndex, start grid.SegmentIndex) b
 	return a.isClosedByHand(sw) && !a.current.MayBeClosed(sw) && !a.current.IsDead(a.model.Switches[sw].Across(start)) && a.adviseBeforeManualClose(sw, start) == nil
 }
 
+// maxScannedOpens is the number of switches up to which findOpensWithinLimits admits a close for each.
+const maxScannedOpens = 32
+
 // findOpensWithinLimits returns switches whose opens let a refused close of sw onto start pass, or nil.
-// It tries each switch alone, the farthest first, and then all those of start together.
+// It tries each switch alone, the farthest first, and then all those of start together. Among many, it bisects by the
+// load that each open sheds.
 func (a *Advisor) findOpensWithinLimits(sw grid.SwitchIndex, start grid.SegmentIndex) []grid.SwitchIndex {
 	passesWith := func(opens ...grid.SwitchIndex) bool { return a.Admission.CheckManualClose(sw, nil, opens) == nil }
 	adjacent := slices.DeleteFunc(slices.Clone(a.model.Segments[start].Switches), func(other grid.SwitchIndex) bool { return !a.current.MayBeClosed(other) })
 	if passesWith() || !passesWith(adjacent...) {
 		return nil
 	}
-	for _, open := range slices.Backward(a.findDeadComponent(start).Parents[1:]) {
-		if !a.current.IsSwitchTagged(open) && passesWith(open) {
+	component := a.findDeadComponent(start)
+	opens := slices.DeleteFunc(slices.Clone(component.Parents[1:]), a.current.IsSwitchTagged)
+	if slices.Reverse(opens); len(opens) > maxScannedOpens {
+		shedKW := a.sumLoadsBehind(component)
+		slices.SortStableFunc(opens, func(x, y grid.SwitchIndex) int { return cmp.Compare(shedKW[x], shedKW[y]) })
+		first := sort.Search(len(opens), func(index int) bool { return passesWith(opens[index]) })
+		opens = opens[first:]
+	}
+	for _, open := range opens {
+		if passesWith(open) {
 			return []grid.SwitchIndex{open}
 		}
 	}
 	return adjacent
+}
+
+// sumLoadsBehind returns the nominal load that each switch of the tree of component supplies.
+func (a *Advisor) sumLoadsBehind(component topology.Component) map[grid.SwitchIndex]float64 {
+	bySwitch, bySegment := map[grid.SwitchIndex]float64{}, map[grid.SegmentIndex]float64{}
+	for index := len(component.Segments) - 1; index > 0; index-- {
+		segment, sw := component.Segments[index], component.Parents[index]
+		bySwitch[sw] = bySegment[segment] + max(0, a.model.Segments[segment].KW)
+		bySegment[a.model.Switches[sw].Across(segment)] += bySwitch[sw]
+	}
+	return bySwitch
 }
 
 // admitOnSource is admitManualClose for the closes by hand on the source that sw would load.

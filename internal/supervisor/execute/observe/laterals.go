@@ -96,7 +96,7 @@ func (o *Observer) endLateralOutage(segment, anchor grid.SegmentIndex) {
 		}
 	})
 	if len(o.Draft.FailedTestsOf(segment)) > 0 {
-		o.removeVoidTests(o.NewEstimate(), segment)
+		o.testedLaterals = append(o.testedLaterals, segment)
 	}
 	if supply := o.Draft.Laterals.GetSupplySwitch(segment); o.Draft.Switch(supply).Inferred != nil {
 		o.scheduleCompaction(supply)

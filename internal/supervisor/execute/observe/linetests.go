@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"iter"
 	"cmp"
 	"slices"
 	"time"
@@ -263,6 +264,23 @@ func (o *Observer) hasEventsSince(sw grid.SwitchIndex, command *statepb.Command)
 		}
 	}
 	return o.Draft.Switch(sw).Cabinet == command.Cabinet
+}
+
+// iterateByTest yields those of segments that have a failed test which no earlier one has. One test can span a feeder
+// with hundreds of laterals, and each new estimate of it walks them all.
+func (o *Observer) iterateByTest(segments []grid.SegmentIndex) iter.Seq[grid.SegmentIndex] {
+	return func(yield func(grid.SegmentIndex) bool) {
+		isSeen := map[uint64]bool{}
+		for _, segment := range segments {
+			seenCount := len(isSeen)
+			for _, test := range o.Draft.FailedTestsOf(segment) {
+				isSeen[test.Id] = true
+			}
+			if len(isSeen) > seenCount && !yield(segment) {
+				return
+			}
+		}
+	}
 }
 
 // removeVoidTests removes the tests of segment that no close can repeat, and whose command has ended.

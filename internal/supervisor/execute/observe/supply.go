@@ -83,6 +83,10 @@ func (o *Observer) deriveOutages() {
 	for _, anchor := range slices.Compact(anchors) {
 		o.recordLaterals(anchor)
 	}
+	for segment := range o.iterateByTest(o.testedLaterals) {
+		o.removeVoidTests(o.NewEstimate(), segment)
+	}
+	o.testedLaterals = nil
 	for _, section := range slices.DeleteFunc(sections, func(section *sectionSupply) bool { return section == nil }) {
 		for _, segment := range section.proved {
 			o.recordProvedSegment(segment)

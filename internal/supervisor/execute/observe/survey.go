@@ -181,7 +181,7 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 	for _, sw := range survey.misaligned {
 		o.startRecord(sw)
 	}
-	for _, segment := range survey.outdated {
+	for segment := range o.iterateByTest(survey.outdated) {
 		o.removeVoidTests(o.NewEstimate(), segment)
 		o.extendTests(segment)
 	}

@@ -1,0 +1,73 @@
+package execute_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+)
+
+func addManyLaterals(bus string, count int) func(*grid.Network) {
+	return func(network *grid.Network) {
+		for index := range count {
+			leadertest.AddLateralOfKindFuse(bus, fmt.Sprint("x", index))(network)
+			network.Buses[len(network.Buses)-1].KW = 1000 / float64(count)
+		}
+	}
+}
+
+func TestWorkOfAFailedTestIsLinearInItsLaterals(t *testing.T) {
+	t.Parallel()
+	countWork := func(lateralCount int) int {
+		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb"), addManyLaterals("a1", lateralCount),
+			leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.LineTest = new(true) }))
+		before := f.GetTerm().GetEstimateWork()
+		f.PlayFault("a3")
+		f.AdvanceTime(time.Minute)
+		f.ExpectDead("a3")
+		if f.CountRecords(leadertest.IsFailedTest) == 0 {
+			t.Fatal("no line test has failed, expected that of a reclose")
+		}
+		return f.GetTerm().GetEstimateWork() - before
+	}
+	if few, many := countWork(25), countWork(200); many > 12*few {
+		t.Errorf("the work is %d with 25 laterals and %d with 200, expected at most 12 times as much", few, many)
+	}
+}
+
+type countingAdmission struct {
+	advice.Admission
+	count int
+}
+
+func (c *countingAdmission) CheckManualClose(sw grid.SwitchIndex, assumedClosed, assumedOpen []grid.SwitchIndex) error {
+	c.count++
+	return c.Admission.CheckManualClose(sw, assumedClosed, assumedOpen)
+}
+
+func TestAdviceOnAManualTieAdmitsFewClosesForManyLaterals(t *testing.T) {
+	t.Parallel()
+	f := leadertest.StartFixture(t, addManyLaterals("a3", 100), leadertest.RemoveController("ab"),
+		leadertest.RemoveController("a34"), leadertest.RateBackup(2600))
+	f.PlayFault("a2")
+	advisor, admission := f.NewStateAdvisor(), &countingAdmission{Admission: f.Replica.GetActiveLeader().Handler}
+	advisor.Admission = admission
+	for _, segment := range f.GetTerm().Committed.DeadSegments() {
+		reason := advisor.ExplainSegment(segment)
+		if reason.Cause != "" {
+			continue
+		}
+		action := advisor.CompleteReason(segment, reason, plan.Reason{Cause: plan.CauseLimit}).NextAction
+		if action.Kind != fenmarkv1.NextAction_KIND_MARK_OPEN || action.Switch != "a34" {
+			t.Fatalf("the next action is %v, expected the open of a34", action)
+		}
+	}
+	if admission.count == 0 || admission.count > 20 {
+		t.Errorf("%d closes were admitted, expected 1 to 20", admission.count)
+	}
+}
