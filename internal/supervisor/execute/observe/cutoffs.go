@@ -50,8 +50,8 @@ func (o *Observer) listCutOffByUnmarkedTie(sw grid.SwitchIndex) (segments []grid
 	device := &o.Model.Switches[sw]
 	for _, side := range device.Segments {
 		record, far := o.Draft.Segment(side), device.Across(side)
-		hasSharedOutage := record.Dead && (o.MayRegainSupply(far) || isUnreported(far) ||
-			!o.Draft.IsDead(far) && o.Draft.Segment(far).LastInterruption.GetEndWallMs() >= state.GetOutageStartMS(record))
+		hasSharedOutage := record.Dead && (o.MayRegainSupply(far) || !o.Draft.IsDead(far) &&
+			(isUnreported(far) || o.Draft.Segment(far).LastInterruption.GetEndWallMs() >= state.GetOutageStartMS(record)))
 		if hasSharedOutage && !o.MayRegainSupply(side) || !record.Dead && isUnreported(side) {
 			segments = append(segments, o.Walker.Walk(func(other grid.SwitchIndex, next grid.SegmentIndex) bool {
 				return o.Draft.IsClosed(other) && (o.Draft.IsDead(next) || isUnreported(next))
