@@ -68,6 +68,7 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 		o.overflows.Schedule(sw, o.Now)
 	}
 	o.watchForSilentTrip(sw, added)
+	o.releaseAfterLateReport(sw)
 	o.noteChange(sw)
 }
 

@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/zone"
 )
 
@@ -162,10 +163,44 @@ func (o *Observer) wasOpenBeforeSupply(sw grid.SwitchIndex, segment grid.Segment
 	return false
 }
 
-// isReleasedBySupply reports that an operator opened sw under load, and that the segment across from segment is live.
+// isReleasedBySupply reports that an operator opened sw under load, and that the segment across from segment is live,
+// or was when the supply of segment returned.
 func (o *Observer) isReleasedBySupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	far := o.Draft.Segment(o.Model.Switches[sw].Across(segment))
-	return o.Draft.Switch(sw).HeldUnderLoad && !far.Dead && !isHoldSuspended(far)
+	return o.Draft.Switch(sw).HeldUnderLoad && !far.Held && !isHoldSuspended(far) &&
+		(!far.Dead || o.hasSensedSupplyOnBothSides(sw, segment))
+}
+
+// hasSensedSupplyOnBothSides reports that the record of sw holds its latest open, a loss of segment with that open,
+// and the end of that outage, at which the other side stayed live for longer than a sensor can lag.
+func (o *Observer) hasSensedSupplyOnBothSides(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	events, side := o.Draft.Observation(sw).Events, o.Model.Switches[sw].SideOf(segment)
+	window, opened := switchio.GetGroupWindow(o.Settings.SenseTime), len(events)
+	for opened > 0 && !events[opened-1].Closed {
+		opened--
+	}
+	if opened == 0 || opened == len(events) {
+		return false
+	}
+	events = events[opened:]
+	lost := slices.IndexFunc(events, func(event switchio.Event) bool { return !event.Live[side] })
+	if lost < 0 || events[lost].Time-events[0].Time > window {
+		return false
+	}
+	events = events[lost:]
+	supplied := slices.IndexFunc(events, func(event switchio.Event) bool { return event.Live[side] })
+	return supplied >= 0 && supplied+1 < len(events) && events[supplied].Live == [2]bool{true, true} &&
+		events[supplied+1].Time-events[supplied].Time > window
+}
+
+// releaseAfterLateReport follows new events of sw. The hold behind it may have ended before they showed its supply.
+func (o *Observer) releaseAfterLateReport(sw grid.SwitchIndex) {
+	for _, segment := range o.Model.Switches[sw].Segments {
+		if record := o.Draft.Segment(segment); !record.Dead && !isHoldSuspended(record) &&
+			o.isReleasedBySupply(sw, segment) && o.hasSensedSupplyOnBothSides(sw, segment) {
+			o.ReleaseSwitch(sw)
+		}
+	}
 }
 
 func (o *Observer) putOrigin(change originChange) {
