@@ -21,6 +21,8 @@ func (v *planView) isolateFaults() {
 			faults = append(faults, segment)
 		} else if v.segments[index].verdict == estimate.Doubtful {
 			doubtful = append(doubtful, segment)
+		} else if !v.Draft.Laterals.Contains(segment) && v.Draft.HasBlownItsFuse(segment) {
+			v.isolateBlownSegment(segment)
 		}
 	}
 	zone := v.encloseSegments(faults)
@@ -31,6 +33,16 @@ func (v *planView) isolateFaults() {
 	v.openBackups(append(zone, v.encloseSegments(doubtful)...))
 	v.encloseOverdueZones()
 	v.isolateLostSources()
+}
+
+// isolateBlownSegment opens the operable switches of a segment whose fault has blown its fuse. No close may reach it
+// through them, but its trunk may still be energized.
+func (v *planView) isolateBlownSegment(segment grid.SegmentIndex) {
+	for _, sw := range v.listOuterSwitches(segment) {
+		if v.IsClosed(sw) && v.CanOpen(sw) {
+			v.addSteps(plan.Step{Switch: sw})
+		}
+	}
 }
 
 // bordersUnreportedOutage reports an unproved segment that a silent switch joins to one whose loss of supply no controller has reported.
