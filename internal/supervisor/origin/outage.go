@@ -235,7 +235,9 @@ func (f *Finder) hasSupplyOnAllSidesAfter(segment grid.SegmentIndex, moment time
 func (f *Finder) findSimultaneousPhase(o *outage, t timeline.Terminal) int {
 	s := f.GetSegment(t.GetNearSegment())
 	for phase := (s.Phase - 1) | 1; phase >= s.FirstPhase && phase > 0; phase -= 2 {
-		if loss, _ := f.ReadLoss(t, phase); loss.IsFinal || loss.FarPhase != 0 {
+		if loss, _ := f.ReadLoss(t, phase); loss.FarPhase != 0 && loss.FarPhase == o.byIndex.Get(t.GetFarSegment()).phase {
+			return phase // The record begins between the readings of its two sides.
+		} else if loss.IsFinal || loss.FarPhase != 0 {
 			continue // The switch has shown with which loss that one came.
 		}
 		// A new cabinet leaves o with no earliest time, so that any outage which has long ended would match.

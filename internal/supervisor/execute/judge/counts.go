@@ -201,7 +201,13 @@ func (x *examination) assignBaseline(t *evidence.Terminal, settlesLateReports bo
 	s, restriction := side{&t.Report.Sides[t.Side], grid.SwitchIndex(t.Switch), t.Report}, x.next.Restriction
 	number, isSettled := x.next.SettledOutage, true
 	if grid.SegmentIndex(t.Segment) != x.segment && t.Report.Cabinet != x.Draft.Switch(s.sw).Cabinet {
-		number = s.getLossNumber(0) // No anchor dates a replaced record.
+		// No anchor dates a replaced record, but the log may hold the outage that ended its last lasting supply.
+		index, _ := s.FindLastingSupply(s.report.SampledAt, x.getTripSettings())
+		if other := x.Draft.Segment(grid.SegmentIndex(t.Segment)); !settlesLateReports || index == len(s.Losses) ||
+			!other.Dead || other.DeadBeforeMs > x.next.ProvedMs {
+			index = 0
+		}
+		number = s.getLossNumber(index)
 	} else if grid.SegmentIndex(t.Segment) != x.segment {
 		provedBy := max(findLoggedCabinetTime(x.termView, s.sw, x.next.ProvedMs),
 			boundCabinetTime(x.termView, s.sw, x.next.RepairedMs)+x.Settings.TripTime)

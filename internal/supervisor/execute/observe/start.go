@@ -27,7 +27,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 			return
 		}
 		// The neighbours may not have reported the outages among these events yet, and all of them follow the replaced record.
-		if logged := o.Draft.Observation(sw).Events; len(logged) > 0 && record.Cabinet != status.Cabinet && o.Model.Segments[segment].Source == grid.None {
+		if logged := o.Draft.Observation(sw).Events; len(logged) > 0 && record.Cabinet != status.Cabinet {
 			last := &logged[len(logged)-1]
 			first := last.LossCounts[side]
 			if last.Live[side] && !events[0].Live[side] {
@@ -134,8 +134,15 @@ func (o *Observer) findClosedSince(sw grid.SwitchIndex) uint64 {
 	if record.ClosedSinceMs != 0 && last.Cause == switchio.CauseNone {
 		return record.ClosedSinceMs
 	}
+	// The report of the last event may itself have caused the release that the result is to precede.
+	first := last
+	for index := len(logged.Events) - 2; index >= 0 && first.Closed; index-- {
+		if earlier := &logged.Events[index]; earlier.Closed && earlier.Sequence+1 == first.Sequence {
+			first = earlier
+		}
+	}
 	for _, anchor := range logged.Anchors {
-		if anchor.IsArrival && anchor.CabinetTime >= last.Time {
+		if anchor.IsArrival && anchor.CabinetTime >= first.Time {
 			return term.RoundUpMS(anchor.LogTime) + 1 // The time of an event is rounded down.
 		}
 	}
