@@ -26,9 +26,8 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
   | Queries are refused | 61090257 |
   | A plan shows as applied late | 61025846, 61191770 |
 
-- Near `4c912f05`, 9 of the 8,000 default seeds from 750000001 strand load or restore it late. Two do so in 2 of 10 runs each, against none before the validated verdicts, and are not traced:
-  750002783 has a new cabinet after two repairs, and 750002888 has an indicator that is marked bad between three faults.
-- At `2a1dcad7`, with `--ordinary --practices --with crews,undeclared-work,orders`, the seeds 880000056 and 880000162 strand load, and pass at `ec8eac45`. Neither is traced.
+- Near `4c912f05`, 9 of the 8,000 default seeds from 750000001 strand load or restore it late. Two do so in 2 of 10 runs each, against none before the validated verdicts.
+  750002783 is `new-cabinet-misses-start-of-outage`. In 750002888, an indicator that is marked bad between three faults leaves a doubtful segment that no line test reaches.
 - At `389e8d54`, `closed-mark-locates-neighbours-fault` passes 200 seeds under both conditions. No fix is known for the [widening of a failed test](needless-planning.md) that its seed 7 showed.
 - At `389e8d54`, in seed 79000027 of `--devices dnp3`, the estimate excludes a trip of `f2-s2`. It is not traced.
 - After a crew's lockout in a dead time, a tie still closed in 2 of 4 real runs of 12 feeders. The one traced close came 1.6 s after the lockout, which is within the command lifetime.
@@ -38,7 +37,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
-- At `e2f1adbd`, the default seeds 43003068 and 45000116 strand load, and are not traced. So does 88200234, whose restriction no longer changes. [Recounts again](bugs/recounts-again.md) sorts fifteen earlier ones.
+- At `e2f1adbd`, the default seed 45000116 strands load: its close is unanswered during a long loss of the downlink, and its cabinet is replaced. [Recounts again](bugs/recounts-again.md) sorts fifteen earlier ones.
 - At `ad86bd73`, default seed 34001030 raised a silent segment from unproved to in zone after a model change. It passes now, but its cause was not found, and it would not shrink.
 - With `--with fuses,new-cabinets,batteries`, the hold of a lateral ends with no release in seed 33000151, near `e2f1adbd`.
 - A failover in a reclosing sequence can strand load.
@@ -47,7 +46,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
 - At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. None is traced.
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
-- `source-lost-after-new-cabinets` and `close-unanswered-at-cabinet-replacement` each fail within 25 seeds, also at `8cbb2449`.
 - On real processes, a restart of the replicas after a restore's resume keeps late witnesses from stopping closing again. Any unproved election seems to reopen the 10 s in which a resume covers them.
 - Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders, mostly as `unproved`.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
