@@ -46,7 +46,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
 - At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. None is traced.
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
-- On real processes, a restart of the replicas after a restore's resume keeps late witnesses from stopping closing again. Any unproved election seems to reopen the 10 s in which a resume covers them.
 - Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders, mostly as `unproved`.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.

@@ -52,9 +52,7 @@ func hashNetwork(model *grid.Model) string {
 func EncodeBackup(
 	snapshot replication.Snapshot, replica *Replica, created time.Time, isCommitted bool, skips ...replication.Skip,
 ) []byte {
-	takeover := replica.Manifest().Takeover
-	skips = replication.Resumption{Index: takeover.GetIndex(), Skips: takeover.GetSkips()}.
-		CompleteSkips(skips, snapshot.Index)
+	skips = replica.Manifest().Takeover.completeSkips(skips, snapshot.Index)
 	header, _ := json.Marshal(Backup{ // every field is encodable
 		Format: backupFormat, Created: created.UTC(), Index: snapshot.Index, Term: snapshot.Term, NetworkSHA256: hashNetwork(replica.Model),
 		Manifest: replica.Manifest().getLineage(), Committed: isCommitted, Skips: skips,

@@ -110,7 +110,7 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 	}
 	d.Manifest.foundGroup(indexes)
 	snapshot, restoredAt := backup.GetSnapshot(), time.Now()
-	d.Manifest.Takeover = describeTakeover(backup, restoredAt)
+	d.Manifest.Takeover = describeTakeover(d.Manifest.Takeover, backup, restoredAt)
 	return d.stageReplicas(configs, func() error {
 		err := d.initializeStores(func(store replication.Store) error {
 			return replication.InitializeFromSnapshot(store, len(d.Manifest.Replicas), snapshot, restoredAt)

@@ -44,6 +44,11 @@ func (t *Takeover) GetSkips() []replication.Skip {
 	return t.Skips
 }
 
+// completeSkips is replication.Resumption.CompleteSkips. t may be nil.
+func (t *Takeover) completeSkips(skips []replication.Skip, lastIndex uint64) []replication.Skip {
+	return replication.Resumption{Index: t.GetIndex(), Skips: t.GetSkips()}.CompleteSkips(skips, lastIndex)
+}
+
 // HashState returns the value of Takeover.StateSHA256 for state.
 func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
 
@@ -51,17 +56,18 @@ func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(sta
 // not store it, since a later command would deliver a stored one: call AdoptManifest once a survivor has it.
 func (d *Directory) SignTakeover(survivors []int, log *Backup, now time.Time) error {
 	d.Manifest.foundGroup(survivors)
-	d.Manifest.Takeover = describeTakeover(log, now)
+	d.Manifest.Takeover = describeTakeover(d.Manifest.Takeover, log, now)
 	return d.signSuccessor(nil)
 }
 
 // describeTakeover returns the record of a cluster that resumes from log at the time now.
-func describeTakeover(log *Backup, now time.Time) *Takeover {
+// A log of an earlier release lacks the skips of the previous takeover.
+func describeTakeover(previous *Takeover, log *Backup, now time.Time) *Takeover {
 	state := log.GetSnapshot()
 	resumed := replication.AdvanceSnapshot(state, now)
 	return &Takeover{
 		Time: now.UTC(), Term: resumed.Term, Index: resumed.Index, StateSHA256: HashState(state.Data),
-		Skips: replication.ExtendSkips(log.Skips, state, resumed),
+		Skips: replication.ExtendSkips(previous.completeSkips(log.Skips, log.Index), state, resumed),
 	}
 }
 

@@ -34,8 +34,7 @@ func (l *Leader) recordConflict(conflict replication.Conflict) {
 	if l.Draft().IsLossLogged(conflict.Term, conflict.Index) {
 		return
 	}
-	isAnnounced := conflict.FollowsBackup && l.Draft().Policy().UnprovedTerm == l.Number &&
-		l.Now < l.Since+firstReportTime
+	isAnnounced := conflict.FollowsBackup && l.isFirstAfterRestore && l.Now < l.Since+firstReportTime
 	l.sharedTerm.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		if !policy.EntriesLost || conflict.FirstIndex < policy.LostFrom {
 			policy.LostFrom = conflict.FirstIndex

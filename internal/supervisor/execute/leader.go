@@ -60,6 +60,9 @@ type Leader struct {
 	securer  *securer
 	breakers breakerQueue
 
+	// isFirstAfterRestore means that the term began on the state of a restore or a takeover.
+	isFirstAfterRestore bool
+
 	hasResumed bool
 	proposedAt time.Duration
 	// reissuedThrough is the last lost index for which reissueReusedGrants has run.
@@ -73,7 +76,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 	return &Leader{
 		Handler: request.New(t, observer, releaser), Term: config.Number, sharedTerm: t, proposedAt: now,
 		observer: observer, restorer: restore.New(t, observer, releaser), reviewer: feeders.New(t, releaser), releaser: releaser,
-		blocker: releaser.Blocker, securer: newSecurer(t, now),
+		blocker: releaser.Blocker, securer: newSecurer(t, now), isFirstAfterRestore: t.Committed.Policy().Restored,
 		breakers: breakerQueue{feeders: make([]breakerState, len(t.Model.Feeders))},
 	}
 }
