@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -44,13 +45,22 @@ func (o *Observer) recordSourceLoss(sw grid.SwitchIndex) {
 	if last := &events[len(events)-1]; last.Live[o.GetSourceSide(sw)] { // It ended before it could be logged.
 		o.addSourceColdLoad(source, last.Time-events[index].Time)
 	}
-	if !o.Draft.Policy().ClosingStopped && o.isGridLost() {
+	if !o.isStoppedForGridLoss() && o.isGridLost() {
 		o.Logger.Warn("automatic closing stopped", "reason", gridLossReason)
-		o.Draft.UpdatePolicy(
-			func(policy *statepb.Policy) { policy.ClosingStopped, policy.StopReason = true, gridLossReason },
-		)
+		o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+			// Whoever ends an earlier stop acknowledges this one too, and so must see it.
+			if policy.ClosingStopped && policy.StopReason != "" {
+				policy.StopReason += "; since then, " + gridLossReason
+			} else {
+				policy.ClosingStopped, policy.StopReason = true, gridLossReason
+			}
+		})
 		o.WakeAllAreas()
 	}
+}
+
+func (o *Observer) isStoppedForGridLoss() bool {
+	return o.Draft.Policy().ClosingStopped && strings.Contains(o.Draft.Policy().StopReason, gridLossReason)
 }
 
 // listSourceLossTimes returns the log time of each source's latest loss since the last resume, in ascending order.
@@ -78,7 +88,7 @@ func (o *Observer) isGridLost() bool {
 
 // AcknowledgeGridLoss precedes a resume of closing. After a loss of the transmission grid, only new losses count.
 func (o *Observer) AcknowledgeGridLoss() {
-	if o.isGridLost() || o.Draft.Policy().StopReason == gridLossReason {
+	if o.isGridLost() || o.isStoppedForGridLoss() {
 		resumedMS := term.RoundUpMS(o.StampLogTime())
 		o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.ResumedMs = resumedMS })
 	}

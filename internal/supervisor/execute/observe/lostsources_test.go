@@ -108,3 +108,12 @@ func TestNewTermDoesNotRepeatAnEndedLoss(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "the incident of the latest loss", f.GetSegment("a0").SourceLoss.Incident, incident)
 }
+
+func TestLostGridIsNamedInAnEarlierStopOfClosing(t *testing.T) {
+	f := leadertest.StartFixture(t, addSources)
+	f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{
+		Stopped: true, Options: &fenmarkv1.WriteOptions{Reason: "radio work"},
+	}, "")
+	loseSources(f, 0, 12, true)
+	f.ExpectMatch(f.GetTerm().Draft.Policy().StopReason, "^radio work; since then, many sources [^;]*$")
+}
