@@ -8,8 +8,10 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func addManyLaterals(bus string, count int) func(*grid.Network) {
@@ -70,4 +72,63 @@ func TestAdviceOnAManualTieAdmitsFewClosesForManyLaterals(t *testing.T) {
 	if admission.count == 0 || admission.count > 20 {
 		t.Errorf("%d closes were admitted, expected 1 to 20", admission.count)
 	}
+}
+
+// addFeederChain adds the feeders x0, x1 and so on, on source a. Each has a reclosing breaker, and a tie to the last.
+func addFeederChain(count int) func(*grid.Network) {
+	return func(network *grid.Network) {
+		for index := range count {
+			id := fmt.Sprint("x", index)
+			network.Feeders = append(network.Feeders, grid.FeederRecord{ID: id, Breaker: id + "-cb"})
+			network.Buses = append(network.Buses, grid.BusRecord{ID: id + "-head"}, grid.BusRecord{ID: id, KW: 10})
+			network.Switches = append(network.Switches,
+				grid.SwitchRecord{ID: id + "-cb", Kind: "breaker", From: "a0", To: id + "-head", RecloseS: []float64{2}},
+				grid.SwitchRecord{ID: id + "-s", From: id + "-head", To: id})
+			if index > 0 {
+				network.Switches = append(network.Switches,
+					grid.SwitchRecord{ID: id + "-tie", From: id, To: fmt.Sprint("x", index-1), NormallyOpen: true})
+			}
+		}
+	}
+}
+
+func TestAssumedTestsAfterARestoreAreLinearInTheSilentFeeders(t *testing.T) {
+	t.Parallel()
+	countMembers := func(feederCount int) (count int) {
+		f := leadertest.StartFixture(t, addFeederChain(feederCount))
+		backup := f.TakeBackup()
+		f.SetClosingStopped(true)
+		endLoss := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+		f.AdvanceTime(20 * time.Second)
+		endLoss()
+		for index := 1; index < feederCount; index++ {
+			if f.CutRadio(fmt.Sprintf("x%d-tie", index)); index%2 == 1 {
+				f.CutRadio(fmt.Sprintf("x%d-cb", index))
+			}
+		}
+		f.RestoreBackup(backup)
+		f.AdvanceTime(time.Minute)
+		for _, segment := range f.GetTerm().Draft.DeadSegments() {
+			count += len(f.GetTerm().Draft.FailedTestsOf(segment))
+		}
+		return count
+	}
+	knownbug.ExpectFailure(t, "restore-with-silent-radios-stalls-leader", func() error {
+		if few, many := countMembers(4), countMembers(12); many > 5*few {
+			return fmt.Errorf("the tests have %d members with 4 feeders and %d with 12, expected at most 5 times as many",
+				few, many)
+		}
+		return nil
+	})
+}
+
+func TestOrderThatJoinsTooManyFeedersIsRefused(t *testing.T) {
+	t.Parallel()
+	f := leadertest.StartFixture(t, addFeederChain(33))
+	for index := 1; index < 32; index++ {
+		f.OpenOrder(fmt.Sprintf("close x%d-tie", index))
+	}
+	f.SendWrite(&fenmarkv1.OpenOrderRequest{Steps: leadertest.ParseSteps("close x32-tie"),
+		Options: &fenmarkv1.WriteOptions{Reason: "crew 1"}}, "could join 33 feeders")
+	f.OpenOrder("close ab")
 }

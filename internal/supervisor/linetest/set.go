@@ -22,6 +22,8 @@ type FailedSet struct {
 	// Unlogged lists the segments that Passed lacks, and whose supply, or that of the segment which joins them to a close
 	// by hand, has outlasted the test. Only time bounds show that, and they widen with age, so it must be logged.
 	Unlogged []grid.SegmentIndex
+	// HasUnloggedSuspect means that a close by hand may have extended the test to a suspect which Segments lacks.
+	HasUnloggedSuspect bool
 	// IsVoid means that the test restricts no close: it never happened, or no segment is suspect.
 	IsVoid bool
 	// IsExplained means that a suspect which it reached is known to hold a fault, or belongs to a smaller failed set.
@@ -79,6 +81,7 @@ func (x *Sets) getFailedSet(test Test) *FailedSet {
 	hasPassed := test.IsUnanswered && isSubset(set.Reached, set.Exonerated) && !set.HasRepair() &&
 		test.Switch != grid.None && l.GetSwitch(test.Switch).MayBeClosed()
 	set.IsVoid = hasPassed || len(set.Suspects) == 0
+	set.HasUnloggedSuspect = !set.IsVoid && !isSubset(set.Suspects, set.Segments)
 	explains := func(member grid.SegmentIndex) bool {
 		return set.isSuspect(member) && x.facts.IsLocated(member) ||
 			slices.ContainsFunc(x.ListFailedSets(member), set.isNarrowedBy)
@@ -104,8 +107,18 @@ func (set *FailedSet) isNarrowedBy(other *FailedSet) bool {
 			other.ID > set.ID && !other.HasRepair() && isSubset(other.Suspects, set.Suspects))
 }
 
+// maxScannedLength is the length of a subset above which isSubset sorts the set.
+const maxScannedLength = 32
+
 func isSubset(subset, set []grid.SegmentIndex) bool {
-	return !slices.ContainsFunc(subset, func(member grid.SegmentIndex) bool { return !slices.Contains(set, member) })
+	if len(subset) <= maxScannedLength {
+		return !slices.ContainsFunc(subset, func(member grid.SegmentIndex) bool { return !slices.Contains(set, member) })
+	}
+	sorted := slices.Sorted(slices.Values(set))
+	return !slices.ContainsFunc(subset, func(member grid.SegmentIndex) bool {
+		_, isFound := slices.BinarySearch(sorted, member)
+		return !isFound
+	})
 }
 
 // HasRepair reports that a segment which the test may have reached has been repaired since.

@@ -178,13 +178,28 @@ func (b *Blocker) updateBlock(sw grid.SwitchIndex, change func(*statepb.RecloseB
 	b.dueSwitches.Schedule(sw, b.Now)
 }
 
-// followPaths has the blocks of the loops and the tags around sw follow a change of its position.
-func (b *Blocker) followPaths(sw grid.SwitchIndex) {
-	if !b.HasReclosing() {
-		return
-	}
-	if b.followLoops(sw); b.Draft.TagCount() == 0 {
-		return
+// followPaths has the blocks of the loops and the tags around each due switch follow a change of its position. A tag
+// that several of them concern is visited once.
+func (b *Blocker) followPaths() {
+	isFollowed := map[uint64]bool{}
+	b.DueBlockPaths.RunDue(b.Now, nil, func(sw grid.SwitchIndex) {
+		if !b.HasReclosing() {
+			return
+		}
+		b.followLoops(sw)
+		for _, tag := range b.listAffectedTags(sw) {
+			if !isFollowed[tag.Id] {
+				isFollowed[tag.Id] = true
+				b.RequireBlocks(tag, grid.None)
+			}
+		}
+	})
+}
+
+// listAffectedTags returns the tags whose blocks may depend on the position of sw.
+func (b *Blocker) listAffectedTags(sw grid.SwitchIndex) (tags []*statepb.Tag) {
+	if b.Draft.TagCount() == 0 {
+		return nil
 	}
 	wait := verificationWait{Blocker: b}
 	conducts := func(other grid.SwitchIndex) bool {
@@ -205,8 +220,9 @@ func (b *Blocker) followPaths(sw grid.SwitchIndex) {
 	for index, segment := range affected {
 		for _, tag := range b.Draft.ListSegmentTags(segment) {
 			if index < len(joined) || tag.LiveLine {
-				b.RequireBlocks(tag, grid.None)
+				tags = append(tags, tag)
 			}
 		}
 	}
+	return tags
 }

@@ -49,7 +49,7 @@ func (b *Blocker) Step() {
 	b.endVerificationWait()
 	if b.DueBlockPaths.GetDeadline() <= b.Now {
 		b.endLoopBlocks()
-		b.DueBlockPaths.RunDue(b.Now, nil, b.followPaths)
+		b.followPaths()
 	}
 	b.batteryTimers.RunDue(b.Now, nil, b.followBattery)
 	b.planTimers.RunDue(b.Now, nil, b.endPlanBlocks)

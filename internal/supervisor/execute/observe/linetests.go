@@ -313,15 +313,6 @@ func (o *Observer) recordUnprovedMembers(e *estimate.Estimate, set *estimate.Fai
 	}
 }
 
-// hasUnloggedSuspect reports that a close by hand may have extended the test of set to a suspect under which it is not logged.
-func hasUnloggedSuspect(set *estimate.FailedSet) bool {
-	return !set.IsVoid &&
-		slices.ContainsFunc(
-			set.Suspects,
-			func(suspect grid.SegmentIndex) bool { return !slices.Contains(set.Segments, suspect) },
-		)
-}
-
 // extendTests logs each test of segment under all that it may have reached, since a close finds only the tests of its own segments.
 func (o *Observer) extendTests(segment grid.SegmentIndex) {
 	tests := slices.Clone(o.Draft.FailedTestsOf(segment))
@@ -355,5 +346,5 @@ func (o *Observer) orderOpenAfterTests(sw grid.SwitchIndex, command *statepb.Com
 
 // hasUnloggedMember reports that extendTests has a suspect or a proof of set to log.
 func hasUnloggedMember(set *estimate.FailedSet) bool {
-	return len(set.Unlogged) > 0 || hasUnloggedSuspect(set)
+	return len(set.Unlogged) > 0 || set.HasUnloggedSuspect
 }

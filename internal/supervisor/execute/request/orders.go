@@ -34,6 +34,10 @@ func (h *Handler) CheckOrder(order *statepb.Order) error {
 				other.Id, other.Holder, h.Model.Switches[step.Switch].ID)
 		}
 	}
+	if count := h.countJoinedFeeders(order); count > maxJoinedFeeders {
+		return fmt.Errorf("with the other open orders, its switches could join %d feeders or more, and the limit is %d; "+
+			"complete or cancel an order on a neighbouring feeder", count, maxJoinedFeeders)
+	}
 	for _, segment := range h.listConnectedSegments(order) {
 		for _, sw := range h.Model.Segments[segment].Switches {
 			if h.IsUnderWay(sw) || h.isAwaitedByInterruptedLoad(sw) {
@@ -42,6 +46,33 @@ func (h *Handler) CheckOrder(order *statepb.Order) error {
 		}
 	}
 	return nil
+}
+
+// maxJoinedFeeders bounds the feeders that the switches of open orders may join. Each tag on them blocks the reclosing
+// of all, so the logged blocks grow with the cube of that number.
+const maxJoinedFeeders = 32
+
+// countJoinedFeeders returns how many feeders the steps of order and of the open orders may join to one of its
+// segments. It stops above maxJoinedFeeders.
+func (h *Handler) countJoinedFeeders(order *statepb.Order) (maxCount int) {
+	isCovered := map[grid.SegmentIndex]bool{}
+	for _, start := range state.ConvertIndexes[grid.SegmentIndex](order.Segments) {
+		if isCovered[start] || h.Model.Segments[start].Source != grid.None {
+			continue
+		}
+		feeders := map[grid.FeederIndex]bool{h.Model.Segments[start].Feeder: true}
+		h.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			isStep := func(step *statepb.OrderStep) bool { return step.Switch == int32(sw) }
+			if len(feeders) > maxJoinedFeeders || h.Model.Segments[far].Source != grid.None ||
+				!h.Draft.MayAddLoad(sw) && !slices.ContainsFunc(order.Steps, isStep) {
+				return false
+			}
+			isCovered[far], feeders[h.Model.Segments[far].Feeder] = true, true
+			return true
+		}, start)
+		maxCount = max(maxCount, len(feeders))
+	}
+	return maxCount
 }
 
 // listConnectedSegments returns the segments of order, and all that closed switches may join to them.
